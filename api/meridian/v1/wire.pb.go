@@ -43,8 +43,8 @@ const (
 	Operation_OPERATION_OPEN_SESSION Operation = 5
 	// Ends the namespace session and releases its locks without an expiry wait.
 	Operation_OPERATION_CLOSE_SESSION Operation = 6
-	// Stops the renewals of the session that holds name (under token, if that is
-	// not 0). The lock is free once that session expires. Answers OK with the
+	// Stops the renewals of the session that holds name under token, which must
+	// not be 0. The lock is free once that session expires. Answers OK with the
 	// holder in state, or NOT_HELD.
 	Operation_OPERATION_FORCE_RELEASE Operation = 7
 	// Sent only by gateways: the connection of session_id has closed, so its

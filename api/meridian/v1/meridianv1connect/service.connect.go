@@ -77,7 +77,7 @@ const (
 type LockServiceClient interface {
 	// Opens a session in one namespace.
 	OpenSession(context.Context, *v1.OpenSessionRequest) (*v1.OpenSessionResponse, error)
-	// Extends sessions of one namespace. Call it every fifth of the TTL.
+	// Extends sessions of one namespace. Call it every fifth of the TTL, and at least every 4 s.
 	RenewSessions(context.Context, *v1.RenewSessionsRequest) (*v1.RenewSessionsResponse, error)
 	// Ends a session and releases its locks. Succeeds if it has already ended.
 	CloseSession(context.Context, *v1.CloseSessionRequest) (*v1.CloseSessionResponse, error)
@@ -347,7 +347,7 @@ func (c *lockServiceClient) Admin(ctx context.Context, req *v1.AdminRequest) (*v
 type LockServiceHandler interface {
 	// Opens a session in one namespace.
 	OpenSession(context.Context, *v1.OpenSessionRequest) (*v1.OpenSessionResponse, error)
-	// Extends sessions of one namespace. Call it every fifth of the TTL.
+	// Extends sessions of one namespace. Call it every fifth of the TTL, and at least every 4 s.
 	RenewSessions(context.Context, *v1.RenewSessionsRequest) (*v1.RenewSessionsResponse, error)
 	// Ends a session and releases its locks. Succeeds if it has already ended.
 	CloseSession(context.Context, *v1.CloseSessionRequest) (*v1.CloseSessionResponse, error)

@@ -949,8 +949,8 @@ export enum Operation {
   CLOSE_SESSION = 6,
 
   /**
-   * Stops the renewals of the session that holds name (under token, if that is
-   * not 0). The lock is free once that session expires. Answers OK with the
+   * Stops the renewals of the session that holds name under token, which must
+   * not be 0. The lock is free once that session expires. Answers OK with the
    * holder in state, or NOT_HELD.
    *
    * @generated from enum value: OPERATION_FORCE_RELEASE = 7;
