@@ -4,11 +4,15 @@ An independent model-run test of the documented limits stopped a cluster, ran co
 proved the old history. They granted a held lock at once, with a lower token.
 
 A marker shows what its machine has synced, but not what happened elsewhere during a stop. It now expires before another history can serve: one delegation duration
-after a replica stops, and at most 20 s, which is also the time for a voter. An expired marker still identifies its machine. One from 0.5.0 has no expiry and is accepted, so that an upgrade keeps its locks.
+after a replica stops, and at most 20 s, which is also the time for a voter. An expired marker still identifies its machine. One from 0.5.0 has no expiry, and [needs a confirmation](markers-without-expiry.md).
 
 Rejected: accepting an expired marker if a member that never stopped confirms it. A replica that was stopped for an attestation would then resume the old history with a member that the restored side does not know.
 
 Cost: a longer stop counts as a reboot. If half of a group stops for that long, it drops its locks, whose holders' deadlines have passed by then, and it needs every member or an attestation.
 After such a stop of half of the voters, nothing is taken over until every group has answered.
+
+An independent model-run test of this change found a further cost, which is open. During a split, such a stop of a region's only reachable peer or witness also stops that region until the split ends; 0.5.0 served again in 4 s.
+Letting an acceptor keep its catch-up through an expiry was rejected: the node may have been attested and rebuilt behind the split, and its successor may have confirmed a takeover.
+`TestRegionServesAfterALongStopOfItsPeerDuringASplit` is the expected failure.
 
 Tests: the scenario `undone-migration`, and `TestExpiredMarkersProveNoHistory`.

@@ -5,7 +5,7 @@ Each row of "Assumptions" and "Outside the fault model" in `docs/guarantees.md` 
 | Row | Result |
 |---|---|
 | A copy of a disk starts in a container, on macOS, or with `attest disk-current` | Closed: such a store is foreign, and silent members are awaited |
-| Replaced machines that have not rebooted return | Closed: their markers have expired |
+| Replaced machines that have not rebooted return | Closed: their markers have expired. [Some cases remain](markers-without-expiry.md) for machines that last ran 0.5.0 |
 | The restored file omits a replica, or the group has a single voter | Closed if the file or a disk names any member of the serving majority |
 | Nothing reachable names a member of the serving majority, in a restore or a new cluster; or a majority of names runs twice, and neither a disk nor a hardware ID shows it | Stays. The running nodes have the disks, files and messages of a complete power failure, or of a first start. The only possible rule is to refuse every one of those until an operator attests. That moves this assumption into the attestation, and gives `status` no node to name. It was not adopted |
 | A majority is rolled back with its markers; a frozen or restored virtual machine | Stays only if the clock is rolled back too, or the markers are less than 20 s old. The majority's state then equals one in which it had to serve. Refusing would end tolerance of any minority's loss |

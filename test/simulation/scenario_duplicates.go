@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // directedDuplicates run two machines under one name, or hide a serving majority for longer than a recovery takes.
@@ -16,6 +18,7 @@ var directedDuplicates = []Scenario{
 	{"two-superseded-replicas", func(s *simulation) { s.runSupersededReplicas(2) }},
 	{"copies-on-unknown-machines", runCopiesOnUnknownMachines},
 	{"undone-migration", runUndoneMigration},
+	{"undone-upgrade-migration", runUndoneUpgradeMigration},
 	{"images-before-replacement", runImagesBeforeReplacement},
 }
 
@@ -140,18 +143,52 @@ func runUndoneMigration(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{"pinned"}
 	s.startScript()
-	nodes, markers := s.groups[0].nodes, map[*node]vfs.MemoryMarkers{}
+	s.undoMigration(s.groups[0].nodes)
+	s.holdLock("b", scriptDuration)
+}
+
+// runUndoneUpgradeMigration is runUndoneMigration for the whole cluster, with first machines that last ran release 0.5.0.
+//
+// Expected: the same.
+func runUndoneUpgradeMigration(s *simulation) {
+	s.startPinnedScript(3)
+	s.undoMigration(s.nodes)
+	s.removeMarkerExpiry()
+	s.holdLock("b", scriptDuration)
+}
+
+func (s *simulation) startPinnedScript(replicaCount int) {
+	s.configureScript(replicaCount, 1, 1)
+	s.policies, s.needsWallClocks = []string{"pinned"}, true
+	s.startScript()
+}
+
+// undoMigration returns the grant of the other machines, before the first machines of nodes start again.
+func (s *simulation) undoMigration(nodes []*node) *grant {
+	markers := map[*node]vfs.MemoryMarkers{}
 	for _, n := range nodes {
 		n.kill(s.now + exchangeTime)
 		markers[n], n.markers = n.markers, nil
 	}
 	image := s.saveClusterImage()
-	s.holdLock("a", scriptDuration)
+	held := s.holdLock("a", scriptDuration)
 	s.rollBackDisks(nodes, image, false)
 	for _, n := range nodes {
 		n.markers = markers[n]
 	}
-	s.holdLock("b", scriptDuration)
+	return held
+}
+
+// removeMarkerExpiry rewrites every marker in the format of release 0.5.0.
+func (s *simulation) removeMarkerExpiry() {
+	for _, n := range s.nodes {
+		for _, marker := range n.markers {
+			value := &peerpb.Marker{}
+			s.expectCondition(value.UnmarshalVT(marker.Load()) == nil, "a marker of %s cannot be decoded", n.Name)
+			value.ExpiresAt, value.CaughtUp = 0, nil
+			marker.Store(protocol.Marshal(value))
+		}
+	}
 }
 
 // runImagesBeforeReplacement replaces a0 by a3. While a2 and a3 serve behind a partition, every other node returns to an

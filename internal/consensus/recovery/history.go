@@ -102,7 +102,7 @@ func (m *Machine) getHighestTerm(local Local) raftlog.Term {
 
 func (m *Machine) getProof(local Local) Proof {
 	switch {
-	case !m.hasMarker:
+	case !m.hasMarker || m.marker.IsAgeUnknown:
 		return ProofNone
 	case m.marker.IsHistoryUnproven || !m.MayCampaign(local): // Guard UNPROVEN_FLOOR
 		return ProofIncarnations

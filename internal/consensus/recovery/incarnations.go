@@ -49,7 +49,13 @@ type Marker struct {
 	// VoteFloor is the least log position that the member may support.
 	VoteFloor         raftlog.Position
 	IsHistoryUnproven bool
+	// IsAgeUnknown is set for a marker of a release that recorded no expiry, until the member is active.
+	// Such a marker may have expired, so it proves nothing to other members.
+	IsAgeUnknown bool
 }
+
+// IsMarkerAgeUnknown returns Marker.IsAgeUnknown.
+func (m *Machine) IsMarkerAgeUnknown() bool { return m.marker.IsAgeUnknown }
 
 // Incarnations returns the known incarnations, which must not be modified. While the
 // member is active, that of its node is its own.
@@ -131,8 +137,12 @@ func (m *Machine) resumeFromMarker(local Local) bool {
 	if m.isActive || !m.hasMarker || !m.knowsMembership(local) {
 		return false
 	}
+	requiredProof := ProofIncarnations
+	if m.marker.IsAgeUnknown {
+		requiredProof = ProofCurrent // A member that has just started an unproven history must not confirm the old one.
+	}
 	isConfirmed := m.getNewestMembership(local).HasMajority(func(node string) bool {
-		return node == m.options.Node || m.hasReplied(node) && m.round.replies[node].Proof >= ProofIncarnations // Guard INCARNATION_WITNESS
+		return node == m.options.Node || m.hasReplied(node) && m.round.replies[node].Proof >= requiredProof // Guard INCARNATION_WITNESS
 	})
 	if isConfirmed {
 		m.activate(RuleMarker, local.MemberID, m.marker.AdoptedTerm, m.marker.VoteFloor)

@@ -107,3 +107,15 @@ func TestRepliesToAnotherProcessAreReported(t *testing.T) {
 	}
 	require.Equal(t, []ReportDuplicate{{"c"}}, listActions[ReportDuplicate](m))
 }
+
+func TestMarkerOfUnknownAgeNeedsAProvenPeer(t *testing.T) {
+	m := newRestartedMember()
+	m.marker.IsAgeUnknown = true
+	m.receiveReply("b", m.setProof(ProofIncarnations))
+	require.False(t, m.IsActive())
+	require.Equal(t, ProofNone, m.getProof(m.local))
+
+	m.receiveReply("b", m.setProof(ProofCurrent))
+	require.True(t, m.IsHistoryProven())
+	require.Equal(t, ProofCurrent, m.getProof(m.local))
+}

@@ -172,7 +172,7 @@ func (m *Machine) learnIncarnations(known Incarnations, now clock.Instant) {
 }
 
 func (m *Machine) activate(rule Rule, memberID uint64, term raftlog.Term, floor raftlog.Position) {
-	m.isActive, m.hasMarker = true, true
+	m.isActive, m.hasMarker, m.marker.IsAgeUnknown = true, true, false
 	m.marker.AdoptedTerm, m.marker.VoteFloor = max(m.marker.AdoptedTerm, term), floor // Guard ADOPT_TERM
 	m.CancelRejoin()
 	m.saveMarker()

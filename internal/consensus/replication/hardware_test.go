@@ -38,3 +38,33 @@ func TestExpiredMarkersProveNoHistory(t *testing.T) {
 		require.Equal(t, expectedProof, g.waitForLeader().member.IsHistoryProven())
 	}
 }
+
+// removeMarkerExpiry stores the marker of member as release 0.5.0 does.
+func removeMarkerExpiry(member *Member) {
+	member.marker.value.ExpiresAt = 0
+	member.marker.storeValue()
+}
+
+func TestMarkersWithoutExpiryDoNotConfirmEachOther(t *testing.T) {
+	g, _, _ := startGroup(t)
+	for _, node := range g.nodes {
+		removeMarkerExpiry(node.member)
+		node.restartMember()
+		node.member.refreshMarker(g.now) // A second restart must not find an expiry either.
+		node.restartMember()
+	}
+	require.False(t, g.waitForLeader().member.IsHistoryProven())
+}
+
+func TestRollingUpgradeConfirmsMarkersWithoutExpiry(t *testing.T) {
+	g, _, _ := startGroup(t)
+	for _, node := range g.nodes {
+		incarnation := node.member.marker.value.Incarnation
+		removeMarkerExpiry(node.member)
+		node.restartMember()
+		g.runFor(time.Second)
+		require.True(t, g.waitForLeader().member.IsHistoryProven())
+		require.Equal(t, incarnation, node.member.marker.value.Incarnation)
+		require.NotZero(t, node.member.marker.value.ExpiresAt)
+	}
+}

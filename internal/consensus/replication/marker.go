@@ -54,7 +54,7 @@ func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
 	return recovery.Marker{
 		Incarnation: recovery.Incarnation(stored.Incarnation), Incarnations: decodeIncarnations(stored.Incarnations),
 		AdoptedTerm: raftlog.Term(stored.AdoptedTerm), VoteFloor: raftlog.NewPosition(stored.FloorTerm, stored.FloorIndex),
-		IsHistoryUnproven: stored.IsHistoryUnproven,
+		IsHistoryUnproven: stored.IsHistoryUnproven, IsAgeUnknown: stored.ExpiresAt == 0,
 	}
 }
 
@@ -74,6 +74,9 @@ func (m *Member) eraseExpiredMarker(marker recovery.Marker, startedAt clock.Inst
 
 // refreshMarker postpones the expiry of the marker.
 func (m *Member) refreshMarker(now clock.Instant) {
+	if m.recovery.IsMarkerAgeUnknown() {
+		return
+	}
 	lifetime := protocol.MaxValidity
 	if m.options.GetMarkerLifetime != nil {
 		lifetime = min(lifetime, m.options.GetMarkerLifetime())
