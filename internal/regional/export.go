@@ -45,6 +45,7 @@ type exportStream struct {
 	hasFrozenState bool
 
 	destination                   string
+	destinationVersion            uint32
 	sentCount, acknowledgedCount  int
 	progressAt                    clock.Instant
 	isComplete, isDestinationFull bool
@@ -144,6 +145,7 @@ func (r *Replica) receiveImportReply(from string, reply *peerpb.ImportReply) {
 	stream := outgoing.stream
 	// An earlier leader's stream may be the one that completed.
 	stream.isComplete = stream.isComplete || reply.Complete
+	stream.destinationVersion = reply.Version
 	stream.isDestinationFull = stream.isDestinationFull || reply.Full
 	if count := int(reply.ChunkCount); reply.StreamId == r.member.Term() && count > stream.acknowledgedCount {
 		clear(stream.chunks[stream.acknowledgedCount:count])

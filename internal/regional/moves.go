@@ -142,7 +142,7 @@ func (r *Replica) advanceMove(outgoing *outgoingMove, now clock.Instant) {
 	if !table.IsFrozen() {
 		// Waiting for the first copy keeps the freeze short, and shows that the
 		// destination is reachable.
-		if !outgoing.isFreezeQueued && (stream == nil || stream.isDelivered()) && r.isGlobalLeaderReachable(now) {
+		if !outgoing.isFreezeQueued && r.state.MayFreeze(table) && (stream == nil || stream.isDelivered()) && r.isGlobalLeaderReachable(now) {
 			outgoing.isFreezeQueued = true
 			r.queueCommand(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: outgoing.newStep()}})
 		}
@@ -169,6 +169,11 @@ func (r *Replica) queueOutcome(outgoing *outgoingMove, hasTimedOut bool, now clo
 	case outgoing.isOutcomeQueued:
 	case outgoing.isDelivered() && r.isGlobalLeaderReachable(now):
 		outgoing.isOutcomeQueued = true
+		version := r.state.Version()
+		if outgoing.stream != nil {
+			version = outgoing.stream.destinationVersion
+		}
+		outgoing.table.SetDestinationVersion(version)
 		r.queueCommand(&statepb.Command{Kind: &statepb.Command_OwnershipRelease{OwnershipRelease: outgoing.newStep()}})
 	case hasTimedOut:
 		outgoing.isOutcomeQueued = true

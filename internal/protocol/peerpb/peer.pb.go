@@ -2552,7 +2552,9 @@ type ImportReply struct {
 	ChunkCount uint64 `protobuf:"varint,4,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
 	Complete   bool   `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The destination has discarded the table, which exceeds its size limit. Never stored.
-	Full          bool `protobuf:"varint,150,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,150,opt,name=full,proto3" json:"full,omitempty"`
+	// The format version of the destination's log, or 0 from a release before version 5. Never stored.
+	Version       uint32 `protobuf:"varint,151,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2627,6 +2629,13 @@ func (x *ImportReply) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *ImportReply) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // AdminCall carries an operator's request. A member that is not the leader
@@ -2968,7 +2977,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05final\x18\x06 \x01(\bR\x05final\x12\x1f\n" +
 	"\vsource_node\x18\a \x01(\tR\n" +
 	"sourceNode\x12!\n" +
-	"\fsource_group\x18n \x01(\tR\vsourceGroup\"\xb3\x01\n" +
+	"\fsource_group\x18n \x01(\tR\vsourceGroup\"\xce\x01\n" +
 	"\vImportReply\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +
@@ -2976,7 +2985,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vchunk_count\x18\x04 \x01(\x04R\n" +
 	"chunkCount\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x13\n" +
-	"\x04full\x18\x96\x01 \x01(\bR\x04full\"\xa0\x01\n" +
+	"\x04full\x18\x96\x01 \x01(\bR\x04full\x12\x19\n" +
+	"\aversion\x18\x97\x01 \x01(\rR\aversion\"\xa0\x01\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x123\n" +

@@ -125,6 +125,6 @@ func TestImportThatExceedsTheGroupSizeIsDropped(t *testing.T) {
 	records := encodeChanges(t, source.getTable().Capture(), &TableCapture{})
 	chunk := &peerpb.ImportChunk{Namespace: "arriving", MoveId: 2, Data: records, Final: true}
 	destination.apply(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
-	require.Equal(t, &peerpb.ImportReply{Namespace: "arriving", MoveId: 2, Full: true}, destination.importReply)
+	require.Equal(t, &peerpb.ImportReply{Namespace: "arriving", MoveId: 2, Full: true, Version: LatestVersion}, destination.importReply)
 	require.Zero(t, destination.state.capacity.size)
 }

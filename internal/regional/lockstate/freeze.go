@@ -12,7 +12,11 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
-const unfreezeVersion = 3
+const (
+	unfreezeVersion = 3
+	// conditionalDeletionVersion is the first at which every replica reads Move.RequiresNoLocks.
+	conditionalDeletionVersion = 5
+)
 
 // freezeState is a table's replicated progress in its pending move.
 type freezeState struct {
@@ -34,6 +38,11 @@ func (t *Table) HasAbandonedMove() bool {
 	return t.namespace.Move != nil && protocol.MoveID(t.namespace.Move.Id) == t.abandonedMoveID
 }
 
+// MayFreeze is false for a conditional deletion until the log's version lets a freeze check for locks.
+func (s *State) MayFreeze(table *Table) bool {
+	return !table.namespace.Move.GetRequiresNoLocks() || s.version >= conditionalDeletionVersion
+}
+
 // findMovingTable returns the table of step, unless its move has ended.
 func (s *State) findMovingTable(step *statepb.MoveStep) *Table {
 	if table := s.tablesByName[step.Namespace]; table != nil && table.namespace.Move != nil && table.namespace.Move.Id == step.MoveId {
@@ -45,7 +54,7 @@ func (s *State) findMovingTable(step *statepb.MoveStep) *Table {
 func (s *State) freezeTable(step *statepb.MoveStep) {
 	// Guard FREEZE_ONCE: the destination keeps the first frozen table of a move.
 	if table := s.findMovingTable(step); table != nil && !table.IsFrozen() && !table.HasAbandonedMove() {
-		if table.namespace.Move.RequiresNoLocks && table.LockCount() > 0 {
+		if s.version >= conditionalDeletionVersion && table.namespace.Move.RequiresNoLocks && table.LockCount() > 0 {
 			table.abandonedMoveID = protocol.MoveID(table.namespace.Move.Id)
 			return
 		}

@@ -66,3 +66,13 @@ func TestConditionalDeletionFreezesOnlyATableWithoutLocks(t *testing.T) {
 		require.Equal(t, isHeld, f.acquire(2, "other").Status == statusOK)
 	}
 }
+
+func TestConditionalDeletionWaitsForItsFormatVersion(t *testing.T) {
+	f := newFixture(t)
+	f.state.version = conditionalDeletionVersion - 1
+	f.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, RequiresNoLocks: true}})
+	f.acquire(1, "lock")
+	require.False(t, f.state.MayFreeze(f.getTable()))
+	f.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: testMoveStep}})
+	require.True(t, f.getTable().IsFrozen(), "a replica of the previous release freezes its table")
+}

@@ -134,6 +134,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		s.unfreezeTable(kind.Unfreeze, context.Now)
 	case *statepb.Command_ImportChunk:
 		if reply := s.importChunk(kind.ImportChunk); reply != nil && context.Output != nil {
+			reply.Version = s.version
 			context.Output.SendImportReply(kind.ImportChunk.SourceNode, kind.ImportChunk.SourceGroup, reply)
 		}
 	case *statepb.Command_SetLogId:

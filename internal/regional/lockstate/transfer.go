@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// transferTTLVersion is the first global format version at which every replica observes minTransferTTL.
-	transferTTLVersion = 4
+	// transferTTLVersion is the first format version at which every replica of a group observes minTransferTTL.
+	transferTTLVersion = 5
 	// minTransferTTL covers a global commit, the delivery of its directory and a renewal at the next owner, with one latency spike.
 	minTransferTTL = 3 * time.Second
 	// maxRetryDuration is how long the requests for a table that changes owner get STATUS_RETRY. It equals the timeout of a move.
@@ -30,11 +30,17 @@ const (
 type transferTimes struct {
 	// releaseProposedAt is 0 unless this replica proposed the ownership release of the frozen table.
 	releaseProposedAt clock.Instant
+	// destinationVersion is the format version of the next owner's log. It is valid while releaseProposedAt is set.
+	destinationVersion uint32
 	// firstRetryAt is when the first request was rejected since the table last served, or 0.
 	firstRetryAt clock.Instant
 	// importedAt is no earlier than the transfer that delivered the table. It is 0 if there was none.
 	importedAt clock.Instant
 }
+
+// SetDestinationVersion must precede each proposal of an ownership release. The directory's version
+// does not imply the destination's, because init starts a global log at the latest version.
+func (t *Table) SetDestinationVersion(version uint32) { t.destinationVersion = version }
 
 // getEarliestExpiryTime follows every deadline that the previous owner gave to a session after its ownership release.
 func (t *Table) getEarliestExpiryTime(ttl time.Duration, drift clock.Drift) clock.Instant {
@@ -83,7 +89,7 @@ func (s *State) getFrozenValidity(table *Table, c *call) uint32 {
 		return 0
 	}
 	duration, minTTL := clock.FromMilliseconds(s.view.DurationMs), time.Duration(0)
-	if s.view.Version >= transferTTLVersion {
+	if table.destinationVersion >= transferTTLVersion {
 		minTTL = minTransferTTL
 	}
 	for _, id := range c.request.SessionIds {

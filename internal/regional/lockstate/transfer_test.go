@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -52,7 +53,7 @@ func TestFrozenTableRenewsUnlessItIsBeingDeleted(t *testing.T) {
 
 func TestNextOwnerOutlastsRenewalsAfterTheOwnershipRelease(t *testing.T) {
 	for _, test := range []struct {
-		version                         uint32
+		destinationVersion              uint32
 		ttl, duration, expectedDuration time.Duration
 	}{
 		{transferTTLVersion, time.Second, 15 * time.Second, minTransferTTL},
@@ -63,7 +64,8 @@ func TestNextOwnerOutlastsRenewalsAfterTheOwnershipRelease(t *testing.T) {
 		source := newFixture(t)
 		renew := source.holdWithTTL(test.ttl)
 		source.freezeForMove("remote")
-		source.state.view.Version, source.state.view.DurationMs = test.version, clock.ToMilliseconds(test.duration)
+		source.state.view.Version, source.state.view.DurationMs = directory.LatestVersion, clock.ToMilliseconds(test.duration)
+		source.getTable().SetDestinationVersion(test.destinationVersion)
 		destination := source.transferTable()
 
 		source.advanceClock(test.expectedDuration - 100*time.Millisecond)
