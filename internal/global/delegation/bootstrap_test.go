@@ -28,3 +28,14 @@ func TestRestoreKeepsTheRegionOfARemovedHomeGroup(t *testing.T) {
 	saved.Namespaces[2].Group, saved.Namespaces[2].HomeGroup = "c-removed", "c-removed"
 	require.Equal(t, "c", old.initializeAgain(saved, "a", "b", "c").findNamespace("c").HomeGroup)
 }
+
+func TestRestoreAssignsANamespaceThatCannotLeaveItsDrainedRegion(t *testing.T) {
+	old := newStartingFixture(t, "a", "b", "c")
+	old.requireAdminSuccess(`set_failover_regions {name: "c" failover_regions: ["c"]}`)
+	old.requireAdminSuccess(`drain_region {region: "c" draining: true}`)
+	f := old.initializeAgain(old.state.Directory, "a", "b", "c")
+	f.reportRecovery(nil, "a", "b", "c")
+	f.runFor(recoveryWait + 5*time.Second)
+	require.Equal(t, "c", f.findNamespace("c").Group)
+	require.True(t, f.findGroup("c").Draining)
+}

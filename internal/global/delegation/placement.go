@@ -2,6 +2,7 @@ package delegation
 
 import (
 	"cmp"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -38,7 +39,11 @@ func (p *placement) countNamespace(group string) { p.loads[group] += p.namespace
 
 // isAvailable reports whether group can take a namespace with policy now.
 func (p *placement) isAvailable(group *meridianv1.Group, policy meridianv1.Policy) bool {
-	return acceptsNamespaces(group) && p.isRenewing[LeaseID{group.Name, policy}] && !directory.FindLease(group, policy).Revoked
+	return acceptsNamespaces(group) && p.hasRunningLease(group, policy)
+}
+
+func (p *placement) hasRunningLease(group *meridianv1.Group, policy meridianv1.Policy) bool {
+	return p.isRenewing[LeaseID{group.Name, policy}] && !directory.FindLease(group, policy).Revoked
 }
 
 // selectLeastLoaded returns the first group with the lowest load among
@@ -85,6 +90,25 @@ func (p *placement) selectFailoverGroup(namespace *meridianv1.Namespace) string 
 	return p.selectLeastLoaded(p.state.Directory.Groups, isAvailableHome).GetName()
 }
 
+// drainedHomeVersion is the first format version at which a draining home group receives a namespace without an owner.
+const drainedHomeVersion = 4
+
+// selectNewOwner returns the group for a namespace without an owner, or "". A draining
+// home group qualifies if no failover region accepts namespaces, since the drain would leave it there too.
+func (p *placement) selectNewOwner(namespace *meridianv1.Namespace) string {
+	home := directory.FindGroup(p.state.Directory, namespace.HomeGroup)
+	hasCandidate := len(namespace.FailoverRegions) == 0 || slices.ContainsFunc(namespace.FailoverRegions, func(region string) bool {
+		return slices.ContainsFunc(p.state.listGroups(region), acceptsNamespaces)
+	})
+	if hasCandidate || !home.GetDraining() || p.state.Version < drainedHomeVersion {
+		return p.selectFailoverGroup(namespace)
+	}
+	if home.Destroyed || home.Removing || !p.hasRunningLease(home, namespace.Policy) || p.state.checkEpochAvailable(namespace) != nil {
+		return ""
+	}
+	return home.Name
+}
+
 // selectRequestedGroup resolves an operator's region, group name, or both.
 func (p *placement) selectRequestedGroup(region, name string, policy meridianv1.Policy) (string, *Rejection) {
 	if name == "" {
@@ -124,7 +148,7 @@ func (t *transition) assignUnownedNamespaces(renewing []*RenewingLease) {
 		if !needsOwner(namespace) {
 			continue
 		}
-		if group := p.selectFailoverGroup(namespace); group != "" && t.assignEmptyTable(namespace, group) == nil {
+		if group := p.selectNewOwner(namespace); group != "" && t.assignEmptyTable(namespace, group) == nil {
 			p.countNamespace(group)
 		}
 	}

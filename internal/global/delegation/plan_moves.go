@@ -57,7 +57,7 @@ func (p *planner) planNamespaces() {
 	})
 	owners := newPlacement(p.state, p.renewing)
 	if slices.ContainsFunc(p.state.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool {
-		return needsOwner(namespace) && owners.selectFailoverGroup(namespace) != ""
+		return needsOwner(namespace) && owners.selectNewOwner(namespace) != ""
 	}) {
 		p.addCommand(&Command_Assign{&AssignCommand{Renewing: p.renewing}})
 	}
