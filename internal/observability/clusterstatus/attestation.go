@@ -2,6 +2,7 @@ package clusterstatus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,7 +26,9 @@ func AttestStopped(ctx context.Context, source Source, nodes []string) error {
 	calls.SetLimit(maxConcurrentAttestations)
 	for _, request := range requests {
 		calls.Go(func() error {
-			if _, err := source.Admin(ctx, request); err != nil {
+			if _, err := source.Admin(ctx, request); errors.Is(err, clientcore.ErrInvalidArgument) {
+				return fmt.Errorf("the attestation may have reached other nodes, but not %s; if that node or this gateway runs a release before 0.6.0, upgrade it first: %w", request.Node, err)
+			} else if err != nil {
 				return fmt.Errorf("the attestation may have reached other nodes, but not %s, so repeat it: %w", request.Node, err)
 			}
 			return nil
