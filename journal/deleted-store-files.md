@@ -12,3 +12,10 @@ directory and an idle group, so a member also opens each required file once a se
 **Cost.** One `fstat` for each sync.
 
 **Tests.** `TestAppendToADeletedFileFails`, `TestIdleMemberStopsOnceAFileOfItsStoreIsDeleted`.
+
+## Two cases that the first fix got wrong
+
+An independent model-run test of the fix found both.
+
+- Deleting a removed group's subdirectory, just after or before the reload, stopped whole servers. Only an additional group's replica stops now: `TestDeletedStoreOfAnAdditionalGroupStopsOnlyItsReplica`.
+- A directory that was swapped for its copy had all the names. The check also tries the directory's lock, which is free only in a copy: `TestDirectoryThatIsReplacedByItsCopyIsDetected`.

@@ -17,3 +17,11 @@ promises that no replica of the group acknowledges that lease again, also after 
 **Cost.** A stall that outlasts the lease now ends the region's locks.
 
 **Tests.** `TestGroupWithStalledDisksIsTakenOver`, `TestGroupThatCannotCommitIsReportedAsStalled`.
+
+## Two cases that the first fix got wrong
+
+An independent model-run test of the fix found both.
+
+- Under load the timed entry waits for two syncs, so syncs of 6 s put renewals 12 s apart and ended locks. Any commit now permits a renewal: `TestEveryCommitPermitsALeaseRenewal`.
+  Longer syncs still end the lease, because they cannot be told from a stall within the bound for a takeover.
+- A stalled member still named its leader, which silenced two alerts. It names none now. A follower whose own disk works still does, so with one of those only `status` and the group's alert show the stall.

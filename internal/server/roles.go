@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -73,6 +74,11 @@ func (s *Server) reportExit(node string) {
 
 // handleFailure runs on the thread of failed.
 func (s *Server) handleFailure(failed *role, err error) {
+	if failed.group != "" && failed.group != s.node.Group && (errors.Is(err, vfs.ErrDeleted) || errors.Is(err, fs.ErrNotExist)) {
+		failed.loop.Logger().Error("the store of an additional group is gone; reload to start its replica again", "error", err)
+		go s.stopFailedReplica(failed)
+		return
+	}
 	founding, isFounding := errors.AsType[*regional.FoundingError](err)
 	if !isFounding {
 		s.cancel(err)
@@ -83,6 +89,15 @@ func (s *Server) handleFailure(failed *role, err error) {
 			s.logger.Error("cannot create the store of an added group; reload to try again", "replica_group", failed.group, "error", err)
 		}
 	}()
+}
+
+// stopFailedReplica spares the node's other groups, because the last step of a group's removal deletes its store on every server.
+func (s *Server) stopFailedReplica(failed *role) {
+	s.rolesMutex.Lock()
+	defer s.rolesMutex.Unlock()
+	if s.lifetime.Err() == nil && slices.Contains(s.listRoles(), failed) {
+		_ = s.removeReplica(failed) // The store has failed already.
+	}
 }
 
 func (s *Server) foundGroup(empty *role, founding *regional.FoundingError) error {

@@ -6,7 +6,7 @@ func init() {
 		{"snapshot-block-checksum", "consensus/storage/block_checksums.go", "crc32.Checksum(block, castagnoli) != b.checksums[offset/checksumBlockSize]", "block == nil"},
 		{"deleted-store-file", "consensus/replication/member.go", "m.checkStoreFiles(now)", ""},
 		{"handover-to-faster-disk", "consensus/replication/stalls.go", "minHandoverSpeedup*max(", "0*max("},
-		{"stalled-leader-state", "consensus/replication/stalls.go", "m.writer.commitSample.age > stallReportTimeout", "false"},
+		{"stalled-leader-state", "consensus/replication/stalls.go", "m.getCommitDelay() > stallReportTimeout", "false"},
 		{"no-proposal-during-handover", "consensus/raftadapter/node.go", "!n.isSuccessorWriting() && ", ""},
 	}...)
 }

@@ -46,6 +46,7 @@ func TestGroupThatCannotCommitIsReportedAsStalled(t *testing.T) {
 	require.True(t, leader.member.Propose([]byte("x")))
 	g.runFor(6 * time.Second)
 	require.Equal(t, "stalled", leader.member.GetStatus().State)
+	require.Empty(t, leader.member.GetStatus().Leader)
 	require.Equal(t, "stalled", followers[1].member.GetStatus().State)
 
 	followers[1].isDiskStalled = false
@@ -67,4 +68,18 @@ func TestHandoverWithSlowDisksTakesOneTerm(t *testing.T) {
 	}
 	require.True(t, followers[0].member.IsLeader() || followers[1].member.IsLeader())
 	require.Equal(t, term+1, leader.member.Term())
+}
+
+// Under load an entry waits for two syncs, but some entry commits after each.
+func TestEveryCommitPermitsALeaseRenewal(t *testing.T) {
+	const latency = 6 * time.Second
+	g, leader, _ := startGroup(t)
+	for endAt, permittedAt := g.now.Add(5*latency), g.now; g.now < endAt; {
+		require.True(t, leader.member.Propose([]byte("x")))
+		g.runWithSyncLatency(latency, actor.TickInterval)
+		if !leader.member.IsCommitDelayed() {
+			permittedAt = g.now
+		}
+		require.Less(t, g.now.Sub(permittedAt), latency)
+	}
 }

@@ -24,6 +24,9 @@ type commitSample struct {
 	// startedAt is zero once index is committed.
 	startedAt            clock.Instant
 	age, previousLatency time.Duration
+	// advancedAt is when the commit index became commit.
+	commit     raftlog.Index
+	advancedAt clock.Instant
 }
 
 func (m *Member) sampleCommitLatency(now clock.Instant) {
@@ -37,14 +40,22 @@ func (m *Member) sampleCommitLatency(now clock.Instant) {
 			*sample = commitSample{index: sample.index, previousLatency: sample.age}
 		}
 	}
+	if commit := m.node.HardState().Commit; commit != sample.commit {
+		sample.commit, sample.advancedAt = commit, now
+	}
 	if last := m.node.LastPosition().Index; sample.startedAt == 0 && last > sample.index {
 		sample.index, sample.startedAt = last, now
 	}
 }
 
+// getCommitDelay returns how long this leader has had uncommitted entries and committed none.
+func (m *Member) getCommitDelay() time.Duration {
+	return min(m.writer.commitSample.age, m.environment.Now().Sub(m.writer.commitSample.advancedAt))
+}
+
 // IsCommitDelayed reports whether this leader has waited longer than diskStallTimeout for a commit.
 // With disks that are slow but work, it is false again after each commit.
-func (m *Member) IsCommitDelayed() bool { return m.writer.commitSample.age > diskStallTimeout }
+func (m *Member) IsCommitDelayed() bool { return m.getCommitDelay() > diskStallTimeout }
 
 func (m *Member) getWriteAge(now clock.Instant) time.Duration {
 	if !m.IsWriting() {
@@ -62,7 +73,7 @@ func (m *Member) isSlowerThanFollowers(now clock.Instant) bool {
 // isStalled reports whether this leader cannot commit, or this other member cannot write.
 func (m *Member) isStalled() bool {
 	if m.node.Role() == raftadapter.RoleLeader {
-		return m.writer.commitSample.age > stallReportTimeout
+		return m.getCommitDelay() > stallReportTimeout
 	}
 	return m.getWriteAge(m.environment.Now()) > stallReportTimeout
 }

@@ -75,6 +75,9 @@ func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 		AppliedIndex:  uint64(m.node.Applied().Index),
 		SnapshotIndex: uint64(m.snapshots.savedIndex),
 	}
+	if status.State == "stalled" {
+		status.Leader = "" // The alerts take a known leader for one that commits.
+	}
 	for _, node := range m.Membership().Nodes {
 		if findNodeMember(m.Membership(), node, false) != nil {
 			status.Voters = append(status.Voters, node)

@@ -27,7 +27,7 @@ func (f osFile) Sync() error {
 	}
 	var status unix.Stat_t
 	if unix.Fstat(int(f.Fd()), &status) == nil && status.Nlink == 0 {
-		return fmt.Errorf("an open file in %s was deleted", filepath.Dir(f.Name()))
+		return fmt.Errorf("a file in %s %w", filepath.Dir(f.Name()), ErrDeleted)
 	}
 	return nil
 }

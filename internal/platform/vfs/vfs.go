@@ -11,6 +11,9 @@ import (
 // ErrLocked reports a directory that is already locked.
 var ErrLocked = errors.New("directory is locked by another process")
 
+// ErrDeleted reports a file that a restart would not find.
+var ErrDeleted = errors.New("was deleted or moved while in use")
+
 // FS is a file system. Its methods are safe for concurrent use. A missing path
 // gives an error that matches fs.ErrNotExist.
 //

@@ -3,7 +3,9 @@ package httpapi_test
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,5 +26,25 @@ func TestAppliedReloadIsNotReportedAsRejected(t *testing.T) {
 	polltest.WaitUntil(t, testTimeout, func() bool {
 		_, err := worker.Get(t.Context(), &meridianv1.GetRequest{Lock: lockPath})
 		return err != nil
+	})
+}
+
+func TestDeletedStoreOfAnAdditionalGroupStopsOnlyItsReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	edited := *c.config
+	edited.Nodes = slices.Clone(edited.Nodes)
+	edited.Nodes[0].AdditionalGroups = []string{"east-b"}
+	require.NoError(t, c.servers[0].Reload(&edited))
+	require.NoError(t, os.RemoveAll(regional.GetStoreDirectory(&edited.Nodes[0], "east-b")))
+	select {
+	case <-c.servers[0].Failed():
+		t.Fatal("the whole server stopped")
+	case <-time.After(3 * time.Second):
+	}
+	operator := c.connect("operator", 0)
+	polltest.WaitUntil(t, testTimeout, func() bool {
+		_, metrics := operator.sendRequest("/metrics", "")
+		return strings.Contains(metrics, `meridian_raft_term{group="east"`) && !strings.Contains(metrics, `meridian_raft_term{group="east-b"`)
 	})
 }
