@@ -3,6 +3,7 @@ package formats
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -96,16 +97,25 @@ func resetCreationTime(file []byte) []byte {
 	return creationTime.ReplaceAll(checksumField.ReplaceAll(file, nil), []byte(`"created_at": "2026-01-01T00:00:00Z"`))
 }
 
+func readClusterName(t *testing.T, backupPath string) string {
+	file, err := os.ReadFile(backupPath)
+	require.NoError(t, err)
+	var fields struct{ Cluster string }
+	require.NoError(t, json.Unmarshal(file, &fields))
+	return fields.Cluster
+}
+
 func TestBackupsMatchTheReleasedFiles(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup.json")
 	checkFixtures(t, "global", func(t *testing.T, transition *Transition) {
 		released, expected := resetCreationTime(transition.Backup), decodeGlobalState(t, transition.After).Directory
-		require.NoError(t, os.WriteFile(path, released, 0o600))
-		actual, err := backup.Read(path, "")
+		require.NoError(t, os.WriteFile(path, transition.Backup, 0o600))
+		cluster := readClusterName(t, path)
+		actual, err := backup.Read(path, cluster)
 		require.NoError(t, err)
 		require.True(t, expected.EqualVT(actual), "read {%v}, expected {%v}", actual, expected)
 
-		require.NoError(t, backup.Write(path, "", expected))
+		require.NoError(t, backup.Write(path, cluster, expected))
 		written, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.JSONEq(t, string(released), string(resetCreationTime(written)))

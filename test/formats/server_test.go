@@ -124,7 +124,8 @@ func TestVoterOpensTheReleasedDataDirectoryAndBackup(t *testing.T) {
 		require.NoError(t, err)
 		defer voter.Member().Close()
 		voter.Flush()
-		expected, err := backup.Read(filepath.Join(node.fixtureDirectory, "backup.json"), "")
+		backupPath := filepath.Join(node.fixtureDirectory, "backup.json")
+		expected, err := backup.Read(backupPath, readClusterName(t, backupPath))
 		require.NoError(t, err)
 
 		// The namespace "last" was created after the backup.
