@@ -12,6 +12,9 @@ git -C "$formats/../.." archive --prefix source/ "$commit" | tar -x -C "$RECORDI
 cd "$RECORDING_DIRECTORY/source"
 find_package() { find ./internal -type d -name "$1"; }
 backup_package=$(go list "$(find_package backup)")
+# Backups name their cluster from 0.6.0 on.
+cluster_argument=
+if grep -q '^func Write(path, cluster' "$(find_package backup)/backup.go"; then cluster_argument='"fixture",'; fi
 
 # Usage: install_hooks PACKAGE HOOK...
 install_hooks() {
@@ -19,7 +22,7 @@ install_hooks() {
 	directory=$(find_package "$1")
 	sed -i 's/^func (s \*State) Apply(/func (s *State) applyUnrecorded(/' "$directory/state.go"
 	for hook in "$@" recording; do
-		sed "s|HOOKED_PACKAGE|$1|; s|BACKUP_PACKAGE|$backup_package|" "$formats/testdata/hooks/$hook.go.txt" >"$directory/hook_$hook.go"
+		sed "s|HOOKED_PACKAGE|$1|; s|BACKUP_PACKAGE|$backup_package|; s|CLUSTER_ARGUMENT|$cluster_argument|" "$formats/testdata/hooks/$hook.go.txt" >"$directory/hook_$hook.go"
 	done
 }
 install_hooks delegation
