@@ -36,6 +36,9 @@ type connection struct {
 	unreadItems []byte
 	// These flags are for frames above access.InputAllowance.
 	needsReservation, hasReservation, isLargeFrameComplete bool
+	// stallDuration is the time since the last input of such a frame, in nanoseconds.
+	stallDuration    atomic.Int64
+	stopStallMonitor context.CancelFunc
 	// lastFrameAt is the time since Gateway.startedAt, in nanoseconds.
 	lastFrameAt atomic.Int64
 	// nextInTask belongs to the writer of the output queue.

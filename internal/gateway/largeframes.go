@@ -2,6 +2,7 @@ package gateway
 
 // A connection buffers a frame above access.InputAllowance only while it has reserved
 // protocol.MaxFrameSize of its identity's InputBytes. Until then the frame stays in the socket.
+// So do the renewals behind it, so a connection that stalls with a reservation is closed once another waits.
 
 import (
 	"context"
@@ -10,6 +11,12 @@ import (
 
 	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+const (
+	// A frame is stalled after Options.IdleTimeout/stallTimeoutDivisor without input: by default 1 s, or two WAN round trips.
+	stallTimeoutDivisor = 10
+	stallCheckInterval  = 100 * time.Millisecond
 )
 
 var errNeedsReservation = errors.New("the next frame needs a reservation")
@@ -28,6 +35,11 @@ func (c *connection) readFrame() ([]byte, error) {
 		frame, err = c.frames.ReadFrame()
 	}
 	c.isLargeFrameComplete = c.hasReservation && err == nil
+	if c.isLargeFrameComplete {
+		c.stopStallMonitor()
+	} else if c.hasReservation {
+		c.stallDuration.Store(0)
+	}
 	return frame, err
 }
 
@@ -35,6 +47,8 @@ func (c *connection) readFrame() ([]byte, error) {
 func (c *connection) waitForReservation() error {
 	ctx, cancel := context.WithTimeout(c.gateway.lifetime, c.gateway.options.IdleTimeout)
 	defer cancel()
+	c.identity.InputWaiterCount.Add(1)
+	defer c.identity.InputWaiterCount.Add(-1)
 	err := c.identity.InputBytes.Acquire(ctx, protocol.MaxFrameSize)
 	if err == nil {
 		c.useReservation()
@@ -45,11 +59,32 @@ func (c *connection) waitForReservation() error {
 func (c *connection) useReservation() {
 	c.hasReservation, c.needsReservation = true, false
 	c.frames.SetMaxSize(protocol.MaxFrameSize)
+	c.stallDuration.Store(0)
+	ctx, cancel := context.WithCancel(c.gateway.lifetime)
+	c.stopStallMonitor = cancel
+	go c.monitorStall(ctx)
+}
+
+// monitorStall counts ticks instead of reading the clock, so that a pause of this process is not a stall.
+func (c *connection) monitorStall(ctx context.Context) {
+	ticks, stallTimeout := time.Tick(stallCheckInterval), c.gateway.options.IdleTimeout/stallTimeoutDivisor
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if c.stallDuration.Add(int64(stallCheckInterval)) >= int64(stallTimeout) && c.identity.InputWaiterCount.Load() > 0 {
+			c.abort()
+			return
+		}
+	}
 }
 
 // releaseReservation does nothing without a reservation.
 func (c *connection) releaseReservation() {
 	if c.hasReservation {
+		c.stopStallMonitor()
 		c.hasReservation, c.isLargeFrameComplete = false, false
 		c.frames.SetMaxSize(access.InputAllowance)
 		c.identity.InputBytes.Release(protocol.MaxFrameSize)

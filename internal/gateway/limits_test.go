@@ -226,7 +226,7 @@ func TestActionThatCanTakeEffectIsAuditedAsRequested(t *testing.T) {
 
 func TestLargeFrameWaitsForTheInputBudgetOfItsIdentity(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, testTimeout)
+	f := startFixture(t, time.Hour) // No frame reaches the stall timeout.
 	budget, credentials := f.gateway.access.GetIdentity("worker").InputBytes, f.issueCredentials("worker")
 	isAvailable := func(size int64) bool {
 		isAcquired := budget.TryAcquire(size)
@@ -259,4 +259,40 @@ func TestLargeFrameWaitsForTheInputBudgetOfItsIdentity(t *testing.T) {
 		client.writeBytes(frame[len(frame)-1:])
 	}
 	polltest.WaitUntil(t, testTimeout/2, func() bool { return isAvailable(access.MaxInputSize) })
+}
+
+func TestStalledLargeFramesDoNotBlockAnotherConnection(t *testing.T) {
+	t.Parallel()
+	const idleTimeout = 20 * time.Second
+	f := startFixture(t, idleTimeout)
+	budget, credentials := f.gateway.access.GetIdentity("worker").InputBytes, f.issueCredentials("worker")
+	require.True(t, budget.TryAcquire(access.MaxInputSize-2*protocol.MaxFrameSize))
+	large := &meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_GET, Namespace: "orders", Name: strings.Repeat("a", access.InputAllowance)}
+	frame := protocol.AppendFrame(nil, protocol.AppendItem(nil, large))
+	slow, stalled, offset := f.dial(credentials), f.dial(credentials), 1024
+	slow.writeBytes(frame[:offset])
+	stalled.writeBytes(frame[:offset])
+	polltest.WaitUntil(t, testTimeout/2, func() bool {
+		isAcquired := budget.TryAcquire(1)
+		if isAcquired {
+			budget.Release(1)
+		}
+		return !isAcquired
+	})
+
+	waiting, result := f.dial(credentials), make(chan error, 1)
+	require.NoError(t, waiting.conn.SetDeadline(time.Now().Add(idleTimeout/2)))
+	require.NoError(t, slow.conn.SetDeadline(time.Now().Add(idleTimeout)))
+	go func() {
+		_, _ = waiting.conn.Write(frame)
+		_, err := waiting.reader.ReadFrame()
+		result <- err
+	}()
+	for ; len(result) == 0; offset++ {
+		slow.writeBytes(frame[offset : offset+1])
+		time.Sleep(20 * time.Millisecond)
+	}
+	require.NoError(t, <-result)
+	slow.writeBytes(frame[offset:])
+	requireStatus(t, slow.receiveResponse(), meridianv1.Status_STATUS_INVALID_ARGUMENT, "name")
 }

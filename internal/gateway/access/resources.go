@@ -2,6 +2,7 @@ package access
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,6 +33,8 @@ const (
 // Resources counts what the connections of one identity occupy.
 type Resources struct {
 	InputBytes, Reports, CallsWithoutRights *semaphore.Weighted
+	// InputWaiterCount is the number of connections that wait for InputBytes.
+	InputWaiterCount *atomic.Int64
 }
 
 func newResources() Resources {
@@ -39,6 +42,7 @@ func newResources() Resources {
 		InputBytes:         semaphore.NewWeighted(MaxInputSize),
 		Reports:            semaphore.NewWeighted(MaxReportCount),
 		CallsWithoutRights: semaphore.NewWeighted(MaxCallsWithoutRights),
+		InputWaiterCount:   new(atomic.Int64),
 	}
 }
 
