@@ -11,4 +11,4 @@ Independent model-run tests of a regional group and of recorded client histories
 The third needs a tentative state and a timeout for each grant. Every gRPC or HTTP grant from a queue would then need an answer within 440 ms, which starves
 callers on slower links unless they are exempted. Until then, a caller that gives up must call `Cancel`.
 
-**Cost.** A live multi-lock waiter that blocks a free lock loses its position if it misses that probe, or if its connection closes.
+**Cost.** A live multi-lock waiter that blocks a free lock loses its position if it misses that probe, or does not reconnect within 440 ms.

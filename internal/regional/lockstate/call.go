@@ -56,6 +56,9 @@ func (t *Table) applyRequest(c *call) {
 	case meridianv1.Operation_OPERATION_DISCONNECT:
 		if index := t.findSession(c.request.SessionId); index != 0 && t.sessions.get(index).connection == c.route.Connection {
 			t.markDisconnected(index)
+			if t.awaitsReconnection(index) {
+				t.scheduleCheck(index, c.Now)
+			}
 		}
 	default:
 		t.applySessionCommand(c)

@@ -63,7 +63,7 @@ func (t *rules) admitCommand(c *command, connection protocol.ConnectionID) (inde
 		return 0, false
 	}
 	isNew, owner.lastRequestID = owner.lastRequestID == 0, request.Id
-	owner.connection, owner.isDisconnected = connection, false
+	owner.connection, owner.isDisconnected, owner.isUnresponsive = connection, false, false
 	if owner.isStale {
 		t.finalizeTentativeGrants(index)
 	}
@@ -331,7 +331,6 @@ func (t *rules) markDisconnected(index sessionSlot) {
 	record.isDisconnected = true
 	record.notificationCount++
 	t.withdrawTentativeGrants(index)
-	t.skipReservations(index)
 }
 
 // revokeHolder stops the renewals of a lock's holder. The holder may not hear of

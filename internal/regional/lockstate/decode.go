@@ -150,6 +150,7 @@ func (t *Table) loadSession(encoded *statepb.Session) error {
 	record.connection = protocol.ConnectionID(encoded.Connection)
 	record.lastRequestID, record.notificationCount = encoded.LastRequestId, encoded.NotificationCount
 	record.hasEnded, record.isRevoked, record.isDisconnected = encoded.Ended, encoded.Revoked, encoded.Disconnected
+	record.isUnresponsive = encoded.Unresponsive
 	record.isStale, record.firstTentativeToken = encoded.Stale, protocol.Token(encoded.FirstTentativeToken)
 	record.missedLockChecksum, record.promotedAcquireID = encoded.MissedLockChecksum, encoded.PromotedAcquireId
 	t.storeUsedIDs(index, encoded.UsedAcquireIds)

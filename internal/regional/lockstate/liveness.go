@@ -46,8 +46,6 @@ type sessionLiveness struct {
 	// earlyAcquireID is not 0 while that probe is one that preceded a release (probe_early.go).
 	// earlyNotificationCount is that of its tentative grant, or 0.
 	earlyAcquireID, earlyNotificationCount uint64
-	// probedReservation is the last reservation for which the session was probed (reservations.go).
-	probedReservation waiterKey
 	// withdrawalTime is 0 until a scan finds a tentative grant, and again after the session's next command.
 	withdrawalTime clock.Instant
 	// earliestStaleTime is clock.Never while the client may be too slow for probes.
@@ -166,7 +164,8 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 		case context.Now < t.getExpiryTime(index, context.Drift) && record.lockCount+record.waiterCount == 0:
 			t.scheduleIdleCheck(index, context)
 		case context.Now < t.getExpiryTime(index, context.Drift):
-			if t.checkUnexpiredSession(index, context) && (record.waiterCount > 0 || record.firstTentativeToken != 0) && !record.isDisconnected {
+			if t.checkUnexpiredSession(index, context) && (record.waiterCount > 0 || record.firstTentativeToken != 0) &&
+				(!record.isDisconnected || t.awaitsReconnection(index)) {
 				unresponsive = append(unresponsive, index)
 			}
 			if version >= tentativeGrantVersion && t.checkBecameStale(index, context.Now) {
@@ -206,6 +205,9 @@ func (t *Table) checkUnexpiredSession(index sessionSlot, context *Context) (isUn
 		t.startProbeTimeout(index, context.Now) // A renewal or a new term has stopped it.
 		known := &t.liveness[index]
 		known.withdrawalTime = cmp.Or(known.withdrawalTime, context.Now.Add(withdrawalTimeout))
+	}
+	if t.awaitsReconnection(index) {
+		t.startProbeTimeout(index, context.Now)
 	}
 	inactivityTime := t.getInactivityTime(index)
 	if context.Now < inactivityTime {

@@ -94,10 +94,11 @@ func (t *Table) checkBecameStale(index sessionSlot, now clock.Instant) bool {
 // disconnectUnresponsiveSession also asks for a renewal, whose answer tells a client that
 // was only slow to send its acquisitions again.
 func (t *Table) disconnectUnresponsiveSession(index sessionSlot, context *Context) {
-	if known := &t.liveness[index]; known.probeDeadline != 0 {
+	if known := &t.liveness[index]; known.probeDeadline != 0 && !t.sessions.get(index).isDisconnected {
 		known.earliestStaleTime, known.retestDeadline = clock.Never, clock.Never
 	}
 	t.markDisconnected(index)
+	t.markUnresponsive(index)
 	context.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC}
 	t.sendEvent(index, context)
 	t.sendNotifications(context)

@@ -2,6 +2,7 @@ package lockstate
 
 // A free lock is reserved while its first waiter is a multi-lock acquisition that waits for another lock.
 // A reservation is that waiter's turn for the free lock, so it too ends if the waiter is not eligible.
+// A gateway restart closes the connections of live waiters, so those first have one probeTimeout to reconnect.
 
 import "slices"
 
@@ -10,11 +11,30 @@ const reservationCheckVersion = 5
 
 // isBlockingReservation reports whether the waiter reserves a lock for which another acquisition waits.
 func (t *rules) isBlockingReservation(index waiterSlot) bool {
-	awaited := t.locks.get(t.waiters.get(index).lock)
-	return awaited.holder == 0 && awaited.waiters == index && awaited.waiterCount > 1
+	return t.isReservation(index) && t.locks.get(t.waiters.get(index).lock).waiterCount > 1
 }
 
-// skipReservations follows the end of a session's eligibility.
+func (t *rules) isReservation(index waiterSlot) bool {
+	awaited := t.locks.get(t.waiters.get(index).lock)
+	return awaited.holder == 0 && awaited.waiters == index
+}
+
+// awaitsReconnection reports whether the session reserves a lock, and has lost its connection but not yet timed out.
+func (t *rules) awaitsReconnection(sessionIndex sessionSlot) bool {
+	record := t.sessions.get(sessionIndex)
+	if *t.version < reservationCheckVersion || !record.isDisconnected || record.isUnresponsive || record.isRevoked || record.hasEnded {
+		return false
+	}
+	return slices.ContainsFunc(t.listSessionWaiters(sessionIndex), t.isReservation)
+}
+
+// markUnresponsive follows markDisconnected in the leader's Disconnect command.
+func (t *rules) markUnresponsive(sessionIndex sessionSlot) {
+	t.sessions.edit(sessionIndex).isUnresponsive = *t.version >= reservationCheckVersion
+	t.skipReservations(sessionIndex)
+}
+
+// skipReservations follows a session's timeout or revocation.
 func (t *rules) skipReservations(sessionIndex sessionSlot) {
 	if *t.version < reservationCheckVersion {
 		return
@@ -31,7 +51,8 @@ func (t *rules) skipReservations(sessionIndex sessionSlot) {
 
 // skipIneligibleReservation precedes a new acquisition of the lock, and reports whether it has changed any lock.
 func (t *rules) skipIneligibleReservation(index lockSlot) bool {
-	if record := t.locks.get(index); record.holder != 0 || *t.version < reservationCheckVersion || record.waiters == 0 || t.isEligible(record.waiters) {
+	if record := t.locks.get(index); record.holder != 0 || *t.version < reservationCheckVersion || record.waiters == 0 ||
+		t.isEligible(record.waiters) || t.awaitsReconnection(t.waiters.get(record.waiters).session) {
 		return false
 	}
 	t.pendingLocks = append(t.pendingLocks, index)
@@ -46,11 +67,9 @@ func (t *rules) recordReservation(index lockSlot) {
 	}
 }
 
-// probeReservation probes each reservation once, because a live waiter that misses a probe loses its position.
+// probeReservation probes only a stale session, which bounds the rate of probes for a live waiter.
 func (t *Table) probeReservation(key waiterKey, context *Context) {
-	index, known := t.findWaiter(key), &t.liveness[key.session]
-	if index != 0 && known.probedReservation != key && t.sessions.get(key.session).isStale && t.canProbe(index) {
-		known.probedReservation = key
+	if index := t.findWaiter(key); index != 0 && t.sessions.get(key.session).isStale && t.canProbe(index) {
 		t.probeWaiter(key, 0, context)
 	}
 }

@@ -37,9 +37,47 @@ func TestIneligibleWaiterKeepsOnlyAReservationThatBlocksNobody(t *testing.T) {
 			f.acquire(2, "unused", "held")
 			f.acquire(3, "awaited")
 			f.write(&meridianv1.Request{Operation: operation, SessionId: 2, Name: "held"})
+			f.apply(f.advanceClock(0)...)
+			f.apply(f.advanceClock(probeTimeout)...)
+			f.answerProbe(3)
 			require.Equal(t, version == reservationCheckVersion, f.getLock("awaited").Held)
 			require.EqualValues(t, 1, f.getLock("unused").WaiterCount)
 			require.Equal(t, version == reservationCheckVersion, f.write(buildAcquire(3, false, "unused")).Status == statusOK)
 		}
 	}
+}
+
+func TestReservationOutlastsAClosedConnectionForOneProbeTimeout(t *testing.T) {
+	for _, reconnects := range []bool{false, true} {
+		f := newFixture(t)
+		f.acquire(1, "b")
+		f.acquire(2, "a", "b")
+		f.acquire(3, "a")
+		f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_DISCONNECT, SessionId: 2})
+		f.apply(f.advanceClock(0)...)
+		f.apply(f.advanceClock(probeTimeout - 1)...)
+		require.Equal(t, meridianv1.Status_STATUS_QUEUED, f.acquire(4, "a").Status)
+		require.EqualValues(t, 3, f.getLock("a").WaiterCount)
+		if f.acquire(3, "c"); reconnects {
+			f.acquire(2, "d")
+		}
+		f.apply(f.advanceClock(1)...)
+		require.Equal(t, !reconnects, f.getLock("a").SessionId == 3)
+	}
+}
+
+func TestEachContenderProbesAStaleReservation(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "b")
+	f.acquire(2, "a", "b")
+	f.apply(f.advanceClock(staleTimeout + scanInterval)...)
+	f.acquire(3, "a")
+	f.acquire(4, "a")
+	require.Equal(t, 1, f.resyncCount)
+	f.answerProbe(2)
+	f.apply(f.advanceClock(staleTimeout + scanInterval)...)
+	f.acquire(5, "a")
+	f.apply(f.advanceClock(probeTimeout)...)
+	f.answerProbe(3)
+	require.EqualValues(t, 3, f.getLock("a").SessionId)
 }

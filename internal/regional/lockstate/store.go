@@ -29,6 +29,8 @@ type session struct {
 	lockCount, waiterCount  uint32
 	// An ended session holds nothing, though its records may not be reclaimed yet.
 	hasEnded, isRevoked, isDisconnected, isStale bool
+	// isUnresponsive implies isDisconnected, after a timeout and not only a closed connection (reservations.go).
+	isUnresponsive bool
 }
 
 // lock exists while it has a holder or waiters.

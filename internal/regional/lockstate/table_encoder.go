@@ -92,7 +92,7 @@ func (e *TableEncoder) writeSession(writer *recordWriter, index int) {
 		Id: record.id, Nonce: record.nonce, Identity: uint64(record.identity), Connection: uint64(record.connection),
 		Incarnation: record.incarnation, LastRequestId: record.lastRequestID, NotificationCount: record.notificationCount,
 		TtlMs: record.ttlMilliseconds, Label: appendBytes(e.session.Label[:0], cells, record.label),
-		Ended: record.hasEnded, Revoked: record.isRevoked, Disconnected: record.isDisconnected,
+		Ended: record.hasEnded, Revoked: record.isRevoked, Disconnected: record.isDisconnected, Unresponsive: record.isUnresponsive,
 		Stale: record.isStale, FirstTentativeToken: int64(record.firstTentativeToken),
 		MissedLockChecksum: record.missedLockChecksum, PromotedAcquireId: record.promotedAcquireID,
 		UsedAcquireIds: appendBytes(e.session.UsedAcquireIds[:0], cells, record.usedAcquireIDs),

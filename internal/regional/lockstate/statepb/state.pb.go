@@ -903,8 +903,10 @@ type Session struct {
 	// The lock whose queue the session may enter at the front, and the last acquisition that did. From version 3.
 	MissedLockChecksum uint32 `protobuf:"fixed32,62,opt,name=missed_lock_checksum,json=missedLockChecksum,proto3" json:"missed_lock_checksum,omitempty"`
 	PromotedAcquireId  uint64 `protobuf:"varint,63,opt,name=promoted_acquire_id,json=promotedAcquireId,proto3" json:"promoted_acquire_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The leader has disconnected the session after a timeout. From version 5.
+	Unresponsive  bool `protobuf:"varint,64,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -1054,6 +1056,13 @@ func (x *Session) GetPromotedAcquireId() uint64 {
 		return x.PromotedAcquireId
 	}
 	return 0
+}
+
+func (x *Session) GetUnresponsive() bool {
+	if x != nil {
+		return x.Unresponsive
+	}
+	return false
 }
 
 type Lock struct {
@@ -1411,7 +1420,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x0efrozen_move_id\x18\x02 \x01(\x04R\ffrozenMoveId\x12C\n" +
 	"\x0fimport_progress\x18\x03 \x01(\v2\x1a.meridian.peer.ImportReplyR\x0eimportProgress\x12!\n" +
 	"\fmay_unfreeze\x18\x14 \x01(\bR\vmayUnfreeze\x12*\n" +
-	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\xbb\x04\n" +
+	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\xdf\x04\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -1432,7 +1441,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05stale\x18< \x01(\bR\x05stale\x122\n" +
 	"\x15first_tentative_token\x18= \x01(\x03R\x13firstTentativeToken\x120\n" +
 	"\x14missed_lock_checksum\x18> \x01(\aR\x12missedLockChecksum\x12.\n" +
-	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\"\xc5\x02\n" +
+	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\x12\"\n" +
+	"\funresponsive\x18@ \x01(\bR\funresponsive\"\xc5\x02\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +

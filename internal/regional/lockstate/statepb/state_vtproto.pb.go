@@ -387,6 +387,7 @@ func (m *Session) CloneVT() *Session {
 	r.FirstTentativeToken = m.FirstTentativeToken
 	r.MissedLockChecksum = m.MissedLockChecksum
 	r.PromotedAcquireId = m.PromotedAcquireId
+	r.Unresponsive = m.Unresponsive
 	if rhs := m.Label; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1177,6 +1178,9 @@ func (this *Session) EqualVT(that *Session) bool {
 		return false
 	}
 	if this.PromotedAcquireId != that.PromotedAcquireId {
+		return false
+	}
+	if this.Unresponsive != that.Unresponsive {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2231,6 +2235,18 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unresponsive {
+		i--
+		if m.Unresponsive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.PromotedAcquireId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromotedAcquireId))
 		i--
@@ -3073,6 +3089,9 @@ func (m *Session) SizeVT() (n int) {
 	}
 	if m.PromotedAcquireId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PromotedAcquireId))
+	}
+	if m.Unresponsive {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5344,6 +5363,26 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unresponsive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unresponsive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8257,6 +8296,26 @@ func (m *Session) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unresponsive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unresponsive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
