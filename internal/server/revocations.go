@@ -25,8 +25,8 @@ func (s *Server) announceRevocations() {
 }
 
 func (s *Server) receiveRevocations(sender string, list *peerpb.RevocationList) {
-	s.revocations.setSerials(sender, list.Serials)
 	if addedCount := s.credentials.AddRevocations(list.Serials); addedCount > 0 {
 		s.logger.Warn("a peer has a newer revoked.txt, which now applies; copy it to this node", "peer", sender, "missing_count", addedCount)
 	}
+	s.revocations.setSerials(sender, list.Serials) // After AddRevocations, so that a list that revokes sender is never saved.
 }

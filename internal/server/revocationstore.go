@@ -24,7 +24,8 @@ const revocationFileName = "peer-revocations.json"
 
 // revocationStore keeps each peer's latest announcement across restarts. It is safe for concurrent use.
 type revocationStore struct {
-	path string
+	path        string
+	credentials *pki.Credentials
 
 	mutex         sync.Mutex
 	serialsByPeer map[string][]string
@@ -32,7 +33,7 @@ type revocationStore struct {
 
 // loadRevocationStore adds the stored announcements of the configured nodes to credentials.
 func loadRevocationStore(directory string, cfg *config.Config, credentials *pki.Credentials) (*revocationStore, error) {
-	store := &revocationStore{path: filepath.Join(directory, revocationFileName), serialsByPeer: map[string][]string{}}
+	store := &revocationStore{path: filepath.Join(directory, revocationFileName), credentials: credentials, serialsByPeer: map[string][]string{}}
 	var stored map[string][]string
 	data, err := os.ReadFile(store.path)
 	if err == nil {
@@ -61,9 +62,11 @@ func (s *revocationStore) setSerials(peer string, serials []string) {
 	s.serialsByPeer[strings.Clone(peer)] = sorted
 }
 
+// copySerials first deletes the lists of revoked peers, which cannot connect to withdraw them.
 func (s *revocationStore) copySerials() map[string][]string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.serialsByPeer, func(peer string, _ []string) bool { return s.credentials.IsNodeRevoked(peer) })
 	return maps.Clone(s.serialsByPeer)
 }
 

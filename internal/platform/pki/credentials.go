@@ -27,6 +27,8 @@ type Credentials struct {
 	revocations revocationList
 	// peers has a *trustedPeer for each certificate that was passed to WatchPeer.
 	peers sync.Map
+	// chainsByNode has the last []*x509.Certificate that WatchPeer accepted for each node name.
+	chainsByNode sync.Map
 }
 
 // keyMaterial is one consistent version of the three files.

@@ -29,6 +29,9 @@ func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func(
 	if err := c.verifyPeer(state.PeerCertificates); err != nil {
 		return nil, err
 	}
+	if leaf := state.PeerCertificates[0]; isNodeCertificate(leaf) {
+		c.chainsByNode.Store(leaf.Subject.CommonName, state.PeerCertificates)
+	}
 	peer := &trustedPeer{chain: state.PeerCertificates}
 	peer.lifetime, peer.cancel = context.WithCancel(context.Background())
 	// The key is the signed part, so the entries are bounded by the certificates issued.
@@ -40,6 +43,12 @@ func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func(
 		removeConnection()
 		return stopWatching()
 	}, nil
+}
+
+// IsNodeRevoked reports whether the certificate of the last accepted connection with node has since been revoked.
+func (c *Credentials) IsNodeRevoked(node string) bool {
+	chain, isKnown := c.chainsByNode.Load(node)
+	return isKnown && c.revocations.checkChain(chain.([]*x509.Certificate)) != nil
 }
 
 // RecheckPeers closes the watched connections whose certificate is revoked, has

@@ -16,10 +16,7 @@ import (
 	"github.com/cinderholt/meridian/internal/testutil/polltest"
 )
 
-// An operator has copied revoked.txt only to the voter.
-func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
+func (c *cluster) restartVoterWithOwnTLSDirectory(t *testing.T) (directory string) {
 	shared, edited := c.config, *c.config
 	edited.TLS.Directory = t.TempDir()
 	voter := shared.Nodes[voterIndex].Name
@@ -30,6 +27,30 @@ func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
 	c.config = &edited
 	c.startNode(voterIndex)
 	c.config = shared
+	return edited.TLS.Directory
+}
+
+func TestListOfARevokedPeerIsNotStored(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	voterDirectory := c.restartVoterWithOwnTLSDirectory(t)
+	voter := c.config.Nodes[voterIndex].Name
+	for _, name := range []string{"worker", voter} {
+		serial, err := pki.ReadSerial(c.config.TLS.Directory, name)
+		require.NoError(t, err)
+		require.NoError(t, pki.RevokeCertificate(voterDirectory, serial, name))
+		polltest.WaitUntil(t, testTimeout, func() bool {
+			stored, err := os.ReadFile(filepath.Join(c.config.Nodes[0].DataDirectory, "peer-revocations.json"))
+			return err == nil && strings.Contains(string(stored), `"`+voter+`"`) == (name != voter)
+		})
+	}
+}
+
+// An operator has copied revoked.txt only to the voter.
+func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	shared, voterDirectory := c.config, c.restartVoterWithOwnTLSDirectory(t)
 
 	isAccepted := func(api *caller) bool {
 		_, err := api.Get(t.Context(), &meridianv1.GetRequest{Lock: lockPath})
@@ -39,7 +60,7 @@ func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
 	require.True(t, isAccepted(worker))
 	serial, err := pki.ReadSerial(shared.TLS.Directory, "worker")
 	require.NoError(t, err)
-	require.NoError(t, pki.RevokeCertificate(edited.TLS.Directory, serial, "worker"))
+	require.NoError(t, pki.RevokeCertificate(voterDirectory, serial, "worker"))
 	isOnlyWorkerRejected := func() bool { return isAccepted(operator) && !isAccepted(worker) }
 	polltest.WaitUntil(t, testTimeout, isOnlyWorkerRejected)
 	restartOnceStored := func(isListed bool) {
@@ -59,7 +80,7 @@ func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
 	}
 	polltest.WaitUntil(t, testTimeout, isOnlyWorkerRejected)
 
-	require.NoError(t, os.Remove(pki.GetRevocationPath(edited.TLS.Directory)))
+	require.NoError(t, os.Remove(pki.GetRevocationPath(voterDirectory)))
 	restartOnceStored(false)
 	polltest.WaitUntil(t, testTimeout, func() bool { return isAccepted(worker) })
 }
