@@ -17,6 +17,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/consensus/recovery"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -191,7 +192,10 @@ func TestNoAttestationReplacesAMajorityOfTheConfiguredNodes(t *testing.T) {
 		cli.runCommand("attest", "disk-current", node, "--role", "replica", "--confirm", node)
 	}
 	cli.runCommand("attest", "stopped", strings.Join(removed, ","), "--confirm", strings.Join(removed, ","))
-	require.Empty(t, cli.getStatus().Groups[0].Leader)
+	// A recovery that accepted the attestations would elect a leader shortly after MissingMemberTimeout.
+	for deadline := time.Now().Add(3 * recovery.MissingMemberTimeout); time.Now().Before(deadline); time.Sleep(time.Second) {
+		require.Empty(t, cli.getStatus().Groups[0].Leader)
+	}
 	require.NoError(t, c.RemoveNodes(c.ctx, removed...))
 	c.requireSuccessor(gateway, path, previous)
 }
