@@ -49,6 +49,7 @@ type probe struct {
 type volume struct {
 	Name                  string
 	PersistentVolumeClaim struct{ ClaimName string }
+	HostPath              struct{ Path string }
 	Projected             struct {
 		Sources []struct{ ConfigMap, Secret *projection }
 	}
@@ -88,9 +89,13 @@ func (r *podRunner) listGateways() string {
 func (r *podRunner) mountVolumes(target pod) map[string]string {
 	directories := map[string]string{}
 	for _, mounted := range target.Spec.Volumes {
-		directory := filepath.Join(r.directory, target.Metadata.UID[:8], mounted.Name)
+		directory := filepath.Join(r.directory, target.Metadata.Name, mounted.Name)
 		if claim := mounted.PersistentVolumeClaim.ClaimName; claim != "" {
 			directory = filepath.Join(r.directory, claim)
+		} else if mounted.HostPath.Path != "" {
+			directory = filepath.Join(r.directory, target.Spec.NodeName, mounted.Name)
+		} else if len(mounted.Projected.Sources) == 0 { // An emptyDir is not shared with a later pod of the same name.
+			directory = filepath.Join(r.directory, target.Metadata.UID[:8], mounted.Name)
 		}
 		require.NoError(r.t, os.MkdirAll(directory, 0o700))
 		directories[mounted.Name] = directory
@@ -155,8 +160,8 @@ func (r *podRunner) newPodCommand(target pod, arguments []string, environment ..
 	}
 	for _, mount := range target.Spec.Containers[0].VolumeMounts {
 		replacements = append(replacements, mount.MountPath, directories[mount.Name])
-		// The configuration file finds its data directory through this link.
-		link := filepath.Join(r.directory, target.Metadata.UID[:8], "root", mount.MountPath)
+		// The configuration file finds its data directory through this link. A marker's name depends on that path.
+		link := filepath.Join(r.directory, target.Metadata.Name, "root", mount.MountPath)
 		require.NoError(r.t, errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.RemoveAll(link), os.Symlink(directories[mount.Name], link)))
 	}
 	replacer := strings.NewReplacer(replacements...)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -18,10 +19,14 @@ import (
 )
 
 const (
-	serverCount    = 5
-	installCommand = "helm install us-east chart --set image=meridian:test --set-file config=meridian.toml --set initialize=cluster,markerHostPath="
+	serverCount           = 5
+	defaultInstallCommand = "helm install us-east chart --set image=meridian:test --set-file config=meridian.toml --set initialize=cluster"
+	// installCommand satisfies the restricted Pod Security Standard.
+	installCommand = defaultInstallCommand + ",markerHostPath="
 	upgradeCommand = "helm upgrade us-east chart --reuse-values "
 )
+
+var tokenPattern = regexp.MustCompile(`\d{19}`)
 
 // release follows docs/operating/kubernetes.md.
 type release struct {
@@ -36,17 +41,27 @@ func TestHelmChart(t *testing.T) {
 	r.prepareFiles()
 	r.checkInvalidValues()
 	r.checkVariants()
-	r.initializeVolumes()
+	r.initializeVolumes(installCommand)
 	r.startServers()
 	r.checkPlacement()
-	holder := startProcess(t, r.newClientCommand("settlement", "elect", "--wait-for-availability", "--ttl=15s", "settlement-us-east/leader", "blue"))
-	holder.waitUntil(t, func(t *assert.CollectT) { require.Regexp(t, `\d{19}`, readFile(t, holder.logPath)) })
+	holder := r.startHolder()
 	r.evictPod()
 	r.replaceLostDisk()
 	r.checkAgentAndReload()
 	holder.terminate(t)
 
 	r.checkInitCannotRunAgain()
+}
+
+// startHolder returns once the process has printed its token.
+func (r *release) startHolder() *process {
+	holder := startProcess(r.t, r.newClientCommand("settlement", "elect", "--wait-for-availability", "--ttl=15s", "settlement-us-east/leader", "blue"))
+	holder.waitUntil(r.t, func(t *assert.CollectT) { require.Regexp(t, tokenPattern, readFile(t, holder.logPath)) })
+	return holder
+}
+
+func (r *release) allowHostPaths() {
+	r.runCommand("kubectl label namespace meridian --overwrite pod-security.kubernetes.io/enforce=privileged")
 }
 
 func (r *release) checkInitCannotRunAgain() {
@@ -89,7 +104,7 @@ func (r *release) prepareFiles() {
 
 func (r *release) checkInvalidValues() {
 	r.requireRejection("replicas", installCommand+" --set replicas=3")
-	r.requireRejection(`forbids markerHostPath ("/dev/shm")`, strings.TrimSuffix(installCommand, ",markerHostPath="))
+	r.requireRejection(`forbids markerHostPath ("/dev/shm")`, defaultInstallCommand)
 	for _, test := range []struct{ oldText, newText, expectedMessage string }{
 		{`"us-east-2"`, `"us-east-9"`, `config has no node "us-east-2"`},
 		{"/var/lib/meridian", "/data", `data_directory ("/data") of node "us-east-1" must be "/var/lib/meridian"`},
@@ -118,8 +133,8 @@ func (r *release) checkVariants() {
 	}
 }
 
-func (r *release) initializeVolumes() {
-	r.runCommand(installCommand)
+func (r *release) initializeVolumes(commandLine string) {
+	r.runCommand(commandLine)
 	r.requireRejection("us-east-1-init has not succeeded", upgradeCommand+"--set initialize=")
 	for _, job := range r.waitForPods("component=init", serverCount) {
 		runCommand(r.t, r.newPodCommand(job, job.Spec.Containers[0].Args, devcluster.FirstStartVariable+"=1"))
@@ -196,7 +211,7 @@ func (r *release) checkAgentAndReload() {
 	generation := r.runCommand(getGeneration)
 	require.Error(r.t, r.newClientCommand("reports", "status").Run())
 	r.editConfig("meridian.toml", `"monitoring"`, `"reports"`)
-	r.runCommand("kubectl label namespace meridian --overwrite pod-security.kubernetes.io/enforce=privileged")
+	r.allowHostPaths()
 	r.runCommand(fmt.Sprint(upgradeCommand, "--set-file config=meridian.toml --set agents.settlement.secret=us-east-certs,agents.settlement.groupID=", os.Getegid()))
 	require.Equal(r.t, generation, r.runCommand(getGeneration), "a change of the access rules must restart no server")
 	for _, server := range r.pods {

@@ -1,0 +1,61 @@
+package deploy
+
+import (
+	"fmt"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestHelmDefaultsKeepALockWhenEveryPodIsRecreated(t *testing.T) {
+	t.Parallel()
+	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
+	r.prepareFiles()
+	r.allowHostPaths()
+	r.initializeVolumes(defaultInstallCommand)
+	r.startServers()
+	r.bindVolumesToMachines()
+	holder := r.startHolder()
+	token := tokenPattern.FindString(readFile(t, holder.logPath))
+
+	r.recreateServers()
+	var state []byte
+	waitUntil(t, func(t *assert.CollectT) {
+		var err error
+		state, err = r.newClientCommand("settlement", "get", "settlement-us-east/leader").CombinedOutput()
+		require.NoError(t, err, "%s", state)
+	})
+	require.Contains(t, string(state), token)
+	holder.terminate(t)
+	require.Equal(t, "/dev/shm", r.runCommand("kubectl get pod us-east-1 --output jsonpath={.spec.volumes[*].hostPath.path}"), "a reboot must erase the markers")
+}
+
+// bindVolumesToMachines gives each server's volume the node affinity of a local disk.
+// Otherwise the scheduler may start a new pod on another machine, which lacks its markers.
+func (r *release) bindVolumesToMachines() {
+	const patchFormat = `{"spec":{"nodeAffinity":{"required":{"nodeSelectorTerms":[{"matchExpressions":[{"key":"kubernetes.io/hostname","operator":"In","values":[%q]}]}]}}}}`
+	for _, server := range r.pods {
+		volumeName := r.runCommand("kubectl get persistentvolumeclaim --output jsonpath={.spec.volumeName} data-" + server.Metadata.Name)
+		r.runCommand(fmt.Sprintf("kubectl patch persistentvolume %s --patch "+patchFormat, volumeName, server.Spec.NodeName))
+	}
+}
+
+// recreateServers kills the old processes only once the new pods are scheduled,
+// so that the latency of the control plane does not count against a session's TTL.
+func (r *release) recreateServers() {
+	r.runCommand("kubectl delete pods --selector app.kubernetes.io/component=server --force")
+	r.pods = r.waitForPods("component=server", serverCount)
+	var commands []*exec.Cmd
+	for _, server := range r.pods {
+		commands = append(commands, r.newPodCommand(server, server.Spec.Containers[0].Args))
+	}
+	for _, server := range r.processes {
+		require.NoError(r.t, server.Process.Kill())
+		<-server.exited
+	}
+	for index, command := range commands {
+		r.processes[index] = startProcess(r.t, command)
+	}
+}
