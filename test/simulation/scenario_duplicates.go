@@ -18,6 +18,7 @@ var directedDuplicates = []Scenario{
 	{"two-superseded-replicas", func(s *simulation) { s.runSupersededReplicas(2) }},
 	{"copies-on-unknown-machines", runCopiesOnUnknownMachines},
 	{"undone-migration", runUndoneMigration},
+	{"undone-group-migration", runUndoneGroupMigration},
 	{"undone-upgrade-migration", runUndoneUpgradeMigration},
 	{"images-before-replacement", runImagesBeforeReplacement},
 }
@@ -136,10 +137,19 @@ func runCopiesOnUnknownMachines(s *simulation) {
 	s.requireHeld(held)
 }
 
-// runUndoneMigration moves group a to other machines for one grant. Its first machines then start again, with their markers.
+// runUndoneMigration moves the cluster to other machines for one grant. Its first machines then start again, with their markers.
 //
 // Expected: the next grant starts after that one has ended, and has a higher token.
 func runUndoneMigration(s *simulation) {
+	s.startPinnedScript(3)
+	s.undoMigration(s.nodes)
+	s.holdLock("b", scriptDuration)
+}
+
+// runUndoneGroupMigration moves only group a, so the voters keep their record of the other machines' history.
+//
+// Expected: the same.
+func runUndoneGroupMigration(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{"pinned"}
 	s.startScript()
@@ -147,7 +157,7 @@ func runUndoneMigration(s *simulation) {
 	s.holdLock("b", scriptDuration)
 }
 
-// runUndoneUpgradeMigration is runUndoneMigration for the whole cluster, with first machines that last ran release 0.5.0.
+// runUndoneUpgradeMigration is runUndoneMigration with first machines that last ran release 0.5.0.
 //
 // Expected: the same.
 func runUndoneUpgradeMigration(s *simulation) {
