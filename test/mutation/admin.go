@@ -4,9 +4,9 @@ func init() {
 	const tickets = "consensus/replication/tickets.go"
 	safetyMutations = append(safetyMutations, []mutation{
 		{"ticket-single-use", tickets, "delete(m.tickets, call.Ticket)", "issued.isProposed = false"},
-		{"ticket-at-client", "client/clientcore/admin.go", "action.admin.Ticket = true, 0", "action.admin.Ticket = false, 0"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
+		{"ticket-at-client", "client/clientcore/admin.go", "action.admin.Ticket = true, 0", "action.admin.Ticket = false, 0"},
 		{"ticket-term", tickets, "issued.term != m.Term() ||", ""},
 		{"ticket-lifetime", tickets, "m.environment.Now() >= issued.expiresAt", "false"},
 		{"ticket-proposed", tickets, "return !issued.isProposed", "return true"},

@@ -18,6 +18,9 @@ func listTestPackages(file string) []string {
 	if slices.Contains(replicationPackages, directory) {
 		return replicationPackages
 	}
+	if directory == "./internal/global/delegation" { // The voter's tests cover the rules that it calls.
+		return []string{directory, "./internal/global"}
+	}
 	return []string{directory}
 }
 
