@@ -361,15 +361,18 @@ func (s *simulation) requireReturnKeepsLock(held *grant) {
 // runCompletePowerFailure lets every machine return, and changes the global leader during the wait.
 //
 // Expected: the first grant comes within 30 s, without an operator.
-func runCompletePowerFailure(s *simulation) { s.runPowerFailure(0) }
+func runCompletePowerFailure(s *simulation) { s.runPowerFailure(0, true, checkLiveness) }
 
 // runPowerFailureWithMachinesDown leaves one machine of each region down.
 //
 // Expected: the first grant comes within 30 s of one attestation, and the machines' return costs no lock.
-func runPowerFailureWithMachinesDown(s *simulation) { s.runPowerFailure(3) }
+func runPowerFailureWithMachinesDown(s *simulation) { s.runPowerFailure(3, false, checkLiveness) }
 
-// runPowerFailure uses the default timing.
-func (s *simulation) runPowerFailure(missingCount int) {
+// LeaderChangeAfterAttestation is an expected failure: runPowerFailureWithMachinesDown with a change of the global leader during the wait.
+var LeaderChangeAfterAttestation = Scenario{"leader-change-after-attestation", func(s *simulation) { s.runPowerFailure(3, true, CheckKnownIssue) }}
+
+// runPowerFailure uses the default timing. A late first grant violates durationCheck, after all other checks have passed.
+func (s *simulation) runPowerFailure(missingCount int, changesLeader bool, durationCheck string) {
 	const maxTimeOnServerClocks = 30 * time.Second
 	s.configureScript(3, 3, 3)
 	s.timing, s.needsWallClocks, s.hasSeparateVoters, s.votersPerRegion = config.DefaultTiming(), true, false, 3
@@ -389,12 +392,15 @@ func (s *simulation) runPowerFailure(missingCount int) {
 		s.expectNoLeader(s.global)
 		s.attestStopped(missingNodes...)
 		startedAt = s.now
-	} else {
+		s.runFor(15 * time.Second)
+	}
+	if changesLeader {
 		s.global.findLeader().node.kill(s.now)
 	}
 	held := s.holdLock("a", scriptDuration)
-	if elapsed := s.now - startedAt; float64(elapsed)*float64(1-s.timing.MaxClockDrift) > float64(maxTimeOnServerClocks) {
-		s.failCheck(checkLiveness, "the first grant came %s after the power failure", elapsed)
-	}
+	elapsed := s.now - startedAt
 	s.requireReturnKeepsLock(held)
+	if float64(elapsed)*float64(1-s.timing.MaxClockDrift) > float64(maxTimeOnServerClocks) {
+		s.failCheck(durationCheck, "the first grant came %s after the power failure or the attestation", elapsed)
+	}
 }
