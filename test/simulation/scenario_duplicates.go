@@ -142,7 +142,7 @@ func runCopiesOnUnknownMachines(s *simulation) {
 // Expected: the next grant starts after that one has ended, and has a higher token.
 func runUndoneMigration(s *simulation) {
 	s.startPinnedScript(3)
-	s.undoMigration(s.nodes)
+	s.requireHeld(s.undoMigration(s.nodes))
 	s.holdLock("b", scriptDuration)
 }
 
