@@ -18,4 +18,5 @@ Independent model-run readings and tests left these unsettled. The runs used 4 c
 | A wrong wall clock blocks a recovery | With one of three voters an hour off, it took 27 s. With another missing too, it waited until 2 s after the correction, and `status` advised checking the clocks. Trusting the slow clock could repeat tokens. Not run: a second recovery within 20 s |
 
 Not run: a force-deleted pod; a corrupt snapshot in the global group; old voters behind flapping links; stalls with one cut link and node faults;
+lost grants, lost sessions and a gateway stall in overloaded benchmarks of earlier builds;
 moves that abort under spikes on all links; a missing takeover during another region's node faults; an unexplained exit of the agent.
