@@ -16,3 +16,5 @@ Test: `TestCommandSurvivesReductionOfDelegationDuration`.
 An independent model-run test of the fix found both. A raised duration reached the directory before the grant's validity, so the margin grew too early; it now grows only
 once half of the new TTL remains. A waiter that was granted after a reduction started with the old margin; it now reads the directory first.
 The tests are `TestCommandSurvivesRestorationOfDelegationDuration` and `TestWaiterSurvivesAnEarlierReductionOfDelegationDuration`.
+
+A test of that correction found two more. The raised TTL reached the watchdog with the previous deadline (`TestRaisedTTLArrivesWithItsDeadline`), and reading the directory needed a global majority; it now uses the gateway's copy.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
@@ -14,8 +15,10 @@ const ttlChecksPerTTL = 12
 // readEffectiveTTL returns ttl, limited to the delegation duration, or else previous. An operator
 // can lower that duration below a live session's TTL, and no renewal is valid for longer.
 func readEffectiveTTL(ctx context.Context, call *invocation, grant *client.Grant, ttl, previous time.Duration) time.Duration {
-	current, err := readDirectory(ctx, call)
-	limited := min(ttl, clock.FromMilliseconds(current.GetDurationMs()))
+	// The gateway's copy needs no global majority.
+	read := &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}}
+	response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: read})
+	limited := min(ttl, clock.FromMilliseconds(response.GetDirectory().GetDurationMs()))
 	// The directory has a raised duration before the grant's validity does.
 	if err != nil || limited == 0 || limited > previous && grant.Remaining() < limited/2 {
 		return previous

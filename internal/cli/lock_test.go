@@ -118,8 +118,11 @@ func TestCommandSurvivesReductionOfDelegationDuration(t *testing.T) {
 // The grant has just more than a quarter of the TTL left, so the command starts.
 func TestWaiterSurvivesAnEarlierReductionOfDelegationDuration(t *testing.T) {
 	t.Parallel()
-	runCommandLine(t, func(_ *meridianv1.Request, response *meridianv1.Response) {
+	runCommandLine(t, func(request *meridianv1.Request, response *meridianv1.Response) {
 		response.ValidityMs, response.Admin = 5600, &meridianv1.AdminResponse{Directory: &meridianv1.Directory{DurationMs: 7000}}
+		if read := request.Admin.GetGetDirectory(); read != nil && !read.Cached {
+			response.Status = meridianv1.Status_STATUS_UNAVAILABLE // There is no global majority.
+		}
 	}, "lock --ttl 20s ns/a -- sleep 2", 0)
 }
 

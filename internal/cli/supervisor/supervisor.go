@@ -149,6 +149,7 @@ func superviseWatchdog(options Options, reaper *os.Process, terminal *terminal, 
 			_ = reaper.Signal(unix.SIGCONT)
 			extendDeadline()
 		case current.TTL = <-options.TTLChanges:
+			extendDeadline()
 			_ = encoder.Encode(current)
 		case <-lost:
 			lost = nil
