@@ -8,7 +8,7 @@ before it stops its worker, which again left two working leaders.
 
 Now a campaign receives exactly one cancellation, for a handover too. In Python 3.11 the elector notes the `wait_for` in which the task is suspended, and
 cancels again only if that call has returned its inner future's outcome. It does the same for the tasks that the canceled campaign cancels and then awaits.
-A task that the application cancels without awaiting it is not covered.
+A task that the application cancels without awaiting it is not covered. [A later fix](python-cancellation-discarded-by-libraries.md) covers other libraries.
 
 The cost is that in 3.11 the client reads private attributes of asyncio, and runs a callback after each step of a campaign's cleanup.
 

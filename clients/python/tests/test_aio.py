@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import time
 
 import pytest
@@ -58,6 +59,119 @@ def test_suspend_ends_the_grant_before_its_timer(run_with_client, path, monkeypa
         await ended.wait()
 
     run_with_client(run_scenario)
+
+
+def test_lost_campaign_is_canceled_until_it_returns(run_with_client, path):
+    async def run_scenario(client):
+        has_returned = asyncio.Event()
+
+        async def run_campaign(campaign):
+            await campaign.wait_for_leadership()
+            time.sleep(1)  # noqa: ASYNC251
+            try:
+                with contextlib.suppress(asyncio.CancelledError):
+                    await has_returned.wait()
+                await has_returned.wait()
+            finally:
+                has_returned.set()
+
+        await client.start_elector(meridian.ElectorConfig(path, ["a"], label="worker", ttl=1), run_campaign)
+        await asyncio.wait_for(has_returned.wait(), TIMEOUT)
+
+    run_with_client(run_scenario)
+
+
+async def run_in_child_of_task_group(work):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(work())
+
+
+async def run_in_child_of_gather(work):
+    await asyncio.gather(work(), asyncio.Event().wait())
+
+
+@pytest.fixture
+def run_lost_term(run_with_client, path):
+    """Returns a function that runs work in a term, lets the grant expire, and waits until every call of work ends."""
+
+    def run_term(work, runners=(), *, is_handover=False, **options):
+        async def run_scenario(client):
+            has_started, exits = asyncio.Event(), asyncio.Semaphore(0)
+
+            async def run_work():
+                has_started.set()
+                try:
+                    await work()
+                finally:
+                    exits.release()
+
+            async def run_campaign(campaign):
+                await campaign.wait_for_leadership()
+                if not has_started.is_set():
+                    await (asyncio.gather(*(run(run_work) for run in runners)) if runners else run_work())
+
+            config = meridian.ElectorConfig(path, ["a"], label="worker", ttl=2, **options)
+            elector = await client.start_elector(config, run_campaign)
+            await asyncio.wait_for(has_started.wait(), TIMEOUT)
+            if is_handover:
+                await elector.set_elections(["b"])
+            await asyncio.sleep(0.1)
+            time.sleep(config.ttl)  # noqa: ASYNC251
+            async with asyncio.timeout(TIMEOUT):
+                for _ in range(len(runners) or 1):
+                    await exits.acquire()
+
+        run_with_client(run_scenario)
+
+    return run_term
+
+
+def test_children_of_lost_campaign_are_canceled_again_and_finish_a_long_cleanup(run_lost_term):
+    cleanup_count = 0
+
+    async def work():
+        nonlocal cleanup_count
+        try:
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.Event().wait()
+            task = asyncio.current_task()
+            assert task
+            task.uncancel()
+            await asyncio.sleep(2 * TIMEOUT)
+        finally:
+            await asyncio.sleep(2.5)  # Longer than CANCELLATION_INTERVAL.
+            cleanup_count += 1
+
+    run_lost_term(work, [run_in_child_of_task_group, run_in_child_of_gather])
+    assert cleanup_count == 2
+
+
+async def drain_after_cancellation():
+    try:
+        await asyncio.Event().wait()
+    finally:
+        await asyncio.sleep(2 * TIMEOUT)
+
+
+def test_handover_cleanup_is_canceled_at_shutdown_timeout_after_a_loss(run_lost_term):
+    run_lost_term(drain_after_cancellation, is_handover=True, shutdown_timeout=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cleanup is not canceled before shutdown_timeout")
+def test_handover_cleanup_stops_at_a_loss(run_lost_term):
+    write_count = 0
+
+    async def work():
+        nonlocal write_count
+        try:
+            await asyncio.Event().wait()
+        finally:
+            for _ in range(30):
+                await asyncio.sleep(0.1)
+                write_count += 1
+
+    run_lost_term(work, is_handover=True)
+    assert write_count < 30
 
 
 def test_lost_campaign_stops_in_wait_for_and_finishes_its_cleanup(run_with_client, path):

@@ -79,7 +79,7 @@ class Campaign:
 async def run_on_thread(
     thread: LoopThread, starts: asyncio.Semaphore, run_campaign: Callable[[Campaign], None], campaign: aio.Campaign
 ) -> None:
-    """Turns the elector's one cancellation into a request to stop, and waits for run_campaign to return."""
+    """Turns the elector's cancellations into a request to stop, and waits for run_campaign to return."""
     stop_requested = Latch()
     async with starts:
         await asyncio.sleep(0)
@@ -88,12 +88,15 @@ async def run_on_thread(
         )
     with contextlib.suppress(asyncio.CancelledError):
         await asyncio.wait([outcome])
-    try:
+    with contextlib.suppress(asyncio.CancelledError):
         async with starts:
             await asyncio.sleep(0)
-    finally:
-        stop_requested.set()
-    await asyncio.wait([outcome])
+    stop_requested.set()
+    while not outcome.done():
+        if thread.is_exiting:  # The client is closed, so it can no longer release the election.
+            return
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.wait([outcome])
     if isinstance(error := outcome.result(), Exception):
         raise error
     if isinstance(error, BaseException) and not isinstance(error, SystemExit):

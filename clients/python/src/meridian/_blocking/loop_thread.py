@@ -40,6 +40,10 @@ class LoopThread:
         self._thread = threading.Thread(target=self._run_loop, name="meridian", daemon=True)
         self._thread.start()
 
+    @property
+    def is_exiting(self) -> bool:
+        return self._stop_requested.is_set()
+
     def run_coroutine(
         self, start: Callable[[], Awaitable[Result]], discard: Callable[[Result], object] | None = None
     ) -> Result:

@@ -2,13 +2,18 @@
 
 import asyncio
 import copy
-from typing import Protocol
+from typing import Any, Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
-from meridian._elector.cancellation import cancel_task
+from meridian._elector.cancellation import cancel_task, list_canceled_tasks, repeat_cancellation
 from meridian._fork import ForkDetector, create_fork_error
+from meridian._log import log_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
+
+CANCELLATION_INTERVAL = 2.0
+"""Shorter than the time between a term's deadline and the next term, at the default TTL."""
+CLEANUP_POLL_INTERVAL = 0.25
 
 
 class CampaignOwner(Protocol):
@@ -19,7 +24,7 @@ class CampaignOwner(Protocol):
 class CampaignState:
     """The elector's side of a campaign. It lasts until the callback has returned and a revoked grant is released."""
 
-    def __init__(self, owner: CampaignOwner, election: str) -> None:
+    def __init__(self, owner: CampaignOwner, election: str, cleanup_timeout: float) -> None:
         self.election = election
         self.grant: Grant | None = None
         """Set once the work has started."""
@@ -29,7 +34,7 @@ class CampaignState:
         self.revocation_deadline: asyncio.Future[None] | None = None
         """Completes at the last deadline of a revoked grant."""
         self.callback_task: asyncio.Task[None] | None = None
-        self._owner = owner
+        self._owner, self._cleanup_timeout = owner, cleanup_timeout
         self._acquisition: asyncio.Task[None] | None = None
         self._fork_detector = ForkDetector()
 
@@ -67,7 +72,7 @@ class CampaignState:
             self.revocation_deadline = loop.create_future()
             self.revocation_deadline.add_done_callback(lambda _: self._start_release())
             loop.call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.revocation_deadline.set_result, None)
-            self.request_stop(_create_revocation_error())
+            self._stop_lost_term(_create_revocation_error())
 
     def release_grant(self) -> None:
         if not self.is_revoked:
@@ -87,8 +92,34 @@ class CampaignState:
             self._owner.report_change()
 
     def _handle_grant_end(self, cause: MeridianError) -> None:
-        self.request_stop(cause)
+        if not self.is_revoked:
+            self._stop_lost_term(cause)
         self._owner.report_change()
+
+    def _stop_lost_term(self, cause: MeridianError) -> None:
+        """Cancels the callback until it returns, because TaskGroup and other libraries can discard a cancellation."""
+        has_logged = False
+
+        def schedule_check(task: asyncio.Task[Any], elapsed: float, delay: float) -> None:
+            # elapsed sums the delays, so that a pause of the process does not consume cleanup_timeout.
+            task.get_loop().call_later(delay, check_task, task, elapsed + delay)
+
+        def check_task(task: asyncio.Task[Any], elapsed: float) -> None:
+            nonlocal has_logged
+            if task.done():
+                return
+            is_overdue = elapsed >= self._cleanup_timeout
+            if is_overdue and not has_logged:
+                has_logged = True
+                log_error("The lost campaign for election %r has exceeded shutdown_timeout", self.election, error=cause)
+            has_canceled = repeat_cancellation(task, abort_cleanup=is_overdue)
+            schedule_check(task, elapsed, CANCELLATION_INTERVAL if has_canceled else CLEANUP_POLL_INTERVAL)
+
+        self.request_stop(cause)
+        if self.callback_task and not self.callback_task.done():
+            # A child of gather that discards its cancellation can outlast the callback.
+            for task in {self.callback_task, *list_canceled_tasks(self.callback_task)}:
+                schedule_check(task, 0, CANCELLATION_INTERVAL)
 
 
 class Leadership:

@@ -1,7 +1,7 @@
-"""Delivering exactly one cancellation to a task.
+"""Canceling a task that may discard a cancellation, without aborting its cleanup.
 
-In Python 3.11, asyncio.wait_for discards a cancellation if its inner future is done. Repeating every cancellation
-would abort cleanup, so only a discarded one is repeated. The private attributes of asyncio are read only in 3.11.
+In Python 3.11, asyncio.wait_for discards a cancellation if its inner future is done; cancel_task repeats that one at
+once. repeat_cancellation covers any other cause. asyncio has no public interface for the tasks that a task awaits.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ from typing import Any
 from weakref import WeakSet
 
 CAN_DISCARD_CANCELLATIONS = sys.version_info < (3, 12)
+FRAME_OWNER_TYPES = (CoroutineType, AsyncGeneratorType, GeneratorType)
 
 _followed_tasks: WeakSet[asyncio.Task[Any]] = WeakSet()
 _tasks_with_scheduled_check: WeakSet[asyncio.Task[Any]] = WeakSet()
@@ -22,6 +23,63 @@ def cancel_task(task: asyncio.Task[Any]) -> None:
     """Also covers the tasks that task cancels and awaits in turn, as gather and TaskGroup do."""
     if task.cancel() and CAN_DISCARD_CANCELLATIONS:
         _track_cancellation(task)
+
+
+def repeat_cancellation(task: asyncio.Task[Any], *, abort_cleanup: bool) -> bool:
+    """Cancels task and the canceled tasks that it awaits, and returns whether it has canceled any.
+
+    Unless abort_cleanup is set, it skips a task that is handling an exception or awaits one that is.
+    """
+    targets = [
+        target
+        for target in {task, *list_canceled_tasks(task)}
+        if abort_cleanup or not any(map(_is_handling_exception, _list_task_tree(target)))
+    ]
+    for target in targets:
+        cancel_task(target)
+    return bool(targets)
+
+
+def list_canceled_tasks(root: asyncio.Task[Any]) -> set[asyncio.Task[Any]]:
+    """Returns the unfinished tasks in the tree of root that have been canceled."""
+    tasks = _list_task_tree(root)
+    canceled = {task for task in tasks if task.cancelling()}
+    for task in tasks:
+        group = _read_local(task, asyncio.TaskGroup.__aexit__, "self")
+        if getattr(group, "_aborting", False):  # A child may have reset its count with uncancel.
+            canceled.update(getattr(group, "_tasks", ()))
+    return canceled & tasks
+
+
+def _list_task_tree(root: asyncio.Task[Any]) -> set[asyncio.Task[Any]]:
+    """Returns root and the tasks that it awaits, directly or indirectly, except for finished ones."""
+    visited: set[asyncio.Future[Any]] = set()
+    pending: list[object] = [root]
+    while pending:
+        future = pending.pop()
+        if isinstance(future, asyncio.Future) and not future.done() and future not in visited:
+            visited.add(future)
+            pending.extend(getattr(future, "_children", ()))  # Those of gather.
+            if isinstance(future, asyncio.Task):
+                pending.extend(_list_awaited_futures(future))
+    return {future for future in visited if isinstance(future, asyncio.Task)}
+
+
+def _list_awaited_futures(task: asyncio.Task[Any]) -> list[object]:
+    group_tasks = getattr(_read_local(task, asyncio.TaskGroup.__aexit__, "self"), "_tasks", ())
+    waited_tasks = _read_local(task, asyncio.wait, "fs") or ()
+    return [getattr(task, "_fut_waiter", None), _read_local(task, asyncio.wait_for, "fut"), *group_tasks, *waited_tasks]
+
+
+def _is_handling_exception(task: asyncio.Task[Any]) -> bool:
+    """Returns whether an exception has led task into the except, finally or __aexit__ in which it is suspended."""
+    awaitable: object = task.get_coro()
+    while awaitable is not None:
+        # In CPython, the last referent of a coroutine or generator is the exception that it is handling, if any.
+        if type(awaitable) in FRAME_OWNER_TYPES and isinstance(gc.get_referents(awaitable)[-1], BaseException):
+            return True
+        awaitable = _get_awaited(awaitable)
+    return False
 
 
 def _track_cancellation(future: object) -> None:
@@ -47,9 +105,7 @@ def _follow_task(task: asyncio.Task[Any]) -> None:
     if task.done():
         return
     waiter = getattr(task, "_fut_waiter", None)
-    group_tasks = getattr(_read_local(task, asyncio.TaskGroup.__aexit__, "self"), "_tasks", ())
-    waited_tasks = _read_local(task, asyncio.wait, "fs") or ()
-    for child in (waiter, _read_local(task, asyncio.wait_for, "fut"), *group_tasks, *waited_tasks):
+    for child in _list_awaited_futures(task):
         _track_cancellation(child)
     if waiter is None:
         task.get_loop().call_soon(_follow_task, task)
@@ -90,6 +146,4 @@ def _get_awaited(awaitable: object) -> object:
             return getattr(awaitable, attribute)
     # The wrappers that __anext__ and __await__ return have no attribute for their target.
     targets = gc.get_referents(awaitable)
-    return next(
-        (target for target in targets if type(target) in (CoroutineType, AsyncGeneratorType, GeneratorType)), None
-    )
+    return next((target for target in targets if type(target) in FRAME_OWNER_TYPES), None)

@@ -137,7 +137,7 @@ class ElectorState:
         async def run_callback() -> None:
             await self._callback(Campaign(campaign))
 
-        campaign = self._campaigns[election] = CampaignState(self, election)
+        campaign = self._campaigns[election] = CampaignState(self, election, self._config.shutdown_timeout)
         campaign.callback_task = asyncio.create_task(run_callback())
         campaign.callback_task.add_done_callback(lambda outcome: self._finish_campaign(campaign, outcome))
 
