@@ -11,3 +11,6 @@ Independent model-run tests of the global tier and of recovery found three cases
 The last case is open. The witnesses cannot simply acknowledge, because the owner's side has no majority of voters without the witnesses. The witnesses and the other side may therefore have committed and confirmed a takeover, before the witnesses'
 disks were restored. The owner's side would see the same disks and messages, and a renewal would give two holders. That takes a lapse of the owner's lease. An owner whose lease
 has never lapsed could be renewed, but it would have to prove that in each request, which is a new protocol, and was not tried.
+
+The second case stays open if most voters reboot too, because the global recovery outlasts the lease, or if a machine stays down in each region, whose group then awaits an attestation.
+`TestLockSurvivesRebootsOfAllOtherRegionsWithTheirVoters` is the expected failure.

@@ -24,3 +24,6 @@ If the outcome of a move stays unknown for longer than max(TTL, 3 s), holders st
 
 **Tests.** `TestFrozenTableRenewsUnlessItIsBeingDeleted`, `TestNextOwnerOutlastsRenewalsAfterTheOwnershipRelease`, `TestResyncEndsTheWaitForAnEarlierPoll`,
 `TestWaiterGetsAFullProbeTimeoutAfterAnUnfreezeOrAnElection`, and `renew_frozen_session` in `spec/delegation.pml`.
+
+**Open.** The delayed forced release has already taken effect, so its retry reports "not held" if the holder closes its session meanwhile. Rejecting it beforehand would make
+a logged entry depend on a local clock. `TestForcedReleaseAfterAMoveReportsSuccess` is the expected failure.

@@ -47,3 +47,23 @@ func TestLockSurvivesASplitAtTheEndOfAMove(t *testing.T) {
 func TestDelaySpikeKeepsTheOrderOfWaiters(t *testing.T) {
 	expectSimulatedFailure(t, simulation.WaiterBehindDelaySpike)
 }
+
+func TestUndoneMigrationOfASoleReplicaGivesOneHolder(t *testing.T) {
+	expectSimulatedFailure(t, simulation.UndoneMigrationOfSoleReplica)
+}
+
+func TestForcedReleaseAfterAMoveReportsSuccess(t *testing.T) {
+	expectSimulatedFailure(t, simulation.ForcedReleaseAfterMove)
+}
+
+func TestRegionServesAfterALongStopOfItsPeerDuringASplit(t *testing.T) {
+	expectSimulatedFailure(t, simulation.LongStopDuringSplit)
+}
+
+func TestLockSurvivesRebootsOfAllOtherRegionsWithTheirVoters(t *testing.T) {
+	expectSimulatedFailure(t, simulation.RebootedPeersWithVoters)
+}
+
+func TestRecoveryNeedsNoRepeatedAttestation(t *testing.T) {
+	expectSimulatedFailure(t, simulation.ExpiredAttestation)
+}

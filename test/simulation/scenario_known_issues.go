@@ -17,7 +17,11 @@ var (
 	SplitAtOwnershipRelease       = Scenario{"split-at-ownership-release", runSplitAtOwnershipRelease}
 	WaiterBehindDelaySpike        = Scenario{"waiter-behind-delay-spike", runWaiterBehindDelaySpike}
 
-	KnownIssues = []Scenario{RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, TakeoverBesideStalledGroup, PartialPowerFailure, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike}
+	KnownIssues = []Scenario{
+		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, PartialPowerFailure, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
+		UndoneMigrationOfSoleReplica, LongStopDuringSplit, RebootedPeersWithVoters, ForcedReleaseAfterMove, ExpiredAttestation,
+		TakeoverBesideStalledGroup, LeaderChangeAfterAttestation,
+	}
 )
 
 // startDefaultTimingScript starts regionCount regions, each with three machines that have every role.

@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/consensus/recovery"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// These scenarios are elements of KnownIssues that concern restarts and moves.
+var (
+	UndoneMigrationOfSoleReplica = Scenario{"undone-migration-of-sole-replica", runUndoneMigrationOfSoleReplica}
+	LongStopDuringSplit          = Scenario{"long-stop-during-split", runLongStopDuringSplit}
+	RebootedPeersWithVoters      = Scenario{"rebooted-peers-with-voters", runRebootedPeersWithVoters}
+	ForcedReleaseAfterMove       = Scenario{"forced-release-after-move", runForcedReleaseAfterMove}
+	ExpiredAttestation           = Scenario{"expired-attestation", runExpiredAttestation}
+)
+
+// runUndoneMigrationOfSoleReplica is runUndoneUpgradeMigration for a group of one replica.
+//
+// Expected: the next grant starts after the previous one has ended, and has a higher token.
+func runUndoneMigrationOfSoleReplica(s *simulation) {
+	s.startPinnedScript(1)
+	held := s.undoMigration(s.nodes)
+	s.removeMarkerExpiry()
+	s.discardGrantHistory()
+	if next := s.holdLock("b", scriptDuration); held.Deadline() != 0 || next.Token() <= held.Token() {
+		s.failCheck(CheckKnownIssue, "%s overlaps %s, or has no higher token", next, held)
+	}
+}
+
+// runLongStopDuringSplit cuts off regions a and b together, and stops two replicas of b until their markers have expired.
+//
+// Expected: region a grants again once they run.
+func runLongStopDuringSplit(s *simulation) {
+	s.configureScript(1, 3, 1, 1, 1)
+	s.startScript()
+	s.isolateNodes(s.selectRegion("a").with(s.selectRegion("b")))
+	s.waitForPromiseExpiry()
+	s.releaseLock(s.holdLock("a", scriptDuration))
+	for _, n := range s.groups[1].nodes[1:] {
+		n.kill(s.now + protocol.MaxValidity)
+	}
+	s.runFor(protocol.MaxValidity)
+	waiter := s.addWaiter("a")
+	s.runFor(time.Minute)
+	s.finishKnownIssue(waiter.grant != nil, "region a granted nothing within 1 min of the restart of the replicas of b")
+}
+
+// runRebootedPeersWithVoters reboots every machine outside the owner's region, and so a majority of the voters.
+//
+// Expected: the holder keeps the lock.
+func runRebootedPeersWithVoters(s *simulation) {
+	s.startDefaultTimingScript(3)
+	held := s.holdLock("a", probeTTL)
+	s.rebootNodes(s.selectNodes(s.selectRegion("b").with(s.selectRegion("c")).contains)...)
+	s.runFor(2 * s.timing.DelegationDuration)
+	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the reboots", held)
+}
+
+// runForcedReleaseAfterMove forces the release of a lock with a TTL of 1 s just after a move. The holder then closes its session.
+//
+// Expected: the forced release, which was applied first, reports success.
+func runForcedReleaseAfterMove(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.startScript()
+	held := s.holdLock("b", time.Second)
+	s.startMove("b")
+	s.waitForOwner("b")
+	s.runFor(time.Second / 2)
+	s.requireHeld(held)
+	var outcome error
+	held.client.runStep(func() {
+		history := s.getHistory(held.Namespace)
+		history.forcedHolders = append(history.forcedHolders, held.holderName)
+		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Namespace: held.Namespace, Name: held.Name, Token: held.Token()}
+		held.client.sendQuery(request, func(_ *clientcore.Query, err error) { outcome = err })
+	})
+	s.runFor(100 * time.Millisecond)
+	held.client.runStep(func() { held.client.sessions[0].Close(held.client.trackCall(func(error) {})) })
+	s.runFor(scriptDuration)
+	s.finishKnownIssue(outcome == nil, "the forced release of %s returned: %v", held, outcome)
+}
+
+// runExpiredAttestation leaves region c and one machine of a down after a power failure. The operator
+// attests the machine as stopped, and the region as destroyed once that attestation has expired.
+//
+// Expected: region a grants again without a third attestation.
+func runExpiredAttestation(s *simulation) {
+	s.configureScript(3, 3, 3)
+	s.needsWallClocks, s.hasSeparateVoters, s.votersPerRegion = true, false, 3
+	s.startScript()
+	s.holdLock("a", scriptDuration)
+	for _, n := range s.nodes {
+		n.wallClockError = 0
+	}
+	stopped := s.groups[0].nodes[2]
+	for _, n := range append(s.listRegionNodes("c"), stopped) {
+		n.cutPower(time.Hour)
+	}
+	s.rebootNodes(s.nodes...)
+	s.moveOperator("b")
+	s.runFor(15 * time.Second)
+	s.attestStopped(append(s.listRegionNodes("c"), stopped)...)
+	s.runFor(recovery.AttestationLifetime * 3 / 2)
+	s.attestDestroyed(&meridianv1.AttestDestroyed{Region: "c"})
+	waiter := s.addWaiter("b")
+	if s.runFor(time.Minute); waiter.grant == nil {
+		s.attestStopped(stopped)
+		s.waitForGrant(waiter)
+		s.failCheck(CheckKnownIssue, "region a granted only after the attestation of %s was repeated", stopped.Name)
+	}
+}
