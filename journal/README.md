@@ -120,38 +120,66 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 
 ## Bugs of 0.5.0
 
+- [Restarts elsewhere stopped a healthy region](acceptors-after-restarts.md)
+- [A namespace was deleted without a `requested` audit line](action-audited-as-prepared.md)
 - [One process's listings cost its neighbor behind the agent its locks](agent-neighbor-delayed-renewals.md)
+- [A rejected attestation advised a useless repetition](attestation-during-an-upgrade.md)
 - [Log readers that stall or exit](blocked-service-logs.md)
 - [Calls to a frozen namespace never returned](calls-to-a-frozen-namespace.md)
 - [Clients accepted revoked gateways](clients-forget-revocations.md)
 - [The command of `meridian lock` worked under the next grant](command-kill-depends-on-nothing.md)
+- [An oversized compressed request got a retryable error](compressed-request-limit.md)
 - [Corrupt snapshots in transfers](corrupt-snapshot-transfers.md)
+- [A leader change hid a crashed election set](crashed-set-forgotten.md)
 - [`init` accepted a damaged or foreign backup](damaged-backup.md)
 - [A damaged store of another member](damaged-foreign-store.md)
+- [A cut link while the best relays are down](dead-relay-candidates.md)
+- [Dead and abandoned waiters blocked locks](dead-waiters-block-locks.md)
 - [Store files that are deleted under a running node](deleted-store-files.md)
 - [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
+- [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
+- [Membership commands succeeded too early](early-membership-success.md)
 - [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
 - [Dead or abandoned work kept its election](elections-held-by-dead-work.md)
 - [A closed or expired session took its lock again](ended-sessions-revive.md)
 - [A role with no right on the fence stopped all fenced writes](fence-stopped-by-another-role.md)
 - [The fences failed on ordinary PostgreSQL set-ups](fences-on-ordinary-postgres-setups.md)
+- [Floods outside flow control ended other identities' locks](floods-outside-flow-control.md)
+- [`group remove` dropped acceptors that a takeover still needed](group-removal-drops-acceptors.md)
 - [The Helm chart stopped a second server, and rejected a large backup](helm-rollout-with-a-pod-down.md)
 - [Planned moves ended live holders](holders-lost-in-moves.md)
+- [One HTTP instance ended the locks of its identity's others](http-renewal-reserve.md)
+- [Hung preparations left small sets without a leader](hung-preparations-in-small-sets.md)
 - [Hung preparations left elections without a leader](hung-preparations.md)
 - [Intermediates that expired without an alert](intermediate-expiry.md)
 - [Invalid arguments left requests that were repeated indefinitely](invalid-names-leak-cancellations.md)
+- [A blocked log kept a Java election held](java-blocked-log.md)
+- [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
+- [Java's interruption of a lost campaign waited for the application's stages](java-interruption-behind-stages.md)
+- [A Java client never reconnected after its thread limit](java-reconnect-at-thread-limit.md)
+- [A stack overflow in `isValid()` ended every grant of a Java client](java-stack-overflow.md)
+- [Java leaders were told of a loss late, or never](java-stop-notices.md)
 - [A replica that never caught up](lagging-replicas.md)
 - [Watches named former leaders as current](late-watches-not-stale.md)
+- [A global election restarts the wait after an attestation](leader-change-after-an-attestation.md)
+- [Where Meridian promises less than its requirements](limits-of-the-promises.md)
 - [A list change discarded the Go elector's standbys](list-change-discards-standbys.md)
 - [Live clients lost their locks](live-clients-lose-locks.md)
+- [Tests that excused too much](loosened-tests.md)
 - [A lowered drift bound that did not apply](lowered-clock-drift.md)
 - [Undoing a migration gave two holders](marker-expiry.md)
+- [Undoing a migration from 0.5.0 gave two holders](markers-without-expiry.md)
 - [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
+- [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)
+- [A multi-lock waiter that froze after one probe blocked a free lock](multi-lock-waiter-frozen-after-probe.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
 - [A reload that was applied, but logged as ignored](partly-failed-reload.md)
+- [An HTTP/1.1 client that had exited kept its locks](pipelined-wait-after-exit.md)
 - [An election poll could name another identity's session](poll-names-foreign-session.md)
 - [A prefix watch never started on a slow link](prefix-watch-never-starts.md)
+- [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
+- [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
 - [A forked asyncio child freed its parent's locks](python-fork-closes-parent-session.md)
 - [The blocking Python client hung in signal handlers and forked children](python-signal-handler-deadlock.md)
 - [Python campaigns outlived their terms](python-stop-notices.md)
@@ -163,20 +191,32 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Rejected revocations, resignations and tries took effect](rejected-election-calls-take-effect.md)
 - [A rejected list change ended terms](rejected-list-change.md)
 - [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)
+- [A long-lived gRPC or HTTP session exhausted its gateways' request IDs](request-id-blocks.md)
+- [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
 - [A restore that omits members of the backup](restore-with-omitted-members.md)
+- [A restored drain left a namespace without an owner](restored-drain-left-no-owner.md)
 - [One gateway pause turned release on exit off for good](return-to-the-agent.md)
+- [`election-set revoke --to` let another instance lead](revocation-ignores-successor.md)
 - [Serial numbers of several issuers](revocation-issuers.md)
 - [A leader change dropped a revocation, or prolonged a forced release](revocations-across-leader-changes.md)
+- [A restarted node accepted a revoked certificate](revocations-across-restarts.md)
 - [Revoked certificates that still acted at a server](revoked-connections.md)
 - [Calls waited indefinitely when every gateway was revoked](revoked-gateways-not-reported.md)
+- [Two procedures of the runbook could not be completed](runbook-rebuild-and-region-removal.md)
 - [A restore lost a drain and a home region](settings-lost-in-a-restore.md)
 - [Pods deleted each other's markers, and had none by default](shared-marker-directory.md)
 - [A move just after a recovery got few tokens](short-range-after-recovery.md)
 - [A shorter delegation duration terminated every command under `meridian lock`](shorter-delegation-ended-commands.md)
+- [A shutdown freed a revoked election before its deadline](shutdown-frees-revoked-election.md)
+- [One late poll stopped a leaving leader before its successor had prepared](shutdown-with-late-successor.md)
 - [Old images gave two holders](silent-nodes-in-recovery.md)
 - [Elections on slow disks](slow-disk-elections.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
+- [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)
+- [Stalled large frames made a healthy client lose its locks](stalled-large-frames.md)
 - [Groups that cannot commit](stalled-majority.md)
+- [`status` and the alerts missed outages](status-and-alerts-miss-outages.md)
+- [`status` missed a cut that has no relay](status-misses-cut.md)
 - [Replica stores from another founding](stores-of-other-foundings.md)
 - [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
 - [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
@@ -184,5 +224,8 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A rebuilt node and its old process gave two holders](two-processes-with-one-name.md)
 - [A TypeScript prefix watch reported a former leader as current](typescript-late-prefix-update.md)
 - [A reentrant close kept a TypeScript client's locks](typescript-reentrant-close.md)
+- [An identity without rights filled a node's memory and disk](unbounded-input.md)
+- [A node stayed excluded after its revocation was undone](undone-revocation-excludes-node.md)
 - [A copied volume in a container gave two holders](unknown-machine-identity.md)
+- [Suspected bugs that were tried on the real programs](unsettled-reports.md)
 - [Untrue answers to operators and HTTP callers](untrue-answers.md)
