@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func TestNewProcessGroupEndsWithAllOfItsSupervisors(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	hasEnded := true
 	for index := 0; index < attemptCount && hasEnded; index++ {
-		hasEnded = c.runLockedScript(fmt.Sprint("us-east/job-", index), 1024, `sleep 1; setsid --fork --wait sh -c "$kill_supervisors; exec cat"`)
+		hasEnded = c.runLockedScript(fmt.Sprint("us-east/job-", index), 1024, `sleep 1; setsid --fork --wait sh -c "$stop_supervisors; exec cat"`)
 	}
 	expectFailure(t, hasEnded, "the command has ended when its lock is granted again")
 }
@@ -28,16 +29,16 @@ func TestNewProcessGroupEndsWithAllOfItsSupervisors(t *testing.T) {
 func TestGroupsBeyondTheDescriptorLimitEndWithAllOfTheirSupervisors(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	hasEnded := c.runLockedScript("us-east/job", 64, `for _ in {1..40}; do setsid cat <&0 & done; sleep 3; eval "$kill_supervisors"`)
+	hasEnded := c.runLockedScript("us-east/job", 64, `for _ in {1..40}; do setsid cat <&0 & done; sleep 3; eval "$stop_supervisors"`)
 	expectFailure(t, hasEnded, "the command has ended when its lock is granted again")
 }
 
 // runLockedScript runs script under `meridian lock`, and reports whether its processes have ended before the
-// next grant of path. The script must execute $kill_supervisors.
+// next grant of path. The script must execute $stop_supervisors, after which this function kills them.
 func (c *testCluster) runLockedScript(path string, descriptorLimit int, script string) (hasEnded bool) {
 	const prologue = `read -r _ _ _ reaper _ </proc/$PPID/stat; read -r _ _ _ supervisor _ </proc/$reaper/stat
 		[[ /proc/$supervisor/exe -ef $0 ]] || exit 1
-		kill_supervisors="echo started; kill -STOP $supervisor $reaper $PPID; kill -KILL $PPID $reaper $supervisor"; `
+		stop_supervisors="kill -STOP $PPID $reaper $supervisor; echo $PPID $reaper $supervisor"; `
 	command := exec.CommandContext(c.ctx, "prlimit", fmt.Sprint("--nofile=", descriptorLimit), meridianBinary, "lock", path, "--", "bash", "-c", prologue+script, meridianBinary)
 	command.Env = c.newCommand().Env
 	_, err := command.StdinPipe()
@@ -46,8 +47,12 @@ func (c *testCluster) runLockedScript(path string, descriptorLimit int, script s
 	require.NoError(c.t, err)
 	require.NoError(c.t, command.Start())
 	defer func() { _ = command.Wait() }() // Closes the input of cat.
-	_, err = fmt.Fscanf(output, "started\n")
+	var watchdog, reaper, supervisor int
+	_, err = fmt.Fscanln(output, &watchdog, &reaper, &supervisor)
 	require.NoError(c.t, err)
+	for _, processID := range []int{watchdog, reaper, supervisor} {
+		require.NoError(c.t, syscall.Kill(processID, syscall.SIGKILL))
+	}
 
 	c.acquireLock(path)
 	require.NoError(c.t, output.(*os.File).SetReadDeadline(time.Now().Add(time.Second)))
