@@ -184,7 +184,7 @@ def test_lost_campaign_stops_in_wait_for_and_finishes_its_cleanup(run_with_clien
             time.sleep(1)  # noqa: ASYNC251
             try:
                 while time.monotonic() < deadline:
-                    await asyncio.wait_for(asyncio.Lock().acquire(), TIMEOUT)
+                    await asyncio.wait_for(asyncio.create_task(asyncio.Lock().acquire()), TIMEOUT)
             finally:
                 await asyncio.sleep(1)
                 has_cleaned_up.set()

@@ -67,7 +67,7 @@ def test_work_is_canceled_exactly_once_at_every_step(run_work):
             running_count += 1
             try:
                 while not is_over:
-                    await asyncio.wait_for(run_steps(operation_step_count), TIMEOUT)
+                    await asyncio.wait_for(asyncio.create_task(run_steps(operation_step_count)), TIMEOUT)
             finally:
                 for step_count in range(3):
                     await asyncio.wait_for(run_steps(step_count), TIMEOUT)
