@@ -19,3 +19,5 @@ An independent model-run test of the fix found both.
 
 - Deleting a removed group's subdirectory, just after or before the reload, stopped whole servers. Only an additional group's replica stops now: `TestDeletedStoreOfAnAdditionalGroupStopsOnlyItsReplica`.
 - A directory that was swapped for its copy had all the names. The check also tries the directory's lock, which is free only in a copy: `TestDirectoryThatIsReplacedByItsCopyIsDetected`.
+
+A test of that correction found that the stopped replica left `/readyz` at 200. A configured group without a running replica is not ready now: `TestStoppedReplicaOfAnAdditionalGroupIsNotReady`.

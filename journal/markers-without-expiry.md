@@ -7,7 +7,7 @@ Ignoring these markers was rejected, because an upgrade of a group of one or two
 
 Cost: upgrading a majority of a group at once counts as a reboot, and drops its locks.
 
-Open, for machines that last ran 0.5.0 and have not rebooted: a sole replica needs no confirmation (`TestUndoneMigrationOfASoleReplicaGivesOneHolder`). A process that still has the old history,
+Open, for machines that last ran 0.5.0 and have not rebooted: a sole replica needs no confirmation (`TestUndoneMigrationOfASoleReplicaGivesOneHolder`). Nor does a sole voter, which lowered tokens on real processes. Counting its start as a reboot was not tried. A process that still has the old history,
 because it runs 0.5.0 or never stopped, confirms the marker.
 
 Tests: the scenario `undone-upgrade-migration`, `TestMarkersWithoutExpiryDoNotConfirmEachOther` and `TestMarkerOfUnknownAgeNeedsAProvenPeer`.

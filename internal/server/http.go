@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -61,7 +62,8 @@ func (s *Server) takeSample(ctx context.Context) (*metrics.Sample, error) {
 	if s.credentials != nil {
 		sample.Certificates = s.credentials.ListExpiries()
 	}
-	for _, running := range s.listRoles() {
+	roles := s.listRoles()
+	for _, running := range roles {
 		done := make(chan struct{})
 		running.loop.Post(func() {
 			defer close(done)
@@ -77,6 +79,13 @@ func (s *Server) takeSample(ctx context.Context) (*metrics.Sample, error) {
 		case <-done:
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%s did not answer within %s: %w", strings.TrimSpace(running.kind.String()+" "+running.group), sampleTimeout, context.Cause(ctx))
+		}
+	}
+	for _, group := range s.config.Load().FindNode(s.node.Name).ListGroups() {
+		if !slices.ContainsFunc(roles, func(running *role) bool { return running.group == group }) {
+			sample.Roles = append(sample.Roles, &meridianv1.NodeStatus{
+				Node: s.node.Name, Role: meridianv1.Role_ROLE_REPLICA, Group: group, Consensus: &meridianv1.ConsensusStatus{State: "stopped"},
+			})
 		}
 	}
 	return sample, nil

@@ -3,7 +3,6 @@ package httpapi_test
 import (
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -42,9 +41,9 @@ func TestDeletedStoreOfAnAdditionalGroupStopsOnlyItsReplica(t *testing.T) {
 		t.Fatal("the whole server stopped")
 	case <-time.After(3 * time.Second):
 	}
-	operator := c.connect("operator", 0)
 	polltest.WaitUntil(t, testTimeout, func() bool {
-		_, metrics := operator.sendRequest("/metrics", "")
-		return strings.Contains(metrics, `meridian_raft_term{group="east"`) && !strings.Contains(metrics, `meridian_raft_term{group="east-b"`)
+		require.NoError(t, c.servers[0].Reload(&edited)) // It creates a store only if the replica has stopped.
+		_, err := os.Stat(regional.GetStoreDirectory(&edited.Nodes[0], "east-b"))
+		return err == nil
 	})
 }
