@@ -12,7 +12,7 @@ so the new owner had no route to the waiter before its probe timed out.
 
 - A frozen table renews until its ownership release. Such a renewal precedes the transfer, so the next owner's full TTL covers it.
 - After the release, the source still renews, with no deadline beyond max(TTL, 3 s) after it proposed the release. The next owner expires no session earlier,
-  and acknowledges a forced release only once no such deadline is more than one TTL away.
+  and acknowledges a [forced release](forced-release-reported-not-held.md) only once no such deadline is more than one TTL away.
 - The adapter renews its waiting sessions at once after a change of owner or leader, as the client libraries do.
 - The timeout of a tentative grant starts again after an unfreeze or an election. It had kept running while the waiter could not answer.
 
@@ -24,6 +24,3 @@ If the outcome of a move stays unknown for longer than max(TTL, 3 s), holders st
 
 **Tests.** `TestFrozenTableRenewsUnlessItIsBeingDeleted`, `TestNextOwnerOutlastsRenewalsAfterTheOwnershipRelease`, `TestResyncEndsTheWaitForAnEarlierPoll`,
 `TestWaiterGetsAFullProbeTimeoutAfterAnUnfreezeOrAnElection`, and `renew_frozen_session` in `spec/delegation.pml`.
-
-**Open.** The delayed forced release has already taken effect, so its retry reports "not held" if the holder closes its session meanwhile. Rejecting it beforehand would make
-a logged entry depend on a local clock. `TestForcedReleaseAfterAMoveReportsSuccess` is the expected failure.

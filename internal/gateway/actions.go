@@ -11,6 +11,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/gateway/routing"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -38,7 +39,7 @@ func (r *requester) submitAfterAudit(route *routing.Connection, encoded []byte, 
 		return
 	}
 	if request.Admin == nil {
-		r.awaitOutcome(request)
+		r.awaitOutcome(route, request)
 	}
 	var submission routing.Submission
 	submission.AddAdmittedRequest(route, request, protocol.AppendItem(nil, request))
@@ -65,41 +66,75 @@ func (c *client) finishAdmin(admin *meridianv1.AdminRequest, response *meridianv
 type pendingActions struct {
 	// count spares other connections the decoding of responses.
 	count atomic.Int32
-	// requests maps a request ID to its *meridianv1.Request.
+	// requests maps a request ID to its *pendingAction.
 	requests sync.Map
 }
 
+type pendingAction struct {
+	request *meridianv1.Request
+	route   *routing.Connection
+	// isDelayed is set while the gateway delays the OK. It belongs to the router's thread.
+	isDelayed bool
+}
+
 // awaitOutcome records the response to request, or an unknown outcome if the connection gets none.
-func (r *requester) awaitOutcome(request *meridianv1.Request) {
+func (r *requester) awaitOutcome(route *routing.Connection, request *meridianv1.Request) {
+	action := &pendingAction{request: request, route: route}
 	recordUnknownOutcome := func(request *meridianv1.Request) {
 		r.pendingActions.count.Add(-1)
 		r.recordOutcome(request, &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: "the connection got no response"})
 	}
 	r.pendingActions.count.Add(1)
-	if earlier, isIDReused := r.pendingActions.requests.Swap(request.Id, request); isIDReused {
-		recordUnknownOutcome(earlier.(*meridianv1.Request))
+	if earlier, isIDReused := r.pendingActions.requests.Swap(request.Id, action); isIDReused {
+		recordUnknownOutcome(earlier.(*pendingAction).request)
 	}
 	time.AfterFunc(protocol.ResponseTimeout, func() {
-		if r.pendingActions.requests.CompareAndDelete(request.Id, request) {
+		if r.pendingActions.requests.CompareAndDelete(request.Id, action) {
 			recordUnknownOutcome(request)
 		}
 	})
 }
 
-// inspectResponses must be called with the response items that the requester is sent.
-func (r *requester) inspectResponses(items []byte) {
+// inspectResponses must be called with the response items for the requester. It returns those to send now.
+func (r *requester) inspectResponses(items []byte) (dueItems []byte) {
 	r.deficit.ApplyRefunds(r.identity, items)
 	if r.pendingActions.count.Load() == 0 {
-		return
+		return items
 	}
 	for message, rest, err := protocol.CutItem(items); err == nil; message, rest, err = protocol.CutItem(rest) {
-		var response meridianv1.Response
+		response := &meridianv1.Response{}
 		_ = response.UnmarshalVT(message) // A node has encoded it.
-		if request, isPending := r.pendingActions.requests.LoadAndDelete(response.Id); isPending {
-			r.pendingActions.count.Add(-1)
-			r.recordOutcome(request.(*meridianv1.Request), &response)
+		if r.inspectResponse(response) {
+			dueItems = append(dueItems, items[:len(items)-len(rest)]...)
 		}
+		items = rest
 	}
+	return dueItems
+}
+
+// inspectResponse delays an action's OK by its RetryAfterMs, and meanwhile discards the responses to retransmitted copies.
+func (r *requester) inspectResponse(response *meridianv1.Response) (isDue bool) {
+	found, isPending := r.pendingActions.requests.Load(response.Id)
+	if !isPending {
+		return true
+	}
+	action := found.(*pendingAction)
+	switch {
+	case action.isDelayed:
+	case response.Status == meridianv1.Status_STATUS_OK && response.RetryAfterMs > 0:
+		delay := clock.FromMilliseconds(response.RetryAfterMs)
+		action.isDelayed, response.RetryAfterMs = true, 0
+		time.AfterFunc(delay, func() {
+			r.gateway.options.Loop.Post(func() {
+				action.isDelayed = false
+				action.route.Deliver(protocol.AppendItem(nil, response))
+			})
+		})
+	case r.pendingActions.requests.CompareAndDelete(response.Id, action):
+		r.pendingActions.count.Add(-1)
+		r.recordOutcome(action.request, response)
+	}
+	return !action.isDelayed
 }
 
 func (c *client) recordOutcome(request *meridianv1.Request, response *meridianv1.Response) {

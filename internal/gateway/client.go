@@ -50,8 +50,9 @@ func (c *client) addStream(options *routing.ConnectionOptions) error {
 	r, deliver := &requester{client: c}, options.Deliver
 	options.Admit = r.admitRequest
 	options.Deliver = func(items []byte) {
-		r.inspectResponses(items)
-		deliver(items)
+		if items = r.inspectResponses(items); len(items) > 0 {
+			deliver(items)
+		}
 	}
 	return c.identity.AddConnection()
 }
@@ -65,9 +66,9 @@ func (c *client) open(identity string, owner outputOwner) error {
 	c.gateway.counters.openedCount.Add(1)
 	c.ownRequester.client = c
 	deliver := func(items []byte) {
+		items = c.ownRequester.inspectResponses(items)
 		c.watchWindow.pendingSize += len(items)
-		c.ownRequester.inspectResponses(items)
-		if c.output.add(items) {
+		if len(items) > 0 && c.output.add(items) {
 			owner.requestWriter()
 		}
 	}

@@ -23,6 +23,8 @@ import (
 const (
 	testNode    = "east-1"
 	testTimeout = 60 * time.Second
+	// A FORCE_RELEASE of movedLockName gets an OK with a delay of Request.token ms, and then the NOT_HELD of a retransmitted copy.
+	movedLockName = "moved"
 )
 
 // fixture runs a TLS gateway in front of a mock leader that owns "orders". The
@@ -104,6 +106,11 @@ func (f *fixture) answerRequests(items []byte) (responses []byte) {
 			response.State = &meridianv1.LockState{Value: make([]byte, request.Token)}
 		case meridianv1.Operation_OPERATION_DISCONNECT:
 			f.disconnectCount.Add(1)
+		case meridianv1.Operation_OPERATION_FORCE_RELEASE:
+			if request.Name == movedLockName {
+				responses = protocol.AppendItem(responses, &meridianv1.Response{Id: request.Id, RetryAfterMs: uint32(request.Token)})
+				response.Status = meridianv1.Status_STATUS_NOT_HELD
+			}
 		default:
 		}
 		responses = protocol.AppendItem(responses, response)

@@ -22,6 +22,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
 )
 
 func (f *fixture) waitForDisconnect() {
@@ -257,4 +258,21 @@ func BenchmarkRequests(b *testing.B) {
 			running.Wait()
 		})
 	}
+}
+
+func TestGatewayDelaysTheSuccessOfAForcedRelease(t *testing.T) {
+	t.Parallel()
+	const delay = 500 * time.Millisecond
+	f := startFixture(t, time.Hour)
+	operator, request := f.connect("operator"), newRequest(meridianv1.Operation_OPERATION_FORCE_RELEASE, delay.Milliseconds())
+	request.Name = movedLockName
+	sentAt := time.Now()
+	response := operator.call(request)
+	require.GreaterOrEqual(t, time.Since(sentAt), delay)
+	requireStatus(t, response, meridianv1.Status_STATUS_OK, "")
+	require.Zero(t, response.RetryAfterMs)
+
+	require.Equal(t, request.Id+1, operator.call(newGet(0)).Id)
+	polltest.WaitUntil(t, testTimeout, func() bool { return strings.Contains(f.readAuditLog(), "STATUS_OK") })
+	require.NotContains(t, f.readAuditLog(), "STATUS_NOT_HELD")
 }

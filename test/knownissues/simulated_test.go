@@ -52,10 +52,6 @@ func TestUndoneMigrationOfASoleReplicaGivesOneHolder(t *testing.T) {
 	expectSimulatedFailure(t, simulation.UndoneMigrationOfSoleReplica)
 }
 
-func TestForcedReleaseAfterAMoveReportsSuccess(t *testing.T) {
-	expectSimulatedFailure(t, simulation.ForcedReleaseAfterMove)
-}
-
 func TestRegionServesAfterALongStopOfItsPeerDuringASplit(t *testing.T) {
 	expectSimulatedFailure(t, simulation.LongStopDuringSplit)
 }

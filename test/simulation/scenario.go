@@ -63,6 +63,7 @@ var Directed = []Scenario{
 	{"renewals-of-removed-voters", runRenewalsOfRemovedVoters},
 	{"frozen-waiters", runFrozenWaiters},
 	{"frozen-waiters-after-move", runFrozenWaitersAfterMove},
+	{"forced-release-after-move", runForcedReleaseAfterMove},
 	{"skipped-waiter", runSkippedWaiter},
 	{"elector-rules", runElectorRules},
 	{"bad-electors", runBadElectors},

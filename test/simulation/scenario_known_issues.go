@@ -19,7 +19,7 @@ var (
 
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, PartialPowerFailure, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
-		UndoneMigrationOfSoleReplica, LongStopDuringSplit, RebootedPeersWithVoters, ForcedReleaseAfterMove, ExpiredAttestation,
+		UndoneMigrationOfSoleReplica, LongStopDuringSplit, RebootedPeersWithVoters, ExpiredAttestation,
 		TakeoverBesideStalledGroup, LeaderChangeAfterAttestation,
 	}
 )

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/consensus/recovery"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -14,7 +13,6 @@ var (
 	UndoneMigrationOfSoleReplica = Scenario{"undone-migration-of-sole-replica", runUndoneMigrationOfSoleReplica}
 	LongStopDuringSplit          = Scenario{"long-stop-during-split", runLongStopDuringSplit}
 	RebootedPeersWithVoters      = Scenario{"rebooted-peers-with-voters", runRebootedPeersWithVoters}
-	ForcedReleaseAfterMove       = Scenario{"forced-release-after-move", runForcedReleaseAfterMove}
 	ExpiredAttestation           = Scenario{"expired-attestation", runExpiredAttestation}
 )
 
@@ -58,30 +56,6 @@ func runRebootedPeersWithVoters(s *simulation) {
 	s.rebootNodes(s.selectNodes(s.selectRegion("b").with(s.selectRegion("c")).contains)...)
 	s.runFor(2 * s.timing.DelegationDuration)
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the reboots", held)
-}
-
-// runForcedReleaseAfterMove forces the release of a lock with a TTL of 1 s just after a move. The holder then closes its session.
-//
-// Expected: the forced release, which was applied first, reports success.
-func runForcedReleaseAfterMove(s *simulation) {
-	s.configureScript(1, 1, 1)
-	s.startScript()
-	held := s.holdLock("b", time.Second)
-	s.startMove("b")
-	s.waitForOwner("b")
-	s.runFor(time.Second / 2)
-	s.requireHeld(held)
-	var outcome error
-	held.client.runStep(func() {
-		history := s.getHistory(held.Namespace)
-		history.forcedHolders = append(history.forcedHolders, held.holderName)
-		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Namespace: held.Namespace, Name: held.Name, Token: held.Token()}
-		held.client.sendQuery(request, func(_ *clientcore.Query, err error) { outcome = err })
-	})
-	s.runFor(100 * time.Millisecond)
-	held.client.runStep(func() { held.client.sessions[0].Close(held.client.trackCall(func(error) {})) })
-	s.runFor(scriptDuration)
-	s.finishKnownIssue(outcome == nil, "the forced release of %s returned: %v", held, outcome)
 }
 
 // runExpiredAttestation leaves region c and one machine of a down after a power failure. The operator

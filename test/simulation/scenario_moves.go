@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"errors"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
 // moveUntilOwnershipRelease moves the namespace toward region b, and returns the rule
@@ -194,4 +196,31 @@ func runAbortCauses(s *simulation) {
 	s.waitForOwner("b")
 	s.waitForCondition("the transfer clears the abort", func() bool { return s.getScriptNamespace().LastAbort == nil })
 	s.finishScript()
+}
+
+// runForcedReleaseAfterMove forces the release of a lock with a TTL of 1 s just after a move. The holder then closes its session.
+//
+// Expected: the forced release, which was applied first, reports success.
+func runForcedReleaseAfterMove(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.startScript()
+	held := s.holdLock("b", time.Second)
+	s.startMove("b")
+	s.waitForOwner("b")
+	s.runFor(time.Second / 2)
+	s.requireHeld(held)
+	outcome := errors.New("no response")
+	held.client.runStep(func() {
+		history := s.getHistory(held.Namespace)
+		history.forcedHolders = append(history.forcedHolders, held.holderName)
+		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Namespace: held.Namespace, Name: held.Name, Token: held.Token()}
+		held.client.sendQuery(request, func(_ *clientcore.Query, err error) { outcome = err })
+	})
+	s.runFor(100 * time.Millisecond)
+	held.client.runStep(func() { held.client.sessions[0].Close(held.client.trackCall(func(error) {})) })
+	s.runFor(scriptDuration)
+	s.finishScript()
+	if outcome != nil {
+		s.failCheck(checkFinalAnswer, "the forced release of %s returned: %v", held, outcome)
+	}
 }

@@ -50,12 +50,12 @@ func (t *Table) getEarliestExpiryTime(ttl time.Duration, drift clock.Drift) cloc
 	return t.importedAt.Add(drift.Stretch(minTransferTTL))
 }
 
-// delayForcedRelease replaces the response to an executed FORCE_RELEASE while the previous
-// owner can still give the holder a deadline that is more than one TTL away.
+// delayForcedRelease makes the gateway delay the OK for a FORCE_RELEASE while the previous owner can still give
+// the holder a deadline that is more than one TTL away. After STATUS_RETRY, the next attempt could find the lock free.
 func (t *Table) delayForcedRelease(c *call) {
-	holder := t.findSession(c.response.State.SessionId)
-	if holder != 0 && c.Now.Add(c.Drift.Shrink(t.getTTL(holder))) < t.getEarliestExpiryTime(t.getTTL(holder), c.Drift) {
-		c.reject(meridianv1.Status_STATUS_RETRY, "the previous owner of namespace %s may still renew the holder", c.request.Namespace)
+	ttl := t.getTTL(t.findSession(c.response.State.SessionId))
+	if delay := t.getEarliestExpiryTime(ttl, c.Drift).Sub(c.Now) - c.Drift.Shrink(ttl); delay > 0 {
+		c.response.RetryAfterMs = clock.ToMilliseconds(delay) + 1
 	}
 }
 

@@ -124,9 +124,11 @@ func TestForcedReleaseIsAcknowledgedOnlyOnceThePreviousOwnerCannotOutlastIt(t *t
 	token := source.getLock("lock").Token
 	source.freezeForMove("remote")
 	destination := source.transferTable()
-	for _, expectedStatus := range []meridianv1.Status{statusRetry, statusOK} {
-		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: "lock", Token: token}
-		require.Equal(t, expectedStatus, destination.write(request).Status)
+	drift := destination.context.Drift
+	for _, expectedDelay := range []time.Duration{drift.Stretch(minTransferTTL) - drift.Shrink(time.Second) + time.Millisecond, 0} {
+		response := destination.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: "lock", Token: token})
+		require.Equal(t, statusOK, response.Status)
+		require.Equal(t, clock.ToMilliseconds(expectedDelay), response.RetryAfterMs)
 		destination.advanceClock(minTransferTTL)
 	}
 }
