@@ -11,8 +11,22 @@ The lock stays held until it has. The command reaches the watchdog through its p
 
 Cost: one more process for each command, and its start.
 
-Still open: SIGKILL to all three processes within one scan of a group's creation. No process is then left to act, and each kernel mechanism that
-needs none changes the command: see [the alternatives](command-supervision.md). A seccomp filter that holds `setpgid` and `setsid` until the group is
-registered would be exact, but needs `no_new_privs`, which breaks `sudo`. It was not built.
-
 Tests: `TestNewProcessGroupEndsWithKilledWatchdog` and `TestKillByCommandLineSparesWatchdogAndReaper`. The tests of the kernel's part now kill the reaper first.
+
+## Still open
+
+SIGKILL to all three processes within one scan of a group's creation leaves no process to act. `pkill -9 meridian` does not do that, with or without `-f`: the
+reaper and the watchdog have the process name `exe`. Selecting by executable, as `pidof` does, matches all three.
+
+Each kernel mechanism was tried on Linux 7.3, the first two as C prototypes and the third with `unshare`, as root and as an ordinary user. Each ended a `setsid` child when its
+supervisor got SIGKILL, and each broke commands that work today. None was adopted.
+
+| Mechanism | For every user | For an ordinary user too |
+|---|---|---|
+| `ptrace` with `PTRACE_O_EXITKILL` | `strace` fails with EPERM | A setuid program keeps the caller's user ID |
+| A seccomp listener that holds `setpgid` and `setsid` until the group has a kill pipe | 80 to 182 of 2,000 `setpgid` calls failed with EINTR under a SIGCHLD handler without `SA_RESTART`. A nested listener fails with EBUSY | The same |
+| A PID namespace | Process IDs differ from the host's, so a PID file names another process | The same, and root's files appear as `nobody`'s |
+
+Two more were rejected by reasoning. `cgroup.kill` needs a surviving writer. A file lock that descendants inherit would delay only a successor on the same host.
+
+Expected failure: `TestNewProcessGroupEndsWithAllOfItsSupervisors`.

@@ -21,25 +21,18 @@ func TestNewProcessGroupEndsWithAllOfItsSupervisors(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	hasEnded := true
 	for index := 0; index < attemptCount && hasEnded; index++ {
-		hasEnded = c.runLockedScript(fmt.Sprint("us-east/job-", index), 1024, `sleep 1; setsid --fork --wait sh -c "$stop_supervisors; exec cat"`)
+		hasEnded = c.runLockedScript(fmt.Sprint("us-east/job-", index), `sleep 1; setsid --fork --wait sh -c "$stop_supervisors; exec cat"`)
 	}
-	expectFailure(t, hasEnded, "the command has ended when its lock is granted again")
-}
-
-func TestGroupsBeyondTheDescriptorLimitEndWithAllOfTheirSupervisors(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	hasEnded := c.runLockedScript("us-east/job", 64, `for _ in {1..40}; do setsid cat <&0 & done; sleep 3; eval "$stop_supervisors"`)
 	expectFailure(t, hasEnded, "the command has ended when its lock is granted again")
 }
 
 // runLockedScript runs script under `meridian lock`, and reports whether its processes have ended before the
 // next grant of path. The script must execute $stop_supervisors, after which this function kills them.
-func (c *testCluster) runLockedScript(path string, descriptorLimit int, script string) (hasEnded bool) {
+func (c *testCluster) runLockedScript(path string, script string) (hasEnded bool) {
 	const prologue = `read -r _ _ _ reaper _ </proc/$PPID/stat; read -r _ _ _ supervisor _ </proc/$reaper/stat
 		[[ /proc/$supervisor/exe -ef $0 ]] || exit 1
 		stop_supervisors="kill -STOP $PPID $reaper $supervisor; echo $PPID $reaper $supervisor"; `
-	command := exec.CommandContext(c.ctx, "prlimit", fmt.Sprint("--nofile=", descriptorLimit), meridianBinary, "lock", path, "--", "bash", "-c", prologue+script, meridianBinary)
+	command := exec.CommandContext(c.ctx, meridianBinary, "lock", path, "--", "bash", "-c", prologue+script, meridianBinary)
 	command.Env = c.newCommand().Env
 	_, err := command.StdinPipe()
 	require.NoError(c.t, err)

@@ -5,6 +5,7 @@ func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"reaper-kills-orphans", "cli/supervisor/reaper.go", "killAndWait(0, true)", ""},
 		{"kill-before-scan", "cli/supervisor/watchdog.go", "defer killRegistered()", "_ = killRegistered"},
+		{"pipe-holder", "cli/supervisor/kill_on_exit_linux.go", " && s.movePipesToHolder() != nil", ""},
 		{"caught-sigpipe", "cli/supervisor/supervisor.go", "signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)", ""},
 	}...)
 }

@@ -53,11 +53,16 @@ func startChild(child *exec.Cmd, input, output *os.File) (err error) {
 	return child.Start()
 }
 
-func openInheritedPipe(argument string) *os.File {
-	descriptor, err := strconv.Atoi(argument)
+func parseIntegerArgument(argument string) int {
+	value, err := strconv.Atoi(argument)
 	if err != nil {
 		panic(err)
 	}
+	return value
+}
+
+func openInheritedPipe(argument string) *os.File {
+	descriptor := parseIntegerArgument(argument)
 	unix.CloseOnExec(descriptor)
 	return os.NewFile(uintptr(descriptor), "pipe")
 }

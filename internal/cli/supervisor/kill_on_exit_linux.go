@@ -1,8 +1,9 @@
 package supervisor
 
 import (
-	"errors"
 	"fmt"
+	"maps"
+	"runtime"
 	"sync"
 	"time"
 
@@ -19,6 +20,15 @@ const (
 
 // reservedDescriptorCount descriptors are not used for kill pipes, so that scans keep working.
 const reservedDescriptorCount = 32
+
+// minDescriptorLimit leaves room for four kill pipes.
+const minDescriptorLimit = reservedDescriptorCount + 8
+
+func getDescriptorLimit() uint64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid resource.
+	return limit.Cur
+}
 
 // killPipe is a pipe whose closing makes the kernel send SIGKILL to a target.
 //
@@ -53,18 +63,25 @@ func (p killPipe) close() {
 // killPipeSet has a killPipe for each known process group of the command.
 type killPipeSet struct {
 	mutex sync.Mutex
+	// commandPipe is that of the command's first group. It never moves to a pipe holder.
+	commandPipe killPipe
 	// pipesByTarget is nil after killTargets.
 	pipesByTarget map[int]killPipe
+	// coveredTargets need no entry in pipesByTarget: the target of commandPipe, the pipe holders, and their targets.
+	coveredTargets map[int]bool
 }
 
 // killDescendantsOnExit makes the kernel kill group when this process ends in any way, or calls
 // killRegistered. In the background, it does the same for the groups that descendants create.
 func killDescendantsOnExit(group int) (killRegistered func(), err error) {
+	if limit := getDescriptorLimit(); limit < minDescriptorLimit {
+		return nil, fmt.Errorf("the limit on open files (%d) must be at least %d", limit, minDescriptorLimit)
+	}
 	pipe, err := openKillPipe(-group)
 	if err != nil {
 		return nil, fmt.Errorf("bind process group %d to the watchdog's lifetime: %w", group, err)
 	}
-	set := &killPipeSet{pipesByTarget: map[int]killPipe{-group: pipe}}
+	set := &killPipeSet{commandPipe: pipe, pipesByTarget: map[int]killPipe{}, coveredTargets: map[int]bool{-group: true}}
 	go set.registerDescendants()
 	return set.killTargets, nil
 }
@@ -72,6 +89,7 @@ func killDescendantsOnExit(group int) (killRegistered func(), err error) {
 func (s *killPipeSet) killTargets() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.commandPipe.close()
 	for _, pipe := range s.pipesByTarget {
 		pipe.close()
 	}
@@ -79,6 +97,7 @@ func (s *killPipeSet) killTargets() {
 }
 
 func (s *killPipeSet) registerDescendants() {
+	runtime.LockOSThread() // The parent-death signal of a pipe holder follows the thread that forked.
 	// Most groups are created as the command starts, so the first intervals are shorter.
 	for interval := 2 * time.Millisecond; ; {
 		time.Sleep(interval)
@@ -98,21 +117,24 @@ func (s *killPipeSet) updateTargets(descendants map[int]process) (isOpen bool) {
 		return false
 	}
 	for target, pipe := range s.pipesByTarget {
-		if errors.Is(unix.Kill(target, 0), unix.ESRCH) {
+		if hasTargetEnded(target) {
 			pipe.close()
 			delete(s.pipesByTarget, target)
 		}
 	}
+	maps.DeleteFunc(s.coveredTargets, func(target int, _ bool) bool { return hasTargetEnded(target) })
 	ownSession, _ := unix.Getsid(0)
-	var limit unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid resource.
 	for target, descendant := range descendants {
 		// Within this session, a descendant can join a group of unrelated processes.
 		if _, hasOwnLeader := descendants[descendant.group]; hasOwnLeader || descendant.session != ownSession {
 			target = -descendant.group
 		}
-		if _, isRegistered := s.pipesByTarget[target]; isRegistered || uint64(2*len(s.pipesByTarget)+reservedDescriptorCount) > limit.Cur {
+		if _, isRegistered := s.pipesByTarget[target]; isRegistered || s.coveredTargets[target] {
 			continue
+		}
+		isFull := uint64(2*len(s.pipesByTarget)+reservedDescriptorCount) >= max(getDescriptorLimit(), minDescriptorLimit)
+		if isFull && s.movePipesToHolder() != nil {
+			break // The next scan tries again.
 		}
 		// After an error the target has ended, or the next scan tries again.
 		if pipe, err := openKillPipe(target); err == nil {
@@ -120,4 +142,19 @@ func (s *killPipeSet) updateTargets(descendants map[int]process) (isOpen bool) {
 		}
 	}
 	return true
+}
+
+// movePipesToHolder frees the descriptors of pipesByTarget.
+func (s *killPipeSet) movePipesToHolder() error {
+	holder, err := startPipeHolder(s.commandPipe, s.pipesByTarget)
+	if err != nil {
+		return err
+	}
+	s.coveredTargets[-holder] = true
+	for target, pipe := range s.pipesByTarget {
+		pipe.close() // Only the last close of an end raises the signal.
+		s.coveredTargets[target] = true
+	}
+	clear(s.pipesByTarget)
+	return nil
 }

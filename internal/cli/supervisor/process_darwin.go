@@ -26,6 +26,8 @@ func hideFromProc() {}
 
 func killDescendantsOnExit(int) (killRegistered func(), err error) { return func() {}, nil }
 
+func runPipeHolderIfRequested() {}
+
 type resumeTimer struct{}
 
 func createResumeTimer() (resumeTimer, error) { return resumeTimer{}, nil }

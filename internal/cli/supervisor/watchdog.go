@@ -18,11 +18,12 @@ import (
 const pollInterval = 20 * time.Millisecond
 
 // RunWatchdogIfRequested returns at once, unless Run started this process as a
-// watchdog, reaper, launcher or observer. Then it does that job and exits.
+// watchdog, reaper, launcher, observer or pipe holder. Then it does that job and exits.
 func RunWatchdogIfRequested() {
 	runReaperIfRequested()
 	runLauncherIfRequested()
 	runObserverIfRequested()
+	runPipeHolderIfRequested()
 	if len(os.Args) != 3 || os.Args[0] != watchdogName {
 		return
 	}
