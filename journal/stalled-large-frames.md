@@ -4,6 +4,10 @@ An independent model-run test of the [input limits](unbounded-input.md) cut 64 c
 took the identity's whole input budget until the idle timeout. A healthy client's large frame waited for 10 s with its renewals behind it, and its session expired.
 
 While a connection waits for a reservation, the gateway now closes each connection of that identity whose reserved frame has received nothing for 1 s.
-The bound on memory is unchanged. `TestStalledLargeFramesDoNotBlockAnotherConnection` shows it, and that a slow sender stays connected.
+`TestStalledLargeFramesDoNotBlockAnotherConnection` shows it, and that a slow sender stays connected.
 
-Reservations are granted in order, so each 64 stalled frames still delay a later one by about 1 s. Several hundred at one gateway, or 64 senders that are slow but never stall, can still outlast a TTL.
+That was not enough. Reservations are granted in order, so several hundred stalled frames, or 64 slow ones, still outlasted a TTL. Any budget that connections share can be
+filled in this way, also one that counts only received bytes. So an identity with a `lock` right now exceeds the budget instead of waiting, which closes its stalled frames in the same way.
+`TestHundredsOfStalledFramesDelayNoOtherConnection` and `TestStalledFrameBeyondTheInputBudgetClosesItsConnection` show it.
+
+**Cost.** Such an identity can buffer 1 MiB on each of its `max_connections`, as in 0.5.0.

@@ -14,5 +14,5 @@ Closing every connection of an identity without rights was rejected: health chec
 
 ## Costs and limits
 
-- An instance that stalls 64 large frames delays the large frames of its own identity at that gateway, and the requests behind them, by [about 1 s](stalled-large-frames.md).
-- An identity with rights can still use memory in proportion to `max_connections`: 256 KiB of input, unsent output and 1,024 HTTP calls for each.
+- An instance that stalls 64 large frames delays the large frames of its own identity at that gateway, so [identities that can hold locks do not wait](stalled-large-frames.md).
+- An identity with rights can still use memory in proportion to `max_connections`: 256 KiB to 1 MiB of input, unsent output and 1,024 HTTP calls for each.

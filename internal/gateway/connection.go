@@ -35,7 +35,7 @@ type connection struct {
 	// unreadItems is the rest of the last frame.
 	unreadItems []byte
 	// These flags are for frames above access.InputAllowance.
-	needsReservation, hasReservation, isLargeFrameComplete bool
+	needsReservation, hasReservation, isLargeFrameComplete, exceedsInputBudget bool
 	// stallDuration is the time since the last input of such a frame, in nanoseconds.
 	stallDuration    atomic.Int64
 	stopStallMonitor context.CancelFunc

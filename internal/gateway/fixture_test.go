@@ -50,6 +50,7 @@ func startFixture(t testing.TB, idleTimeout time.Duration) *fixture {
 		Access: []config.AccessRule{
 			{Identity: "worker", Namespaces: []string{"orders"}, Rights: []string{"lock"}},
 			{Identity: "operator", Namespaces: []string{"*"}, Rights: []string{"admin"}},
+			{Identity: "observer", Namespaces: []string{"orders"}, Rights: []string{"read"}},
 		},
 	}
 	logger := slog.New(slog.DiscardHandler)

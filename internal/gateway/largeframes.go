@@ -1,8 +1,8 @@
 package gateway
 
-// A connection buffers a frame above access.InputAllowance only while it has reserved
-// protocol.MaxFrameSize of its identity's InputBytes. Until then the frame stays in the socket.
-// So do the renewals behind it, so a connection that stalls with a reservation is closed once another waits.
+// A connection that buffers a frame above access.InputAllowance reserves protocol.MaxFrameSize of its identity's
+// InputBytes. If those are exhausted, the frame stays in the socket, unless the identity can hold locks: the
+// renewals behind it must not wait for other connections. In both cases, each stalled large frame closes its connection.
 
 import (
 	"context"
@@ -28,7 +28,13 @@ func (c *connection) readFrame() ([]byte, error) {
 	}
 	frame, err := c.frames.ReadFrame()
 	if err != nil && !c.hasReservation && errors.Is(err, protocol.ErrFrameTooLarge) {
-		if c.needsReservation = !c.identity.InputBytes.TryAcquire(protocol.MaxFrameSize); c.needsReservation {
+		switch {
+		case c.identity.InputBytes.TryAcquire(protocol.MaxFrameSize):
+		case c.identity.Rights().CanHoldLocks():
+			c.exceedsInputBudget = true
+			c.identity.InputWaiterCount.Add(1)
+		default:
+			c.needsReservation = true
 			return nil, errNeedsReservation
 		}
 		c.useReservation()
@@ -83,12 +89,17 @@ func (c *connection) monitorStall(ctx context.Context) {
 
 // releaseReservation does nothing without a reservation.
 func (c *connection) releaseReservation() {
-	if c.hasReservation {
-		c.stopStallMonitor()
-		c.hasReservation, c.isLargeFrameComplete = false, false
-		c.frames.SetMaxSize(access.InputAllowance)
+	if !c.hasReservation {
+		return
+	}
+	c.stopStallMonitor()
+	c.frames.SetMaxSize(access.InputAllowance)
+	if c.exceedsInputBudget {
+		c.identity.InputWaiterCount.Add(-1)
+	} else {
 		c.identity.InputBytes.Release(protocol.MaxFrameSize)
 	}
+	c.hasReservation, c.isLargeFrameComplete, c.exceedsInputBudget = false, false, false
 }
 
 // newPause returns a channel that closes after delay.

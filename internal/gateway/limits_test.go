@@ -227,7 +227,7 @@ func TestActionThatCanTakeEffectIsAuditedAsRequested(t *testing.T) {
 func TestLargeFrameWaitsForTheInputBudgetOfItsIdentity(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, time.Hour) // No frame reaches the stall timeout.
-	budget, credentials := f.gateway.access.GetIdentity("worker").InputBytes, f.issueCredentials("worker")
+	budget, credentials := f.gateway.access.GetIdentity("observer").InputBytes, f.issueCredentials("observer")
 	isAvailable := func(size int64) bool {
 		isAcquired := budget.TryAcquire(size)
 		if isAcquired {
@@ -247,7 +247,7 @@ func TestLargeFrameWaitsForTheInputBudgetOfItsIdentity(t *testing.T) {
 	waiting := f.dial(credentials)
 	go func() { _, _ = waiting.conn.Write(frame) }()
 	requireStatus(t, f.connect("operator").call(large), meridianv1.Status_STATUS_INVALID_ARGUMENT, "name")
-	requireStatus(t, f.dial(credentials).call(newAcquire()), meridianv1.Status_STATUS_OK, "")
+	requireStatus(t, f.dial(credentials).call(newGet(0)), meridianv1.Status_STATUS_OK, "")
 	require.NoError(t, waiting.conn.SetReadDeadline(time.Now().Add(300*time.Millisecond)))
 	_, err := waiting.reader.ReadFrame()
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
@@ -265,7 +265,7 @@ func TestStalledLargeFramesDoNotBlockAnotherConnection(t *testing.T) {
 	t.Parallel()
 	const idleTimeout = 20 * time.Second
 	f := startFixture(t, idleTimeout)
-	budget, credentials := f.gateway.access.GetIdentity("worker").InputBytes, f.issueCredentials("worker")
+	budget, credentials := f.gateway.access.GetIdentity("observer").InputBytes, f.issueCredentials("observer")
 	require.True(t, budget.TryAcquire(access.MaxInputSize-2*protocol.MaxFrameSize))
 	large := &meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_GET, Namespace: "orders", Name: strings.Repeat("a", access.InputAllowance)}
 	frame := protocol.AppendFrame(nil, protocol.AppendItem(nil, large))
@@ -295,4 +295,38 @@ func TestStalledLargeFramesDoNotBlockAnotherConnection(t *testing.T) {
 	require.NoError(t, <-result)
 	slow.writeBytes(frame[offset:])
 	requireStatus(t, slow.receiveResponse(), meridianv1.Status_STATUS_INVALID_ARGUMENT, "name")
+}
+
+// stallLargeFrames opens count connections of the identity "worker", which each send the first KiB of large.
+func (f *fixture) stallLargeFrames(count int) (large *meridianv1.Request) {
+	large = &meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_GET, Namespace: "orders", Name: strings.Repeat("a", access.InputAllowance)}
+	frame, credentials := protocol.AppendFrame(nil, protocol.AppendItem(nil, large)), f.issueCredentials("worker")
+	for range count {
+		f.dial(credentials).writeBytes(frame[:1024])
+	}
+	return large
+}
+
+func TestHundredsOfStalledFramesDelayNoOtherConnection(t *testing.T) {
+	t.Parallel()
+	const stalledCount = 640
+	f := startFixture(t, time.Hour) // No frame reaches the stall timeout, so any wait fails the test.
+	large := f.stallLargeFrames(stalledCount)
+	excessCount := f.gateway.access.GetIdentity("worker").InputWaiterCount
+	hasOnlyStalledFrames := func() bool { return excessCount.Load() == stalledCount-access.MaxInputSize/protocol.MaxFrameSize }
+	polltest.WaitUntil(t, testTimeout, hasOnlyStalledFrames)
+	requireStatus(t, f.connect("worker").call(large), meridianv1.Status_STATUS_INVALID_ARGUMENT, "name")
+	polltest.WaitUntil(t, testTimeout, hasOnlyStalledFrames)
+}
+
+func TestStalledFrameBeyondTheInputBudgetClosesItsConnection(t *testing.T) {
+	t.Parallel()
+	const idleTimeout = 40 * time.Second
+	f := startFixture(t, idleTimeout)
+	identity := f.gateway.access.GetIdentity("worker")
+	require.True(t, identity.InputBytes.TryAcquire(access.MaxInputSize))
+	f.stallLargeFrames(1)
+	polltest.WaitUntil(t, idleTimeout*3/4, func() bool { return f.gateway.counters.closedCount.Load() == 1 })
+	require.Zero(t, identity.InputWaiterCount.Load())
+	require.False(t, identity.InputBytes.TryAcquire(1))
 }

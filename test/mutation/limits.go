@@ -9,6 +9,7 @@ func init() {
 		{"limit-audit-wait", "gateway/access/audit.go", "case <-ctx.Done():", "case <-l.done:"},
 		{"limit-prepared-event", "gateway/actions.go", " && c.gateway.router.GetClusterVersion() >= ticketClusterVersion", ""},
 		{"limit-large-frames", "gateway/connection.go", "c.stream, access.InputAllowance)", "c.stream, protocol.MaxFrameSize)"},
+		{"limit-large-frames-of-holders", "gateway/largeframes.go", "c.identity.Rights().CanHoldLocks()", "false"},
 		{"limit-ticket-scans", "consensus/replication/tickets.go", "now.Add(ticketScanInterval)", "now"},
 		{"limit-samples", "observability/metrics/sharing.go", "endedAt.Add(MinSampleInterval)", "endedAt"},
 		{"limit-peer-handshakes", "transport/accept.go", "quota.AddConnection(socket)", ""},

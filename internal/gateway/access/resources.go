@@ -33,7 +33,7 @@ const (
 // Resources counts what the connections of one identity occupy.
 type Resources struct {
 	InputBytes, Reports, CallsWithoutRights *semaphore.Weighted
-	// InputWaiterCount is the number of connections that wait for InputBytes.
+	// InputWaiterCount is the number of connections that wait for InputBytes, or exceed them.
 	InputWaiterCount *atomic.Int64
 }
 

@@ -68,6 +68,9 @@ func (r *Rights) hasRight(required protocol.Right, namespace string) bool {
 // IsEmpty reports whether no rule grants the identity a right.
 func (r *Rights) IsEmpty() bool { return r.highest == protocol.RightNone }
 
+// CanHoldLocks reports whether the identity has the lock right on any namespace.
+func (r *Rights) CanHoldLocks() bool { return r.highest >= protocol.RightLock }
+
 // CanRead reports whether the identity may read namespace.
 func (r *Rights) CanRead(namespace string) bool { return r.hasRight(protocol.RightRead, namespace) }
 
