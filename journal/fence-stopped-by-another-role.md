@@ -6,9 +6,21 @@ because the lookup counted every table of that name.
 It now ignores a table without the fence's columns, and a later table that the caller cannot write and whose owner cannot write the oldest. The oldest
 counts for every role, so two roles never use different tables.
 
-A table with the fence's columns still stops a holder that can write it, such as a superuser, and one that is older stops all. Ignoring those would
-let a role replace the real marks by renaming an old table of its own. An outage is the lesser harm; `CreateTable` as a superuser ends it.
+A second independent test showed two ways around that rule:
 
-Cost: the lookup also reads `pg_attribute`.
+| Trigger | Fix |
+|---|---|
+| The other role grants `INSERT` on its table to `PUBLIC` | The table counts only if the caller could have fenced with it: `SELECT`, `INSERT`, `UPDATE`, and `USAGE` on its schema |
+| A restore with `pg_dump` gives that table the lowest OID | `CreateTable` comments its table, and a table with the comment precedes older ones. The order is still the same for every role |
 
-Test: `TestDatabaseHasOneTable`.
+A forged comment hides no mark, because the real table still counts for each of its holders.
+
+Still open: a table on which the holder has all four privileges, as a superuser always does, stops it. Its owner can grant them. The catalog then looks exactly as it does
+after another database's real marks were imported. Each alternative is worse than the outage:
+
+- Trusting only some owners, or only the comment, ignores such imported marks, so a stale write commits.
+- Raising the mark in every table runs the other role's triggers with the holder's privileges. That role can also lock its table, or store the highest token.
+
+Cost: the lookup also reads `pg_attribute` and `pg_description`.
+
+Test: `TestDatabaseHasOneTable`. Expected failure: `TestFenceIgnoresTheTableOfARoleWithoutRights`.

@@ -112,6 +112,40 @@ func TestDatabaseHasOneTable(t *testing.T) {
 		f.requireMark(f.runStatements("SET ROLE worker"), 5)
 		require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
 	})
+	// Only a table that the caller could have used as its fence can have its marks.
+	for name, revocation := range map[string]string{
+		"SELECT": "SELECT ON meridian_fence", "INSERT": "INSERT ON meridian_fence", "UPDATE": "UPDATE ON meridian_fence", "USAGE": "USAGE ON SCHEMA tenant",
+	} {
+		runSubtest("foreign table without "+name+" is ignored", func(f fixture, _ *pgx.Conn) {
+			f.runStatements("REVOKE ALL ON meridian_fence FROM tenant", "SET ROLE tenant", createShadowTable,
+				"GRANT ALL ON meridian_fence TO PUBLIC", "GRANT USAGE ON SCHEMA tenant TO PUBLIC")
+			worker := f.runStatements("SET ROLE worker")
+			require.ErrorContains(f, f.advanceMark(worker, 5), "several mark tables")
+			f.runStatements("SET ROLE tenant", "REVOKE "+revocation+" FROM PUBLIC")
+			require.NoError(f, pgfence.CreateTable(f.Context(), worker))
+			f.requireMark(worker, 5)
+		})
+	}
+	// A restore can create the tables in another order, which has the effect of this rename.
+	for name, setup := range map[string]string{"new table": "SELECT", "table of 0.5.0": "COMMENT ON TABLE meridian_fence IS NULL;" + pgfence.Schema} {
+		runSubtest("older foreign table is ignored beside a "+name, func(f fixture, owner *pgx.Conn) {
+			f.runStatements("DROP TABLE meridian_fence", "SET ROLE tenant", createShadowTable, "ALTER TABLE meridian_fence RENAME TO report", "RESET ROLE",
+				pgfence.Schema, setup, "GRANT ALL ON meridian_fence TO worker")
+			require.NoError(f, f.advanceMark(owner, 5))
+			tenant := f.runStatements("SET ROLE tenant", "ALTER TABLE report RENAME TO meridian_fence")
+			require.ErrorContains(f, pgfence.CreateTable(f.Context(), tenant), "merge tenant.meridian_fence")
+			require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
+			f.requireMark(f.runStatements("SET ROLE worker"), 5)
+		})
+	}
+	runSubtest("comment is optional", func(f fixture, owner *pgx.Conn) {
+		for _, setup := range []string{"SET ROLE worker", "SET default_transaction_read_only = on"} {
+			require.NoError(f, pgfence.CreateTable(f.Context(), f.runStatements("COMMENT ON TABLE meridian_fence IS NULL", setup)))
+		}
+		f.runStatements("COMMENT ON TABLE meridian_fence IS 'custom'", pgfence.Schema)
+		f.waitForRow("SELECT FROM pg_description WHERE description = 'custom'")
+		f.requireMark(owner, 5)
+	})
 	runSubtest("unlogged table is rejected", func(f fixture, _ *pgx.Conn) {
 		require.ErrorContains(f, f.advanceMark(f.runStatements("ALTER TABLE meridian_fence SET UNLOGGED"), 5), "SET LOGGED")
 	})

@@ -22,7 +22,7 @@ func TestFenceIgnoresTheTableOfARoleWithoutRights(t *testing.T) {
 	require.NoError(t, pgfence.Advance(ctx, connection, "orders/book", 5))
 
 	_, err = connection.Exec(ctx, `SET ROLE analyst; CREATE TABLE meridian_fence (lock_name text PRIMARY KEY, token bigint);
-		GRANT INSERT ON meridian_fence TO PUBLIC; SET ROLE holder`)
+		GRANT ALL ON meridian_fence TO PUBLIC; GRANT USAGE ON SCHEMA analyst TO PUBLIC; SET ROLE holder`)
 	require.NoError(t, err)
 	if err = pgfence.Advance(ctx, connection, "orders/book", 6); err != nil {
 		require.ErrorContains(t, err, "analyst.meridian_fence")

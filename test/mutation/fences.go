@@ -8,6 +8,7 @@ func init() {
 		{"fence-converted-name", "../fence/pgfence/encoding.go", "{unicodeEncoding, clientEncoding}", "{clientEncoding}"},
 		{"fence-misread-name", "../fence/pgfence/encoding.go", "{unicodeEncoding, clientEncoding}", "{unicodeEncoding}"},
 		{"fence-logged-merge", "../fence/pgfence/table.go", "ORDER BY is_unlogged, ", "ORDER BY "},
-		{"fence-oldest-table", "../fence/pgfence/table.go", "oid = oldest OR has_any_column_privilege(oid, 'INSERT, UPDATE') OR ", "has_any_column_privilege(oid, 'INSERT, UPDATE') OR oid <> oldest AND "},
+		{"fence-oldest-table", "../fence/pgfence/table.go", "oid = primary_table OR ", "oid <> primary_table AND "},
+		{"fence-usable-table", "../fence/pgfence/table.go", "has_schema_privilege(relnamespace, 'USAGE')", "false"},
 	}...)
 }
