@@ -24,4 +24,4 @@ An independent model-run test of the fix found both.
 
 - Under load the timed entry waits for two syncs, so syncs of 6 s put renewals 12 s apart and ended locks. Any commit now permits a renewal: `TestEveryCommitPermitsALeaseRenewal`.
   Longer syncs still end the lease, because they cannot be told from a stall within the bound for a takeover.
-- A stalled member still named its leader, which silenced two alerts. It names none now. A follower whose own disk works still does, so with one of those only `status` and the group's alert show the stall.
+- A stalled member still named its leader, which silenced two alerts. It names none now. A follower whose own disk works still does, so the rules now ask for the leader's own report: `alerts_test.yml`.

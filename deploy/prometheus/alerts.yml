@@ -34,11 +34,11 @@ groups:
           summary: "Group {{ $labels.group }} has no leader, or cannot be scraped. `meridian status` shows whether its namespaces were taken over."
 
       - alert: MeridianNoGlobalLeader
-        expr: group(up{job="meridian"} == 1) unless on () meridian_has_leader{role="voter"} == 1
+        expr: group(up{job="meridian"} == 1) unless on () meridian_is_leader{role="voter"} == 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "No voter knows a global leader, so no namespace can fail over. Start or reconnect a majority of the voters."
+          summary: "The global group has no working leader that can be scraped, so no namespace can fail over. Start or reconnect a majority of the voters."
 
       - alert: MeridianGlobalRecovery
         expr: max(meridian_global_recovery) == 1
@@ -59,7 +59,7 @@ groups:
       - alert: MeridianNamespaceNotServing
         expr: |
           group by (namespace) (meridian_namespace_info or meridian_namespace_serving)
-            unless on (namespace) meridian_namespace_serving == 1
+            unless on (namespace) (meridian_namespace_serving == 1 and on (group) meridian_is_leader{role="replica"} == 1)
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -9,7 +9,7 @@ tests:
       - {series: 'up{job="meridian", instance="a"}', values: 1x20}
       - {series: 'meridian_group_info{group="b"}', values: 1x20}
       - {series: 'meridian_namespace_info{namespace="orders", group="b"}', values: 1x14 stale}
-      - {series: 'meridian_has_leader{role="voter"}', values: 1x14 stale}
+      - {series: 'meridian_is_leader{role="voter"}', values: 1x14 stale}
       - {series: 'meridian_is_leader{role="replica", group="b"}', values: 1x9 stale}
       - {series: 'meridian_namespace_serving{namespace="orders", group="b"}', values: 1x9 stale}
       - {series: 'meridian_global_recovery', values: 0+0x20}
@@ -34,11 +34,28 @@ tests:
     promql_expr_test:
       - {expr: *critical, eval_time: 3m, exp_samples: [{labels: '{alertname="MeridianNoNodeAnswers"}', value: 1}]}
 
-  - name: a namespace that has moved serves, although its old group still lists it
+  - name: followers with working disks know leaders that cannot commit
     interval: 1m
     input_series:
       - {series: 'up{job="meridian", instance="a"}', values: 1x5}
       - {series: 'meridian_has_leader{role="voter"}', values: 1x5}
+      - {series: 'meridian_is_leader{role="voter"}', values: 0+0x5}
+      - {series: 'meridian_is_leader{role="replica", group="a"}', values: 0+0x5}
+      - {series: 'meridian_namespace_serving{namespace="orders", group="a"}', values: 1x5}
+    promql_expr_test:
+      - expr: *critical
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="MeridianGroupHasNoLeader"}', value: 1}
+          - {labels: '{alertname="MeridianNamespaceNotServing"}', value: 1}
+          - {labels: '{alertname="MeridianNoGlobalLeader"}', value: 1}
+
+  - name: a namespace that has moved serves, although its old group still lists it
+    interval: 1m
+    input_series:
+      - {series: 'up{job="meridian", instance="a"}', values: 1x5}
+      - {series: 'meridian_is_leader{role="voter"}', values: 1x5}
+      - {series: 'meridian_is_leader{role="replica", group="a"}', values: 1x5}
       - {series: 'meridian_namespace_serving{namespace="orders", group="a"}', values: 1x5}
       - {series: 'meridian_namespace_serving{namespace="orders", group="b"}', values: 0+0x5}
     promql_expr_test:
@@ -57,7 +74,7 @@ tests:
     input_series:
       - {series: 'up{job="meridian", instance="a"}', values: 1x60}
       - {series: 'up{job="meridian", instance="b"}', values: 0+0x60}
-      - {series: 'meridian_has_leader{role="voter"}', values: 1x60}
+      - {series: 'meridian_is_leader{role="voter"}', values: 1x60}
       - {series: 'meridian_global_recovery', values: 1x60}
       - {series: 'meridian_ready{role="gateway"}', values: 0+0x60}
       - {series: 'meridian_lease_remaining_seconds{role="replica", group="a"}', values: 14x58 5 5}
