@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/config"
@@ -117,12 +119,17 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 	if err != nil {
 		return err
 	}
+	// The stores load concurrently, so that no marker expires behind another store. The gateway listens only afterwards.
+	var members errgroup.Group
 	for _, added := range roles {
-		if err := s.openRole(added); err != nil {
-			return err
+		if added.kind != meridianv1.Role_ROLE_GATEWAY {
+			members.Go(func() error { return s.openRole(added) })
 		}
 	}
-	return nil
+	if err := members.Wait(); err != nil || !s.node.IsGateway() {
+		return err
+	}
+	return s.openRole(roles[len(roles)-1])
 }
 
 func (s *Server) sendEnvelope(outbox *transport.Outbox, envelope *peerpb.Envelope) {
