@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
 const (
@@ -34,6 +36,8 @@ type handshakeScheduler struct {
 	// admission is a FIFO mutex, held by the new handshake that waits for a slot.
 	admission   chan struct{}
 	needsPauses bool
+	// quota counts only the handshakes that wait for their client, so a mass reconnect evicts none that waits for a slot.
+	quota netio.HandshakeQuota
 }
 
 // newHandshakeScheduler gives handshakes half of processorCount processors.
@@ -115,6 +119,8 @@ func (h *handshake) Read(data []byte) (int, error) {
 		h.releaseSlot()
 		defer h.acquireSlot()
 	}
+	h.scheduler.quota.AddConnection(h.conn)
+	defer h.scheduler.quota.RemoveConnection(h.conn)
 	return h.conn.Read(data)
 }
 

@@ -56,6 +56,28 @@ func TestConnectionsLeaveDescriptorsForTheLog(t *testing.T) {
 	load.requireNoLockLost()
 }
 
+func TestUnauthenticatedConnectionsExcludeNoClient(t *testing.T) {
+	const name, descriptorLimit = "us-east-3", 256
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	require.NoError(t, unix.Prlimit(c.getNode(name).PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}, nil))
+	node, settings := c.Config().FindNode(name), c.getSettings(name)
+	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
+	require.NoError(t, err)
+	for _, address := range []string{node.ClientAddress, node.HTTPAddress, cmp.Or(node.PeerListenAddress, node.PeerAddress)} {
+		for range descriptorLimit {
+			idle, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = idle.Close() })
+		}
+		time.Sleep(time.Second) // The node accepts them meanwhile.
+		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", node.ClientAddress, tlsConfig)
+		require.NoError(t, err, "idle connections to %s", address)
+		t.Cleanup(func() { _ = conn.Close() })
+		require.NoError(t, protocol.WritePreface(conn, protocol.ClientMagic))
+		require.True(t, isPingAnswered(conn), "idle connections to %s", address)
+	}
+}
+
 func isPingAnswered(conn net.Conn) bool {
 	ping := protocol.AppendItem(nil, &meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_PING})
 	_, writeErr := conn.Write(protocol.AppendFrame(nil, ping))

@@ -10,6 +10,7 @@ import (
 
 const (
 	// MaxPendingHandshakes bounds the connections of one HandshakeQuota outside the reserve.
+	// So does the size of the reserve, which leaves most descriptors to authenticated clients.
 	MaxPendingHandshakes = 4096
 	// Unauthenticated peers may use 1/handshakeShareDivisor of the reserve.
 	handshakeShareDivisor = 4
@@ -24,16 +25,16 @@ type HandshakeQuota struct {
 }
 
 // AddConnection counts a TCP connection. Beyond the quota it closes the oldest one from
-// the address that has the most, so that idle connections cannot exclude a peer.
+// the address that has the most, so that idle connections cannot exclude a peer or a client.
 func (q *HandshakeQuota) AddConnection(conn net.Conn) {
-	queue, limit := &q.unreserved, MaxPendingHandshakes
+	_, reserveSize, _ := getReserve() // After an error, the quota is 1.
+	queue, limit := &q.unreserved, min(MaxPendingHandshakes, int(reserveSize))
 	if checkConnection(conn) != nil {
-		_, reserveSize, _ := getReserve() // After an error, the quota is 1.
-		queue, limit = &q.reserved, max(1, int(reserveSize/handshakeShareDivisor))
+		queue, limit = &q.reserved, int(reserveSize/handshakeShareDivisor)
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(*queue) >= limit {
+	if len(*queue) >= max(1, limit) {
 		evicted := queue.selectEviction()
 		_ = evicted.Close()
 		queue.removeConnection(evicted)

@@ -22,6 +22,8 @@ const hangupCheckInterval = 500 * time.Millisecond
 type peer struct {
 	conn        net.Conn
 	cancelCalls context.CancelFunc
+	// endHandshake may be called repeatedly.
+	endHandshake func()
 
 	mutex sync.Mutex
 	// identity counts the connection from its first admitted request, and then never changes.
@@ -78,10 +80,16 @@ func (p *peer) watchSocket() (stopWatching func()) {
 func (s *Server) handleConnectionState(conn net.Conn, state http.ConnState) {
 	switch found, exists := s.peers.Load(conn); {
 	case !exists:
+	case state == http.StateNew:
+		socket := found.(*peer).getSocket()
+		s.handshakes.AddConnection(socket)
+		found.(*peer).endHandshake = sync.OnceFunc(func() { s.handshakes.RemoveConnection(socket) })
 	case state == http.StateActive: // It follows the TLS handshake, and precedes the first handler.
+		found.(*peer).endHandshake()
 		found.(*peer).watchCertificate(s.options.Credentials)
 	case state == http.StateClosed:
 		s.peers.Delete(conn)
+		found.(*peer).endHandshake()
 		found.(*peer).close()
 	}
 }

@@ -24,6 +24,16 @@ func StartProbes(address string, takeSample metrics.Sampler, logger *slog.Logger
 		Handler: routes, ReadTimeout: transferTimeout, WriteTimeout: transferTimeout, MaxHeaderBytes: maxHeaderSize,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
+	var quota netio.HandshakeQuota // No connection to this address is ever authenticated.
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			quota.AddConnection(conn)
+		case http.StateClosed:
+			quota.RemoveConnection(conn)
+		default:
+		}
+	}
 	server.SetKeepAlivesEnabled(false)
 	go func() { _ = server.Serve(netio.LimitListener(listener, logger)) }() // After any other error than the close, the probes fail.
 	return server, nil

@@ -63,6 +63,7 @@ type Server struct {
 	identities identityTable
 	// peers maps each open net.Conn to its *peer.
 	peers          sync.Map
+	handshakes     netio.HandshakeQuota
 	cancelRequests context.CancelCauseFunc
 	errorWriter    *connect.ErrorWriter
 }
