@@ -71,7 +71,7 @@ func New(config gatewaylink.Config, logger *slog.Logger) (*Agent, error) {
 	var err error
 	a.link, err = gatewaylink.New(config, &a.mutex, a.multiplexer, gatewaylink.Hooks{
 		PrepareConnection: a.announceConnection, FinishUpdate: a.flushOutput, FinishReceive: a.finishReceive,
-		ReportDialFailure: func(err error) { a.logWarning("no gateway is reachable", err.Error()) },
+		ReportDialFailure: a.handleDialFailure,
 	})
 	return a, err
 }
@@ -170,6 +170,13 @@ func (a *Agent) announceConnection(bool) {
 	close(a.nextConnection)
 	a.nextConnection = make(chan struct{})
 	go a.logger.Info("connected to a gateway", "region", a.link.Region())
+}
+
+func (a *Agent) handleDialFailure(err error) {
+	if errors.Is(err, gatewaylink.ErrCertificateRejected) {
+		a.multiplexer.SetCertificateRejected()
+	}
+	a.logWarning("no gateway is reachable", err.Error())
 }
 
 // logWarning requires the mutex, so another goroutine does the write, which may block.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
@@ -18,10 +19,7 @@ func checkAgentReleasesOnExit(f *fixture) {
 	if runtime.GOOS != "linux" {
 		f.t.Skip("release on exit needs Linux")
 	}
-	directory, err := os.MkdirTemp("", "agent") // The path of t.TempDir may be too long for a socket.
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { os.RemoveAll(directory) })
-	socketPath, keptPath := filepath.Join(directory, "socket"), f.path+"/kept"
+	socketPath, keptPath := f.newSocketPath(), f.path+"/kept"
 	stopAgent := f.startAgent(socketPath)
 	f.driver = startDriver(f.t, f.driverArguments, []string{"MERIDIAN_ENDPOINTS=unix:" + socketPath})
 	released := command.Command{Operation: command.CreateSession, DurationMs: ttl.Milliseconds(), ReleaseOnExit: true}
@@ -40,7 +38,7 @@ func checkAgentReleasesOnExit(f *fixture) {
 	releasedElection, keptElection := leadElection(f.path+"-released", ttl, true), leadElection(f.path+"-kept", longTTL, false)
 
 	f.killProcess()
-	_, err = f.competitor.AcquireAll(f.t.Context(), []string{f.path, f.otherPath, releasedElection})
+	_, err := f.competitor.AcquireAll(f.t.Context(), []string{f.path, f.otherPath, releasedElection})
 	require.NoError(f.t, err)
 	for _, path := range []string{keptPath, keptElection} {
 		state, err := f.observer.Get(f.t.Context(), path)
@@ -49,10 +47,29 @@ func checkAgentReleasesOnExit(f *fixture) {
 	}
 }
 
-func (f *fixture) startAgent(socketPath string) (stop func()) {
+func checkRejectedAgentEndsWaits(f *fixture) {
+	directory, socketPath := f.t.TempDir(), f.newSocketPath()
+	require.NoError(f.t, pki.CreateAuthority(directory))
+	stopAgent := f.startAgent(socketPath)
+	f.driver = startDriver(f.t, f.driverArguments, []string{"MERIDIAN_ENDPOINTS=unix:" + socketPath})
+	_, acquisition := f.queueBehindCompetitor(f.createSession(longTTL, ""))
+	stopAgent()
+	f.startAgent(socketPath, "--ca-file", filepath.Join(directory, "ca.crt"))
+	acquisition.requireError("UNAVAILABLE")
+	f.killProcess() // Its CLOSE_SESSION could not be sent.
+}
+
+func (f *fixture) newSocketPath() string {
+	directory, err := os.MkdirTemp("", "agent") // The path of t.TempDir may be too long for a socket.
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { os.RemoveAll(directory) })
+	return filepath.Join(directory, "socket")
+}
+
+func (f *fixture) startAgent(socketPath string, flags ...string) (stop func()) {
 	settings, err := f.cluster.GetClientSettings(region)
 	require.NoError(f.t, err)
-	agent := exec.Command(f.binary, "agent", "--socket", socketPath)
+	agent := exec.Command(f.binary, append([]string{"agent", "--socket", socketPath}, flags...)...)
 	agent.Env = append(os.Environ(), settings.FormatEnvironment()...)
 	require.NoError(f.t, agent.Start())
 	stop = func() { _, _ = agent.Process.Kill(), agent.Wait() }

@@ -27,6 +27,7 @@ var scenarios = map[string]func(*fixture){
 	"RevocationOutlastsItsFile":        checkRevocationOutlastsItsFile,
 	"RevokedGatewayEndsWaits":          checkRevokedGatewayEndsWaits,
 	"PartialRotationKeepsCredentials":  checkPartialRotationKeepsCredentials,
+	"RejectedAgentEndsWaits":           checkRejectedAgentEndsWaits,
 	"AgentReleasesOnExit":              checkAgentReleasesOnExit,
 	"RejectedCertificateEndsConnect":   checkRejectedCertificateEndsConnect,
 	"InvalidInput":                     checkInvalidInput,

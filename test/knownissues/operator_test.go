@@ -45,24 +45,6 @@ func TestCrashedElectionSetIsReportedAfterAMove(t *testing.T) {
 	expectFailure(t, hasWarning(), "status still warns of the leaderless election")
 }
 
-func TestRevokedAgentEndsTheWaitsOfItsClients(t *testing.T) {
-	t.Parallel()
-	const identity, path = "host", "us-east/book"
-	c := startCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: allowLocks(identity)})
-	c.runCommand("certs", "client", "--cert-dir", c.CertificateDirectory(), identity)
-	c.acquireLock(path)
-	_, connection := c.startAgent(identity)
-	session, err := connection.NewSession()
-	require.NoError(t, err)
-	result := make(chan error, 1)
-	session.AcquireAsync(c.ctx, path, func(_ *client.Grant, err error) { result <- err })
-	c.waitForWaiterCount(path, 1)
-
-	c.runCommand("certs", "revoke", "--cert-dir", c.CertificateDirectory(), identity)
-	c.waitForWaiterCount(path, 0)
-	expectFailure(t, isMetWithin(recoveryTimeout, func() bool { return len(result) > 0 }), "the acquisition fails, as it does without an agent")
-}
-
 func TestNodeThatMissedARevocationRejectsTheCertificate(t *testing.T) {
 	t.Parallel()
 	const identity, lateNode = "worker", "us-east-3"

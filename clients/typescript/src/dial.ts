@@ -12,8 +12,8 @@ const DIAL_TIMEOUT_MS = 5000;
 const INITIAL_INACTIVITY_TIMEOUT_MS = 500;
 const FULL_BACKLOG_RETRY_DELAY_MS = 5;
 
-/** Matches the codes of OpenSSL's verification errors, and of the alerts that it receives. */
-const AUTHENTICATION_FAILURE_CODE = /CERT|SIGNATURE|ALERT/;
+/** Matches the codes of OpenSSL's verification errors, of the alerts that it receives, and of a rejected host agent. */
+const AUTHENTICATION_FAILURE_CODE = /CERT|SIGNATURE|ALERT|^PERMISSION_DENIED$/;
 
 class UnresponsiveAddressError extends Error {}
 

@@ -35,6 +35,8 @@ type Multiplexer struct {
 	now clock.Instant
 	// disconnectCause is nil while there is a gateway connection.
 	disconnectCause error
+	// isCertificateRejected says that disconnectCause is a TLS authentication failure at every gateway.
+	isCertificateRejected bool
 	// redirectAddress is that of an EVENT_REDIRECT, if isRedirected.
 	redirectAddress string
 	isRedirected    bool
@@ -84,18 +86,22 @@ func (m *Multiplexer) SetConnected(now clock.Instant) {
 
 // SetDisconnected ends all streams. Their clients reconnect, and repeat what is unanswered.
 func (m *Multiplexer) SetDisconnected(cause error) {
-	m.disconnectCause = cause
+	m.disconnectCause, m.isCertificateRejected = cause, false
 	for _, id := range slices.Sorted(maps.Keys(m.streams)) {
 		stream := m.streams[id]
 		stream.acknowledgeBlocks(len(stream.window.blockSizes), 0)
 		stream.hasLostGateway = !stream.isClosed
-		stream.failAsUnavailable()
+		stream.failAsDisconnected()
 		stream.removeIfFinished()
 	}
 	m.output, m.requestStreamID, m.responseStreamID = m.output[:0], 0, 0
 	m.closer.requeueUnanswered()
 	m.latency = latencySampler{}
 }
+
+// SetCertificateRejected follows SetDisconnected if TLS authentication has failed at every gateway.
+// New streams then fail with STATUS_PERMISSION_DENIED, which ends their clients' waits.
+func (m *Multiplexer) SetCertificateRejected() { m.isCertificateRejected = true }
 
 // Receive distributes the payload of a ResponseFrame, which it does not retain, to the
 // streams. After an error, the driver must replace the connection.

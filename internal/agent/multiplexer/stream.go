@@ -54,7 +54,7 @@ func (m *Multiplexer) OpenStream(process *Process, hooks StreamHooks) *Stream {
 	s := &Stream{multiplexer: m, id: m.lastStreamID, process: process, hooks: hooks, bindings: map[namespaceSessionKey]*meridianv1.Attach{}}
 	m.streams[s.id] = s
 	if !m.IsConnected() {
-		s.failAsUnavailable()
+		s.failAsDisconnected()
 	}
 	return s
 }
@@ -172,8 +172,12 @@ func (s *Stream) Fail(status meridianv1.Status, message string) {
 	}
 }
 
-func (s *Stream) failAsUnavailable() {
-	s.Fail(meridianv1.Status_STATUS_UNAVAILABLE, "the host agent has no gateway connection: "+s.multiplexer.disconnectCause.Error())
+func (s *Stream) failAsDisconnected() {
+	status := meridianv1.Status_STATUS_UNAVAILABLE
+	if s.multiplexer.isCertificateRejected {
+		status = meridianv1.Status_STATUS_PERMISSION_DENIED
+	}
+	s.Fail(status, "the host agent has no gateway connection: "+s.multiplexer.disconnectCause.Error())
 }
 
 // Close ends the stream, with the effect of a closed gateway connection: its watches end

@@ -25,6 +25,7 @@ const fullBacklogRetryDelay = 5 * time.Millisecond
 
 var (
 	errUnresponsiveAddress = errors.New("no response")
+	errAgentAuthentication = errors.New("authentication failure")
 	// ErrCertificateRejected needs an operator, so no call waits for it to pass.
 	ErrCertificateRejected = errors.New("TLS authentication failed at every address; the certificates may be expired, revoked or of another cluster")
 )
@@ -88,7 +89,7 @@ func isAuthenticationFailure(err error) bool {
 	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
 	// crypto/tls has no exported type for an alert that it receives.
 	alert, isNetworkError := errors.AsType[*net.OpError](err)
-	return isUnverified || isNetworkError && alert.Op == "remote error"
+	return isUnverified || isNetworkError && alert.Op == "remote error" || errors.Is(err, errAgentAuthentication)
 }
 
 // wrapVerificationError gives the error of a custom check, which may be nil, the type of the built-in check's.
@@ -204,6 +205,9 @@ func (c *connection) performHandshake(requiredCapability string) error {
 			return fmt.Errorf("read the response to PING: %w", err)
 		}
 		for _, response := range frame.Responses {
+			if response.Status == meridianv1.Status_STATUS_PERMISSION_DENIED { // A gateway never denies a PING.
+				return fmt.Errorf("%w: %s", errAgentAuthentication, response.Message)
+			}
 			if err := clientcore.GetResponseError(response); err != nil {
 				return err
 			}

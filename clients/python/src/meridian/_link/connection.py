@@ -13,7 +13,7 @@ from meridian._generated import wire_pb2 as wire
 from meridian._link.addresses import Address
 from meridian._link.framing import PREFACE, FrameReader, encode_frame, encode_request
 from meridian._link.liveness import LivenessMonitor
-from meridian._link.tls import Credentials, TlsSession
+from meridian._link.tls import AgentAuthenticationError, Credentials, TlsSession
 
 FLUSH_SIZE = 4096
 """A frame is written once it has this size, so that the server works while later requests are encoded."""
@@ -110,7 +110,9 @@ class Connection(asyncio.Protocol):
 
     def _handle_response(self, response: wire.Response) -> None:
         request_id = response.id
-        if response.status != wire.STATUS_OK and (request_id == 0 or not self._liveness):
+        if not self._liveness and response.status == wire.STATUS_PERMISSION_DENIED:
+            self.close(AgentAuthenticationError(response.message))
+        elif response.status != wire.STATUS_OK and (request_id == 0 or not self._liveness):
             self.close(ConnectionError(response.message))
         elif not self._liveness:
             self.first_pong, self._liveness = response, LivenessMonitor(self)

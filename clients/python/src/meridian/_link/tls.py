@@ -89,9 +89,14 @@ def read_revoked_serials(path: Path, serials: set[int]) -> None:
         raise OSError(f"{path}: line {invalid_line_numbers[0]} must be a hexadecimal serial number")
 
 
+class AgentAuthenticationError(ConnectionError):
+    """TLS authentication has failed between a host agent and every gateway."""
+
+
 def is_authentication_failure(error: BaseException) -> bool:
     """Returns whether either side has rejected the other's certificate."""
-    return isinstance(error, ssl.SSLCertVerificationError) or "ALERT" in str(getattr(error, "reason", ""))
+    is_alert = "ALERT" in str(getattr(error, "reason", ""))
+    return is_alert or isinstance(error, ssl.SSLCertVerificationError | AgentAuthenticationError)
 
 
 class TlsSession:

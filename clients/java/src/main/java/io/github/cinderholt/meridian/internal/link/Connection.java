@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import meridian.v1.Wire.Operation;
 import meridian.v1.Wire.Request;
 import meridian.v1.Wire.RequestFrame;
@@ -242,7 +243,10 @@ final class Connection {
 
   private void handleResponse(Response response) {
     boolean isOk = response.getStatus() == Status.STATUS_OK;
-    if (closeCause != null || !isOk && (response.getId() == 0 || firstPong == null)) {
+    if (firstPong == null && response.getStatus() == Status.STATUS_PERMISSION_DENIED) {
+      // TLS authentication has failed between the host agent and every gateway.
+      close(new SSLPeerUnverifiedException(response.getMessage()));
+    } else if (closeCause != null || !isOk && (response.getId() == 0 || firstPong == null)) {
       close(new IOException(response.getMessage()));
     } else if (firstPong == null) {
       liveness = new LivenessMonitor(this, scheduler);
