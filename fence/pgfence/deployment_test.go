@@ -151,6 +151,17 @@ func TestDatabaseHasOneTable(t *testing.T) {
 	})
 }
 
+func TestHolderNeedsNoProceduralLanguage(t *testing.T) {
+	t.Parallel()
+	f := fixture{T: t, url: postgrestest.StartForTest(t).URL}
+	worker := f.runStatements(pgfence.Schema, "CREATE ROLE worker", "GRANT SELECT, INSERT, UPDATE ON meridian_fence TO worker",
+		"REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC", "SET ROLE worker")
+	require.NoError(t, f.advanceMark(worker, 5))
+	err := pgx.BeginFunc(t.Context(), worker, func(tx pgx.Tx) error { return pgfence.Check(t.Context(), tx, t.Name(), 4) })
+	require.ErrorIs(t, err, fence.ErrStaleToken)
+	f.requireMark(worker, 5) // The rejection has not closed the connection.
+}
+
 func TestAdvanceWaitsForSynchronousStandby(t *testing.T) {
 	t.Parallel()
 	primary := postgrestest.StartForTest(t)

@@ -13,15 +13,15 @@ import (
 
 // beginOwnTransaction fails inside a transaction, where BEGIN alone only warns. The two
 // timestamps are equal only in a transaction's first message.
-const beginOwnTransaction = `BEGIN ISOLATION LEVEL READ COMMITTED; DO $$ BEGIN
-	IF statement_timestamp() <> transaction_timestamp() THEN RAISE 'database must not be in a transaction'; END IF;
-END $$`
+// It fails by a cast, because a holder may lack the privilege for PL/pgSQL's RAISE.
+const beginOwnTransaction = `BEGIN ISOLATION LEVEL READ COMMITTED;
+	SELECT (CASE WHEN statement_timestamp() <> transaction_timestamp() THEN 'database must not be in a transaction' END)::integer`
 
 // replaceWithAbortedTransaction leaves no savepoint from which the transaction could continue.
-const replaceWithAbortedTransaction = `ROLLBACK AND CHAIN; DO $$ BEGIN RAISE 'the fencing check has failed'; END $$`
+const replaceWithAbortedTransaction = `ROLLBACK AND CHAIN; SELECT 'the fencing check has failed'::integer`
 
-// raiseException is the SQLSTATE of RAISE.
-const raiseException = "P0001"
+// invalidTextRepresentation is the SQLSTATE of those casts.
+const invalidTextRepresentation = "22P02"
 
 // runTransaction commits work. That must not end a transaction of the caller, whose later
 // statements would not be fenced.
@@ -42,7 +42,7 @@ func abortTransaction(ctx context.Context, tx pgx.Tx) {
 	if errors.Is(err, pgx.ErrTxClosed) {
 		return // Its connection may have another user by now.
 	}
-	if failure, ok := errors.AsType[*pgconn.PgError](err); !ok || failure.Code != raiseException {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); !ok || failure.Code != invalidTextRepresentation {
 		_ = tx.Conn().Close(ctx) // The socket is closed even after an error.
 	}
 	_ = tx.Rollback(ctx) // It fails for a nested tx, whose savepoint is gone. Any other failure closes the connection.
