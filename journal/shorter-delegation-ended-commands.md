@@ -7,7 +7,6 @@ When less than half of its TTL remains, `meridian lock` now reads the duration f
 Scaling them with the validity of responses was rejected: it also falls while a cut-off region's lease runs out, when the command needs its full margin.
 
 Cost: up to about five reads of the directory by each `meridian lock` whose renewals are late, and one per TTL while the duration is the shorter.
-Not covered: a `max_clock_drift` of 0.5, which shortens validities too, was once seen to end a holder whose TTL equaled the duration.
 
 Test: `TestCommandSurvivesReductionOfDelegationDuration`.
 

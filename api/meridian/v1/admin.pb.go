@@ -1285,6 +1285,8 @@ type AdminResponse struct {
 	Ticket uint64 `protobuf:"fixed64,130,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The request was not evaluated, and needs a new ticket.
 	TicketExpired bool `protobuf:"varint,131,opt,name=ticket_expired,json=ticketExpired,proto3" json:"ticket_expired,omitempty"`
+	// The max_clock_drift in effect at the gateway. Set with its copy of the directory.
+	MaxClockDrift float64 `protobuf:"fixed64,190,opt,name=max_clock_drift,json=maxClockDrift,proto3" json:"max_clock_drift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1359,6 +1361,13 @@ func (x *AdminResponse) GetTicketExpired() bool {
 		return x.TicketExpired
 	}
 	return false
+}
+
+func (x *AdminResponse) GetMaxClockDrift() float64 {
+	if x != nil {
+		return x.MaxClockDrift
+	}
+	return 0
 }
 
 // NodeStatus describes one role of one node.
@@ -2275,7 +2284,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"identityId\"\x13\n" +
 	"\x11AttestDiskCurrent\"%\n" +
 	"\rAttestStopped\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x8d\x02\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\xb6\x02\n" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
@@ -2283,7 +2292,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\acluster\x18\xaa\x01 \x01(\tR\acluster\x120\n" +
 	"\x13compressed_response\x18\xab\x01 \x01(\fR\x12compressedResponse\x12\x17\n" +
 	"\x06ticket\x18\x82\x01 \x01(\x06R\x06ticket\x12&\n" +
-	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\"\xa3\b\n" +
+	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\x12'\n" +
+	"\x0fmax_clock_drift\x18\xbe\x01 \x01(\x01R\rmaxClockDrift\"\xa3\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +

@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -497,6 +498,7 @@ func (m *AdminResponse) CloneVT() *AdminResponse {
 	r.Cluster = m.Cluster
 	r.Ticket = m.Ticket
 	r.TicketExpired = m.TicketExpired
+	r.MaxClockDrift = m.MaxClockDrift
 	if rhs := m.CompressedResponse; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1604,6 +1606,9 @@ func (this *AdminResponse) EqualVT(that *AdminResponse) bool {
 		return false
 	}
 	if string(this.CompressedResponse) != string(that.CompressedResponse) {
+		return false
+	}
+	if this.MaxClockDrift != that.MaxClockDrift {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3318,6 +3323,14 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxClockDrift != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.MaxClockDrift))))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf1
+	}
 	if len(m.CompressedResponse) > 0 {
 		i -= len(m.CompressedResponse)
 		copy(dAtA[i:], m.CompressedResponse)
@@ -4713,6 +4726,9 @@ func (m *AdminResponse) SizeVT() (n int) {
 	l = len(m.CompressedResponse)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxClockDrift != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7718,6 +7734,17 @@ func (m *AdminResponse) UnmarshalVT(dAtA []byte) error {
 				m.CompressedResponse = []byte{}
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClockDrift", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MaxClockDrift = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12701,6 +12728,17 @@ func (m *AdminResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CompressedResponse = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClockDrift", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.MaxClockDrift = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

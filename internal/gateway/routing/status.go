@@ -86,7 +86,8 @@ func (r *Router) answerAdminRequest(request *meridianv1.AdminRequest) *meridianv
 		if r.follower.Current() == nil {
 			return r.describeMissingDirectory()
 		}
-		return &meridianv1.Response{Admin: &meridianv1.AdminResponse{Directory: r.follower.Current()}}
+		drift := float64(r.environment.Config().Timing.MaxClockDrift)
+		return &meridianv1.Response{Admin: &meridianv1.AdminResponse{Directory: r.follower.Current(), MaxClockDrift: drift}}
 	default:
 		return newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT, "the action for ROLE_GATEWAY must be get_node_status or get_directory")
 	}

@@ -190,20 +190,22 @@ class AttestStopped(_message.Message):
     def __init__(self, nodes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class AdminResponse(_message.Message):
-    __slots__ = ("directory", "node_status", "cluster", "compressed_response", "ticket", "ticket_expired")
+    __slots__ = ("directory", "node_status", "cluster", "compressed_response", "ticket", "ticket_expired", "max_clock_drift")
     DIRECTORY_FIELD_NUMBER: _ClassVar[int]
     NODE_STATUS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     COMPRESSED_RESPONSE_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
     TICKET_EXPIRED_FIELD_NUMBER: _ClassVar[int]
+    MAX_CLOCK_DRIFT_FIELD_NUMBER: _ClassVar[int]
     directory: _directory_pb2.Directory
     node_status: NodeStatus
     cluster: str
     compressed_response: bytes
     ticket: int
     ticket_expired: bool
-    def __init__(self, directory: _Optional[_Union[_directory_pb2.Directory, _Mapping]] = ..., node_status: _Optional[_Union[NodeStatus, _Mapping]] = ..., cluster: _Optional[str] = ..., compressed_response: _Optional[bytes] = ..., ticket: _Optional[int] = ..., ticket_expired: bool = ...) -> None: ...
+    max_clock_drift: float
+    def __init__(self, directory: _Optional[_Union[_directory_pb2.Directory, _Mapping]] = ..., node_status: _Optional[_Union[NodeStatus, _Mapping]] = ..., cluster: _Optional[str] = ..., compressed_response: _Optional[bytes] = ..., ticket: _Optional[int] = ..., ticket_expired: bool = ..., max_clock_drift: _Optional[float] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
     __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "topology_hash", "identity_name", "busy_percent", "dominant_namespace", "steering")
