@@ -7,7 +7,18 @@ Ignoring these markers was rejected, because an upgrade of a group of one or two
 
 Cost: upgrading a majority of a group at once counts as a reboot, and drops its locks.
 
-Open, for machines that last ran 0.5.0 and have not rebooted: a sole replica needs no confirmation (`TestUndoneMigrationOfASoleReplicaGivesOneHolder`). Nor does a sole voter, which lowered tokens on real processes. Counting its start as a reboot was not tried. A process that still has the old history,
-because it runs 0.5.0 or never stopped, confirms the marker.
+A later independent model-run test found two gaps, each with two holders or a lower token on real processes:
 
-Tests: the scenario `undone-upgrade-migration`, `TestMarkersWithoutExpiryDoNotConfirmEachOther` and `TestMarkerOfUnknownAgeNeedsAProvenPeer`.
+| Gap | Fix |
+|---|---|
+| A sole replica or voter confirmed its own marker | Its history is unproven. A sole replica keeps it, with its locks, once the global group confirms a directory that names that history and has no recovery |
+| A process of 0.5.0 that had just started on its own old marker confirmed the other's | A peer of 0.5.0 counts only once it leads or sends a Raft message |
+
+The age of the log's files was rejected as evidence of a short stop: it comes from the wall clock, and an idle group writes nothing.
+
+Cost: a sole replica loses its locks in the upgrade if it has no global majority, or if the global log recovers then. So a cluster of one node always does: its two cases have the same disk and marker.
+
+If a majority of a group starts 0.5.0 again on the first machines, those processes resume the old history among themselves. Others cannot tell them from processes that never stopped, which a rolling upgrade must trust.
+
+Tests: the scenarios `undone-upgrade-migration`, `undone-migration-of-sole-replica`, `undone-group-migration-of-sole-replica`, `upgrade-of-sole-replica` and `upgrade-of-sole-voter`;
+`TestMarkersWithoutExpiryDoNotConfirmEachOther`, `TestSoleVoterWithMarkerOfUnknownAgeIsUnproven` and `TestStartingPeerOfThePreviousReleaseConfirmsNoMarkerOfUnknownAge`.

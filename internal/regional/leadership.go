@@ -52,6 +52,8 @@ type leadership struct {
 
 	// isAwaitingSuccessor delays the next entry (handoff.go).
 	isAwaitingSuccessor bool
+	// isReplacingHistory is set once a StartHistory command is queued.
+	isReplacingHistory bool
 
 	// encodedEntry is the buffer of the last proposal.
 	encodedEntry        []byte

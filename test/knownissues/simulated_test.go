@@ -48,10 +48,6 @@ func TestDelaySpikeKeepsTheOrderOfWaiters(t *testing.T) {
 	expectSimulatedFailure(t, simulation.WaiterBehindDelaySpike)
 }
 
-func TestUndoneMigrationOfASoleReplicaGivesOneHolder(t *testing.T) {
-	expectSimulatedFailure(t, simulation.UndoneMigrationOfSoleReplica)
-}
-
 func TestRegionServesAfterALongStopOfItsPeerDuringASplit(t *testing.T) {
 	expectSimulatedFailure(t, simulation.LongStopDuringSplit)
 }

@@ -19,7 +19,11 @@ var directedDuplicates = []Scenario{
 	{"copies-on-unknown-machines", runCopiesOnUnknownMachines},
 	{"undone-migration", runUndoneMigration},
 	{"undone-group-migration", runUndoneGroupMigration},
-	{"undone-upgrade-migration", runUndoneUpgradeMigration},
+	{"undone-upgrade-migration", func(s *simulation) { s.runUndoneUpgradeMigration(3, 1, 1) }},
+	{"undone-migration-of-sole-replica", func(s *simulation) { s.runUndoneUpgradeMigration(1, 1, 1) }},
+	{"undone-group-migration-of-sole-replica", runUndoneGroupMigrationOfSoleReplica},
+	{"upgrade-of-sole-replica", func(s *simulation) { s.runRollingUpgrade(1, 1, 1) }},
+	{"upgrade-of-sole-voter", func(s *simulation) { s.runRollingUpgrade(3) }},
 	{"images-before-replacement", runImagesBeforeReplacement},
 }
 
@@ -141,7 +145,7 @@ func runCopiesOnUnknownMachines(s *simulation) {
 //
 // Expected: the next grant starts after that one has ended, and has a higher token.
 func runUndoneMigration(s *simulation) {
-	s.startPinnedScript(3)
+	s.startPinnedScript(3, 1, 1)
 	s.requireHeld(s.undoMigration(s.nodes))
 	s.holdLock("b", scriptDuration)
 }
@@ -160,15 +164,45 @@ func runUndoneGroupMigration(s *simulation) {
 // runUndoneUpgradeMigration is runUndoneMigration with first machines that last ran release 0.5.0.
 //
 // Expected: the same.
-func runUndoneUpgradeMigration(s *simulation) {
-	s.startPinnedScript(3)
+func (s *simulation) runUndoneUpgradeMigration(groupSizes ...int) {
+	s.startPinnedScript(groupSizes...)
 	s.undoMigration(s.nodes)
-	s.removeMarkerExpiry()
-	s.holdLock("b", scriptDuration)
+	s.removeMarkerExpiry(s.nodes...)
+	s.holdLock(s.groups[min(1, len(groupSizes)-1)].nodes[0].Region, scriptDuration)
 }
 
-func (s *simulation) startPinnedScript(replicaCount int) {
-	s.configureScript(replicaCount, 1, 1)
+// runUndoneGroupMigrationOfSoleReplica is runUndoneGroupMigration for one replica that last ran release 0.5.0.
+//
+// Expected: the same.
+func runUndoneGroupMigrationOfSoleReplica(s *simulation) {
+	s.startPinnedScript(1, 1, 1)
+	s.undoMigration(s.groups[0].nodes)
+	s.removeMarkerExpiry(s.groups[0].nodes...)
+	cuts := s.isolateNodes(s.selectRegion("a"))
+	waiter := s.addWaiter("a")
+	s.runFor(s.random.drawDuration(time.Second, 2*scriptDuration))
+	s.removeRules(cuts...)
+	s.waitForGrant(waiter)
+}
+
+// runRollingUpgrade restarts one node after the other with the markers of release 0.5.0.
+//
+// Expected: the holder keeps the lock.
+func (s *simulation) runRollingUpgrade(groupSizes ...int) {
+	s.configureScript(groupSizes...)
+	s.timing.DelegationDuration = probeTTL
+	s.startScript()
+	held := s.holdLock("a", probeTTL)
+	for _, n := range s.nodes {
+		n.kill(s.now + exchangeTime)
+		s.removeMarkerExpiry(n)
+		s.runFor(probeTTL)
+	}
+	s.requireHeld(held)
+}
+
+func (s *simulation) startPinnedScript(groupSizes ...int) {
+	s.configureScript(groupSizes...)
 	s.policies, s.needsWallClocks = []string{"pinned"}, true
 	s.startScript()
 }
@@ -189,9 +223,9 @@ func (s *simulation) undoMigration(nodes []*node) *grant {
 	return held
 }
 
-// removeMarkerExpiry rewrites every marker in the format of release 0.5.0.
-func (s *simulation) removeMarkerExpiry() {
-	for _, n := range s.nodes {
+// removeMarkerExpiry rewrites the markers of nodes in the format of release 0.5.0.
+func (s *simulation) removeMarkerExpiry(nodes ...*node) {
+	for _, n := range nodes {
 		for _, marker := range n.markers {
 			value := &peerpb.Marker{}
 			s.expectCondition(value.UnmarshalVT(marker.Load()) == nil, "a marker of %s cannot be decoded", n.Name)

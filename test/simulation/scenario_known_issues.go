@@ -19,7 +19,7 @@ var (
 
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, PartialPowerFailure, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
-		UndoneMigrationOfSoleReplica, LongStopDuringSplit, RebootedPeersWithVoters, ExpiredAttestation,
+		LongStopDuringSplit, RebootedPeersWithVoters, ExpiredAttestation,
 		TakeoverBesideStalledGroup, LeaderChangeAfterAttestation,
 	}
 )

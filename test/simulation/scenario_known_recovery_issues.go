@@ -10,24 +10,10 @@ import (
 
 // These scenarios are elements of KnownIssues that concern restarts and moves.
 var (
-	UndoneMigrationOfSoleReplica = Scenario{"undone-migration-of-sole-replica", runUndoneMigrationOfSoleReplica}
-	LongStopDuringSplit          = Scenario{"long-stop-during-split", runLongStopDuringSplit}
-	RebootedPeersWithVoters      = Scenario{"rebooted-peers-with-voters", runRebootedPeersWithVoters}
-	ExpiredAttestation           = Scenario{"expired-attestation", runExpiredAttestation}
+	LongStopDuringSplit     = Scenario{"long-stop-during-split", runLongStopDuringSplit}
+	RebootedPeersWithVoters = Scenario{"rebooted-peers-with-voters", runRebootedPeersWithVoters}
+	ExpiredAttestation      = Scenario{"expired-attestation", runExpiredAttestation}
 )
-
-// runUndoneMigrationOfSoleReplica is runUndoneUpgradeMigration for a group of one replica.
-//
-// Expected: the next grant starts after the previous one has ended, and has a higher token.
-func runUndoneMigrationOfSoleReplica(s *simulation) {
-	s.startPinnedScript(1)
-	held := s.undoMigration(s.nodes)
-	s.removeMarkerExpiry()
-	s.discardGrantHistory()
-	if next := s.holdLock("b", scriptDuration); held.Deadline() != 0 || next.Token() <= held.Token() {
-		s.failCheck(CheckKnownIssue, "%s overlaps %s, or has no higher token", next, held)
-	}
-}
 
 // runLongStopDuringSplit cuts off regions a and b together, and stops two replicas of b until their markers have expired.
 //

@@ -54,9 +54,6 @@ type Marker struct {
 	IsAgeUnknown bool
 }
 
-// IsMarkerAgeUnknown returns Marker.IsAgeUnknown.
-func (m *Machine) IsMarkerAgeUnknown() bool { return m.marker.IsAgeUnknown }
-
 // Incarnations returns the known incarnations, which must not be modified. While the
 // member is active, that of its node is its own.
 func (m *Machine) Incarnations() Incarnations { return m.marker.Incarnations }
@@ -109,7 +106,7 @@ func (m *Machine) endIncarnation(cause Deactivate) {
 		m.addAction(cause)
 	}
 	m.isActive, m.hasMarker, m.marker = false, false, Marker{Incarnations: m.marker.Incarnations}
-	m.startedTimeline = 0
+	m.startedTimeline, m.isLogComplete = 0, false
 	m.CancelRejoin()
 	m.round.replies = nil
 	m.startRound()
@@ -137,17 +134,21 @@ func (m *Machine) resumeFromMarker(local Local) bool {
 	if m.isActive || !m.hasMarker || !m.knowsMembership(local) {
 		return false
 	}
-	requiredProof := ProofIncarnations
-	if m.marker.IsAgeUnknown {
-		requiredProof = ProofCurrent // A member that has just started an unproven history must not confirm the old one.
-	}
-	isConfirmed := m.getNewestMembership(local).HasMajority(func(node string) bool {
-		return node == m.options.Node || m.hasReplied(node) && m.round.replies[node].Proof >= requiredProof // Guard INCARNATION_WITNESS
-	})
+	isConfirmed := m.hasMarkerMajority(local) && (!m.marker.IsAgeUnknown || m.hasUnexpiredPeer(local))
 	if isConfirmed {
 		m.activate(RuleMarker, local.MemberID, m.marker.AdoptedTerm, m.marker.VoteFloor)
 	}
 	return isConfirmed
+}
+
+func (m *Machine) hasMarkerMajority(local Local) bool {
+	requiredProof := ProofIncarnations
+	if m.marker.IsAgeUnknown {
+		requiredProof = ProofCurrent // A member that has just started an unproven history must not confirm the old one.
+	}
+	return m.getNewestMembership(local).HasMajority(func(node string) bool {
+		return node == m.options.Node || m.hasReplied(node) && m.round.replies[node].Proof >= requiredProof // Guard INCARNATION_WITNESS
+	})
 }
 
 // IsOwnNonce reports whether nonce is that of a query of this process.

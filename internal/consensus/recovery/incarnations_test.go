@@ -111,6 +111,7 @@ func TestRepliesToAnotherProcessAreReported(t *testing.T) {
 func TestMarkerOfUnknownAgeNeedsAProvenPeer(t *testing.T) {
 	m := newRestartedMember()
 	m.marker.IsAgeUnknown = true
+	m.ObserveProvenSender("b", 1)
 	m.receiveReply("b", m.setProof(ProofIncarnations))
 	require.False(t, m.IsActive())
 	require.Equal(t, ProofNone, m.getProof(m.local))
@@ -118,4 +119,49 @@ func TestMarkerOfUnknownAgeNeedsAProvenPeer(t *testing.T) {
 	m.receiveReply("b", m.setProof(ProofCurrent))
 	require.True(t, m.IsHistoryProven())
 	require.Equal(t, ProofCurrent, m.getProof(m.local))
+}
+
+func TestStartingPeerOfThePreviousReleaseConfirmsNoMarkerOfUnknownAge(t *testing.T) {
+	for name, confirm := range map[string]func(*testMember){
+		"Raft message":    func(m *testMember) { m.ObserveProvenSender("b", 1) },
+		"leader":          func(m *testMember) { m.receiveReply("b", markLeader) },
+		"current release": func(m *testMember) { m.receiveReply("b", func(reply *Reply) { reply.JoinID = 2 }) },
+	} {
+		m := newRestartedMember()
+		m.marker.IsAgeUnknown = true
+		m.ObserveProvenSender("b", 2) // That is another machine.
+		for range 5 {
+			m.receiveReply("c", m.setProof(ProofNone))
+			m.receiveReply("b")
+		}
+		require.False(t, m.IsActive(), name)
+		confirm(m)
+		m.tick()
+		require.True(t, m.IsHistoryProven(), name)
+	}
+}
+
+func TestSoleVoterWithMarkerOfUnknownAgeIsUnproven(t *testing.T) {
+	for _, wasUnproven := range []bool{false, true} {
+		m := newTestMember("a")
+		m.options.Marker = Marker{Incarnation: 1, Incarnations: Incarnations{"a": 1}, IsAgeUnknown: true, IsHistoryUnproven: wasUnproven}
+		m.Machine = New(m.options)
+		for range 5 {
+			m.tick()
+		}
+		require.True(t, m.IsActive())
+		require.False(t, m.IsHistoryProven())
+		require.Equal(t, !wasUnproven, m.IsLogComplete())
+	}
+}
+
+func TestMarkerOfUnknownAgeNeedsAProvenMajority(t *testing.T) {
+	m := newTestMember("a", "b", "c", "d", "e")
+	m.options.Marker = Marker{Incarnation: 1, Incarnations: Incarnations{"a": 1, "b": 1, "c": 1}, IsAgeUnknown: true}
+	m.Machine = New(m.options)
+	m.receiveReply("b", markLeader)
+	m.receiveReply("c", m.setProof(ProofIncarnations))
+	require.False(t, m.IsActive())
+	m.receiveReply("c")
+	require.True(t, m.IsHistoryProven())
 }

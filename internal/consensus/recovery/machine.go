@@ -58,6 +58,8 @@ type Machine struct {
 	attestedUntil         map[string]clock.Instant
 	// hasPredecessor is set if another process has begun an incarnation of this node.
 	hasPredecessor bool
+	provenSenders  Incarnations
+	isLogComplete  bool
 
 	actions []Action
 }
@@ -67,7 +69,7 @@ func New(options Options) *Machine {
 	m := &Machine{
 		options: options, bootID: options.Random.Uint64(), hasMarker: options.Marker.Incarnation != 0, marker: options.Marker,
 		lastReplies: map[string]timedReply{}, campaigns: map[string]campaign{}, exchangedAt: map[string]clock.Instant{}, nextDuplicateReportAt: clock.Never,
-		attestedUntil: map[string]clock.Instant{}, hasPredecessor: options.Marker.Incarnation != 0,
+		attestedUntil: map[string]clock.Instant{}, hasPredecessor: options.Marker.Incarnation != 0, provenSenders: Incarnations{},
 	}
 	m.marker.Incarnations, m.round.nonce = Incarnations{}, m.bootID
 	maps.Copy(m.marker.Incarnations, options.Marker.Incarnations)

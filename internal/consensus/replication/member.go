@@ -172,7 +172,7 @@ func (m *Member) Tick() {
 	m.refreshMarker(now)
 	m.refreshHardwareIDs(now)
 	if m.recovery.IsActive() {
-		isSoleVoter := m.recoveryMembership.HasMajority(func(node string) bool { return node == m.environment.Node().Name })
+		isSoleVoter := m.recovery.IsSoleVoter(m.recoveryMembership)
 		if isSoleVoter && m.node.IsCampaignDue(now) && m.recovery.MayCampaign(m.describeLocal()) {
 			m.performActions(m.recovery.CheckCampaignTimeline(m.describeLocal())) // A sole voter receives no vote.
 		}
