@@ -19,6 +19,11 @@ func init() {
 		{"COMMAND_FINALIZES", "regional/lockstate/commands.go", "t.finalizeTentativeGrants(index)", "owner.isStale = false"},
 		{"WITHDRAW_TENTATIVE", "regional/lockstate/tentative.go", " && record.token >= holder.firstTentativeToken", ""},
 		{"TENTATIVE_HIDDEN", "regional/lockstate/reads.go", ".hasEnded || t.isTentative(index)", ".hasEnded"},
+		{"unclaimed-import", "regional/lockstate/decode.go", "encoded.Unclaimed = false", ""},
+		{"unclaimed-version", "regional/lockstate/unclaimed.go", " && *t.version >= unclaimedGrantVersion", ""},
+		{"unclaimed-event", "regional/lockstate/notify.go", "meridianv1.Event_EVENT_RESYNC, 0", "meridianv1.Event_EVENT_GRANTED, int64(event.token)"},
+		{"WITHDRAW_UNCLAIMED", "regional/lockstate/unclaimed.go", "t.setUnclaimed(index, false)", ""},
+		{"ACQUIRE_CLAIMS", "regional/lockstate/commands.go", "t.claimGrant(c, sessionIndex)", ""},
 	}...)
 }
 
@@ -29,5 +34,8 @@ func init() {
 		{"remote-turn-version", "regional/lockstate/missedturn.go", "c.version >= remoteTurnVersion && ", ""},
 		{"remote-turn-once", "regional/lockstate/missedturn.go", "record.remoteTurnCount--", ""},
 		{"missed-turn-version", "regional/lockstate/missedturn.go", "c.version >= missedTurnVersion && ", ""},
+		{"unresponsive-import", "regional/lockstate/decode.go", "encoded.Unresponsive = false", ""},
+		{"skipped-turn-list", "regional/lockstate/missedturn.go", "*t.version >= skippedTurnListVersion", "false"},
+		{"skipped-turn-once", "regional/lockstate/missedturn.go", " && !t.hasUsedSkippedTurn(key)", ""},
 	}...)
 }

@@ -30,10 +30,7 @@ func (t *store) readUsedIDs(sessionIndex sessionSlot) []byte {
 }
 
 func (t *store) storeUsedIDs(sessionIndex sessionSlot, ranges []byte) {
-	record := t.sessions.edit(sessionIndex)
-	t.addSize(sessionIndex, len(ranges)-countBytes(t.cells.pages, record.usedAcquireIDs))
-	freeBytes(&t.cells, record.usedAcquireIDs)
-	record.usedAcquireIDs = storeBytes(&t.cells, ranges)
+	t.replaceSessionBytes(sessionIndex, &t.sessions.edit(sessionIndex).usedAcquireIDs, ranges)
 }
 
 func (t *rules) isUsedID(sessionIndex sessionSlot, acquireID uint64) bool {

@@ -88,32 +88,53 @@ func readRecords(data []byte, getTable func() *Table, load func(*statepb.Record)
 // loadRecords drops the fields that version lacks, since data is from another group.
 func (t *Table) loadRecords(data []byte, version uint32) error {
 	return readRecords(data, func() *Table { return t }, func(record *statepb.Record) error {
-		if version < singleUseVersion && record.Session != nil {
-			record.Session.UsedAcquireIds = nil
+		if record.Session != nil {
+			dropLaterSessionFields(record.Session, version)
 		}
-		if version < valueSequenceVersion && record.Lock != nil {
-			record.Lock.ValueSequence = 0
-		}
-		if version < tentativeGrantVersion && record.Session != nil {
-			record.Session.Stale, record.Session.FirstTentativeToken = false, 0
-		}
-		if version < missedTurnVersion && record.Session != nil {
-			record.Session.MissedLockChecksum, record.Session.PromotedAcquireId = 0, 0
-		}
-		if version < grantRevocationVersion && record.Lock != nil {
-			record.Lock.Revoked = false
-		}
-		if version < remoteTurnVersion && record.Lock != nil {
-			record.Lock.RemoteTurnCount = 0
-		}
-		if version < rejectedReleaseVersion && record.Lock != nil {
-			record.Lock.RejectedReleaseSequence = 0
+		if record.Lock != nil {
+			dropLaterLockFields(record.Lock, version)
 		}
 		if version < tombstoneVersion && record.TableEnd != nil {
 			record.TableEnd.FirstTombstoneIndex, record.TableEnd.Tombstones = 0, nil
 		}
 		return t.loadRecord(record)
 	})
+}
+
+func dropLaterSessionFields(encoded *statepb.Session, version uint32) {
+	if version < singleUseVersion {
+		encoded.UsedAcquireIds = nil
+	}
+	if version < tentativeGrantVersion {
+		encoded.Stale, encoded.FirstTentativeToken = false, 0
+	}
+	if version < missedTurnVersion {
+		encoded.MissedLockChecksum, encoded.PromotedAcquireId = 0, 0
+	}
+	if version < reservationCheckVersion {
+		encoded.Unresponsive = false
+	}
+	if version < skippedTurnListVersion {
+		encoded.SkippedTurns = nil
+	}
+}
+
+func dropLaterLockFields(encoded *statepb.Lock, version uint32) {
+	if version < valueSequenceVersion {
+		encoded.ValueSequence = 0
+	}
+	if version < grantRevocationVersion {
+		encoded.Revoked = false
+	}
+	if version < remoteTurnVersion {
+		encoded.RemoteTurnCount = 0
+	}
+	if version < rejectedReleaseVersion {
+		encoded.RejectedReleaseSequence = 0
+	}
+	if version < unclaimedGrantVersion {
+		encoded.Unclaimed = false
+	}
 }
 
 func (t *Table) loadRecord(record *statepb.Record) error {
@@ -140,6 +161,9 @@ func (t *Table) loadSession(encoded *statepb.Session) error {
 	if size := len(encoded.UsedAcquireIds); size%idRangeSize != 0 {
 		return fmt.Errorf("used_acquire_ids of session %016x (%d bytes) must be a multiple of %d bytes", encoded.Id, size, idRangeSize)
 	}
+	if size := len(encoded.SkippedTurns); size%skippedTurnSize != 0 {
+		return fmt.Errorf("skipped_turns of session %016x (%d bytes) must be a multiple of %d bytes", encoded.Id, size, skippedTurnSize)
+	}
 	index := t.findSession(encoded.Id)
 	if index == 0 {
 		index = t.createSession(encoded.Id, protocol.IdentityID(encoded.Identity), string(encoded.Label))
@@ -154,6 +178,7 @@ func (t *Table) loadSession(encoded *statepb.Session) error {
 	record.isStale, record.firstTentativeToken = encoded.Stale, protocol.Token(encoded.FirstTentativeToken)
 	record.missedLockChecksum, record.promotedAcquireID = encoded.MissedLockChecksum, encoded.PromotedAcquireId
 	t.storeUsedIDs(index, encoded.UsedAcquireIds)
+	t.storeSkippedTurns(index, encoded.SkippedTurns)
 	return nil
 }
 
@@ -167,6 +192,9 @@ func (t *Table) loadLock(encoded *statepb.Lock) error {
 		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, protocol.Token(encoded.Token), storeBytes(&t.cells, encoded.Value))
 		record := t.editLock(index)
 		record.valueSequence, record.rejectedReleaseSequence = encoded.ValueSequence, encoded.RejectedReleaseSequence
+		if encoded.Unclaimed {
+			t.setUnclaimed(index, true)
+		}
 		if encoded.Revoked {
 			t.revokeGrant(index)
 		}

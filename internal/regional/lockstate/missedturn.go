@@ -25,8 +25,12 @@ const (
 // checksumName is replicated, unlike hashName. It is never 0.
 func checksumName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) | 1 }
 
+func (t *rules) checksumLock(index lockSlot) uint32 {
+	return checksumName(string(t.getLockName(index)))
+}
+
 func (t *rules) mayKeepTurn(key waiterKey) bool {
-	return key.acquireID != t.sessions.get(key.session).promotedAcquireID
+	return key.acquireID != t.sessions.get(key.session).promotedAcquireID && !t.hasUsedSkippedTurn(key)
 }
 
 // recordMissedTurn precedes the release of a grant by a CANCEL. A single-use
@@ -45,8 +49,18 @@ func (t *rules) recordMissedTurn(c *command, key waiterKey) {
 
 // recordSkippedTurn precedes the removal of a waiter, or of a tentative grant, whose turn has come.
 func (t *rules) recordSkippedTurn(key waiterKey) {
-	if owner := t.sessions.edit(key.session); owner.isDisconnected && *t.version >= skippedTurnVersion && t.mayKeepTurn(key) {
-		owner.missedLockChecksum = checksumName(string(t.getLockName(key.lock)))
+	if t.sessions.get(key.session).isDisconnected {
+		t.keepSkippedTurn(key)
+	}
+}
+
+func (t *rules) keepSkippedTurn(key waiterKey) {
+	switch {
+	case !t.mayKeepTurn(key):
+	case *t.version >= skippedTurnListVersion:
+		t.addSkippedTurn(key)
+	case *t.version >= skippedTurnVersion:
+		t.sessions.edit(key.session).missedLockChecksum = t.checksumLock(key.lock)
 	}
 }
 
@@ -54,7 +68,7 @@ func (t *rules) recordSkippedTurn(key waiterKey) {
 // their order in every queue, and a free lock is reserved for one of them.
 func (t *rules) restoreMissedTurn(c *command, key waiterKey) {
 	owner := t.sessions.edit(key.session)
-	hasOwnTurn := owner.missedLockChecksum != 0 && owner.missedLockChecksum == checksumName(c.request.Name)
+	hasOwnTurn := t.useSkippedTurn(key) || owner.missedLockChecksum != 0 && owner.missedLockChecksum == checksumName(c.request.Name)
 	takesRemoteTurn := c.isRemote && t.locks.get(key.lock).remoteTurnCount > 0
 	if (hasOwnTurn || takesRemoteTurn) && len(c.names) == 1 && t.locks.get(key.lock).holder != 0 {
 		record := t.editLock(key.lock)

@@ -67,3 +67,31 @@ func TestWaitersThatMissAProbeKeepTheirTurns(t *testing.T) {
 		}
 	}
 }
+
+func TestSessionSkippedOnTwoLocksKeepsEachTurnOnce(t *testing.T) {
+	f, names := newFixture(t), []string{"a", "b"}
+	queueSession := func(sessionID uint64) {
+		for index, name := range names {
+			request := buildAcquire(sessionID, true, name)
+			request.AcquireId = uint64(1 + index)
+			f.write(request)
+		}
+	}
+	for sessionID := range uint64(5) {
+		queueSession(1 + sessionID)
+	}
+	for _, expectedFirstWaiter := range []uint64{2, 5} {
+		f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_DISCONNECT, SessionId: 2})
+		for _, name := range names {
+			f.releaseHolder(name)
+		}
+		f = f.newFollower()
+		queueSession(2)
+		f = f.newFollower()
+		table := f.getTable()
+		for _, name := range names {
+			first := table.waiters.get(table.locks.get(table.findLock(name)).waiters)
+			require.Equal(t, expectedFirstWaiter, table.sessions.get(first.session).id, name)
+		}
+	}
+}

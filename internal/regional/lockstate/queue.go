@@ -23,6 +23,7 @@ type grantEvent struct {
 	notificationCount uint64
 	token             protocol.Token
 	isTentative       bool
+	isUnclaimed       bool
 }
 
 func iterateQueue(waiters pages[waiter], first waiterSlot) iter.Seq[waiterSlot] {
@@ -102,24 +103,28 @@ func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
 		return
 	}
 	token := t.advanceRevision()
-	var key waiterKey
+	key := t.waiters.get(waiterIndex).waiterKey
+	isUnclaimed := t.mustClaimGrants(key.session)
 	for _, sibling := range siblings {
 		record := t.waiters.edit(sibling)
 		value, revision := record.value, record.revision
 		key, record.value = record.waiterKey, 0
 		t.addSize(key.session, -countBytes(t.cells.pages, value))
 		t.deleteWaiter(sibling)
-		if t.sessions.get(key.session).isStale {
+		if isUnclaimed || t.sessions.get(key.session).isStale {
 			t.addTentativeWaiter(&waiter{waiterKey: key, revision: revision})
 		}
 		t.grantLock(key, value)
+		if isUnclaimed {
+			t.setUnclaimed(key.lock, true)
+		}
 	}
 	owner := t.sessions.edit(key.session)
 	owner.notificationCount++
 	if owner.isStale {
 		owner.firstTentativeToken = cmp.Or(owner.firstTentativeToken, token)
 	}
-	t.grantEvents = append(t.grantEvents, grantEvent{key, owner.notificationCount, token, owner.isStale})
+	t.grantEvents = append(t.grantEvents, grantEvent{key, owner.notificationCount, token, owner.isStale, isUnclaimed})
 }
 
 // promoteSuccessor moves the successor with label to the front of the queue. It reports whether there is one.

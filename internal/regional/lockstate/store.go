@@ -23,10 +23,13 @@ type session struct {
 	ttlMilliseconds    uint32
 	label              cellSlot
 	usedAcquireIDs     cellSlot
+	skippedTurns       cellSlot
 	// urgentLocks are released before otherLocks once the session has ended.
 	urgentLocks, otherLocks lockSlot
 	waiters                 waiterSlot
 	lockCount, waiterCount  uint32
+	// unclaimedCount is the number of its locks that have isUnclaimed.
+	unclaimedCount uint32
 	// An ended session holds nothing, though its records may not be reclaimed yet.
 	hasEnded, isRevoked, isDisconnected, isStale bool
 	// isUnresponsive implies isDisconnected, after a timeout and not only a closed connection (reservations.go).
@@ -58,6 +61,8 @@ type lock struct {
 	isUrgent bool
 	// isRevoked is set once an operator has revoked the current grant alone (election_move.go).
 	isRevoked bool
+	// isUnclaimed makes the current grant tentative (unclaimed.go).
+	isUnclaimed bool
 	// remoteTurnCount missed turns may be taken by acquisitions from other regions (missedturn.go).
 	remoteTurnCount uint8
 }
@@ -100,6 +105,7 @@ type store struct {
 	queueList, sessionWaiterList listEditor[waiter]
 	lockVersion                  uint32
 	nameBuffer, idRangeBuffer    []byte
+	skippedTurnBuffer            []byte
 	// onLockChange is called when the holder or the value of a lock changes.
 	onLockChange func(lockSlot)
 }
@@ -135,6 +141,7 @@ func (t *store) createSession(id uint64, identity protocol.IdentityID, label str
 // deleteSession requires that the session has no locks and no waiters.
 func (t *store) deleteSession(index sessionSlot) {
 	t.storeUsedIDs(index, nil)
+	t.storeSkippedTurns(index, nil)
 	record := t.sessions.get(index)
 	if record.lockCount+record.waiterCount != 0 {
 		invariant.Failf("session %016x is deleted with %d locks and %d waiters", record.id, record.lockCount, record.waiterCount)
@@ -143,6 +150,13 @@ func (t *store) deleteSession(index sessionSlot) {
 	t.addSize(index, -t.getSessionSize(record))
 	freeBytes(&t.cells, record.label)
 	t.sessions.free(index)
+}
+
+// replaceSessionBytes stores data in field, which is part of the session's record.
+func (t *store) replaceSessionBytes(index sessionSlot, field *cellSlot, data []byte) {
+	t.addSize(index, len(data)-countBytes(t.cells.pages, *field))
+	freeBytes(&t.cells, *field)
+	*field = storeBytes(&t.cells, data)
 }
 
 func (t *store) findLock(name string) lockSlot {
@@ -210,6 +224,9 @@ func (t *store) clearHolder(index lockSlot) {
 	holder := t.sessions.edit(record.holder)
 	t.holderList.remove(holder.getLockList(record.isUrgent), index)
 	holder.lockCount--
+	if record.isUnclaimed {
+		t.setUnclaimed(index, false)
+	}
 	t.addSize(record.holder, -t.getGrantSize(record))
 	freeBytes(&t.cells, record.value)
 	record.holder, record.acquireID, record.token, record.value, record.valueSequence, record.isUrgent = 0, 0, 0, 0, 0, false

@@ -96,6 +96,7 @@ func (e *TableEncoder) writeSession(writer *recordWriter, index int) {
 		Stale: record.isStale, FirstTentativeToken: int64(record.firstTentativeToken),
 		MissedLockChecksum: record.missedLockChecksum, PromotedAcquireId: record.promotedAcquireID,
 		UsedAcquireIds: appendBytes(e.session.UsedAcquireIds[:0], cells, record.usedAcquireIDs),
+		SkippedTurns:   appendBytes(e.session.SkippedTurns[:0], cells, record.skippedTurns),
 	}
 	e.record = statepb.Record{Session: &e.session}
 	writer.writeRecord(&e.record)
@@ -115,7 +116,7 @@ func (e *TableEncoder) writeLock(writer *recordWriter, index int) {
 		Name: record.name.appendTo(e.lock.Name[:0], c.cells), SessionId: c.sessions.getOrZero(record.holder).id,
 		AcquireId: record.acquireID, Token: int64(record.token), ValueSequence: record.valueSequence,
 		Value: appendBytes(e.lock.Value[:0], c.cells, record.value), Urgent: record.isUrgent, Revoked: record.isRevoked,
-		RemoteTurnCount: uint32(record.remoteTurnCount), RejectedReleaseSequence: record.rejectedReleaseSequence,
+		RemoteTurnCount: uint32(record.remoteTurnCount), RejectedReleaseSequence: record.rejectedReleaseSequence, Unclaimed: record.isUnclaimed,
 	}
 	e.record = statepb.Record{Lock: &e.lock}
 	writer.writeRecord(&e.record)
