@@ -28,7 +28,8 @@ var ErrHandover = errors.New("the election is being handed over")
 
 // LeadFunc does the work of one term, on its own goroutine. It must return once ctx ends, and
 // only after its work has stopped. If the cause is ErrHandover, leadership stays valid until
-// then. Returning earlier resigns, and counts as a failure. Calls for one election never overlap.
+// then, unless leadership.Context ends. Returning earlier resigns, and counts as a failure. Calls
+// for one election never overlap.
 type LeadFunc = func(ctx context.Context, election string, leadership *Leadership)
 
 // ElectorConfig describes one instance's part in an election set.

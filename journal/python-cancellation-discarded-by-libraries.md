@@ -11,8 +11,7 @@ the campaign and cancels it regardless. A blocking campaign's task outlasts thes
 Costs: after a loss, cleanup is canceled after 2 s outside an exception handler, and after `shutdown_timeout` inside one. asyncio has no public interface
 for the tasks that a task awaits, so the client reads private attributes in every version. It finds the handled exception with `gc.get_referents`.
 
-Open: a campaign that drains in `finally` for a handover is not canceled at the loss, but `shutdown_timeout` later. Canceling it at once could skip the
-statement that stops its worker, and make a bounded overlap unbounded. `test_handover_cleanup_stops_at_a_loss` is a strict expected failure.
+[A later fix](python-lost-campaign-workers.md) narrowed the exemption, and extended the cancellation to the campaign's other tasks.
 
 Tests: `test_lost_campaign_is_canceled_until_it_returns`, `test_children_of_lost_campaign_are_canceled_again_and_finish_a_long_cleanup` and
-`test_handover_cleanup_is_canceled_at_shutdown_timeout_after_a_loss`.
+`test_cleanup_is_canceled_at_shutdown_timeout_after_a_loss`.

@@ -153,11 +153,10 @@ async def drain_after_cancellation():
         await asyncio.sleep(2 * TIMEOUT)
 
 
-def test_handover_cleanup_is_canceled_at_shutdown_timeout_after_a_loss(run_lost_term):
-    run_lost_term(drain_after_cancellation, is_handover=True, shutdown_timeout=2)
+def test_cleanup_is_canceled_at_shutdown_timeout_after_a_loss(run_lost_term):
+    run_lost_term(drain_after_cancellation, shutdown_timeout=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cleanup is not canceled before shutdown_timeout")
 def test_handover_cleanup_stops_at_a_loss(run_lost_term):
     write_count = 0
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Iterable, Sequence
+from contextvars import Context
 from typing import Self
 
 from meridian._core.acquisition import Acquisition
@@ -89,7 +90,7 @@ class Session:
                 for dependent in list(namespace_session.dependents):
                     dependent.handle_session_close(cause)
             self._closure = self._client.channel.loop.create_task(
-                wait_for_all(_close_namespace_session(each, cause) for each in namespace_sessions)
+                wait_for_all(_close_namespace_session(each, cause) for each in namespace_sessions), context=Context()
             )
         return self._closure
 

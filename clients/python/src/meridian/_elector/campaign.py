@@ -1,19 +1,22 @@
 """One instance's preparation, wait and term for one election."""
 
 import asyncio
+import contextlib
 import copy
-from typing import Any, Protocol
+from typing import Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
-from meridian._elector.cancellation import cancel_task, list_canceled_tasks, repeat_cancellation
+from meridian._elector.cancellation import (
+    cancel_task,
+    is_awaiting_task_group,
+    is_handling_exception,
+    list_canceled_tasks,
+)
+from meridian._elector.lost_term import LostTerm
 from meridian._fork import ForkDetector, create_fork_error
 from meridian._log import log_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
-
-CANCELLATION_INTERVAL = 2.0
-"""Shorter than the time between a term's deadline and the next term, at the default TTL."""
-CLEANUP_POLL_INTERVAL = 0.25
 
 
 class CampaignOwner(Protocol):
@@ -34,6 +37,10 @@ class CampaignState:
         self.revocation_deadline: asyncio.Future[None] | None = None
         """Completes at the last deadline of a revoked grant."""
         self.callback_task: asyncio.Task[None] | None = None
+        self.key = object()
+        """The value of current_campaign in the campaign's tasks."""
+        self.has_read_stop_cause = self.has_read_expiry = False
+        """Whether the callback's task has seen the end of the term. The clock can show it before the cancellation."""
         self._owner, self._cleanup_timeout = owner, cleanup_timeout
         self._acquisition: asyncio.Task[None] | None = None
         self._fork_detector = ForkDetector()
@@ -46,6 +53,11 @@ class CampaignState:
         if self.is_revoked:
             return _create_revocation_error()
         return end_cause if end_cause and not isinstance(end_cause, NotHeldError) else self.stop_cause
+
+    def is_called_by_callback(self) -> bool:
+        with contextlib.suppress(RuntimeError):  # The caller's thread has no event loop.
+            return asyncio.current_task() is self.callback_task
+        return False
 
     async def wait_for_grant(self) -> Grant:
         if not self.stop_cause:
@@ -97,29 +109,28 @@ class CampaignState:
         self._owner.report_change()
 
     def _stop_lost_term(self, cause: MeridianError) -> None:
-        """Cancels the callback until it returns, because TaskGroup and other libraries can discard a cancellation."""
-        has_logged = False
+        def log_timeout() -> None:
+            log_error("The lost campaign for election %r has exceeded shutdown_timeout", self.election, error=cause)
 
-        def schedule_check(task: asyncio.Task[Any], elapsed: float, delay: float) -> None:
-            # elapsed sums the delays, so that a pause of the process does not consume cleanup_timeout.
-            task.get_loop().call_later(delay, check_task, task, elapsed + delay)
-
-        def check_task(task: asyncio.Task[Any], elapsed: float) -> None:
-            nonlocal has_logged
-            if task.done():
-                return
-            is_overdue = elapsed >= self._cleanup_timeout
-            if is_overdue and not has_logged:
-                has_logged = True
-                log_error("The lost campaign for election %r has exceeded shutdown_timeout", self.election, error=cause)
-            has_canceled = repeat_cancellation(task, abort_cleanup=is_overdue)
-            schedule_check(task, elapsed, CANCELLATION_INTERVAL if has_canceled else CLEANUP_POLL_INTERVAL)
-
-        self.request_stop(cause)
-        if self.callback_task and not self.callback_task.done():
-            # A child of gather that discards its cancellation can outlast the callback.
-            for task in {self.callback_task, *list_canceled_tasks(self.callback_task)}:
-                schedule_check(task, 0, CANCELLATION_INTERVAL)
+        task = self.callback_task
+        if not task or task.done():
+            self.request_stop(cause)
+            return
+        may_abort_cleanup = False
+        if not self.stop_cause and self.has_read_stop_cause and not is_awaiting_task_group(task):
+            self.stop_cause = cause  # The callback is already stopping.
+        elif not self.stop_cause:
+            may_abort_cleanup = self.has_read_expiry or is_handling_exception(task)
+            self.request_stop(cause)
+        elif not isinstance(self.stop_cause, LockLostError):  # The cleanup of a handover may act as the leader.
+            may_abort_cleanup = True
+            for target in {task, *list_canceled_tasks(task)}:
+                cancel_task(target)
+        lost_term = LostTerm(self.key, task, self._cleanup_timeout, log_timeout)
+        if may_abort_cleanup:
+            lost_term.cancel_workers()
+        else:
+            lost_term.wait_for_callback()
 
 
 class Leadership:
@@ -138,6 +149,8 @@ class Leadership:
     def get_remaining(self) -> float:
         """Returns the seconds that the term lasts if no further renewal succeeds, or 0 if it has ended."""
         remaining = self._grant.get_remaining()  # In this order, no renewal after a revocation can count.
+        if remaining == 0 and self._state.is_called_by_callback():
+            self._state.has_read_expiry = True
         return 0.0 if self._state.is_revoked else remaining
 
     async def proclaim(self, value: str | bytes) -> None:
@@ -163,7 +176,10 @@ class Campaign:
 
         It reads the clock, so the result is correct even if the event loop is blocked. Any thread may read it.
         """
-        return self._state.read_stop_cause()
+        cause = self._state.read_stop_cause()
+        if cause and self._state.is_called_by_callback():
+            self._state.has_read_stop_cause = True
+        return cause
 
     async def wait_for_leadership(self) -> Leadership:
         """Declares this instance ready, and waits until it leads. A standby may wait indefinitely."""

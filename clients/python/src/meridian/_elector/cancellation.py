@@ -1,16 +1,19 @@
 """Canceling a task that may discard a cancellation, without aborting its cleanup.
 
 In Python 3.11, asyncio.wait_for discards a cancellation if its inner future is done; cancel_task repeats that one at
-once. repeat_cancellation covers any other cause. asyncio has no public interface for the tasks that a task awaits.
+once. LostTerm covers any other cause. asyncio has no public interface for the tasks that a task awaits.
 """
 
 import asyncio
 import gc
 import inspect
 import sys
+from collections.abc import Iterator
 from types import AsyncGeneratorType, CoroutineType, GeneratorType
 from typing import Any
 from weakref import WeakSet
+
+from meridian.errors import MeridianError
 
 CAN_DISCARD_CANCELLATIONS = sys.version_info < (3, 12)
 FRAME_OWNER_TYPES = (CoroutineType, AsyncGeneratorType, GeneratorType)
@@ -25,19 +28,22 @@ def cancel_task(task: asyncio.Task[Any]) -> None:
         _track_cancellation(task)
 
 
-def repeat_cancellation(task: asyncio.Task[Any], *, abort_cleanup: bool) -> bool:
-    """Cancels task and the canceled tasks that it awaits, and returns whether it has canceled any.
+def is_cleaning_up(root: asyncio.Task[Any]) -> bool:
+    """Returns whether a cancellation or a loss has led a task in root's tree into an except, finally or __aexit__."""
+    # Inside a nested handler, the outer exception is on the frame's stack.
+    return any(
+        isinstance(referents[-1], MeridianError) or any(type(each) is asyncio.CancelledError for each in referents)
+        for referents in _list_frame_referents(root)
+    )
 
-    Unless abort_cleanup is set, it skips a task that is handling an exception or awaits one that is.
-    """
-    targets = [
-        target
-        for target in {task, *list_canceled_tasks(task)}
-        if abort_cleanup or not any(map(_is_handling_exception, _list_task_tree(target)))
-    ]
-    for target in targets:
-        cancel_task(target)
-    return bool(targets)
+
+def is_handling_exception(root: asyncio.Task[Any]) -> bool:
+    """Like is_cleaning_up, for any exception."""
+    return any(isinstance(referents[-1], BaseException) for referents in _list_frame_referents(root))
+
+
+def is_awaiting_task_group(task: asyncio.Task[Any]) -> bool:
+    return _read_local(task, asyncio.TaskGroup.__aexit__, "self") is not None
 
 
 def list_canceled_tasks(root: asyncio.Task[Any]) -> set[asyncio.Task[Any]]:
@@ -71,15 +77,14 @@ def _list_awaited_futures(task: asyncio.Task[Any]) -> list[object]:
     return [getattr(task, "_fut_waiter", None), _read_local(task, asyncio.wait_for, "fut"), *group_tasks, *waited_tasks]
 
 
-def _is_handling_exception(task: asyncio.Task[Any]) -> bool:
-    """Returns whether an exception has led task into the except, finally or __aexit__ in which it is suspended."""
-    awaitable: object = task.get_coro()
-    while awaitable is not None:
-        # In CPython, the last referent of a coroutine or generator is the exception that it is handling, if any.
-        if type(awaitable) in FRAME_OWNER_TYPES and isinstance(gc.get_referents(awaitable)[-1], BaseException):
-            return True
-        awaitable = _get_awaited(awaitable)
-    return False
+def _list_frame_referents(root: asyncio.Task[Any]) -> Iterator[list[object]]:
+    """In CPython, the last referent of a coroutine or generator is the exception that it is handling, if any."""
+    for task in _list_task_tree(root):
+        awaitable: object = task.get_coro()
+        while awaitable is not None:
+            if type(awaitable) in FRAME_OWNER_TYPES:
+                yield gc.get_referents(awaitable)
+            awaitable = _get_awaited(awaitable)
 
 
 def _track_cancellation(future: object) -> None:
@@ -144,6 +149,8 @@ def _get_awaited(awaitable: object) -> object:
     for attribute in ("cr_await", "ag_await", "gi_yieldfrom"):
         if hasattr(awaitable, attribute):
             return getattr(awaitable, attribute)
-    # The wrappers that __anext__ and __await__ return have no attribute for their target.
+    # The wrappers that anext, __anext__ and __await__ return have no attribute for their target.
     targets = gc.get_referents(awaitable)
+    if type(awaitable).__name__ == "anext_awaitable":
+        return targets[0]
     return next((target for target in targets if type(target) in FRAME_OWNER_TYPES), None)

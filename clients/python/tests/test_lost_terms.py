@@ -1,0 +1,156 @@
+"""After a loss, the workers of an asyncio campaign stop, wherever the cancellation reaches the campaign."""
+
+import asyncio
+import contextlib
+import contextvars
+import time
+from typing import Any
+
+import pytest
+
+import meridian
+from meridian import aio
+from tests.polling import TIMEOUT
+
+TTL = 2
+
+
+async def wait_forever():
+    await asyncio.Event().wait()
+
+
+async def discard_first_cancellation():
+    """Behaves like aiohttp when a cancellation coincides with its timeout."""
+    with contextlib.suppress(asyncio.CancelledError):
+        await wait_forever()
+    task = asyncio.current_task()
+    assert task
+    task.uncancel()
+    await wait_forever()
+
+
+class Term:
+    """Each lead method is the work of one election. It must end with worker canceled."""
+
+    def __init__(self, campaign, leadership):
+        self.campaign, self.leadership = campaign, leadership
+        self.task: Any = asyncio.current_task()
+        # Like a thread, this worker stops only if the cleanup finishes.
+        self.worker = asyncio.create_task(wait_forever(), context=contextvars.Context())
+        self.other_task = asyncio.create_task(wait_forever())
+
+    async def stop_worker(self, delay):
+        await asyncio.sleep(delay)
+        self.worker.cancel()
+
+    async def lead_with_handover_cleanup(self):
+        self.worker = self.other_task
+        try:
+            await wait_forever()
+        finally:
+            await self.stop_worker(2 * TIMEOUT)
+
+    async def lead_with_cleanup_after_an_error(self):
+        self.worker = self.other_task
+        try:
+            raise OSError
+        finally:
+            await self.stop_worker(2 * TIMEOUT)
+
+    async def lead_with_cleanup_outside_a_handler(self):
+        self.worker = self.other_task
+        with contextlib.suppress(asyncio.CancelledError):
+            await wait_forever()
+        await self.stop_worker(2 * TIMEOUT)
+
+    async def lead_while_valid(self):
+        self.worker = self.other_task
+        while self.leadership.is_valid():  # noqa: ASYNC110
+            await asyncio.sleep(0)
+        await self.stop_worker(2 * TIMEOUT)
+
+    async def lead_until_stop_cause(self):
+        while not self.campaign.stop_cause:  # noqa: ASYNC110
+            await asyncio.sleep(0)
+        await self.stop_worker(0.05)
+
+    async def lead_with_cleanup_under_anext(self):
+        async def read_orders():
+            try:
+                yield await wait_forever()
+            finally:
+                await self.stop_worker(2.5)
+
+        await anext(read_orders(), None)
+
+    async def lead_with_cleanup_in_a_new_task(self):
+        try:
+            await wait_forever()
+        finally:
+            try:
+                raise OSError
+            except OSError:
+                await asyncio.shield(self.stop_worker(2.5))
+
+    async def lead_in_an_error_handler(self):
+        try:
+            raise OSError
+        except OSError:
+            await discard_first_cancellation()
+        finally:
+            self.worker.cancel()
+
+    async def lead_with_a_discarding_worker(self):
+        self.worker = asyncio.create_task(discard_first_cancellation())
+        try:
+            await wait_forever()
+        finally:
+            self.worker.cancel()
+            await asyncio.wait([self.worker])
+
+    async def lead_with_short_cleanup(self):
+        try:
+            await wait_forever()
+        finally:
+            await self.stop_worker(0)
+
+
+ELECTIONS = [name for name in vars(Term) if name.startswith("lead_")]
+
+
+@pytest.fixture(scope="module")
+def outcomes(server):
+    """Loses a term of each election. Returns whether its task, worker and other_task have ended."""
+    terms: dict[str, Term] = {}
+
+    async def run_campaign(campaign):
+        leadership = await campaign.wait_for_leadership()
+        if campaign.election in terms:
+            await wait_forever()
+        terms[campaign.election] = Term(campaign, leadership)
+        await getattr(terms[campaign.election], campaign.election)()
+
+    async def run_scenario():
+        config = meridian.ElectorConfig("test/lost-terms", ELECTIONS, label="a", ttl=TTL, shutdown_timeout=4 * TIMEOUT)
+        async with await aio.Client.connect(server.config) as client:
+            elector = await client.start_elector(config, run_campaign)
+            async with asyncio.timeout(TIMEOUT):
+                while len(terms) < len(ELECTIONS):  # noqa: ASYNC110
+                    await asyncio.sleep(0.01)
+            await elector.set_elections(set(ELECTIONS) - {"lead_with_handover_cleanup"})
+            await asyncio.sleep(0.1)
+            time.sleep(TTL)  # noqa: ASYNC251
+            await asyncio.wait([task for term in terms.values() for task in (term.task, term.worker)], timeout=TIMEOUT)
+            tasks = {name: (term.task, term.worker, term.other_task) for name, term in terms.items()}
+            return {name: [not task.cancel() for task in tasks[name]] for name in tasks}
+
+    return asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("election", ELECTIONS)
+def test_callback_and_worker_stop(outcomes, election):
+    assert outcomes[election][:2] == [True, True]
+
+
+def test_other_tasks_of_a_callback_that_returns_on_time_continue(outcomes):
+    assert outcomes["lead_with_short_cleanup"] == [True, True, False]
