@@ -11,7 +11,9 @@ if (($# < 2)); then
 fi
 namespace=$1 release=$2
 kubectl=(kubectl --namespace "$namespace" "${@:3}")
+server_selector="app.kubernetes.io/name=meridian,app.kubernetes.io/instance=$release,app.kubernetes.io/component=server"
 last_message=
+has_proxy=false
 
 print_progress() {
 	[[ $1 == "$last_message" ]] || echo "$1"
@@ -21,9 +23,29 @@ print_progress() {
 # Prints "ready=STATUS NAME UID" for each server whose revision is not $1, with the ready ones last.
 list_outdated_pods() {
 	"${kubectl[@]}" get pods \
-		--selector "app.kubernetes.io/name=meridian,app.kubernetes.io/instance=$release,app.kubernetes.io/component=server,controller-revision-hash!=$1" \
+		--selector "$server_selector,controller-revision-hash!=$1" \
 		--output 'jsonpath={range .items[*]}ready={.status.conditions[?(@.type=="Ready")].status} {.metadata.name} {.metadata.uid}{"\n"}{end}' |
 		sed 's/^ready=Unknown/ready=False/' | LC_ALL=C sort
+}
+
+# Fails unless every server answers now. The pod of a failed machine stays ready for about 50 s.
+# If no server has ever answered, the API server's proxy is unusable, and readiness alone decides.
+probe_servers() {
+	local names name error failure=
+	names=$("${kubectl[@]}" get pods --selector "$server_selector" --output 'jsonpath={.items[*].metadata.name}') || return
+	for name in $names; do
+		if error=$("${kubectl[@]}" get --request-timeout 3s --raw "/api/v1/namespaces/$namespace/pods/$name:7403/proxy/healthz" 2>&1); then
+			has_proxy=true
+		else
+			failure="$name does not answer: $error"
+		fi
+	done
+	if ! $has_proxy; then
+		echo "warning: no server answers through the API server, so a recent machine failure is not detected; $failure" >&2
+	elif [[ -n $failure ]]; then
+		print_progress "waiting: $failure"
+		return 1
+	fi
 }
 
 # Evicts the pod with name $1 and UID $2.
@@ -46,6 +68,8 @@ while true; do
 	elif [[ -z $pod ]]; then
 		echo "all $replica_count servers are up to date"
 		exit
+	elif [[ $readiness == ready=True ]] && ! probe_servers; then
+		: # probe_servers has printed the cause.
 	elif error=$(evict_pod "$pod" "$uid" 2>&1); then
 		print_progress "evicted $pod"
 	elif [[ $error =~ \((TooManyRequests|Conflict|NotFound)\) ]]; then

@@ -3,6 +3,8 @@ package deploy
 import (
 	"fmt"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,8 +16,31 @@ func TestHelmDefaultsKeepALockWhenEveryPodIsRecreated(t *testing.T) {
 	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
 	r.prepareFiles()
 	r.allowHostPaths()
-	r.initializeVolumes(defaultInstallCommand)
+	r.initializeVolumes(installCommand)
 	r.startServers()
+	r.runCommand(upgradeCommand)
+	r.checkLockSurvivesNewPods()
+	require.Equal(t, "meridian.meridian", r.runCommand("kubectl get pod us-east-1 --output jsonpath={..subPath}"))
+}
+
+// The chart of 0.5.0 mounted markerHostPath without a subdirectory.
+func TestHelmUpgradeKeepsTheMarkerDirectory(t *testing.T) {
+	t.Parallel()
+	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
+	r.prepareFiles()
+	r.allowHostPaths()
+	path := filepath.Join(r.directory, "chart/templates/statefulset.yaml")
+	template := readFile(t, path)
+	writeFile(t, path, regexp.MustCompile(`subPath: meridian\.\{\{.*?}}`).ReplaceAllString(template, ""))
+	r.initializeVolumes(installCommand + ",markerHostPath=/dev/shm")
+	r.startServers()
+	writeFile(t, path, template)
+	r.runCommand(upgradeCommand + "--set image=meridian:next")
+	r.checkLockSurvivesNewPods()
+}
+
+func (r *release) checkLockSurvivesNewPods() {
+	t := r.t
 	r.bindVolumesToMachines()
 	holder := r.startHolder()
 	token := tokenPattern.FindString(readFile(t, holder.logPath))

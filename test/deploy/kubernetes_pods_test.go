@@ -29,7 +29,7 @@ type pod struct {
 type container struct {
 	Args                                        []string
 	Env                                         []environmentVariable
-	VolumeMounts                                []struct{ Name, MountPath string }
+	VolumeMounts                                []struct{ Name, MountPath, SubPath string }
 	StartupProbe, LivenessProbe, ReadinessProbe probe
 }
 
@@ -159,10 +159,12 @@ func (r *podRunner) newPodCommand(target pod, arguments []string, environment ..
 		"$(POD_NAME)", target.Metadata.Name, ":7403", r.getAddress(target.Metadata.Name + ":7403"), "us-east.meridian.svc:7401", r.listGateways(),
 	}
 	for _, mount := range target.Spec.Containers[0].VolumeMounts {
-		replacements = append(replacements, mount.MountPath, directories[mount.Name])
+		directory := filepath.Join(directories[mount.Name], mount.SubPath)
+		require.NoError(r.t, os.MkdirAll(directory, 0o700))
+		replacements = append(replacements, mount.MountPath, directory)
 		// The configuration file finds its data directory through this link. A marker's name depends on that path.
 		link := filepath.Join(r.directory, target.Metadata.Name, "root", mount.MountPath)
-		require.NoError(r.t, errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.RemoveAll(link), os.Symlink(directories[mount.Name], link)))
+		require.NoError(r.t, errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.RemoveAll(link), os.Symlink(directory, link)))
 	}
 	replacer := strings.NewReplacer(replacements...)
 	for _, variable := range target.Spec.Containers[0].Env {

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -56,6 +57,31 @@ func TestHelmRolloutStopsNoServerWhileAnotherIsDown(t *testing.T) {
 	require.Equal(t, serverCount, strings.Count(r.runCommand("kubectl get pods --output jsonpath={.items[*].spec.containers[0].image}"), "meridian:next"))
 
 	r.checkNodeAdditionKeepsTemplate()
+}
+
+// mockPodProxy replaces the API server's proxy, which rejects loopback addresses. A pod answers unless the file NAME.down exists.
+const mockPodProxy = `kubectl() { if [[ $* =~ /pods/(.*):7403/proxy/healthz ]]; then [[ ! -e ${BASH_REMATCH[1]}.down ]]; else command kubectl "$@"; fi; }`
+
+// The pod of a failed machine stays ready until the node lifecycle controller's grace period ends.
+func TestHelmRolloutWaitsForAFailedMachineWhosePodIsReady(t *testing.T) {
+	t.Parallel()
+	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
+	r.prepareFiles()
+	r.runCommand(installCommand + " --set initialize=")
+	for _, server := range r.waitForPods("component=server", serverCount) {
+		r.setPodStatus(server, formatReadiness("True"))
+	}
+	r.runCommand(upgradeCommand + "--set image=meridian:next")
+	failurePath := filepath.Join(r.directory, "us-east-3.down")
+	writeFile(t, failurePath, "")
+	writeFile(t, filepath.Join(r.directory, "proxy.sh"), mockPodProxy)
+	rollout := r.newCommand("bash rollout.sh meridian us-east")
+	rollout.Env = append(rollout.Env, "BASH_ENV=proxy.sh")
+	startProcess(t, rollout)
+
+	r.requireTerminatingPods()
+	require.NoError(t, os.Remove(failurePath))
+	r.waitForTerminatingPods("us-east-1")
 }
 
 // installWithRollingUpdates installs the servers with the default update strategy, as the chart of 0.5.0 did,

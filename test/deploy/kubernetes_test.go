@@ -19,10 +19,8 @@ import (
 )
 
 const (
-	serverCount           = 5
-	defaultInstallCommand = "helm install us-east chart --set image=meridian:test --set-file config=meridian.toml --set initialize=cluster"
-	// installCommand satisfies the restricted Pod Security Standard.
-	installCommand = defaultInstallCommand + ",markerHostPath="
+	serverCount    = 5
+	installCommand = "helm install us-east chart --set image=meridian:test --set-file config=meridian.toml --set initialize=cluster"
 	upgradeCommand = "helm upgrade us-east chart --reuse-values "
 )
 
@@ -104,7 +102,7 @@ func (r *release) prepareFiles() {
 
 func (r *release) checkInvalidValues() {
 	r.requireRejection("replicas", installCommand+" --set replicas=3")
-	r.requireRejection(`forbids markerHostPath ("/dev/shm")`, defaultInstallCommand)
+	r.requireRejection(`forbids markerHostPath ("/dev/shm")`, installCommand+",markerHostPath=/dev/shm")
 	for _, test := range []struct{ oldText, newText, expectedMessage string }{
 		{`"us-east-2"`, `"us-east-9"`, `config has no node "us-east-2"`},
 		{"/var/lib/meridian", "/data", `data_directory ("/data") of node "us-east-1" must be "/var/lib/meridian"`},
@@ -208,10 +206,11 @@ func (r *release) replaceLostDisk() {
 // checkAgentAndReload makes one upgrade that adds agents and an identity.
 func (r *release) checkAgentAndReload() {
 	const getGeneration = "kubectl get statefulset us-east --output jsonpath={.metadata.generation}"
+	r.allowHostPaths()
+	r.runCommand(upgradeCommand) // The markers move to the host path.
 	generation := r.runCommand(getGeneration)
 	require.Error(r.t, r.newClientCommand("reports", "status").Run())
 	r.editConfig("meridian.toml", `"monitoring"`, `"reports"`)
-	r.allowHostPaths()
 	r.runCommand(fmt.Sprint(upgradeCommand, "--set-file config=meridian.toml --set agents.settlement.secret=us-east-certs,agents.settlement.groupID=", os.Getegid()))
 	require.Equal(r.t, generation, r.runCommand(getGeneration), "a change of the access rules must restart no server")
 	for _, server := range r.pods {

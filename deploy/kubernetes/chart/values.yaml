@@ -36,9 +36,10 @@ priorityClassName: ""
 podAnnotations: {}
 serviceAnnotations: {}
 
-# A directory in the host's memory that every user may write to. Where host paths are forbidden,
-# set it to "". Recreating a majority of the pods at once then loses the region's locks.
-markerHostPath: /dev/shm
+# A directory in the host's memory that every user may write to. With "", there is none, and recreating
+# a majority of the pods at once loses the region's locks. auto is /dev/shm, or "" if the namespace's
+# Pod Security label forbids host paths.
+markerHostPath: auto
 
 # One DaemonSet of host agents for each client identity:
 #   agents:

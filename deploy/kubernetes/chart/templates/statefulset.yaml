@@ -1,9 +1,4 @@
-{{- if .Values.markerHostPath }}
-{{- $standard := lookup "v1" "Namespace" "" .Release.Namespace | dig "metadata" "labels" "pod-security.kubernetes.io/enforce" "privileged" }}
-{{- if ne $standard "privileged" }}
-{{- fail (printf "namespace %s enforces the %s Pod Security Standard, which forbids markerHostPath (%q). Allow host paths, or pass --set markerHostPath= and accept that recreating a majority of the pods at once loses the region's locks" .Release.Namespace $standard .Values.markerHostPath) }}
-{{- end }}
-{{- end }}
+{{- $markerHostPath := include "meridian.markerHostPath" . }}
 {{- if not .Values.initialize }}
 {{- $nodes := include "meridian.nodes" . | fromJsonArray }}
 {{- $secret := default (print .Release.Name "-certs") .Values.certificateSecret }}
@@ -80,8 +75,12 @@ spec:
             - {name: config, mountPath: /etc/meridian, readOnly: true}
             - {name: certificates, mountPath: /etc/meridian/certs, readOnly: true}
             - {name: data, mountPath: /var/lib/meridian}
-            # Releases in two namespaces may have the same cluster and node names.
-            - {name: markers, mountPath: /run/meridian, subPath: meridian.{{ .Release.Namespace }}}
+            - name: markers
+              mountPath: /run/meridian
+              {{- if not (include "meridian.hasMarkersAtRoot" .) }}
+              # Releases in two namespaces may have the same cluster and node names.
+              subPath: meridian.{{ .Release.Namespace }}
+              {{- end }}
       volumes:
         - name: config
           projected:
@@ -95,7 +94,7 @@ spec:
             sources:
               - secret: {name: {{ quote $secret }}}
         - name: markers
-          {{- with .Values.markerHostPath }}
+          {{- with $markerHostPath }}
           hostPath: {path: {{ quote . }}, type: Directory}
           {{- else }}
           emptyDir: {medium: Memory}
