@@ -25,6 +25,8 @@ bool is_held = true, is_revoked;
 /* The leader. A session that it renews lasts for TTL, even if the reply is lost. */
 byte session_left = TTL, validation_wait;
 bool has_planned;
+/* The next leader. Its wait stays at TTL until it has applied the revocation. */
+byte follower_wait = TTL;
 /* The elector. */
 byte deadline_left = TTL, release_wait;
 bool is_told;
@@ -37,14 +39,16 @@ active proctype system() {
   do
   :: d_step {
        COUNT_DOWN(session_left); COUNT_DOWN(validation_wait); COUNT_DOWN(deadline_left);
-       COUNT_DOWN(release_wait); COUNT_DOWN(work_left); COUNT_DOWN(resource_left)
+       COUNT_DOWN(release_wait); COUNT_DOWN(work_left); COUNT_DOWN(resource_left);
+       COUNT_DOWN(follower_wait); follower_wait = (is_revoked -> follower_wait : TTL)
      }
+  :: follower_wait = TTL /* It lags, restarts or imports the table. */
   :: d_step { session_left > 0 -> session_left = TTL }
   :: d_step { deadline_left > 0 -> session_left = TTL; deadline_left = TTL }
   :: d_step { is_held && GUARD(REVOCATION_ENDS_GRANT, !is_told) -> work_left = deadline_left }
   :: d_step { is_held && GUARD(REVOCATION_ENDS_VALIDITY, !is_revoked) -> resource_left = session_left; validation_wait = TTL }
   :: d_step { is_revoked = true; has_planned = true }
-  :: d_step { has_planned = false; validation_wait = (OMIT == REVOCATION_INHERITS_VALIDITY -> 0 : TTL) } /* A new leader. */
+  :: d_step { has_planned = false; validation_wait = (OMIT == REVOCATION_INHERITS_VALIDITY -> 0 : follower_wait) } /* A new leader. */
   :: d_step { has_planned && GUARD(REVOCATION_OUTLASTS_VALIDITY, validation_wait == 0) -> has_sent_revocation = true }
   :: d_step { has_sent_revocation && !is_told -> is_told = true; release_wait = deadline_left }
   :: d_step { is_told && GUARD(REVOCATION_WAITS, release_wait == 0) -> has_sent_release = true }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
@@ -196,7 +197,7 @@ func (t *Table) loadLock(encoded *statepb.Lock) error {
 			t.setUnclaimed(index, true)
 		}
 		if encoded.Revoked {
-			t.revokeGrant(index)
+			t.revokeGrant(index, clock.Never)
 		}
 	}
 	if encoded.RemoteTurnCount != 0 {

@@ -6,7 +6,8 @@ package lockstate
 //
 //   - The revocation is logged, so that no leader gives another. Guard REVOCATION_ENDS_VALIDITY.
 //   - The elector is told only after the earlier ones. Guard REVOCATION_OUTLASTS_VALIDITY.
-//   - A new leader or owner assumes that one was just given. Guard REVOCATION_INHERITS_VALIDITY.
+//   - A new leader or owner assumes that one was given just before it applied the revocation, or else just now.
+//     Guard REVOCATION_INHERITS_VALIDITY.
 
 import (
 	"cmp"
@@ -39,7 +40,7 @@ func (t *Table) moveElection(c *call) {
 		}
 	default:
 		if !t.locks.get(index).isRevoked {
-			t.revokeGrant(index)
+			t.revokeGrant(index, c.Now)
 		}
 		if c.Output != nil {
 			// The term ends even if the successor has become unavailable, so that is no longer a rejection.
@@ -60,14 +61,17 @@ func (t *Table) planElectionMove(c *call) {
 type revokedGrant struct {
 	name  string
 	token protocol.Token
+	// appliedAt follows the commit of the revocation, and so the send time of every validation that got a validity. It is
+	// clock.Never after a snapshot or a move.
+	appliedAt clock.Instant
 	// notBefore is 0 until this replica lists the grant as a leader. Validations after that are of other grants.
 	notBefore clock.Instant
 }
 
-func (t *Table) revokeGrant(index lockSlot) {
+func (t *Table) revokeGrant(index lockSlot, appliedAt clock.Instant) {
 	t.pruneRevokedGrants()
 	t.editLock(index).isRevoked = true
-	t.revokedGrants = append(t.revokedGrants, revokedGrant{name: string(t.getLockName(index)), token: t.locks.get(index).token})
+	t.revokedGrants = append(t.revokedGrants, revokedGrant{name: string(t.getLockName(index)), token: t.locks.get(index).token, appliedAt: appliedAt})
 }
 
 func (t *Table) pruneRevokedGrants() {
@@ -83,7 +87,8 @@ func (v plannerView) ListRevocations() (revocations []electionset.Revocation) {
 	for i := range t.revokedGrants {
 		revoked := &t.revokedGrants[i]
 		holder := t.locks.get(t.findLock(revoked.name)).holder
-		revoked.notBefore = cmp.Or(revoked.notBefore, t.liveness[holder].validatedAt.Add(v.context.Drift.Stretch(t.getTTL(holder))))
+		validatedAt := min(t.liveness[holder].validatedAt, revoked.appliedAt)
+		revoked.notBefore = cmp.Or(revoked.notBefore, validatedAt.Add(v.context.Drift.Stretch(t.getTTL(holder))))
 		revocations = append(revocations, electionset.Revocation{SessionID: t.sessions.get(holder).id, Token: int64(revoked.token), NotBefore: revoked.notBefore})
 	}
 	return revocations

@@ -83,3 +83,20 @@ func TestValidationsOfAnotherGrantDoNotDelayARevocation(t *testing.T) {
 	f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_VALIDATE_TOKEN, Name: "other", Token: otherToken})
 	require.Equal(t, []int64{token}, f.pollFor(3*time.Second))
 }
+
+func TestNewLeaderCountsFromWhenItAppliedTheRevocation(t *testing.T) {
+	for _, loadsSnapshot := range []bool{false, true} {
+		leader, follower := newFixture(t), newFixture(t)
+		token := leader.acquire(1, "set/a").Token
+		leader.pollFor(time.Second)
+		leader.validateElection(token)
+		require.Equal(t, statusOK, leader.revokeElection(token, ""))
+		if follower.catchUpWith(leader); loadsSnapshot {
+			follower = leader.newFollower()
+		}
+		follower.context.Now = follower.context.Now.Add(testTTL / 2)
+		follower.state.StartLeading(follower.context.Now)
+		require.Empty(t, follower.pollFor(testTTL/2+2*time.Second))
+		require.Equal(t, loadsSnapshot, len(follower.pollFor(time.Second)) == 0)
+	}
+}

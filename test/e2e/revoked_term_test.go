@@ -1,10 +1,11 @@
-package knownissues
+package e2e
 
 import (
 	"context"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/client"
@@ -12,13 +13,12 @@ import (
 )
 
 func TestRevocationEndsATermOnTimeDespiteLeaderChanges(t *testing.T) {
-	t.Parallel()
 	// The promised bound is 2.3 TTLs.
 	const path, timeout = "us-east/books/book", 3 * client.DefaultTTL
 	c := startCluster(t, devcluster.Options{Regions: oneRegion, ReplicaCount: 5})
-	connection, tokens := c.newClient(), make(chan int64, 2)
+	connection, tokens := c.newClient(usEast), make(chan int64, 2)
 	for _, label := range []string{"first", "second"} {
-		_, err := c.newClient().StartElector(c.ctx, client.ElectorConfig{
+		_, err := c.newClient(usEast).StartElector(c.ctx, client.ElectorConfig{
 			Set: "us-east/books", Label: label, Elections: []string{"book"},
 			Lead: func(_ context.Context, _ string, leadership *client.Leadership) {
 				tokens <- leadership.Token()
@@ -27,29 +27,27 @@ func TestRevocationEndsATermOnTimeDespiteLeaderChanges(t *testing.T) {
 		})
 		require.NoError(t, err)
 	}
-	hasNewTerm := func() bool { return len(tokens) > 0 }
-	require.True(t, isMetWithin(stepTimeout, hasNewTerm))
-	token := <-tokens
+	token, cli := receiveValue(t, tokens), c.newCLI(usEast)
 	waitForValidity := func(isExpectedPositive bool) {
-		require.True(t, isMetWithin(stepTimeout, func() bool {
+		waitUntil(t, func(t *assert.CollectT) {
 			validity, err := connection.ValidateToken(c.ctx, path, token)
-			return err == nil && (validity > 0) == isExpectedPositive
-		}))
+			require.NoError(t, err)
+			require.Equal(t, isExpectedPositive, validity > 0)
+		})
 	}
 	c.waitForWaiterCount(path, 1)
-	firstLeader, err := c.FindLeader(c.ctx, usEast)
-	require.NoError(t, err)
+	firstLeader := c.findLeader(usEast)
 	waitForValidity(true)
-	c.startProgram(meridianBinary, "election-set", "revoke", "us-east/books", "book")
+	cli.startCommand("election-set", "revoke", "us-east/books", "book")
 	waitForValidity(false)
 
 	deadline := time.Now().Add(timeout)
 	for _, replica := range c.Config().ListReplicas(usEast) {
 		if replica != firstLeader {
 			time.Sleep(client.DefaultTTL / 2)
-			c.runCommand("member", "transfer-leadership", "--group", usEast, replica)
+			cli.runCommand("member", "transfer-leadership", "--group", usEast, replica)
 		}
 	}
 	time.Sleep(time.Until(deadline))
-	expectFailure(t, hasNewTerm(), "the revoked term has a successor within %s", timeout)
+	require.NotEmpty(t, tokens, "the revoked term has a successor within %s", timeout)
 }
