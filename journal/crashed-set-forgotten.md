@@ -5,5 +5,7 @@
 - **Cause.** A leader learns of sets only from polls.
 - **Fix.** The reply that gives a follower its lease deadlines each second also lists up to 256 sets without members. A new leader reports them for the rest of their 15 minutes, or until a member polls.
 - **Rejected.** Copying every set would raise a critical alert for one that left cleanly during a leader change.
-- **Not fixed.** The list does not follow a move or a takeover, and lacks a set that crashed within about 3 s of its leader. An inherited set shows counts but no names.
-- **Tests.** `TestCrashedElectionSetOutlastsItsGroupsLeader` and `TestFailedSetIsInheritedUntilItExpiresOrGetsAMember`.
+- **Moves and takeovers** hid the set too. The leader now also announces the list to every group when it grows, and every 5 s. They keep each entry for 2 minutes.
+- **Cost.** A set that recovers, leaves cleanly and changes owner within those 2 minutes is reported as crashed.
+- **Limits.** The list lacks a set that crashed within seconds of its leader, or of a move. An inherited set shows counts but no names.
+- **Tests.** `TestCrashedElectionSetOutlastsItsGroupsLeader`, `TestCrashedElectionSetIsReportedAfterAMoveAndATakeover` and `TestFailedSetIsInheritedUntilItExpiresOrGetsAMember`.

@@ -64,6 +64,7 @@ type leadership struct {
 	watchersExpiredAt   clock.Instant
 	moves               moveState
 	load                loadMeter
+	failedSets          failedSetAnnouncer
 }
 
 // SetLeadership implements replication.StateMachine. A deposed leader drops its
@@ -124,6 +125,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	r.reportGlobalVersion(now)
 	r.reportRecovery()
 	r.reportLoad(now)
+	r.announceFailedSets(now)
 	r.spreadLeaders(now)
 }
 

@@ -1,49 +1,16 @@
 package knownissues
 
 import (
-	"context"
 	"crypto/tls"
-	"encoding/json"
 	"net/http"
 	"os"
-	"path/filepath"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 	"github.com/cinderholt/meridian/internal/platform/pki"
-	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 )
-
-func TestCrashedElectionSetIsReportedAfterAMove(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: twoRegions})
-	hasWarning := func() bool {
-		var report clusterstatus.Report
-		output, _ := c.newCommand("status", "--json").Output()
-		require.NoError(t, json.Unmarshal(output, &report))
-		return slices.ContainsFunc(report.Warnings, func(warning clusterstatus.Warning) bool { return warning.Code == "elections_leaderless" })
-	}
-	agent, connection := c.startAgent(devcluster.ClientIdentity)
-	leading := make(chan struct{}, 1)
-	_, err := connection.StartElector(c.ctx, client.ElectorConfig{Set: "us-east/books", Label: "matcher", Elections: []string{"book"}, Lead: func(ctx context.Context, _ string, _ *client.Leadership) {
-		leading <- struct{}{}
-		<-ctx.Done()
-	}})
-	require.NoError(t, err)
-	require.True(t, isMetWithin(stepTimeout, func() bool { return len(leading) > 0 }))
-	require.NoError(t, agent.Kill())
-	require.True(t, isMetWithin(stepTimeout, hasWarning))
-
-	c.runCommand("namespace", "move", usEast, "--to", euCentral)
-	time.Sleep(recoveryTimeout)
-	expectFailure(t, hasWarning(), "status still warns of the leaderless election")
-}
 
 func TestNodeThatMissedARevocationRejectsTheCertificate(t *testing.T) {
 	t.Parallel()
@@ -70,17 +37,4 @@ func TestNodeThatMissedARevocationRejectsTheCertificate(t *testing.T) {
 	require.NoError(t, os.Remove(pki.GetRevocationPath(directory)))
 	require.NoError(t, c.StartNodes(c.ctx, lateNode))
 	expectFailure(t, !isMetWithin(recoveryTimeout, func() bool { return isAccepted(lateNode) }), "the node rejects the revoked certificate")
-}
-
-// startAgent returns a host agent with the certificate of identity, and a client that has no other endpoint.
-func (c *testCluster) startAgent(identity string) (*os.Process, *client.Client) {
-	directory, socketPath := c.CertificateDirectory(), filepath.Join(clustertest.CreateDataDirectory(c.t), "agent.sock")
-	agent := c.newCommand("agent", "--socket", socketPath)
-	agent.Env = append(agent.Env, "MERIDIAN_CERT_FILE="+pki.GetCertificatePath(directory, identity), "MERIDIAN_KEY_FILE="+pki.GetKeyPath(directory, identity))
-	require.NoError(c.t, agent.Start())
-	c.t.Cleanup(func() { _ = agent.Wait() })
-	connection, err := client.Connect(c.ctx, client.Config{Endpoints: []string{"unix:" + socketPath}}, client.WithWaitForAvailability())
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { connection.Close() })
-	return agent.Process, connection
 }

@@ -1,14 +1,32 @@
 package knownissues
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
+	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
+
+// openHTTPSession returns a session in usEast that has the longest TTL and is never renewed.
+func (c *testCluster) openHTTPSession() (service meridianv1connect.LockServiceClient, session string) {
+	settings, err := c.GetClientSettings(usEast)
+	require.NoError(c.t, err)
+	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
+	require.NoError(c.t, err)
+	transport := &http.Transport{TLSClientConfig: tlsConfig}
+	c.t.Cleanup(transport.CloseIdleConnections)
+	service = meridianv1connect.NewLockServiceClient(&http.Client{Transport: transport}, settings.HTTPURL, connect.WithProtoJSON())
+	opened, err := service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
+	require.NoError(c.t, err)
+	return service, opened.Session
+}
 
 func TestSlowStreamReaderGetsNoFormerHolderAsCurrent(t *testing.T) {
 	t.Parallel()

@@ -294,6 +294,7 @@ type Envelope struct {
 	//	*Envelope_LoadReport
 	//	*Envelope_SessionAgeQuery
 	//	*Envelope_SessionAgeReply
+	//	*Envelope_FailedSetAnnouncement
 	//	*Envelope_RevocationList
 	//	*Envelope_DriftQuery
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -651,6 +652,15 @@ func (x *Envelope) GetSessionAgeReply() *SessionAgeReply {
 	return nil
 }
 
+func (x *Envelope) GetFailedSetAnnouncement() *FailedSetAnnouncement {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_FailedSetAnnouncement); ok {
+			return x.FailedSetAnnouncement
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -782,6 +792,10 @@ type Envelope_SessionAgeReply struct {
 	SessionAgeReply *SessionAgeReply `protobuf:"bytes,131,opt,name=session_age_reply,json=sessionAgeReply,proto3,oneof"`
 }
 
+type Envelope_FailedSetAnnouncement struct {
+	FailedSetAnnouncement *FailedSetAnnouncement `protobuf:"bytes,140,opt,name=failed_set_announcement,json=failedSetAnnouncement,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -844,6 +858,8 @@ func (*Envelope_LoadReport) isEnvelope_Body() {}
 func (*Envelope_SessionAgeQuery) isEnvelope_Body() {}
 
 func (*Envelope_SessionAgeReply) isEnvelope_Body() {}
+
+func (*Envelope_FailedSetAnnouncement) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -1851,6 +1867,51 @@ func (x *FailedElectionSet) GetRemainingMs() uint32 {
 	return 0
 }
 
+// FailedSetAnnouncement goes from a regional leader to the replicas of every group.
+type FailedSetAnnouncement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sets          []*FailedElectionSet   `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedSetAnnouncement) Reset() {
+	*x = FailedSetAnnouncement{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedSetAnnouncement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedSetAnnouncement) ProtoMessage() {}
+
+func (x *FailedSetAnnouncement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedSetAnnouncement.ProtoReflect.Descriptor instead.
+func (*FailedSetAnnouncement) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FailedSetAnnouncement) GetSets() []*FailedElectionSet {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
 type LeaseGrant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Policy v1.Policy              `protobuf:"varint,1,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
@@ -1863,7 +1924,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1936,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1949,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LeaseGrant) GetPolicy() v1.Policy {
@@ -1930,7 +1991,7 @@ type AcceptorReport struct {
 
 func (x *AcceptorReport) Reset() {
 	*x = AcceptorReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2003,7 @@ func (x *AcceptorReport) String() string {
 func (*AcceptorReport) ProtoMessage() {}
 
 func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2016,7 @@ func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptorReport.ProtoReflect.Descriptor instead.
 func (*AcceptorReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcceptorReport) GetPromises() []*PromiseReport {
@@ -2011,7 +2072,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2084,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2097,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RoundTrip) GetRegion() string {
@@ -2075,7 +2136,7 @@ type PromiseReport struct {
 
 func (x *PromiseReport) Reset() {
 	*x = PromiseReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2148,7 @@ func (x *PromiseReport) String() string {
 func (*PromiseReport) ProtoMessage() {}
 
 func (x *PromiseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2161,7 @@ func (x *PromiseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReport.ProtoReflect.Descriptor instead.
 func (*PromiseReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PromiseReport) GetGroup() string {
@@ -2171,7 +2232,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2244,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2257,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LoadReport) GetRequestsPerSecond() uint32 {
@@ -2223,7 +2284,7 @@ type NamespaceLoad struct {
 
 func (x *NamespaceLoad) Reset() {
 	*x = NamespaceLoad{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2296,7 @@ func (x *NamespaceLoad) String() string {
 func (*NamespaceLoad) ProtoMessage() {}
 
 func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2309,7 @@ func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceLoad.ProtoReflect.Descriptor instead.
 func (*NamespaceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NamespaceLoad) GetName() string {
@@ -2280,7 +2341,7 @@ type NamespaceReport struct {
 
 func (x *NamespaceReport) Reset() {
 	*x = NamespaceReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2353,7 @@ func (x *NamespaceReport) String() string {
 func (*NamespaceReport) ProtoMessage() {}
 
 func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2366,7 @@ func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReport.ProtoReflect.Descriptor instead.
 func (*NamespaceReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NamespaceReport) GetKind() NamespaceReportKind {
@@ -2367,7 +2428,7 @@ type LogRegistration struct {
 
 func (x *LogRegistration) Reset() {
 	*x = LogRegistration{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2440,7 @@ func (x *LogRegistration) String() string {
 func (*LogRegistration) ProtoMessage() {}
 
 func (x *LogRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2453,7 @@ func (x *LogRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
 func (*LogRegistration) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogRegistration) GetGroup() string {
@@ -2459,7 +2520,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2532,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2545,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -2561,7 +2622,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2634,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2647,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -2655,7 +2716,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2728,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2741,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2731,7 +2792,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2804,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2817,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -2784,7 +2845,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xad\x12\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\x8e\x13\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -2830,7 +2891,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vload_report\x18p \x01(\v2\x19.meridian.peer.LoadReportH\x00R\n" +
 	"loadReport\x12M\n" +
 	"\x11session_age_query\x18\x82\x01 \x01(\v2\x1e.meridian.peer.SessionAgeQueryH\x00R\x0fsessionAgeQuery\x12M\n" +
-	"\x11session_age_reply\x18\x83\x01 \x01(\v2\x1e.meridian.peer.SessionAgeReplyH\x00R\x0fsessionAgeReply\x12H\n" +
+	"\x11session_age_reply\x18\x83\x01 \x01(\v2\x1e.meridian.peer.SessionAgeReplyH\x00R\x0fsessionAgeReply\x12_\n" +
+	"\x17failed_set_announcement\x18\x8c\x01 \x01(\v2$.meridian.peer.FailedSetAnnouncementH\x00R\x15failedSetAnnouncement\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationList\x12<\n" +
 	"\vdrift_query\x18] \x01(\v2\x19.meridian.peer.DriftQueryH\x00R\n" +
 	"driftQueryB\x06\n" +
@@ -2916,7 +2978,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
 	"\x0eelection_count\x18\x03 \x01(\rR\relectionCount\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"p\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"M\n" +
+	"\x15FailedSetAnnouncement\x124\n" +
+	"\x04sets\x18\x01 \x03(\v2 .meridian.peer.FailedElectionSetR\x04sets\"p\n" +
 	"\n" +
 	"LeaseGrant\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
@@ -3031,7 +3095,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                     // 0: meridian.peer.Lane
 	(BatchKind)(0),                // 1: meridian.peer.BatchKind
@@ -3051,99 +3115,102 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*LeaseRequest)(nil),          // 15: meridian.peer.LeaseRequest
 	(*LeaseReply)(nil),            // 16: meridian.peer.LeaseReply
 	(*FailedElectionSet)(nil),     // 17: meridian.peer.FailedElectionSet
-	(*LeaseGrant)(nil),            // 18: meridian.peer.LeaseGrant
-	(*AcceptorReport)(nil),        // 19: meridian.peer.AcceptorReport
-	(*RoundTrip)(nil),             // 20: meridian.peer.RoundTrip
-	(*PromiseReport)(nil),         // 21: meridian.peer.PromiseReport
-	(*LoadReport)(nil),            // 22: meridian.peer.LoadReport
-	(*NamespaceLoad)(nil),         // 23: meridian.peer.NamespaceLoad
-	(*NamespaceReport)(nil),       // 24: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),       // 25: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),           // 26: meridian.peer.ImportChunk
-	(*ImportReply)(nil),           // 27: meridian.peer.ImportReply
-	(*AdminCall)(nil),             // 28: meridian.peer.AdminCall
-	(*AdminReply)(nil),            // 29: meridian.peer.AdminReply
-	(v1.Role)(0),                  // 30: meridian.v1.Role
-	(*ReplicationMessage)(nil),    // 31: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),          // 32: meridian.v1.Directory
-	(*DirectoryConfirmation)(nil), // 33: meridian.peer.DirectoryConfirmation
-	(*RecoveryReport)(nil),        // 34: meridian.peer.RecoveryReport
-	(*WallClockQuery)(nil),        // 35: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 36: meridian.peer.WallClockReply
-	(*GatewayReport)(nil),         // 37: meridian.peer.GatewayReport
-	(*PlacementReport)(nil),       // 38: meridian.peer.PlacementReport
-	(*SessionAgeQuery)(nil),       // 39: meridian.peer.SessionAgeQuery
-	(*SessionAgeReply)(nil),       // 40: meridian.peer.SessionAgeReply
-	(*v1.LockState)(nil),          // 41: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 42: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 43: meridian.peer.Challenge
-	(v1.Policy)(0),                // 44: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 45: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 46: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 47: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 48: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 49: meridian.v1.Response
+	(*FailedSetAnnouncement)(nil), // 18: meridian.peer.FailedSetAnnouncement
+	(*LeaseGrant)(nil),            // 19: meridian.peer.LeaseGrant
+	(*AcceptorReport)(nil),        // 20: meridian.peer.AcceptorReport
+	(*RoundTrip)(nil),             // 21: meridian.peer.RoundTrip
+	(*PromiseReport)(nil),         // 22: meridian.peer.PromiseReport
+	(*LoadReport)(nil),            // 23: meridian.peer.LoadReport
+	(*NamespaceLoad)(nil),         // 24: meridian.peer.NamespaceLoad
+	(*NamespaceReport)(nil),       // 25: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),       // 26: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),           // 27: meridian.peer.ImportChunk
+	(*ImportReply)(nil),           // 28: meridian.peer.ImportReply
+	(*AdminCall)(nil),             // 29: meridian.peer.AdminCall
+	(*AdminReply)(nil),            // 30: meridian.peer.AdminReply
+	(v1.Role)(0),                  // 31: meridian.v1.Role
+	(*ReplicationMessage)(nil),    // 32: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),          // 33: meridian.v1.Directory
+	(*DirectoryConfirmation)(nil), // 34: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 35: meridian.peer.RecoveryReport
+	(*WallClockQuery)(nil),        // 36: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 37: meridian.peer.WallClockReply
+	(*GatewayReport)(nil),         // 38: meridian.peer.GatewayReport
+	(*PlacementReport)(nil),       // 39: meridian.peer.PlacementReport
+	(*SessionAgeQuery)(nil),       // 40: meridian.peer.SessionAgeQuery
+	(*SessionAgeReply)(nil),       // 41: meridian.peer.SessionAgeReply
+	(*v1.LockState)(nil),          // 42: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 43: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 44: meridian.peer.Challenge
+	(v1.Policy)(0),                // 45: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 46: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 47: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 48: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 49: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 50: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	30, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	30, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	31, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	31, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	31, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	32, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
 	8,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
 	9,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
 	12, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
 	13, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
 	14, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	32, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	33, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
 	15, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
 	16, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
-	19, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
-	24, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	26, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	27, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	28, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	29, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	25, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	20, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
+	25, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
+	27, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	28, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	29, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	30, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	26, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
 	7,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
-	33, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
-	34, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
-	35, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
-	36, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	32, // 24: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
-	37, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
-	38, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
-	22, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
-	39, // 28: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
-	40, // 29: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
-	6,  // 30: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	5,  // 31: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
-	1,  // 32: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 33: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	11, // 34: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	10, // 35: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	41, // 36: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	41, // 37: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	42, // 38: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	43, // 39: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	18, // 40: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 41: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	17, // 42: meridian.peer.LeaseReply.failed_election_sets:type_name -> meridian.peer.FailedElectionSet
-	44, // 43: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	21, // 44: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	45, // 45: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	20, // 46: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	46, // 47: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	44, // 48: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	23, // 49: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 50: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	47, // 51: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	48, // 52: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	49, // 53: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	34, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
+	35, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
+	36, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
+	37, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
+	33, // 24: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
+	38, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
+	39, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
+	23, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
+	40, // 28: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
+	41, // 29: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
+	18, // 30: meridian.peer.Envelope.failed_set_announcement:type_name -> meridian.peer.FailedSetAnnouncement
+	6,  // 31: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 32: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 33: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 34: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	11, // 35: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	10, // 36: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	42, // 37: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	42, // 38: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	43, // 39: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	44, // 40: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	19, // 41: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	19, // 42: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	17, // 43: meridian.peer.LeaseReply.failed_election_sets:type_name -> meridian.peer.FailedElectionSet
+	17, // 44: meridian.peer.FailedSetAnnouncement.sets:type_name -> meridian.peer.FailedElectionSet
+	45, // 45: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	22, // 46: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	46, // 47: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	21, // 48: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	47, // 49: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	45, // 50: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	24, // 51: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 52: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	48, // 53: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	49, // 54: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	50, // 55: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3183,6 +3250,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_LoadReport)(nil),
 		(*Envelope_SessionAgeQuery)(nil),
 		(*Envelope_SessionAgeReply)(nil),
+		(*Envelope_FailedSetAnnouncement)(nil),
 		(*Envelope_RevocationList)(nil),
 		(*Envelope_DriftQuery)(nil),
 	}
@@ -3192,7 +3260,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,10 +2,14 @@ package electionset
 
 // Crashed members declare nothing to the next leader. So every replica keeps a copy of the
 // leader's list of sets without members, and reports those sets if it becomes the leader.
+// It does the same for the sets of other groups, in case their namespace changes owner.
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -26,9 +30,14 @@ func (f failedSet) buildSummary() *meridianv1.ElectionSetStatus {
 func (r *Registry) listFailedSets() []failedSet {
 	failed := slices.Clone(r.inheritedSets)
 	for _, s := range r.sets {
-		if len(s.members) == 0 && len(failed) < maxListedSets {
-			failed = append(failed, failedSet{s.key, uint32(len(s.elections)), s.retainedUntil})
+		if len(failed) >= maxListedSets || slices.ContainsFunc(s.members, func(m *member) bool { return !m.hasEnded || m.isLeaving }) {
+			continue
 		}
+		retainedUntil := s.retainedUntil
+		if len(s.members) > 0 { // They have ended, and await their removal.
+			retainedUntil = s.members[0].pollDueAt.Add(failedSetRetention)
+		}
+		failed = append(failed, failedSet{s.key, uint32(len(s.elections)), retainedUntil})
 	}
 	return failed
 }
@@ -49,7 +58,52 @@ func (r *Registry) ExportFailedSets(now clock.Instant) (exported []*peerpb.Faile
 func (r *Registry) ImportFailedSets(now clock.Instant, exported []*peerpb.FailedElectionSet) {
 	r.inheritedSets = nil
 	for _, f := range exported {
-		key := setKey{strings.Clone(f.Namespace), strings.Clone(f.Name)}
-		r.inheritedSets = append(r.inheritedSets, failedSet{key, f.ElectionCount, now.Add(clock.FromMilliseconds(f.RemainingMs))})
+		r.inheritedSets = append(r.inheritedSets, decodeFailedSet(f, now))
 	}
+}
+
+func decodeFailedSet(f *peerpb.FailedElectionSet, now clock.Instant) failedSet {
+	return failedSet{setKey{strings.Clone(f.Namespace), strings.Clone(f.Name)}, f.ElectionCount, now.Add(clock.FromMilliseconds(f.RemainingMs))}
+}
+
+// foreignSetRetention runs from a set's last announcement, and covers a takeover.
+const foreignSetRetention = 2 * time.Minute
+
+type foreignSet struct {
+	failedSet
+	announcedAt clock.Instant
+}
+
+// RecordForeignSets takes the result of another group's ExportFailedSets.
+func (r *Registry) RecordForeignSets(now clock.Instant, exported []*peerpb.FailedElectionSet) {
+	if r.expireForeignSets(now); r.foreignSets == nil {
+		r.foreignSets = map[setKey]foreignSet{}
+	}
+	for _, f := range exported {
+		decoded := decodeFailedSet(f, now)
+		r.foreignSets[decoded.key] = foreignSet{decoded, now}
+	}
+}
+
+func (r *Registry) expireForeignSets(now clock.Instant) {
+	maps.DeleteFunc(r.foreignSets, func(_ setKey, f foreignSet) bool { return now.Sub(f.announcedAt) >= foreignSetRetention })
+}
+
+// inheritForeignSets takes over the sets of the namespaces that have arrived, unless a member has polled.
+func (r *Registry) inheritForeignSets(now clock.Instant, findTable func(namespace string) Table) {
+	r.expireForeignSets(now)
+	previousCount := len(r.inheritedSets)
+	for key, f := range r.foreignSets {
+		if findTable(key.namespace) == nil {
+			continue
+		}
+		delete(r.foreignSets, key)
+		if r.setsByKey[key] == nil && !slices.ContainsFunc(r.inheritedSets, func(inherited failedSet) bool { return inherited.key == key }) {
+			r.inheritedSets = append(r.inheritedSets, f.failedSet)
+		}
+	}
+	slices.SortFunc(r.inheritedSets[previousCount:], func(a, b failedSet) int {
+		return cmp.Or(cmp.Compare(a.key.namespace, b.key.namespace), cmp.Compare(a.key.name, b.key.name))
+	})
+	r.inheritedSets = r.inheritedSets[:min(len(r.inheritedSets), maxListedSets)]
 }

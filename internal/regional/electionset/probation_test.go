@@ -197,6 +197,27 @@ func TestFailedSetIsInheritedUntilItExpiresOrGetsAMember(t *testing.T) {
 	}
 }
 
+func TestNextOwnerInheritsARecentlyAnnouncedSetUnlessItHasMembers(t *testing.T) {
+	source, _ := startFleet(t, 1, 10)
+	source.removeInstance(source.instances[0])
+	source.runFor(time.Second)
+	announced := source.registry.ExportFailedSets(source.now)
+	for age, expectedCount := range map[time.Duration]uint32{time.Minute: 10, foreignSetRetention: 0} {
+		f := newFleet(t)
+		f.registry.RecordForeignSets(f.now, announced)
+		f.now = f.now.Add(age)
+		f.registry.Tick(f.now, func(string) Table { return nil })
+		require.Nil(t, f.getStatus())
+		f.runFor(time.Second)
+		require.Equal(t, expectedCount, f.getStatus().GetLeaderlessCount())
+	}
+
+	f, _ := startFleet(t, 1, 10)
+	f.registry.RecordForeignSets(f.now, announced)
+	f.runFor(time.Second)
+	require.Zero(t, f.getStatus().LeaderlessCount)
+}
+
 func TestProcessesWithOneLabelThatEndTogetherCountOnce(t *testing.T) {
 	f, elections := newFleet(t), listElections(10)
 	for range 5 {

@@ -94,11 +94,13 @@ type Registry struct {
 	handovers handoverHistory
 	// inheritedSets failed under earlier leaders. None of them is in sets.
 	inheritedSets []failedSet
+	// foreignSets failed in other groups.
+	foreignSets map[setKey]foreignSet
 }
 
 // DropSets is for a replica that no longer leads. Members declare themselves to the next leader.
 func (r *Registry) DropSets() {
-	*r = Registry{handovers: r.handovers, inheritedSets: r.listFailedSets()}
+	*r = Registry{handovers: r.handovers, inheritedSets: r.listFailedSets(), foreignSets: r.foreignSets}
 }
 
 // AnswerPoll answers a valid POLL_ELECTION_SET request, which it does not retain. It
@@ -233,6 +235,7 @@ func (r *Registry) Tick(now clock.Instant, findTable func(namespace string) Tabl
 		return
 	}
 	r.hasUrgentSet, r.hasNewEnd = false, false
+	r.inheritForeignSets(now, findTable)
 	r.inheritedSets = slices.DeleteFunc(r.inheritedSets, func(f failedSet) bool { return now >= f.retainedUntil || findTable(f.key.namespace) == nil })
 	r.sets = slices.DeleteFunc(r.sets, func(s *set) bool {
 		if !isSweepDue && !s.isUrgent {

@@ -1,7 +1,11 @@
 package lockstate
 
 import (
+	"slices"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/electionset"
 )
 
@@ -13,6 +17,12 @@ func (s *State) ElectionSets() *electionset.Registry { return &s.electionSets }
 
 // DropElectionSets is for a replica that no longer leads.
 func (s *State) DropElectionSets() { s.electionSets.DropSets() }
+
+// RecordForeignElectionSets takes the failed sets of an announcement, except those of this group's namespaces.
+func (s *State) RecordForeignElectionSets(announced []*peerpb.FailedElectionSet, now clock.Instant) {
+	isOwned := func(set *peerpb.FailedElectionSet) bool { return s.tablesByName[set.Namespace] != nil }
+	s.electionSets.RecordForeignSets(now, slices.DeleteFunc(slices.Clone(announced), isOwned))
+}
 
 func (t *Table) pollElectionSet(c *call) {
 	// The planner attributes the locks of the poll's session to its member.
