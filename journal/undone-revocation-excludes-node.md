@@ -7,3 +7,8 @@ A node now deletes the stored list of any peer whose certificate is revoked. The
 unrevoked peer announces them. Omitting only the sender's own number would have left the rest of its list permanent. `TestListOfARevokedPeerIsNotStored` shows it.
 
 **Cost.** A revocation that only a revoked node lists does not outlast a restart. A revoked node receives no announcements, so like a node that was down, it keeps the lists that it had stored.
+
+## A node that was down never withdrew its list
+
+An independent model-run test of the operator's tools removed the line while one node was down. That node then knew no revocation, so it announced nothing, and its peers
+loaded its earlier list at every start. A node now announces even an empty list during its first minute: `TestRestartedNodeWithdrawsItsEarlierList`.

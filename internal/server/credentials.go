@@ -9,6 +9,8 @@ const (
 	checksPerWarning = 60
 	// checksPerAnnouncement bounds how long a restarted peer lacks this node's revocations.
 	checksPerAnnouncement = 5
+	// initialAnnouncementChecks is how long after its start a node announces although it knows no revocation.
+	initialAnnouncementChecks = 60
 	// expiryWarningPeriod is how long before its expiry the node's certificate is reported.
 	expiryWarningPeriod = 14 * 24 * time.Hour
 )
@@ -28,7 +30,8 @@ func (s *Server) monitorCredentials() {
 			revokedCount = count
 			s.logger.Info("loaded the revocation list", "certificate_count", count)
 		}
-		if checkCount%checksPerAnnouncement == 0 {
+		// An empty list replaces the one that peers have stored from this process or an earlier one.
+		if checkCount%checksPerAnnouncement == 0 && (revokedCount > 0 || checkCount <= initialAnnouncementChecks) {
 			s.announceRevocations()
 		}
 		for _, cause := range s.credentials.RecheckPeers() {

@@ -9,9 +9,6 @@ import (
 )
 
 func (s *Server) announceRevocations() {
-	if s.credentials.CountRevocations() == 0 {
-		return // Otherwise even an empty list is sent, to replace the one that peers have stored.
-	}
 	list := &peerpb.RevocationList{Serials: s.credentials.ListFileRevocations()}
 	for _, node := range s.config.Load().Nodes {
 		if node.Name != s.node.Name {

@@ -64,10 +64,7 @@ func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
 	isOnlyWorkerRejected := func() bool { return isAccepted(operator) && !isAccepted(worker) }
 	polltest.WaitUntil(t, testTimeout, isOnlyWorkerRejected)
 	restartOnceStored := func(isListed bool) {
-		polltest.WaitUntil(t, testTimeout, func() bool {
-			stored, err := os.ReadFile(filepath.Join(shared.Nodes[0].DataDirectory, "peer-revocations.json"))
-			return err == nil && strings.Contains(string(stored), serial) == isListed
-		})
+		c.waitForStoredSerial(t, serial, isListed)
 		c.stopNode(0)
 		c.startNode(0)
 	}
@@ -116,4 +113,23 @@ func testPipelinedWait(t *testing.T, endConnection func(*cluster, *tls.Conn)) {
 		return operator.getState().WaiterCount == 0
 	})
 	require.Equal(t, holder.Token, operator.getState().Token)
+}
+
+func TestRestartedNodeWithdrawsItsEarlierList(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	voterDirectory := c.restartVoterWithOwnTLSDirectory(t)
+	serial, err := pki.ReadSerial(c.config.TLS.Directory, "worker")
+	require.NoError(t, err)
+	require.NoError(t, pki.RevokeCertificate(voterDirectory, serial, "worker"))
+	c.waitForStoredSerial(t, serial, true)
+	c.restartVoterWithOwnTLSDirectory(t)
+	c.waitForStoredSerial(t, serial, false)
+}
+
+func (c *cluster) waitForStoredSerial(t *testing.T, serial string, isListed bool) {
+	polltest.WaitUntil(t, testTimeout, func() bool {
+		stored, err := os.ReadFile(filepath.Join(c.config.Nodes[0].DataDirectory, "peer-revocations.json"))
+		return err == nil && strings.Contains(string(stored), serial) == isListed
+	})
 }
