@@ -12,3 +12,8 @@
 followed its own. `TestMoveReportsAChangeThatOvertookIt` covers both.
 
 **Cost.** Global format version 4. Until an upgrade has reached it, every deletion needs `--confirm`.
+
+## A takeover completed a deletion without force
+
+An independent model-run test of the operator's tools cut the owner off before its report of a held lock was logged. The lease's expiry then completed the deletion, and the command
+exited with 0. An expiry or a recovery now cancels such a deletion: `TestTakeoverCancelsADeletionWithoutForce`, `TestRecoveryCancelsADeletionWithoutForce`.

@@ -58,7 +58,7 @@ func waitForDeletion(ctx context.Context, call *invocation, started *meridianv1.
 		case after.LastAbort.GetCause() == meridianv1.AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE && after.LastAbort.MoveId >= before.Move.GetId():
 			return "", fmt.Errorf("%w: nothing was deleted: namespace %q has a held lock or election", client.ErrFailedPrecondition, name)
 		default:
-			return "", fmt.Errorf("%w: namespace %s still exists: a restore or a rollback of the voters may have undone its deletion", client.ErrFailedPrecondition, name)
+			return "", fmt.Errorf("%w: namespace %s still exists: a takeover, a recovery or a restore may have undone its deletion", client.ErrFailedPrecondition, name)
 		}
 	})
 }

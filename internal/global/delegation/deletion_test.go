@@ -54,3 +54,24 @@ func TestRecoveryCompletesADeletionOnlyAfterItsWait(t *testing.T) {
 	f.runFor(10 * time.Second)
 	require.Nil(t, f.findNamespace("a"))
 }
+
+func TestTakeoverCancelsADeletionWithoutForce(t *testing.T) {
+	f := newFixture(t)
+	f.requireAdminSuccess(`delete_namespace {name: "a"}`)
+	f.revokeLease("a")
+	require.Nil(t, f.commitAction(&Command_Expire{&ExpireCommand{Lease: f.getAnyPeerEpoch("a")}}))
+	require.NotNil(t, f.findNamespace("a"))
+	require.Nil(t, f.findNamespace("a").Move)
+}
+
+func TestRecoveryCancelsADeletionWithoutForce(t *testing.T) {
+	f := newFixture(t)
+	f.requireAdminSuccess(`delete_namespace {name: "a"}`)
+	f.startTerm(true)
+	for range 2 {
+		f.reportRecovery(nil, "a", "b", "c", "d", "e")
+	}
+	f.runFor(protocol.MaxValidity + 10*time.Second)
+	require.Equal(t, "a", f.findNamespace("a").GetGroup())
+	require.Nil(t, f.findNamespace("a").Move)
+}

@@ -116,6 +116,7 @@ func (t *transition) expireLease(command *ExpireCommand) *Rejection {
 	for _, namespace := range t.Directory.Namespaces {
 		switch id {
 		case getOwnerLease(namespace):
+			cancelConditionalDeletion(namespace)
 			clearOwner(namespace)
 		case getDestinationLease(namespace):
 			t.recordAbort(namespace, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING)

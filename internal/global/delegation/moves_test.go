@@ -113,9 +113,9 @@ func TestCopyProgressPostponesTheAbort(t *testing.T) {
 
 func TestDeletionEndsOnlyByOwnershipReleaseOrExpiry(t *testing.T) {
 	f := newFixture(t)
-	f.requireAdminSuccess(`delete_namespace {name: "a"}`)
+	f.requireAdminSuccess(`delete_namespace {name: "a" force: true}`)
 	require.NotNil(t, f.commitAction(&Command_AbortMove{&AbortMoveCommand{Namespace: "a", MoveId: f.index}}))
-	f.requireAdminSuccess(`delete_namespace {name: "a"}`)
+	f.requireAdminSuccess(`delete_namespace {name: "a" force: true}`)
 	f.runFor(time.Minute)
 	f.stoppedGroups = []string{"a"}
 	f.requireTransitionAfter(promiseDuration, func() bool { return f.findNamespace("a") == nil })

@@ -58,6 +58,13 @@ func clearOwner(namespace *meridianv1.Namespace) {
 	namespace.Group, namespace.Move, namespace.LastAbort = "", nil, nil
 }
 
+// cancelConditionalDeletion precedes the loss of an owner, which alone can find that no lock is held.
+func cancelConditionalDeletion(namespace *meridianv1.Namespace) {
+	if namespace.Move.GetRequiresNoLocks() {
+		namespace.Move = nil
+	}
+}
+
 func (s *State) listTombstones() []*meridianv1.Namespace {
 	return slices.DeleteFunc(slices.Clone(s.Directory.Namespaces), func(namespace *meridianv1.Namespace) bool { return !namespace.Deleted })
 }
@@ -153,6 +160,7 @@ func (t *transition) completeDeletion(namespace *meridianv1.Namespace) {
 
 // clearOwnerForRecovery is clearOwner for a namespace that may have holders until the recovery ends.
 func (t *transition) clearOwnerForRecovery(namespace *meridianv1.Namespace) {
+	cancelConditionalDeletion(namespace)
 	if isDeleting(namespace) && t.Version >= deferredDeletionVersion {
 		namespace.Group = ""
 	} else {
