@@ -60,13 +60,14 @@ func (l *leader) proposeDueCommands() (needsFlush bool) {
 	l.queryWallClocks(now)
 	isStarting := !l.hasStartedTerm()
 	l.proposeTermStart()
+	l.repeatRoundForAddedNodes()
 	commands := l.coordinator.Plan(l.promises.State(), l.environment.Config(), l.member.Membership(), now)
 	wallClock := l.getWallClock()
 	if l.promises.State().HasShortTokenRange(wallClock) {
 		commands = append(commands, &delegation.Command{Action: &delegation.Command_GrowTokenRanges{GrowTokenRanges: true}})
 	}
 	for _, command := range commands {
-		if !l.isAwaitingTokens(command, wallClock) {
+		if !l.isAwaitingTokens(command, wallClock) && (command.GetFinishRestore() == nil || l.getUnlistedRemainder(now) == 0) {
 			l.submitCommand(command)
 		}
 	}

@@ -26,21 +26,24 @@ func (v *Voter) mayCatchUp() bool {
 
 // proposeTermStart reports whether the leader's first command is in the log.
 func (l *leader) proposeTermStart() bool {
-	state, term := l.promises.State(), l.member.Term()
-	if l.isTermStartProposed || state.HasStartedTerm(term) {
+	if l.isTermStartProposed || l.promises.State().HasStartedTerm(l.member.Term()) {
 		return true
 	}
-	start := &delegation.StartTermCommand{Term: term, BranchId: l.branchID, Unproven: !l.member.IsHistoryProven()}
+	l.isTermStartProposed = l.member.Propose(l.encodeCommand(l.newTermStart(!l.member.IsHistoryProven())))
+	return l.isTermStartProposed
+}
+
+func (l *leader) newTermStart(isUnproven bool) *delegation.Command {
+	start := &delegation.StartTermCommand{Term: l.member.Term(), BranchId: l.branchID, Unproven: isUnproven}
 	for _, node := range l.environment.Config().Nodes {
 		for _, name := range node.ListGroups() {
 			// Lost entries may have added the group, or rebuilt it under its old name.
-			if group := directory.FindGroup(state.Directory, name); group == nil || group.Destroyed {
+			if group := directory.FindGroup(l.Directory(), name); group == nil || group.Destroyed {
 				start.ConfiguredGroups = append(start.ConfiguredGroups, &meridianv1.RecoveryGroup{Name: name, Region: node.Region})
 			}
 		}
 	}
-	l.isTermStartProposed = l.member.Propose(l.encodeCommand(&delegation.Command{Action: &delegation.Command_StartTerm{StartTerm: start}}))
-	return l.isTermStartProposed
+	return &delegation.Command{Action: &delegation.Command_StartTerm{StartTerm: start}}
 }
 
 // fencedNodesVersion is the first format version at which every replica sets RecoveryReport.FencedNodes.
@@ -113,7 +116,7 @@ func (l *leader) hasReportQuorum(report *peerpb.RecoveryReport) bool {
 }
 
 func (l *leader) receiveRecoveryReport(report *peerpb.RecoveryReport) {
-	if !report.Group.GetIntact() && !l.hasReportQuorum(report) {
+	if (!report.Group.GetIntact() || l.hasRepeatedRound) && !l.hasReportQuorum(report) {
 		return
 	}
 	report = &peerpb.RecoveryReport{Group: report.Group, Recovery: report.Recovery, Contradicted: report.Contradicted}

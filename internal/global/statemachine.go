@@ -26,6 +26,7 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	previous, now := s.Directory(), s.environment.Now()
 	result := s.promises.Apply(index, command, now)
 	s.raiseWallClockBaseline(command.WallClock, now)
+	s.forgetUnlistedNodes(command.GetStartTerm().GetUnproven())
 	if s.Directory() != previous {
 		s.recordChange(command)
 		for _, step := range result.Steps {

@@ -42,7 +42,11 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 	}
 	if v.leader != nil {
 		status.UnfencedNodes = v.leader.listUnfencedNodes()
-		status.RecoveryRemainingMs = clock.ToMilliseconds(v.leader.coordinator.GetRecoveryRemainder(v.promises.State(), v.environment.Config(), v.environment.Now()))
+		state, now := v.promises.State(), v.environment.Now()
+		status.UnlistedNodes = v.listUnlistedNodes(now)
+		if !state.IsFrozen() && len(status.UnlistedNodes) == 0 {
+			status.RecoveryRemainingMs = clock.ToMilliseconds(max(v.leader.coordinator.GetRecoveryRemainder(state, v.environment.Config(), now), v.getUnlistedRemainder(now)))
+		}
 		wallClock := v.leader.getWallClockForFloor()
 		status.TokensAheadOfClock = wallClock != 0 && v.promises.State().AreTokensAheadOfClock(wallClock)
 	}

@@ -60,12 +60,16 @@ type Voter struct {
 	hasFailed   bool
 	publication publicationState
 	replicaSet  replicaSet
+	// unlistedUntil has the last instant at which each unlisted node may have run during the current recovery.
+	unlistedUntil map[unlistedSender]clock.Instant
+	// hasRepeatedRound is set if a group may have registered beside such a node, so that being intact proves nothing.
+	hasRepeatedRound bool
 }
 
 // Open starts the voter from its data directory.
 func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter, error) {
 	node := environment.Node()
-	v := &Voter{environment: environment, counters: newCounters()}
+	v := &Voter{environment: environment, counters: newCounters(), unlistedUntil: map[unlistedSender]clock.Instant{}}
 	v.promises = delegation.NewPromiseTable(node.Name, func() clock.Drift { return environment.Config().Timing.MaxClockDrift }, environment.Now())
 	v.sampleWallClock() // Sets the baseline.
 	var err error
@@ -97,6 +101,9 @@ func (v *Voter) Directory() *meridianv1.Directory { return v.promises.State().Ge
 
 // Receive implements actor.Actor.
 func (v *Voter) Receive(envelope *peerpb.Envelope) {
+	if envelope.FromRole == meridianv1.Role_ROLE_REPLICA {
+		v.observeSender(unlistedSender{envelope.From, envelope.FromGroup, envelope.FromRole})
+	}
 	if directory.IsLogScoped(envelope) && envelope.GlobalLogId != v.Directory().GetLogId() {
 		return
 	}

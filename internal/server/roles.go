@@ -72,6 +72,14 @@ func (s *Server) reportExit(node string) {
 	}
 }
 
+func (s *Server) reportUnlistedNode(node string) {
+	for _, recipient := range s.listRoles() {
+		if recipient.kind == meridianv1.Role_ROLE_VOTER {
+			recipient.loop.Post(func() { recipient.actor.(*global.Voter).ObserveUnlistedNode(node) })
+		}
+	}
+}
+
 // handleFailure runs on the thread of failed.
 func (s *Server) handleFailure(failed *role, err error) {
 	if failed.group != "" && failed.group != s.node.Group && (errors.Is(err, vfs.ErrDeleted) || errors.Is(err, fs.ErrNotExist)) {

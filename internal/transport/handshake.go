@@ -33,6 +33,8 @@ type hello struct {
 	Lane       peerpb.Lane `json:"lane"`
 	// IsShared lets the acceptor send its own messages on the connection.
 	IsShared bool `json:"shared,omitempty"`
+	// IsGatewayOnly is set by a node that is neither a voter nor a replica.
+	IsGatewayOnly bool `json:"gateway_only,omitempty"`
 	// ProcessID is random. It distinguishes two processes with one node name.
 	ProcessID string `json:"process,omitempty"`
 	// Secret asks the acceptor to open a datagram session with it.
@@ -44,6 +46,7 @@ func (t *Transport) openStream(socket net.Conn, p *peer, lane peerpb.Lane) (*str
 	stream := newStream(p.ctx, socket)
 	request := hello{
 		Cluster: t.cluster, Generation: t.generation, From: t.name, To: p.name, Lane: lane, IsShared: t.sharesConnectionsWith(p), ProcessID: t.processID,
+		IsGatewayOnly: t.isGatewayOnly,
 	}
 	if p.copier != nil && t.endpoint != nil && lane == peerpb.Lane_LANE_CONTROL {
 		stream.secret = datagram.NewSecret()
@@ -120,6 +123,9 @@ func (t *Transport) readHello(stream *stream) (*peer, hello, error) {
 		return nil, hello{}, err
 	}
 	sender := t.findPeer(request.From)
+	if sender == nil && request.From != t.name && request.Cluster == t.cluster && !request.IsGatewayOnly && t.reportUnlistedNode != nil {
+		t.reportUnlistedNode(request.From)
+	}
 	switch {
 	case request.Cluster != t.cluster:
 		err = fmt.Errorf("the cluster of node %.80q (%.80q) must be %q", request.From, request.Cluster, t.cluster)

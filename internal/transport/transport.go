@@ -51,6 +51,9 @@ type Options struct {
 	// ReportExit, if set, receives a node of the local region whose process has probably ended: a
 	// connection to it has failed, and so has the next dial. It is called like Deliver.
 	ReportExit func(node string)
+	// ReportUnlistedNode, if set, receives an authenticated voter or replica of this cluster that was
+	// rejected because Config omits it. It is called like Deliver.
+	ReportUnlistedNode func(node string)
 
 	// ignoresSchedulingDelay lets tests of datagrams run on a saturated machine, which otherwise sends none.
 	ignoresSchedulingDelay bool
@@ -69,6 +72,9 @@ type Transport struct {
 	listener     net.Listener
 	// endpoint is nil if the UDP port is not available.
 	endpoint *datagram.Endpoint
+
+	isGatewayOnly      bool
+	reportUnlistedNode func(node string)
 
 	topology      atomic.Pointer[topology]
 	topologyMutex sync.Mutex
@@ -99,6 +105,7 @@ func Start(options Options) (*Transport, error) {
 	t := &Transport{
 		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region,
 		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver, listener: listener,
+		isGatewayOnly: !node.Voter && !node.IsReplica(), reportUnlistedNode: options.ReportUnlistedNode,
 		reportExit: options.ReportExit, processID: rand.Text(), scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

@@ -143,6 +143,8 @@ func (s *simulation) sendPacket(from, via, to *node, kind kindSet, lane peerpb.L
 	s.routePacket(from, to, kind, lane, func() {
 		if to.isRunning && to.acceptsHandshake(from, senderConfig) {
 			receive()
+		} else if r := to.roles[roleVoter]; to.isRunning && r != nil && to.config.FindNode(from.Name) == nil && (from.Voter || from.IsReplica()) {
+			r.post(func() { r.voter.ObserveUnlistedNode(from.Name) })
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -25,6 +26,7 @@ var directedDuplicates = []Scenario{
 	{"upgrade-of-sole-replica", func(s *simulation) { s.runRollingUpgrade(1, 1, 1) }},
 	{"upgrade-of-sole-voter", func(s *simulation) { s.runRollingUpgrade(3) }},
 	{"images-before-replacement", runImagesBeforeReplacement},
+	{"restore-beside-unlisted-replica", runRestoreBesideUnlistedReplica},
 }
 
 // replaceMachine starts another machine with disk at the address of old, which keeps running.
@@ -265,4 +267,50 @@ func runImagesBeforeReplacement(s *simulation) {
 	staleWaiter := s.addWaiter("a")
 	s.runFor(time.Minute)
 	s.expectWaiting(staleWaiter)
+}
+
+// restoreBesideUnlistedReplica replaces the only replica of group a. While its successor serves, every
+// other node returns to an image from before that, with a configuration that omits the successor.
+func (s *simulation) restoreBesideUnlistedReplica() (held *grant, servingSide nodeSet) {
+	s.configureScript(1, 1, 1)
+	s.policies, s.needsWallClocks, s.hasSpares, s.witnessCount = []string{"pinned"}, true, true, 2
+	s.startScript()
+	g, image := s.groups[0], s.saveClusterImage()
+	s.addSpare(g)
+	s.waitForCondition("the new member votes", func() bool { return g.isVoting(g.getSpare()) })
+	s.removeMembers(g, g.nodes[:1])
+	s.runFor(scriptDuration)
+	held, servingSide = s.holdLock("a", scriptDuration), newNodeSet(append(s.listGateways("a"), g.getSpare())...)
+	restored := s.selectNodes(allNodes.without(servingSide).contains)
+	s.rollBackDisks(restored, image, true)
+	reloadConfig(restored, s.buildConfigWithout(g.getSpare().Name))
+	return held, servingSide
+}
+
+// runRestoreBesideUnlistedReplica lets the successor reach the voters. In half of the seeds, the operator installs the current configuration late.
+//
+// Expected: the restored side grants only after the successor has been stopped, and its grant has expired.
+func runRestoreBesideUnlistedReplica(s *simulation) {
+	held, servingSide := s.restoreBesideUnlistedReplica()
+	s.separateNodes(newNodeSet(s.listGateways("a")...), ^servingSide, allKinds)
+	waiter, successor := s.addWaiter("b"), s.groups[0].getSpare()
+	if s.seed%4 < 2 { // Otherwise the file lists the node, but not as a replica.
+		edited := *s.config
+		edited.Nodes = slices.DeleteFunc(slices.Clone(edited.Nodes), func(n config.Node) bool { return n.Name == successor.Name })
+		reloadConfig(s.selectNodes(allNodes.without(servingSide).contains), &edited)
+	}
+	s.runFor(s.getRecoveryTime())
+	s.requireHeld(held)
+	if s.seed%2 == 0 {
+		s.isolateNodes(servingSide)
+		reloadConfig(s.nodes, s.config)
+		s.runFor(s.getRecoveryTime())
+	}
+	s.expectWaiting(waiter)
+	successor.kill(never)
+	if s.seed%2 == 0 {
+		s.moveOperator("b")
+		s.attestStopped(successor)
+	}
+	s.waitForGrant(waiter)
 }

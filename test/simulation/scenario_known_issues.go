@@ -50,19 +50,8 @@ func (s *simulation) finishKnownIssue(isCorrect bool, format string, values ...a
 //
 // Expected: the restored side does not grant the lock while the other side's holder has it.
 func runRestoreBesideUnlistedMajority(s *simulation) {
-	s.configureScript(1, 1, 1)
-	s.policies, s.needsWallClocks, s.hasSpares, s.witnessCount = []string{"pinned"}, true, true, 2
-	s.startScript()
-	g, image := s.groups[0], s.saveClusterImage()
-	s.addSpare(g)
-	s.waitForCondition("the new member votes", func() bool { return g.isVoting(g.getSpare()) })
-	s.removeMembers(g, g.nodes[:1])
-	s.runFor(scriptDuration)
-	held, servingSide := s.holdLock("a", scriptDuration), newNodeSet(append(s.listGateways("a"), g.getSpare())...)
+	held, servingSide := s.restoreBesideUnlistedReplica()
 	s.isolateNodes(servingSide)
-	restored := s.selectNodes(allNodes.without(servingSide).contains)
-	s.rollBackDisks(restored, image, true)
-	reloadConfig(restored, s.buildConfigWithout(g.getSpare().Name))
 	s.discardGrantHistory()
 	waiter := s.addWaiter("b")
 	s.runFor(s.getRecoveryTime())

@@ -1400,6 +1400,8 @@ type NodeStatus struct {
 	TokensAheadOfClock bool `protobuf:"varint,170,opt,name=tokens_ahead_of_clock,json=tokensAheadOfClock,proto3" json:"tokens_ahead_of_clock,omitempty"`
 	// Set by the global leader: the replicas that must answer their group, or be attested, for a recovery to continue.
 	UnfencedNodes []string `protobuf:"bytes,150,rep,name=unfenced_nodes,json=unfencedNodes,proto3" json:"unfenced_nodes,omitempty"`
+	// Set by the global leader: the running nodes that its configuration file omits, and that a recovery waits for.
+	UnlistedNodes []string `protobuf:"bytes,152,rep,name=unlisted_nodes,json=unlistedNodes,proto3" json:"unlisted_nodes,omitempty"`
 	// Identifies the names, regions and roles of the nodes in this node's configuration file. It is 0 before release 0.6.0.
 	TopologyHash uint64 `protobuf:"fixed64,151,opt,name=topology_hash,json=topologyHash,proto3" json:"topology_hash,omitempty"`
 	// Answers GetNodeStatus.identity_id, if that identity has connected to the gateway.
@@ -1559,6 +1561,13 @@ func (x *NodeStatus) GetTokensAheadOfClock() bool {
 func (x *NodeStatus) GetUnfencedNodes() []string {
 	if x != nil {
 		return x.UnfencedNodes
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUnlistedNodes() []string {
+	if x != nil {
+		return x.UnlistedNodes
 	}
 	return nil
 }
@@ -2293,7 +2302,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x13compressed_response\x18\xab\x01 \x01(\fR\x12compressedResponse\x12\x17\n" +
 	"\x06ticket\x18\x82\x01 \x01(\x06R\x06ticket\x12&\n" +
 	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\x12'\n" +
-	"\x0fmax_clock_drift\x18\xbe\x01 \x01(\x01R\rmaxClockDrift\"\xa3\b\n" +
+	"\x0fmax_clock_drift\x18\xbe\x01 \x01(\x01R\rmaxClockDrift\"\xcb\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2316,7 +2325,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\bpromises\x18\x8c\x01 \x03(\v2\x18.meridian.v1.LeaseStatusR\bpromises\x123\n" +
 	"\x15recovery_remaining_ms\x18\x8d\x01 \x01(\rR\x13recoveryRemainingMs\x122\n" +
 	"\x15tokens_ahead_of_clock\x18\xaa\x01 \x01(\bR\x12tokensAheadOfClock\x12&\n" +
-	"\x0eunfenced_nodes\x18\x96\x01 \x03(\tR\runfencedNodes\x12$\n" +
+	"\x0eunfenced_nodes\x18\x96\x01 \x03(\tR\runfencedNodes\x12&\n" +
+	"\x0eunlisted_nodes\x18\x98\x01 \x03(\tR\runlistedNodes\x12$\n" +
 	"\rtopology_hash\x18\x97\x01 \x01(\x06R\ftopologyHash\x12$\n" +
 	"\ridentity_name\x18\x8e\x01 \x01(\tR\fidentityName\x12!\n" +
 	"\fbusy_percent\x18n \x01(\rR\vbusyPercent\x12-\n" +

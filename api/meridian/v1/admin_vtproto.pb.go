@@ -582,6 +582,11 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 		copy(tmpContainer, rhs)
 		r.UnfencedNodes = tmpContainer
 	}
+	if rhs := m.UnlistedNodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnlistedNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1774,6 +1779,15 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	}
 	if this.TopologyHash != that.TopologyHash {
 		return false
+	}
+	if len(this.UnlistedNodes) != len(that.UnlistedNodes) {
+		return false
+	}
+	for i, vx := range this.UnlistedNodes {
+		vy := that.UnlistedNodes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.TokensAheadOfClock != that.TokensAheadOfClock {
 		return false
@@ -3434,6 +3448,17 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if len(m.UnlistedNodes) > 0 {
+		for iNdEx := len(m.UnlistedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnlistedNodes[iNdEx])
+			copy(dAtA[i:], m.UnlistedNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnlistedNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.TopologyHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TopologyHash))
@@ -4833,6 +4858,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.TopologyHash != 0 {
 		n += 10
+	}
+	if len(m.UnlistedNodes) > 0 {
+		for _, s := range m.UnlistedNodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.TokensAheadOfClock {
 		n += 3
@@ -8475,6 +8506,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TopologyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 152:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnlistedNodes = append(m.UnlistedNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokensAheadOfClock", wireType)
@@ -13497,6 +13560,42 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TopologyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 152:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnlistedNodes = append(m.UnlistedNodes, stringValue)
+			iNdEx = postIndex
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TokensAheadOfClock", wireType)

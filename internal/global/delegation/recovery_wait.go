@@ -45,6 +45,11 @@ func (p *planner) planRestore(cfg *config.Config) {
 	}
 }
 
+// GetRecoveryWait returns the longest validity of a grant that the log does not know of.
+func (s *State) GetRecoveryWait() time.Duration {
+	return clock.FromMilliseconds(max(s.Directory.Recovery.GetWaitMs(), s.Directory.LongestDurationMs))
+}
+
 // GetRecoveryRemainder returns the rest of the wait for earlier grants, or 0 if it is not running.
 func (c *Coordinator) GetRecoveryRemainder(state *State, cfg *config.Config, now clock.Instant) time.Duration {
 	recovery := state.GetDirectory().GetRecovery()
@@ -52,7 +57,7 @@ func (c *Coordinator) GetRecoveryRemainder(state *State, cfg *config.Config, now
 	if !isWaiting || !state.Restoring || state.IsFrozen() || state.HasNoPredecessor {
 		return 0
 	}
-	validity := clock.FromMilliseconds(max(recovery.GetWaitMs(), state.Directory.LongestDurationMs))
+	validity := state.GetRecoveryWait()
 	drift, replicaSetHash := cfg.Timing.MaxClockDrift, cfg.HashReplicaSet()
 	// getFenceEnd returns the earliest end that an acceptor of group has measured, or clock.Never.
 	getFenceEnd := func(group string) clock.Instant {

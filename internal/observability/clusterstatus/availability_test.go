@@ -116,3 +116,14 @@ func TestGlobalRecoveryNamesTheReplicasThatBlockIt(t *testing.T) {
 	require.Contains(t, warnings[index].Action, "start or reconnect b2, c2, c3;")
 	require.Contains(t, warnings[index].Action, "`meridian attest stopped b2,c3 --confirm b2,c3`", "c2 answers")
 }
+
+func TestGlobalRecoveryNamesUnlistedNodes(t *testing.T) {
+	cluster := newFakeCluster()
+	cluster.directory.Recovery = &meridianv1.Recovery{Id: 7}
+	status := cluster.statuses[nodeRole{node: cluster.buildReport(t).Global.Leader, role: meridianv1.Role_ROLE_VOTER}]
+	status.UnlistedNodes, status.RecoveryRemainingMs = []string{"b4"}, 27000
+	warnings := cluster.buildReport(t).Warnings
+	warning := warnings[slices.IndexFunc(warnings, func(warning Warning) bool { return warning.Code == "global_recovery" })]
+	require.Equal(t, SeverityCritical, warning.Severity)
+	require.Contains(t, warning.Action, "stop b4;")
+}

@@ -97,6 +97,9 @@ func (b *builder) checkRecovery() {
 				severity, action = SeverityCritical, "upgrade the replicas of group "+b.report.Groups[index].Name+", whose release cannot take part in this recovery"
 			}
 		}
+	} else if nodes := strings.Join(b.getGlobalLeaderStatus().GetUnlistedNodes(), ", "); nodes != "" {
+		severity, progress = SeverityCritical, "it waits for running nodes that the configuration file omits, and that may be granting locks: "+nodes
+		action = "stop " + nodes + "; or, if the file is outdated, install the current one and reload"
 	} else if b.report.RecoveryRemainingMs > 0 {
 		progress, action = fmt.Sprintf("every namespace serves in %s, when any earlier grants have expired", formatCountdown(b.report.RecoveryRemainingMs)), "wait"
 	}

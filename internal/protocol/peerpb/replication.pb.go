@@ -944,7 +944,9 @@ type Marker struct {
 	// The CLOCK_BOOTTIME after which a starting process erases the marker. Release 0.5.0 wrote none.
 	ExpiresAt int64 `protobuf:"fixed64,121,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The last applied entry, if the member's acceptor has caught up. It has reported on no later one.
-	CaughtUp      *CommittedEntry `protobuf:"bytes,122,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp *CommittedEntry `protobuf:"bytes,122,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// The highest Directory.token_limit that a replica has applied on this machine. It outlives the store and the expiry.
+	TokenLimit    int64 `protobuf:"varint,123,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,6 +1077,13 @@ func (x *Marker) GetCaughtUp() *CommittedEntry {
 		return x.CaughtUp
 	}
 	return nil
+}
+
+func (x *Marker) GetTokenLimit() int64 {
+	if x != nil {
+		return x.TokenLimit
+	}
+	return 0
 }
 
 type CommittedEntry struct {
@@ -1582,7 +1591,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	" \x01(\x0e2\x14.meridian.peer.ProofR\x05proof\x12#\n" +
 	"\ris_leaderless\x18x \x01(\bR\fisLeaderless\x12.\n" +
 	"\x13is_store_unverified\x18y \x01(\bR\x11isStoreUnverified\x12\x17\n" +
-	"\ajoin_id\x18z \x01(\x04R\x06joinIdJ\x04\b\v\x10\f\"\xf9\x03\n" +
+	"\ajoin_id\x18z \x01(\x04R\x06joinIdJ\x04\b\v\x10\f\"\x9a\x04\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -1602,7 +1611,9 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\fwritten_term\x18x \x01(\x04R\vwrittenTerm\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18y \x01(\x10R\texpiresAt\x12:\n" +
-	"\tcaught_up\x18z \x01(\v2\x1d.meridian.peer.CommittedEntryR\bcaughtUp\"[\n" +
+	"\tcaught_up\x18z \x01(\v2\x1d.meridian.peer.CommittedEntryR\bcaughtUp\x12\x1f\n" +
+	"\vtoken_limit\x18{ \x01(\x03R\n" +
+	"tokenLimit\"[\n" +
 	"\x0eCommittedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +

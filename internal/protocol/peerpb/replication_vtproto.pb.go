@@ -341,6 +341,7 @@ func (m *Marker) CloneVT() *Marker {
 	r.WrittenTerm = m.WrittenTerm
 	r.ExpiresAt = m.ExpiresAt
 	r.CaughtUp = m.CaughtUp.CloneVT()
+	r.TokenLimit = m.TokenLimit
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1098,6 +1099,9 @@ func (this *Marker) EqualVT(that *Marker) bool {
 		return false
 	}
 	if !this.CaughtUp.EqualVT(that.CaughtUp) {
+		return false
+	}
+	if this.TokenLimit != that.TokenLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2145,6 +2149,13 @@ func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenLimit))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.CaughtUp != nil {
 		size, err := m.CaughtUp.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3012,6 +3023,9 @@ func (m *Marker) SizeVT() (n int) {
 	if m.CaughtUp != nil {
 		l = m.CaughtUp.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TokenLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5312,6 +5326,25 @@ func (m *Marker) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenLimit", wireType)
+			}
+			m.TokenLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8261,6 +8294,25 @@ func (m *Marker) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 123:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenLimit", wireType)
+			}
+			m.TokenLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
