@@ -57,6 +57,34 @@ def test_campaign_stops_without_the_loop_thread(client, path):
         assert isinstance(campaign.stop_cause, meridian.LockLostError)
 
 
+def test_only_some_waiting_threads_poll_and_all_see_a_loss(client, path, monkeypatch):
+    thread_count, timeouts_by_thread = 300, {}
+
+    class RecordingQueue(SimpleQueue[Any]):
+        def get(self, block=True, timeout=None):
+            timeouts_by_thread[threading.get_ident()] = timeout
+            return super().get(block, timeout)
+
+    def count_polling_threads():
+        wait_until(lambda: len(timeouts_by_thread) >= thread_count)
+        return sum(timeout is not None and timeout <= TIMEOUT for timeout in timeouts_by_thread.copy().values())
+
+    grant, session = client.create_session(ttl=5).acquire(path), client.create_session()
+    with ThreadPoolExecutor(thread_count) as pool, session, monkeypatch.context() as patch:
+        patch.setattr("meridian._blocking.loop_thread.SimpleQueue", RecordingQueue)
+        for _ in range(thread_count):
+            pool.submit(session.acquire, path)
+        assert count_polling_threads() < thread_count
+    timeouts_by_thread.clear()
+    monkeypatch.setattr("meridian._blocking.latch.SimpleQueue", RecordingQueue)
+    with ThreadPoolExecutor(thread_count) as pool:
+        causes = [pool.submit(grant.wait_until_ended) for _ in range(thread_count)]
+        polling_count = count_polling_threads()
+        with block_loop_thread(client):
+            assert all(isinstance(cause.result(TIMEOUT), meridian.LockLostError) for cause in causes)
+    assert polling_count < thread_count
+
+
 def test_loss_replaces_the_cause_of_a_handover(client, path):
     with lead_election(client, path, ttl=2) as (elector, campaign):
         elector.set_elections([])

@@ -60,7 +60,8 @@ class Campaign:
 
     def wait_for_stop(self, timeout: float | None = None) -> bool:
         """Returns True once the callback must return, or False after timeout seconds."""
-        self._stop_requested.wait(timeout, self._get_remaining)
+        deadline = self._leadership._grant._namespace_session.deadline if self._leadership else None
+        self._stop_requested.wait(timeout, self._get_remaining, deadline)
         return self.stop_cause is not None
 
     def wait_for_leadership(self) -> Leadership:

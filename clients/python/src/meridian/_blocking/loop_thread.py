@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar
 
-from meridian._blocking.latch import Latch
+from meridian._blocking.latch import Latch, WaiterGroup
 from meridian._fork import ForkDetector, create_fork_error
 from meridian._log import log_error
 from meridian.errors import ClosedError
@@ -36,6 +36,7 @@ class LoopThread:
         self._tasks: set[asyncio.Task[object]] = set()
         self._stop_requested = asyncio.Event()
         self._exited = Latch()
+        self._callers = WaiterGroup()
         self._heartbeat_due_at = time.monotonic()
         self._thread = threading.Thread(target=self._run_loop, name="meridian", daemon=True)
         self._thread.start()
@@ -48,7 +49,7 @@ class LoopThread:
         self, start: Callable[[], Awaitable[Result]], discard: Callable[[Result], object] | None = None
     ) -> Result:
         """Awaits start() on the loop. After a KeyboardInterrupt it is canceled, or discard gets its result."""
-        finished: SimpleQueue[asyncio.Task[Result]] = SimpleQueue()
+        finished: SimpleQueue[asyncio.Task[Result] | None] = SimpleQueue()
         task: asyncio.Task[Result] | None = None
 
         async def run_call() -> Result:
@@ -77,6 +78,8 @@ class LoopThread:
                 # The task takes its first step before the cancellation, so that a release or a close still starts.
                 self._schedule_callback(lambda: self._loop.call_soon(cancel_task))
             raise
+        finally:
+            self._callers.remove_waiter(finished)
         if outcome.cancelled():
             raise ClosedError("the client is closed")
         return outcome.result()
@@ -104,14 +107,15 @@ class LoopThread:
         if threading.get_ident() != self._thread.ident:
             self._exited.wait()
 
-    def _wait_for_item(self, queue: SimpleQueue[Result]) -> Result:
+    def _wait_for_item(self, queue: SimpleQueue[Result | None]) -> Result:
         while not (self._exited.is_set and queue.empty()):
             if self._fork_detector.is_in_child:  # A signal handler has forked.
                 raise create_fork_error()
             if threading.get_ident() == self._thread.ident:
                 raise RuntimeError("a finalizer on the client's thread cannot wait for a call of that client")
             try:
-                return queue.get(timeout=_WAKEUP_RETRY_SECONDS)
+                if item := queue.get(timeout=_WAKEUP_RETRY_SECONDS if self._callers.add_waiter(queue) else None):
+                    return item
             except Empty:
                 if self._callbacks:  # A KeyboardInterrupt may have canceled another thread's wakeup.
                     self._wake_loop()

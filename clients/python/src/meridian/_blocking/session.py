@@ -52,7 +52,7 @@ class Grant:
 
     def wait_until_ended(self, timeout: float | None = None) -> MeridianError | None:
         """Returns LockLostError, NotHeldError after a release, or ClosedError. Returns None after timeout."""
-        self._ended.wait(timeout, self.get_remaining)
+        self._ended.wait(timeout, self.get_remaining, self._grant._namespace_session.deadline)
         return copy.copy(self._grant.read_end_cause())
 
     def proclaim(self, value: str | bytes) -> None:
