@@ -11,5 +11,9 @@ An independent model-run test of recorded client histories found three cases in 
 The third case is not fixed for a caller that ignores the new field. Its messages were current when they reached its machine, and nothing tells the gateway whether
 they were read: TCP acknowledges on receipt, and HTTP/2 libraries return flow control credit in large steps. Ending each stream after a few messages would
 bound the lag, but would break every caller that expects a watch to continue.
+No server can fix it: until the next read, a slow caller and a prompt one have sent the same bytes, so both get the same message, and the prompt one needs it without `stale`.
+
+The second case also existed for gRPC and HTTP. At 128 kbit/s, states waited in the gateway's socket and arrived up to 40 s late. A connection with a watch now has `TCP_NOTSENT_LOWAT`,
+and the same run gave 4 s, half of it in the link's queue (`TestWatchSkipsStatesThatItsSocketCannotSend`). As a cost, a message that takes that link over 10 s ends its stream.
 
 **Cost.** After an idle period, a burst of states for one connection starts at 32 KiB per 20 ms, and doubles from there. So 1 MiB takes about 120 ms longer.

@@ -16,5 +16,6 @@ func init() {
 		{"limit-http-bodies", httpapi + "admission.go", "request.Body = chargedBody{request.Body, charge}", ""},
 		{"limit-decompression", httpapi + "admission.go", "decompressRequest(request, charge)", ""},
 		{"limit-pipelined-wait", httpapi + "admission.go", "defer sender.watchSocket()()", ""},
+		{"http-half-close", "server/httpapi/disconnects.go", "errors.Is(err, context.Canceled)", "false"},
 	}...)
 }

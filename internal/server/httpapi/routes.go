@@ -17,7 +17,7 @@ const minCompressedSize = 32 << 10
 
 func (s *Server) buildRoutes() http.Handler {
 	options := connect.WithHandlerOptions(
-		connect.WithInterceptors(messageCharger{}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(convertDisconnects), messageCharger{}),
 		connect.WithCompressMinBytes(minCompressedSize),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
@@ -30,9 +30,12 @@ func (s *Server) buildRoutes() http.Handler {
 	if s.service != nil {
 		services = append(services, meridianv1connect.LockServiceName)
 		path, handler := meridianv1connect.NewLockServiceHandler(s.service, options, connect.WithCodec(binaryCodec{}))
-		routes.Handle(path, s.rejectForms(s.bindCaller(handler)))
-		routes.Handle("GET /v1/watch", s.bindCaller(http.HandlerFunc(s.serveWatch)))
-		routes.Handle("GET /v1/watch-prefix", s.bindCaller(http.HandlerFunc(s.servePrefixWatch)))
+		handler = s.rejectForms(s.bindCaller(handler))
+		routes.Handle(path, handler)
+		routes.Handle(meridianv1connect.LockServiceWatchProcedure, limitUnsentOutput(handler))
+		routes.Handle(meridianv1connect.LockServiceWatchPrefixProcedure, limitUnsentOutput(handler))
+		routes.Handle("GET /v1/watch", limitUnsentOutput(s.bindCaller(http.HandlerFunc(s.serveWatch))))
+		routes.Handle("GET /v1/watch-prefix", limitUnsentOutput(s.bindCaller(http.HandlerFunc(s.servePrefixWatch))))
 		routes.Handle("GET /{$}", s.admitReport(s.bindCaller(webui.NewPage(s.service, s.options.TakeSample))))
 		routes.Handle("GET /static/{file}", webui.NewAssetHandler())
 	}

@@ -21,6 +21,8 @@ func (b sizeLimitedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the request's body must not be larger than %d bytes", tooLarge.Limit))
+	} else if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = newDisconnectError()
 	}
 	return count, err
 }

@@ -13,7 +13,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 )
+
+const maxUnsentWatchSize = 4 << 10
+
+// limitUnsentOutput makes a watch on a slow link skip states. Those in the socket's buffer can be neither skipped nor marked as stale.
+func limitUnsentOutput(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_ = netio.LimitUnsentBytes(getPeer(request).getSocket(), maxUnsentWatchSize) // It fails only on a closed connection.
+		next.ServeHTTP(writer, request)
+	})
+}
 
 func (s *Server) serveWatch(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
