@@ -10,6 +10,7 @@ Independent model-run tests of a regional group and of recorded client histories
 
 In the third case the gateway cannot cancel the acquisition, because the caller may have repeated it at another one. Disconnecting the whole session would skip its open calls too.
 A session that has missed a turn gets a TTL for the next, until it answers a probe in time, so a slow link starves nobody.
+At first the probe went only to the session's last gateway. With calls at two gateways, a get of a busy lock then took up to 640 ms instead of 50, so it also goes to the acquisition's own.
 
 **Cost.** An open HTTP call loses its turn if its gateway takes over 1.32 s to answer. A get or a try waits for one more commit during a handover to an HTTP waiter.
 A live multi-lock waiter that blocks a free lock loses its position if it misses that probe, or does not reconnect within 440 ms.

@@ -25,6 +25,7 @@ func (t *Table) sendNotifications(context *Context) {
 		for _, event := range t.grantEvents {
 			if event.isUnclaimed {
 				t.startClaimTimeout(event.session, context.Now)
+				t.probeClaimRoute(event.waiterKey, context)
 			}
 			if event.isTentative {
 				t.probeWaiter(event.waiterKey, event.notificationCount, context)

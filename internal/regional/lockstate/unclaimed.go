@@ -8,6 +8,7 @@ package lockstate
 import (
 	"slices"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -18,6 +19,12 @@ const (
 	// claimTimeout is no shorter than a session's timeout for a tentative grant.
 	claimTimeout = probeTimeout + withdrawalTimeout
 )
+
+type claimRoute struct {
+	route Route
+	// incarnation identifies the session, because waiter slots are reused.
+	incarnation uint64
+}
 
 func (t *rules) mustClaimGrants(sessionIndex sessionSlot) bool {
 	return t.sessions.get(sessionIndex).usedAcquireIDs != 0 && *t.version >= unclaimedGrantVersion
@@ -74,6 +81,32 @@ func (t *Table) applyClaimTimeout(index sessionSlot, maxToken protocol.Token, co
 		known.earliestStaleTime, known.retestDeadline = clock.Never, clock.Never
 	}
 	t.sendNotifications(context)
+}
+
+// recordClaimRoute follows a QUEUED. A grant's event names the last lock of its acquisition.
+func (t *Table) recordClaimRoute(sessionIndex sessionSlot, c *call) {
+	if !t.mustClaimGrants(sessionIndex) {
+		return
+	}
+	key := waiterKey{sessionIndex, t.findLock(c.names[len(c.names)-1]), c.getAcquireID()}
+	index := t.findWaiter(key)
+	for int(index) >= len(t.claimRoutes) {
+		t.claimRoutes = append(t.claimRoutes, claimRoute{})
+	}
+	t.claimRoutes[index] = claimRoute{c.route, t.sessions.get(sessionIndex).incarnation}
+}
+
+// probeClaimRoute reaches a call that waits at another gateway than the session's last. Its next
+// poll would take up to 200 ms, and gets and tries would rarely find a busy lock between two such grants.
+func (t *Table) probeClaimRoute(key waiterKey, context *Context) {
+	index, owner := t.tentative.slotsByLock[key.lock], t.sessions.get(key.session)
+	if int(index) >= len(t.claimRoutes) {
+		return
+	}
+	if claim := t.claimRoutes[index]; claim.incarnation == owner.incarnation && claim.route != t.liveness[key.session].route {
+		context.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, SessionId: owner.id, Incarnation: owner.incarnation, AcquireId: key.acquireID}
+		context.Output.SendResponse(claim.route, &context.event)
+	}
 }
 
 // startClaimTimeout covers the session's present grants, unless the timeout is running.

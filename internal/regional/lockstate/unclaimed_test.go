@@ -91,6 +91,16 @@ func TestSlowSenderMissesOnlyOneClaim(t *testing.T) {
 	require.Equal(t, statusOK, f.acquireSingleUse(2, "open").Status)
 }
 
+func TestUnclaimedGrantIsAlsoProbedAtTheSenderOfItsAcquisition(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "a")
+	f.acquireSingleUse(1, "a", "b")
+	f.connection++
+	f.acquireSingleUse(2, "other")
+	f.releaseHolder("a")
+	require.Equal(t, 2, f.resyncCount)
+}
+
 func TestEarlierVersionHasNoUnclaimedGrants(t *testing.T) {
 	require.True(t, newUnclaimedGrant(t, unclaimedGrantVersion-1).getLock("a").GetHeld())
 }
