@@ -75,7 +75,7 @@ func installCluster(t *testing.T) *rehearsal {
 	require.NoError(t, installBinary(firstBinary, r.getInstalledBinary()))
 	r.cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Binary: r.getInstalledBinary(), DataDirectory: filepath.Join(r.directory, "cluster"),
-		Regions: regions, ReplicaCount: 5, VotersPerRegion: 3, Timing: example.Timing, SkipReadyWait: true,
+		Regions: regions, ReplicaCount: 5, VotersPerRegion: 3, Timing: example.Timing, SkipReadyWait: true, ConfigureProcess: reserveEmulatorCPU,
 		EditConfig: func(cfg *config.Config) {
 			cfg.Cluster, cfg.Access, cfg.Namespaces = example.Cluster, example.Access, example.Namespaces
 		},

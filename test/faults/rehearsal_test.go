@@ -75,9 +75,6 @@ func (r *rehearsal) runSteps(steps []rehearsalStep) error {
 }
 
 func (r *rehearsal) upgradeNodes() {
-	if !r.hasPreviousRelease() {
-		r.t.Logf("the checkout lacks the commit %s, so this restart changes no release", previousRelease)
-	}
 	r.waitUntilHealthy()
 	require.NoError(r.t, installBinary(r.currentBinary, r.getInstalledBinary()))
 	// This order leaves every group with members of both releases for most of the upgrade.
@@ -89,6 +86,9 @@ func (r *rehearsal) upgradeNodes() {
 	}
 	r.waitForLatestFormat()
 	r.waitUntilHealthy()
+	if !r.hasPreviousRelease() {
+		r.t.Skipf("the checkout lacks the commit %s, so this step tested a rolling restart and no upgrade", previousRelease)
+	}
 }
 
 func (r *rehearsal) drainRegion() {

@@ -68,7 +68,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&run.jumpsWallClock, "wall-clock-jumps", false, "build servers whose wall clock jumps; this recompiles the standard library")
 	command.MarkFlagsMutuallyExclusive("binary", "wall-clock-jumps")
 	command.MarkFlagsMutuallyExclusive("cluster-rollback", "power-failures", "wall-clock-jumps") // Tokens then come from the wall clocks.
-	command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "tolerated-faults", "duration")
+	command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "duration")
 	for _, name := range []string{"delegation-duration", "reboots", "reboots-first", "cluster-rollback", "offline-upgrade"} {
 		command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "power-failures", "tolerated-faults", name)
 	}
@@ -159,12 +159,13 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 		return nil, err
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
-		Binary:          linkPath,
-		DataDirectory:   filepath.Join(r.directory, "cluster"),
-		ReplicaCount:    r.replicaCount,
-		VotersPerRegion: r.voterCount,
-		GroupsPerNode:   r.groupCount,
-		Timing:          config.Timing{DelegationDuration: r.delegationDuration, FailbackHoldDown: r.delegationDuration},
+		Binary:           linkPath,
+		DataDirectory:    filepath.Join(r.directory, "cluster"),
+		ReplicaCount:     r.replicaCount,
+		VotersPerRegion:  r.voterCount,
+		GroupsPerNode:    r.groupCount,
+		Timing:           config.Timing{DelegationDuration: r.delegationDuration, FailbackHoldDown: r.delegationDuration},
+		ConfigureProcess: reserveEmulatorCPU,
 		EditConfig: func(cfg *config.Config) {
 			localNetwork.RouteReplicas(cfg)
 			// The workload uses the namespaces with the regions' names. They start in different groups.

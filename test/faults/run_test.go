@@ -34,7 +34,7 @@ func TestPromisesHoldUnderRebootsAndRestores(t *testing.T) {
 }
 
 func TestToleratedFaultsLoseNoLock(t *testing.T) {
-	runFaults(t, "--tolerated-faults", "--workers=1")
+	runFaults(t, "--tolerated-faults", "--duration=0", "--workers=1")
 }
 
 func runFaults(t *testing.T, flags ...string) {
