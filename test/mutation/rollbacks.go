@@ -9,6 +9,7 @@ func init() {
 		{"sole-voter", "regional/members.go", "len(remaining) == 1", "false"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
+		{"sole-voter-follows-leader", "consensus/replication/member.go", "isSoleVoter && m.node.IsCampaignDue(now) && m.recovery.MayCampaign(m.describeLocal())", "isSoleVoter"},
 		{"yield-to-recorded-voters", "regional/replica.go", "r.yieldToRecordedVoters()", ""},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{

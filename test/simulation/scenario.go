@@ -110,4 +110,4 @@ var Directed = []Scenario{
 }
 
 // LongDirected lists the directed scenarios that outlast a default lease or the wait of a new global log.
-var LongDirected = slices.Concat(directedOutages, directedMistakes, directedRollbacks, directedReconfigurations, directedDuplicates)
+var LongDirected = slices.Concat(directedOutages, directedMistakes, directedRollbacks, directedReconfigurations, directedDuplicates, directedMixedImages)
