@@ -37,9 +37,11 @@ func TestIneligibleWaiterKeepsOnlyAReservationThatBlocksNobody(t *testing.T) {
 			f.acquire(2, "unused", "held")
 			f.acquire(3, "awaited")
 			f.write(&meridianv1.Request{Operation: operation, SessionId: 2, Name: "held"})
-			f.apply(f.advanceClock(0)...)
-			f.apply(f.advanceClock(probeTimeout)...)
-			f.answerProbe(3)
+			if operation == meridianv1.Operation_OPERATION_DISCONNECT { // A revoked session gets no time to reconnect.
+				f.apply(f.advanceClock(0)...)
+				f.apply(f.advanceClock(probeTimeout)...)
+				f.answerProbe(3)
+			}
 			require.Equal(t, version == reservationCheckVersion, f.getLock("awaited").Held)
 			require.EqualValues(t, 1, f.getLock("unused").WaiterCount)
 			require.Equal(t, version == reservationCheckVersion, f.write(buildAcquire(3, false, "unused")).Status == statusOK)
