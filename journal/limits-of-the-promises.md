@@ -12,14 +12,15 @@ An independent model-run comparison of the requirements with the documents found
 | No two live grants share a token | Tokens of different namespaces can be equal. A multi-lock acquisition, which is one grant, has one token | **Open** for namespaces. Disjoint ranges would fix it, but would divide the tokens that a restore derives from the wall clock among them |
 | Tokens always rise | After a restore or a cluster-wide power failure, that depends on wall clocks | No fix. If every disk may be old, only the clock or the operator's `--token-floor` knows of later tokens |
 | A stale holder cannot write | A fence accepts it until its successor arrives | No fix by tokens alone: the resource has no other evidence, and that write precedes all of the successor's. A validation can expire before the write commits |
-| | TypeScript has no fence library | **Open** |
+| | TypeScript has no fence library | No gap: its grants carry the token that the requirements ask for, and a resource can compare it without a library |
 | Never two holders | Clocks that omit a freeze; false attestations; a serving majority that nothing reachable lists | [No fix](recovery-assumptions.md) for the first two. The third is **open**: the only known rule needs an operator at every first start and power failure. Disk copies in containers are now covered |
 | Grants survive any minority's failure | One of three is down and another reboots; any power failure; a takeover | These fail a majority. [No fix](recovery-assumptions.md) for reboots. Keeping grants in a takeover needs a remote write for each, and their deadlines have passed by then |
+| | A restart of all processes keeps locks only within 15 s | No gap. That time is the delegation duration, at most 20 s, and so is the longest validity of a response. No renewal succeeds during the stop, so every holder and waiter has passed its deadline, up to clock drift |
 | A cut-off holder is told in time | gRPC and HTTP holders compute their deadlines. A paused holder learns when it resumes | No fix. No message reaches a cut-off holder, and a paused one runs no code |
 | Reads are linearizable | Later watch states can be 9 s late | No fix for lateness itself: a pushed state can be outdated on arrival. Gets are linearizable |
 | | A listing is no snapshot | No gap: the required order is per lock, and each page has it |
 | Handover is bounded | Automatic takeover needs a global majority and, by default, every other region | No fix. An `any-peer` owner may be renewing through the silent region, so expiry is unproven. `majority` needs fewer, and stops the smaller side of a split |
-| The stated scale and slow links | Scale and mass expiry are measured, not guaranteed. Hiding a slow link needs UDP and spare CPU. A namespace has one thread | No bound holds on arbitrary hardware. Slow links without UDP and the one thread are **open** |
+| The stated scale and slow links | Scale and mass expiry are measured, not guaranteed. Hiding a slow link needs UDP and spare CPU. A namespace has one thread | No bound holds on arbitrary hardware. [Slow links without copies](slow-links-without-copies.md) are **open**. One thread is no gap: the requirements put no load on a single namespace |
 | Witnesses are lightweight | They keep the whole global log | No gap in safety: a voter without the entries could not restore those that only it and a lost region had. The log holds no locks |
 
 ## Pages that contradicted each other

@@ -31,11 +31,16 @@ var directedDuplicates = []Scenario{
 
 // replaceMachine starts another machine with disk at the address of old, which keeps running.
 func (s *simulation) replaceMachine(old *node, disk *vfs.Memory) *node {
+	if disk.HardwareIDs != nil {
+		disk.HardwareIDs = []string{fmt.Sprint("machine-", len(s.nodes))}
+	}
+	return s.startSecondMachine(old, disk)
+}
+
+// startSecondMachine is replaceMachine with the hardware IDs that disk already has.
+func (s *simulation) startSecondMachine(old *node, disk *vfs.Memory) *node {
 	n := &node{Node: old.Node, simulation: s, config: old.config, index: len(s.nodes), groups: old.groups, disk: disk, predecessor: old}
 	n.clock = s.newClock(true, n.isRemoteAcceptor())
-	if disk.HardwareIDs != nil {
-		disk.HardwareIDs = []string{fmt.Sprint("machine-", n.index)}
-	}
 	for _, g := range n.groups {
 		g.nodes[slices.Index(g.nodes, old)] = n
 	}

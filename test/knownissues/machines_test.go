@@ -1,0 +1,57 @@
+package knownissues
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
+	"github.com/cinderholt/meridian/test/simulation"
+)
+
+func TestMachinesWithOneHardwareIDGiveOneHolder(t *testing.T) {
+	expectSimulatedFailure(t, simulation.MachinesWithOneHardwareID)
+}
+
+func TestRollingRestartDelaysNoOtherTakeover(t *testing.T) {
+	expectSimulatedFailure(t, simulation.TakeoverDuringRollingRestart)
+}
+
+func TestBusyGatewayHidesDelaySpikes(t *testing.T) {
+	const gateway, path = "us-east-gateway-1", "eu-central/lock"
+	const pauseDuration, maxLatency = 30 * time.Millisecond, time.Second
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{Regions: threeRegions, VotersPerRegion: 3, SeparateGateways: 1})
+	ctx, cancel := context.WithCancel(c.ctx)
+	var throttle sync.WaitGroup
+	defer throttle.Wait()
+	defer cancel()
+	throttle.Go(func() { // As under a quota of half a CPU.
+		for ctx.Err() == nil {
+			assert.NoError(t, c.Pause(gateway))
+			time.Sleep(pauseDuration)
+			assert.NoError(t, c.Resume(gateway))
+			time.Sleep(pauseDuration)
+		}
+	})
+	reader, spikes := c.newClient(), wanproxy.Conditions{SpikeDuration: 2 * time.Second, SpikeInterval: 4 * time.Second}
+	measureMaxLatency := func() (latency time.Duration) {
+		for endsAt := time.Now().Add(2 * spikes.SpikeInterval); time.Now().Before(endsAt); {
+			startedAt := time.Now()
+			_, err := reader.Get(c.ctx, path, client.WithWaitForAvailability())
+			require.NoError(t, err)
+			latency = max(latency, time.Since(startedAt))
+		}
+		return latency
+	}
+	require.NoError(t, c.Slow(usEast, euCentral, spikes))
+	measureMaxLatency() // The nodes first measure the link and its relays.
+	latency := measureMaxLatency()
+	expectFailure(t, latency < maxLatency, "the slowest remote read (%s) takes less than %s", latency, maxLatency)
+}
