@@ -70,6 +70,8 @@ func (r *Replica) contradictsDirectory(current *meridianv1.Directory) bool {
 func (r *Replica) reportRecovery() {
 	recovery := r.state.View().Recovery
 	if awaited := directory.FindRecoveryGroup(recovery, r.group); awaited != nil && !awaited.Reported && r.mayReportRecovery() {
+		recovery = recovery.CloneVT()
+		recovery.TokenFloor = max(recovery.TokenFloor, r.member.TokenLimit()) // The store that knew of those tokens may be gone.
 		r.sendRecoveryReport(&peerpb.RecoveryReport{Recovery: recovery})
 	}
 }

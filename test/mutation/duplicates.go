@@ -14,6 +14,8 @@ func init() {
 		{"unlisted-node-wait", "global/leader.go", "l.getUnlistedRemainder(now) == 0", "true"},
 		{"unlisted-node-added", "global/leader.go", "l.repeatRoundForAddedNodes()", ""},
 		{"unlisted-node-quorum", "global/recovery.go", "|| l.hasRepeatedRound", ""},
+		{"token-limit-in-marker", "regional/view.go", "r.member.TokenLimit()", "0"},
+		{"token-limit-of-follower", "consensus/replication/fence.go", "m.RaiseTokenLimit(reply.TokenLimit)", ""},
 		{"FENCE_RECORDED", "config/fencing.go", "(c.ListReplicas(group), recorded)", "(c.ListReplicas(group))"},
 		{"ACK_AFTER_READ", "lease/acceptor/acceptor.go", `case a.id.Group == "":`, "case true:"},
 		{"VOTER_PREDECESSOR", "lease/acceptor/acceptor.go", "(a.log.IsStoreForeign(), now)", "(false, now)"},

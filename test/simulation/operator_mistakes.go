@@ -24,6 +24,8 @@ type restorePlan struct {
 	raisesGeneration bool
 	// Each set has the nodes on which the operator forgets one step.
 	leftRunning, keepsConfig, keepsData, notInitialized, omitsBackup nodeSet
+	// notRebooted are exempt from a random reboot.
+	notRebooted nodeSet
 	// lateNodes start long after the others.
 	lateNodes nodeSet
 	// nodeInterval, if positive, restores one node after the other, instead of stopping all first.
@@ -62,7 +64,7 @@ func (s *simulation) restoreNode(n *node, plan restorePlan, startAt time.Duratio
 	}
 	n.kill(startAt)
 	n.recordDiscardedHistory()
-	if s.random.drawBool(0.3) {
+	if s.random.drawBool(0.3) && !plan.notRebooted.contains(n) {
 		n.cutPower(startAt)
 	}
 	if !plan.keepsConfig.contains(n) {

@@ -97,26 +97,11 @@ func runPartialPowerFailure(s *simulation) {
 	s.finishKnownIssue(elapsed <= limit, "the first grant took %s, expected at most %s", elapsed, limit)
 }
 
-// runRestoreAfterFastClocks lets the cluster recover from a power failure while its wall clocks are an
-// hour fast. It then corrects them, and restores an earlier backup.
+// runRestoreAfterFastClocks is restoreAfterFastClocks with a reboot of every emptied machine.
 //
 // Expected: the lock's token rises.
 func runRestoreAfterFastClocks(s *simulation) {
-	s.livenessTimeout += 2 * time.Minute
-	s.configureScript(1, 1, 1)
-	s.needsWallClocks = true
-	s.startScript()
-	backup := s.directory
-	for _, n := range s.nodes {
-		n.wallClockError = time.Hour
-		n.cutPower(s.now + exchangeTime)
-	}
-	previous := s.waitForGrant(s.addContender("a"))
-	s.runFor(time.Second)
-	for _, n := range s.nodes {
-		n.wallClockError = 0
-	}
-	s.restoreCluster(restorePlan{backup: backup})
+	previous := s.restoreAfterFastClocks(1, 0)
 	s.discardGrantHistory()
 	next := s.waitForGrant(s.addContender("a"))
 	s.finishKnownIssue(next.token > previous.token, "%s follows %s", next, previous)

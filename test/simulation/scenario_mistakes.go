@@ -9,6 +9,7 @@ import (
 )
 
 var directedMistakes = []Scenario{
+	{"restore-after-fast-clocks-without-reboot", runRestoreAfterFastClocksWithoutReboot},
 	{"restore-after-longer-duration", runRestoreAfterLongerDuration},
 	{"init-without-backup", runInitWithoutBackup},
 	{"repeated-restore", runRepeatedRestore},
@@ -216,4 +217,37 @@ func runFalseDestruction(s *simulation) {
 	s.attestLiveRegionDestroyed("a")
 	s.expectOwner("a")
 	s.finishMistakes()
+}
+
+// restoreAfterFastClocks lets the cluster recover from a power failure while its wall clocks are an
+// hour fast. It then corrects them, and restores an earlier backup. It returns the last grant.
+func (s *simulation) restoreAfterFastClocks(replicaCount, notRebootedCount int) *grant {
+	s.livenessTimeout += 2 * time.Minute
+	s.configureScript(replicaCount, 1, 1)
+	s.needsWallClocks = true
+	s.startScript()
+	backup := s.directory
+	for _, n := range s.nodes {
+		n.wallClockError = time.Hour
+		n.cutPower(s.now + exchangeTime)
+	}
+	previous := s.waitForGrant(s.addContender("a"))
+	s.runFor(time.Second)
+	for _, n := range s.nodes {
+		n.wallClockError = 0
+	}
+	notRebooted := newNodeSet(s.groups[0].nodes[replicaCount-notRebootedCount:]...)
+	s.restoreCluster(restorePlan{backup: backup, notRebooted: notRebooted})
+	for _, n := range s.selectNodes(allNodes.without(notRebooted).contains) {
+		n.cutPower(s.now + exchangeTime)
+	}
+	return previous
+}
+
+// runRestoreAfterFastClocksWithoutReboot empties every disk, and reboots every machine but one replica's.
+//
+// Expected: the lock's token rises.
+func runRestoreAfterFastClocksWithoutReboot(s *simulation) {
+	s.restoreAfterFastClocks(3, 1)
+	s.waitForGrant(s.addContender("a"))
 }

@@ -54,7 +54,7 @@ func (m *Member) QueryFences(now clock.Instant) {
 
 func (m *Member) answerFenceQuery(from string, query *peerpb.FenceQuery) {
 	reply := &peerpb.FenceReply{
-		Query: query, ActivationId: m.recovery.BootID() + m.activationCount,
+		Query: query, ActivationId: m.recovery.BootID() + m.activationCount, TokenLimit: m.TokenLimit(),
 		HasMarker: m.marker.value.Incarnation != 0, SyncedTerm: m.marker.value.Term, Lineage: m.Membership().Lineage,
 	}
 	m.sendMessage(from, peerpb.Lane_LANE_CONTROL, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_FenceReply{FenceReply: reply}})
@@ -72,6 +72,7 @@ func (m *Member) receiveFenceReply(from string, reply *peerpb.FenceReply) {
 	if reply.Query.GetBootId() != m.recovery.BootID() {
 		return
 	}
+	m.RaiseTokenLimit(reply.TokenLimit)
 	intervals, sentAt := m.getFencedIntervals(), clock.Instant(reply.Query.GetSentAt())
 	isInTimeline := raftlog.Term(reply.SyncedTerm).Timeline() == m.fences.timeline && cmp.Or(reply.Lineage, m.Membership().Lineage) == m.Membership().Lineage
 	switch interval, isKnown := intervals[from]; {

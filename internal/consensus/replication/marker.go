@@ -39,7 +39,10 @@ func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
 	m.marker.recordSync(m.node.HardState(), m.node.LastPosition(), m.node.FindCommittedLineage())
 
 	stored := &peerpb.Marker{}
-	if stored.UnmarshalVT(memory.Load()) != nil || stored.Incarnation == 0 {
+	if stored.UnmarshalVT(memory.Load()) != nil {
+		return recovery.Marker{}
+	}
+	if m.marker.value.TokenLimit = stored.TokenLimit; stored.Incarnation == 0 {
 		return recovery.Marker{}
 	}
 	if !m.hasReachedMarker(stored) { // Guard MARKER_POSITION
@@ -84,6 +87,17 @@ func (m *Member) refreshMarker(now clock.Instant) {
 	m.marker.value.ExpiresAt = int64(now.Add(lifetime))
 	m.marker.storeIfRecovered()
 }
+
+// RaiseTokenLimit records limit in the marker, unless that has a higher one.
+func (m *Member) RaiseTokenLimit(limit int64) {
+	if limit > m.marker.value.TokenLimit {
+		m.marker.value.TokenLimit = limit
+		m.marker.storeValue()
+	}
+}
+
+// TokenLimit returns the highest argument of RaiseTokenLimit since the machine's boot, even with an earlier store.
+func (m *Member) TokenLimit() int64 { return m.marker.value.TokenLimit }
 
 // hasReachedMarker allows for a process that was killed between a sync and its marker.
 // Any other higher term is from an image of a history that this member has left.

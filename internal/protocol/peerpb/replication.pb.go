@@ -1438,10 +1438,12 @@ type FenceReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query *FenceQuery            `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	// Changes whenever the sender starts or recovers.
-	ActivationId  uint64 `protobuf:"fixed64,2,opt,name=activation_id,json=activationId,proto3" json:"activation_id,omitempty"`
-	HasMarker     bool   `protobuf:"varint,3,opt,name=has_marker,json=hasMarker,proto3" json:"has_marker,omitempty"`
-	SyncedTerm    uint64 `protobuf:"varint,4,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
-	Lineage       uint64 `protobuf:"fixed64,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	ActivationId uint64 `protobuf:"fixed64,2,opt,name=activation_id,json=activationId,proto3" json:"activation_id,omitempty"`
+	HasMarker    bool   `protobuf:"varint,3,opt,name=has_marker,json=hasMarker,proto3" json:"has_marker,omitempty"`
+	SyncedTerm   uint64 `protobuf:"varint,4,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
+	Lineage      uint64 `protobuf:"fixed64,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Marker.token_limit, for the leader's report to a global recovery.
+	TokenLimit    int64 `protobuf:"varint,6,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1507,6 +1509,13 @@ func (x *FenceReply) GetSyncedTerm() uint64 {
 func (x *FenceReply) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
+	}
+	return 0
+}
+
+func (x *FenceReply) GetTokenLimit() int64 {
+	if x != nil {
+		return x.TokenLimit
 	}
 	return 0
 }
@@ -1641,7 +1650,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"FenceQuery\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xbc\x01\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xdd\x01\n" +
 	"\n" +
 	"FenceReply\x12/\n" +
 	"\x05query\x18\x01 \x01(\v2\x19.meridian.peer.FenceQueryR\x05query\x12#\n" +
@@ -1650,7 +1659,9 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"has_marker\x18\x03 \x01(\bR\thasMarker\x12\x1f\n" +
 	"\vsynced_term\x18\x04 \x01(\x04R\n" +
 	"syncedTerm\x12\x18\n" +
-	"\alineage\x18\x05 \x01(\x06R\alineage*Y\n" +
+	"\alineage\x18\x05 \x01(\x06R\alineage\x12\x1f\n" +
+	"\vtoken_limit\x18\x06 \x01(\x03R\n" +
+	"tokenLimit*Y\n" +
 	"\x05Proof\x12\x15\n" +
 	"\x11PROOF_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

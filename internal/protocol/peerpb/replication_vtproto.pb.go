@@ -479,6 +479,7 @@ func (m *FenceReply) CloneVT() *FenceReply {
 	r.HasMarker = m.HasMarker
 	r.SyncedTerm = m.SyncedTerm
 	r.Lineage = m.Lineage
+	r.TokenLimit = m.TokenLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1290,6 +1291,9 @@ func (this *FenceReply) EqualVT(that *FenceReply) bool {
 		return false
 	}
 	if this.Lineage != that.Lineage {
+		return false
+	}
+	if this.TokenLimit != that.TokenLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2565,6 +2569,11 @@ func (m *FenceReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenLimit))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Lineage != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Lineage))
@@ -3166,6 +3175,9 @@ func (m *FenceReply) SizeVT() (n int) {
 	}
 	if m.Lineage != 0 {
 		n += 9
+	}
+	if m.TokenLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6122,6 +6134,25 @@ func (m *FenceReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenLimit", wireType)
+			}
+			m.TokenLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9098,6 +9129,25 @@ func (m *FenceReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenLimit", wireType)
+			}
+			m.TokenLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
