@@ -20,11 +20,11 @@ print_progress() {
 	last_message=$1
 }
 
-# Prints "ready=STATUS NAME UID" for each server whose revision is not $1, with the ready ones last.
+# Prints "ready=STATUS NAME UID WAITING_REASON,DELETION_TIME" for each server whose revision is not $1, with the ready ones last.
 list_outdated_pods() {
 	"${kubectl[@]}" get pods \
 		--selector "$server_selector,controller-revision-hash!=$1" \
-		--output 'jsonpath={range .items[*]}ready={.status.conditions[?(@.type=="Ready")].status} {.metadata.name} {.metadata.uid}{"\n"}{end}' |
+		--output 'jsonpath={range .items[*]}ready={.status.conditions[?(@.type=="Ready")].status} {.metadata.name} {.metadata.uid} {.status.containerStatuses[?(@.name=="server")].state.waiting.reason},{.metadata.deletionTimestamp}{"\n"}{end}' |
 		sed 's/^ready=Unknown/ready=False/' | LC_ALL=C sort
 }
 
@@ -54,12 +54,21 @@ evict_pod() {
 		"${kubectl[@]}" create --filename - --raw "/api/v1/namespaces/$namespace/pods/$1/eviction" >/dev/null
 }
 
+# Deletes the pod with name $1 and UID $2, regardless of the disruption budget.
+delete_pod() {
+	printf '{"apiVersion": "v1", "kind": "DeleteOptions", "preconditions": {"uid": "%s"}}' "$2" |
+		"${kubectl[@]}" delete --filename - --raw "/api/v1/namespaces/$namespace/pods/$1" >/dev/null
+}
+
 while true; do
 	state=$("${kubectl[@]}" get statefulset "$release" \
 		--output 'jsonpath={.metadata.generation},{.status.observedGeneration},{.spec.replicas},{.status.availableReplicas},{.status.updateRevision}')
 	IFS=, read -r generation observed_generation replica_count available_count revision <<<"$state"
 	outdated_pods=$(list_outdated_pods "$revision")
-	read -r readiness pod uid <<<"$outdated_pods"
+	# A server that keeps exiting is already down, but the budget rejects its eviction if another is too.
+	read -r readiness pod uid pod_state <<<"$(grep ' CrashLoopBackOff,$' <<<"$outdated_pods" || echo "$outdated_pods")"
+	remove_pod=evict_pod
+	[[ $pod_state != CrashLoopBackOff, ]] || remove_pod=delete_pod
 
 	if [[ $generation != "$observed_generation" ]]; then
 		print_progress "waiting for the StatefulSet controller"
@@ -70,7 +79,7 @@ while true; do
 		exit
 	elif [[ $readiness == ready=True ]] && ! probe_servers; then
 		: # probe_servers has printed the cause.
-	elif error=$(evict_pod "$pod" "$uid" 2>&1); then
+	elif error=$("$remove_pod" "$pod" "$uid" 2>&1); then
 		print_progress "evicted $pod"
 	elif [[ $error =~ \((TooManyRequests|Conflict|NotFound)\) ]]; then
 		print_progress "waiting to evict $pod: $error"

@@ -65,13 +65,7 @@ const mockPodProxy = `kubectl() { if [[ $* =~ /pods/(.*):7403/proxy/healthz ]]; 
 // The pod of a failed machine stays ready until the node lifecycle controller's grace period ends.
 func TestHelmRolloutWaitsForAFailedMachineWhosePodIsReady(t *testing.T) {
 	t.Parallel()
-	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
-	r.prepareFiles()
-	r.runCommand(installCommand + " --set initialize=")
-	for _, server := range r.waitForPods("component=server", serverCount) {
-		r.setPodStatus(server, formatReadiness("True"))
-	}
-	r.runCommand(upgradeCommand + "--set image=meridian:next")
+	r := createOutdatedPods(t, "True")
 	failurePath := filepath.Join(r.directory, "us-east-3.down")
 	writeFile(t, failurePath, "")
 	writeFile(t, filepath.Join(r.directory, "proxy.sh"), mockPodProxy)
@@ -82,6 +76,29 @@ func TestHelmRolloutWaitsForAFailedMachineWhosePodIsReady(t *testing.T) {
 	r.requireTerminatingPods()
 	require.NoError(t, os.Remove(failurePath))
 	r.waitForTerminatingPods("us-east-1")
+}
+
+// The disruption budget allows no eviction of these pods. The others run, without a leader.
+func TestHelmRolloutReplacesSeveralPodsThatCannotStart(t *testing.T) {
+	t.Parallel()
+	r := createOutdatedPods(t, "False")
+	for _, server := range r.pods[2:] {
+		r.setPodStatus(server, `{"containerStatuses":[{"name":"server","state":{"waiting":{"reason":"CrashLoopBackOff"}}}]}`)
+	}
+	startProcess(t, r.newCommand("bash rollout.sh meridian us-east"))
+	r.requireTerminatingPods("us-east-3", "us-east-4", "us-east-5")
+}
+
+func createOutdatedPods(t *testing.T, readiness string) *release {
+	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
+	r.prepareFiles()
+	r.runCommand(installCommand + " --set initialize=")
+	r.pods = r.waitForPods("component=server", serverCount)
+	for _, server := range r.pods {
+		r.setPodStatus(server, formatReadiness(readiness))
+	}
+	r.runCommand(upgradeCommand + "--set image=meridian:next")
+	return r
 }
 
 // installWithRollingUpdates installs the servers with the default update strategy, as the chart of 0.5.0 did,
