@@ -173,6 +173,7 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 		c.rejectTentative()
 	case !isFree && !c.request.Wait:
 		c.response.Status = meridianv1.Status_STATUS_LOCKED
+		t.recordTriedReservations(c.lockSlots)
 		if c.request.SingleUse && c.version >= lockedEndsIDVersion && t.checkCapacity(c) {
 			t.recordUsedID(sessionIndex, acquireID) // LOCKED is final, so a delayed copy must not get the lock.
 		}

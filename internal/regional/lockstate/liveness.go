@@ -57,6 +57,8 @@ type sessionLiveness struct {
 	// retestDeadline is clock.Never from a missed probe until the client queues again.
 	retestDeadline  clock.Instant
 	retestAcquireID uint64
+	// unprobedAcquireID is the multi-lock acquisition that was queued again after a missed probe.
+	unprobedAcquireID uint64
 }
 
 func (p *sessionLiveness) recordRenewal(now clock.Instant) {

@@ -52,7 +52,9 @@ func (t *Table) startProbeTimeout(index sessionSlot, now clock.Instant) {
 // canProbe also accepts a session that has no route, as after a move. Its gateway has asked
 // for a renewal, which answers the probe, so a client that stays unresponsive is not alive.
 func (t *Table) canProbe(waiterIndex waiterSlot) bool {
-	return t.liveness[t.waiters.get(waiterIndex).session].probeDeadline == 0 && t.isEligible(waiterIndex)
+	record := t.waiters.get(waiterIndex)
+	known := &t.liveness[record.session]
+	return known.probeDeadline == 0 && record.acquireID != known.unprobedAcquireID && t.isEligible(waiterIndex)
 }
 
 func (t *Table) probeNextWaiters(lockIndex lockSlot, context *Context) {
@@ -111,6 +113,9 @@ func (t *Table) retestClient(index sessionSlot, c *call) {
 	switch known := &t.liveness[index]; {
 	case known.retestDeadline == clock.Never:
 		known.retestDeadline, known.retestAcquireID = c.Now.Add(probeTimeout), c.getAcquireID()
+		if len(c.request.AdditionalNames) > 0 { // It keeps no turn, so recurring delay spikes would starve it.
+			known.unprobedAcquireID = known.retestAcquireID
+		}
 		c.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: known.retestAcquireID}
 		t.sendEvent(index, c.Context)
 	case c.Now < known.retestDeadline && c.getAcquireID() == known.retestAcquireID:

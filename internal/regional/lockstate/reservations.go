@@ -67,6 +67,15 @@ func (t *rules) recordReservation(index lockSlot) {
 	}
 }
 
+// recordTriedReservations makes the leader probe the reservations that have rejected a try. indexes may have the slot 0.
+func (t *rules) recordTriedReservations(indexes []lockSlot) {
+	for _, index := range indexes {
+		if index != 0 && t.locks.get(index).holder == 0 {
+			t.reservationEvents = append(t.reservationEvents, t.waiters.get(t.locks.get(index).waiters).waiterKey)
+		}
+	}
+}
+
 // probeReservation probes only a stale session, which bounds the rate of probes for a live waiter.
 func (t *Table) probeReservation(key waiterKey, context *Context) {
 	if index := t.findWaiter(key); index != 0 && t.sessions.get(key.session).isStale && t.canProbe(index) {

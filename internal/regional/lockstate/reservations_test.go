@@ -83,3 +83,33 @@ func TestEachContenderProbesAStaleReservation(t *testing.T) {
 	f.answerProbe(3)
 	require.EqualValues(t, 3, f.getLock("a").SessionId)
 }
+
+func TestTryProbesAStaleReservation(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "b")
+	f.acquire(2, "a", "b")
+	f.advanceClock(staleTimeout + scanInterval)
+	require.Equal(t, statusLocked, f.write(buildAcquire(3, false, "free", "a")).Status)
+	f.apply(f.advanceClock(probeTimeout)...)
+	require.Equal(t, statusOK, f.write(buildAcquire(3, false, "free", "a")).Status)
+}
+
+func TestSlowMultiLockWaiterLosesItsPositionOnlyOnce(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "b")
+	for _, expectedStatus := range []meridianv1.Status{statusOK, statusLocked} {
+		for range 2 { // The second transmission answers the probe of a returning client.
+			request := buildAcquire(2, true, "a", "b")
+			request.AcquireId = 1
+			f.write(request)
+		}
+		f.advanceClock(staleTimeout + scanInterval)
+		f.write(buildAcquire(3, false, "a"))
+		f.apply(f.advanceClock(2 * probeTimeout)...)
+		response := f.write(buildAcquire(3, false, "a"))
+		require.Equal(t, expectedStatus, response.Status)
+		f.write(buildRelease(3, response.Token, "a"))
+	}
+	f.apply(f.advanceClock(testTTL / 2)...)
+	require.Equal(t, statusOK, f.write(buildAcquire(3, false, "a")).Status)
+}

@@ -1,0 +1,11 @@
+# A pipelined flood gets its rejections late
+
+**Open.** An independent model-run test overloaded a group on 16 connections of the wire protocol, beside a second identity. Rejections took about 3 s.
+
+**Cause.** The flood keeps 960,000 requests in flight and ignores `retry_after_ms`, so they wait in sockets before the gateway reads them. A gateway also reads
+a rejected connection more slowly while another identity needs its processor.
+
+**Attempt.** Without that pause, the p99 on three cores fell from 1.7 s to 1.1 s, in one run each, and the other identity had no protection. A delay of 100 ms with
+that many requests in flight needs about ten million answers per second. Only the sender can bound its requests, as the [client libraries do](overload.md).
+
+`TestOverloadIsRejectedPromptly` is the expected failure.
