@@ -10,3 +10,9 @@
 - **Not fixed.** A removed voter that is an acceptor, as in a region without a group, has the same window. The reproduction of the rebuild removes the group and then that voter, so it still fails,
   now with a warning. It passes with the voter removed first, as documented, or with the removed voter attested afterwards.
 - **Tests.** `TestTakeoverDuringAGroupRemoval`, `TestRemovedGroupIsListedWhileTermsNameIt` and `TestReportFindsFaultsWhileEveryConfiguredNodeAnswers`.
+
+## One of two regions could not be removed
+
+An independent model-run test of the operator's tools got a temporary rejection for ever. With two acceptor sets, each renews alone and a proof needs both, so the removal
+always seemed to leave too few. A group confirms until its removal ends, so that removal now starts if no change of terms is pending: `TestOneOfTwoRegionsCanBeRemoved`.
+If the group is down, the command waits until it returns or is attested as destroyed.

@@ -227,3 +227,16 @@ func TestRegionAcknowledgesWithAMajorityOfEachGroupOrWithoutOneGroup(t *testing.
 	require.False(t, isBlockedWithout("b0", "b1", "b2"))
 	require.True(t, isBlockedWithout("a0", "a1", "a2", "b0", "b1"))
 }
+
+func TestOneOfTwoRegionsCanBeRemoved(t *testing.T) {
+	f := newStartingFixture(t, "a", "b")
+	f.members = []string{"a", "b"}
+	f.runFor(2 * promiseDuration)
+	f.requireAdminSuccess(`delete_namespace {name: "b"}`)
+	f.releaseOwnership("b")
+	f.completeGroupRemoval("b")
+
+	f.requireAdminSuccess(`delete_namespace {name: "a"}`)
+	f.releaseOwnership("a")
+	require.NotNil(t, f.callAdmin(`remove_group {name: "a"}`))
+}

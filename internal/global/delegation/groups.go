@@ -90,12 +90,25 @@ func (t *transition) removeGroup(name string) *Rejection {
 			namespace.HomeGroup = namespace.Group
 		}
 	}
-	if rejection := t.checkGroupRemoval(name); rejection != nil {
+	if rejection := t.checkGroupRemoval(name); rejection != nil && !t.mayRemoveEssentialGroup(group) {
 		return rejection
 	}
 	group.Removing = true
 	t.deleteRemovedGroups()
 	return nil
+}
+
+// mayRemoveEssentialGroup reports whether a proof of expiry needs all acceptor sets, so that no wait
+// would make group dispensable. It then confirms during its removal, until no terms name it.
+func (s *State) mayRemoveEssentialGroup(group *meridianv1.Group) (isAllowed bool) {
+	for _, lease := range s.iterateLeases() {
+		if lease.PreviousTerms != nil || lease.Revoked {
+			return false
+		}
+		isAllowed = isAllowed || lease.Terms.GetRenewalQuorum() == 1
+	}
+	isSuccessor := func(other *meridianv1.Group) bool { return other != group && !other.Removing && !other.Destroyed }
+	return isAllowed && s.Version >= deferredRemovalVersion && slices.ContainsFunc(s.Directory.Groups, isSuccessor)
 }
 
 // deleteRemovedGroups completes each removal that no lease depends on. Until then, a proof
