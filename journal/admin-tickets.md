@@ -47,3 +47,9 @@ One fault of the random scenario delays copies of admin calls while the operator
 | The client requests no ticket | 3 of 300 |
 
 The last row was 0 at first, because a simulated gateway saw a connection close directly after its last request. It now notices later.
+
+## An executed call was reported as having no effect
+
+An independent model-run test of the operator's tools repeated a call after 4,096 later actions. The state had dropped its hash, so the answer asked for a new ticket.
+A ticket now has 12 bits of the log index at its issue. If the hashes are full and 4,096 entries may have followed, the outcome is reported as unknown:
+`TestForgottenCallHasAnUnknownOutcome`. Those bits repeat after 4 million entries.

@@ -48,10 +48,14 @@ func (v *Voter) answerLoggedCall(logged *peerpb.AdminCall, rejection *delegation
 }
 
 func (v *Voter) findAdminResult(call *peerpb.AdminCall) *meridianv1.Response {
-	if !v.promises.State().HasExecutedCall(newLoggedCall(call)) {
+	switch state := v.promises.State(); {
+	case state.HasExecutedCall(newLoggedCall(call)):
+		return v.newDirectoryResponse()
+	case state.MayHaveForgottenCall(v.member.CountEntriesSinceTicket(call.Ticket)):
+		return &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: "the request's ticket is too old, so its outcome is unknown: read the directory"}
+	default:
 		return nil
 	}
-	return v.newDirectoryResponse()
 }
 
 func (v *Voter) newDirectoryResponse() *meridianv1.Response {

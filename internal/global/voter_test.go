@@ -160,3 +160,15 @@ func TestCopyOfAnsweredCallHasNoEffect(t *testing.T) {
 	}
 	require.Nil(t, c.findNamespace("a", "orders").Move)
 }
+
+func TestForgottenCallHasAnUnknownOutcome(t *testing.T) {
+	const recordedCallCount = 4096
+	c := startCluster(t)
+	creation := &peerpb.AdminCall{Id: 1, Gateway: "e", Request: newCreateRequest("orders")}
+	require.Equal(t, meridianv1.Status_STATUS_OK, c.sendAdminCall(creation).Status)
+	action := &meridianv1.AdminRequest_SetFailoverRegions{SetFailoverRegions: &meridianv1.SetFailoverRegions{Name: "orders"}}
+	for range recordedCallCount {
+		c.requireAdminSuccess(&meridianv1.AdminRequest{Action: action})
+	}
+	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, c.sendAdminCall(creation).Status)
+}

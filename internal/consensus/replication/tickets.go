@@ -24,6 +24,9 @@ const (
 	ticketScanInterval = time.Second
 	// nodesVersionMask selects the bits of a ticket that are from Membership.NodesVersion at its issue.
 	nodesVersionMask = 1<<16 - 1
+	// logIndexMask selects the bits that are from the applied log index at its issue, shifted left by logIndexShift.
+	logIndexMask  = 1<<28 - 1<<16
+	logIndexShift = 6
 )
 
 // ticket is the permission to execute one request once.
@@ -46,7 +49,7 @@ func (m *Member) AdmitAdminCall(call *peerpb.AdminCall, findResult func(*peerpb.
 	case protocol.IsAdminQuery(call.Request):
 		return true
 	case call.Ticket == 0:
-		m.issueTicket(call)
+		m.issueTicket(call, findResult)
 	case issued == nil || m.hasExpired(issued):
 		m.answerExpiredTicket(call, findResult)
 	case !issued.call.Request.EqualVT(call.Request):
@@ -59,7 +62,7 @@ func (m *Member) AdmitAdminCall(call *peerpb.AdminCall, findResult func(*peerpb.
 	return false
 }
 
-func (m *Member) issueTicket(call *peerpb.AdminCall) {
+func (m *Member) issueTicket(call *peerpb.AdminCall, findResult func(*peerpb.AdminCall) *meridianv1.Response) {
 	if now := m.environment.Now(); now >= m.nextTicketScanAt {
 		m.nextTicketScanAt = now.Add(ticketScanInterval)
 		maps.DeleteFunc(m.tickets, func(_ uint64, issued *ticket) bool { return m.hasExpired(issued) })
@@ -70,9 +73,19 @@ func (m *Member) issueTicket(call *peerpb.AdminCall) {
 	if m.tickets == nil {
 		m.tickets = map[uint64]*ticket{}
 	}
-	number := 1<<63 | m.environment.Random().Uint64()&^nodesVersionMask | m.Membership().GetNodesVersion()&nodesVersionMask
+	number := 1<<63 | m.environment.Random().Uint64()&^(logIndexMask|nodesVersionMask) |
+		uint64(m.Applied().Index)<<logIndexShift&logIndexMask | m.Membership().GetNodesVersion()&nodesVersionMask
+	if m.tickets[number] != nil || findResult != nil && findResult(&peerpb.AdminCall{Ticket: number}) != nil {
+		return // The gateway's next copy gets another number.
+	}
 	m.tickets[number] = &ticket{call: call, expiresAt: m.environment.Now().Add(ticketLifetime), term: m.Term(), nodesVersion: m.Membership().GetNodesVersion()}
 	m.sendAdminReply(call.Gateway, &peerpb.AdminReply{Id: call.Id, Ticket: number})
+}
+
+// CountEntriesSinceTicket returns how many entries were applied since the issue of the ticket number, modulo 2^22.
+// The result is up to 1,023 too high.
+func (m *Member) CountEntriesSinceTicket(number uint64) int {
+	return int((uint64(m.Applied().Index)<<logIndexShift - number&logIndexMask) & (logIndexMask | nodesVersionMask) >> logIndexShift)
 }
 
 func (m *Member) hasExpired(issued *ticket) bool {

@@ -90,6 +90,11 @@ func (s *State) HasExecutedCall(call *peerpb.AdminCall) bool {
 	return slices.Contains(s.GetCallHashes(), hashCall(call))
 }
 
+// MayHaveForgottenCall reports whether HasExecutedCall can be false for a call that succeeded in the last entryCount entries.
+func (s *State) MayHaveForgottenCall(entryCount int) bool {
+	return min(entryCount, len(s.GetCallHashes())) >= maxCallHashCount
+}
+
 // applyAdminCommand records a successful call, so that a later leader can report its outcome.
 // The log of an earlier release can have several copies of one call.
 func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
