@@ -36,6 +36,7 @@ type adminRelay struct {
 	// queryCounts falls in each tick, but not below the number of unanswered queries.
 	queryCounts    map[queryKey]int
 	queryRejection *meridianv1.Response
+	nextStatusAt   map[statusKey]clock.Instant
 }
 
 type queryKey struct {
@@ -65,7 +66,7 @@ type adminCall struct {
 }
 
 func newAdminRelay(router *Router) *adminRelay {
-	return &adminRelay{router: router, queryCounts: map[queryKey]int{}, queryRejection: newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+	return &adminRelay{router: router, queryCounts: map[queryKey]int{}, nextStatusAt: map[statusKey]clock.Instant{}, queryRejection: newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
 		"the identity's status and directory queries for one node must not exceed %d at a time or %d per second",
 		maxQueriesPerNode, queriesPerTick*int(time.Second/actor.TickInterval))}
 }
@@ -85,6 +86,7 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 		message:    &peerpb.AdminCall{Id: router.allocateID(), Gateway: router.environment.Node().Name, Request: action, Ticket: request.Ticket},
 		timeout:    protocol.AdminCallTimeout,
 		startedAt:  router.now,
+		sentAt:     router.now.Add(-adminRetryInterval),
 	}
 	response := a.resolveRecipients(call)
 	if response == nil && !protocol.IsAdminQuery(request) && !request.RequestTicket && request.Ticket == 0 {
@@ -196,6 +198,10 @@ func (a *adminRelay) rankVoters() []string {
 }
 
 func (a *adminRelay) sendCall(call *adminCall) {
+	message := a.selectMessage(call)
+	if message == nil {
+		return
+	}
 	if call.sentAt = a.router.now; call.probeID != 0 {
 		a.sendProbes(call)
 	}
@@ -206,7 +212,7 @@ func (a *adminRelay) sendCall(call *adminCall) {
 		To:      call.recipients[call.attemptCount%len(call.recipients)],
 		ToRole:  call.role,
 		ToGroup: call.group,
-		Body:    &peerpb.Envelope_AdminCall{AdminCall: call.message},
+		Body:    &peerpb.Envelope_AdminCall{AdminCall: message},
 	})
 	call.attemptCount++
 }
@@ -259,8 +265,7 @@ func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
 		response = a.handleMemberReply(call, from, reply)
 	}
 	if response != nil {
-		a.calls = slices.Delete(a.calls, index, index+1)
-		call.finish(response)
+		a.finishCall(index, response)
 	}
 }
 

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,5 +106,31 @@ func TestActionNeedsTheTicketOfItsCaller(t *testing.T) {
 	require.Equal(t, []string{"west-1", "east-2"}, listRecipients(calls))
 	for _, call := range calls {
 		require.EqualValues(t, 7, call.GetAdminCall().Ticket)
+	}
+}
+
+func TestStatusQueriesForOneReplicaShareAMessage(t *testing.T) {
+	f := newFixture(t)
+	owners := map[string]string{}
+	for index := range protocol.MaxNamespaceCount {
+		owners[fmt.Sprint("namespace-", index)] = "west"
+	}
+	f.publishOwners(owners)
+	answerOnlyCall := func(message string) {
+		calls := f.takeAdminCalls()
+		require.Len(t, calls, 1)
+		reply := &peerpb.AdminReply{Id: calls[0].GetAdminCall().Id, Response: &meridianv1.Response{Message: message}}
+		f.receive(&peerpb.Envelope{From: "west-2", Body: &peerpb.Envelope_AdminReply{AdminReply: reply}})
+	}
+	clients := []*testClient{f.connect(), f.connect(), f.connect()}
+	for _, client := range clients {
+		client.send(newStatusQuery("west-2"))
+	}
+	answerOnlyCall("first")
+	clients[0].requireResponse(meridianv1.Status_STATUS_OK, "first")
+	f.advanceClock(adminRetryInterval / 2)
+	answerOnlyCall("second")
+	for _, client := range clients[1:] {
+		client.requireResponse(meridianv1.Status_STATUS_OK, "second")
 	}
 }
