@@ -13,6 +13,9 @@ After such a stop of half of the voters, nothing is taken over until every group
 
 An independent model-run test of this change found a further cost, which is open. During a split, such a stop of a region's only reachable peer or witness also stops that region until the split ends; 0.5.0 served again in 4 s.
 Letting an acceptor keep its catch-up through an expiry was rejected: the node may have been attested and rebuilt behind the split, and its successor may have confirmed a takeover.
+So was keeping the history if every member answers and one has never stopped. That one may be unknown to a restored side, or belong to a cluster that `init` has replaced,
+while the others were stopped for an attestation. Their return would resume the old history beside the new one. Only the global group can tell these cases apart, and the split hides it.
+Keeping only that group's acceptors may be safe, but needs new state in the recovery protocol, and was not tried.
 `TestRegionServesAfterALongStopOfItsPeerDuringASplit` is the expected failure.
 
 Tests: the scenario `undone-migration`, and `TestExpiredMarkersProveNoHistory`.

@@ -46,6 +46,7 @@ fence FENCE_REPLICA_SET 1
 fence FENCE_VOTER_AGE   1
 fence FENCE_CHALLENGE   1
 fence MARKER_EXPIRY     1
+fence FENCE_KEPT        1
 fence COMPLETE_FILE     1
 revocation 0                            3
 revocation REVOCATION_ENDS_GRANT        3

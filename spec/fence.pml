@@ -16,6 +16,7 @@
 #define FENCE_CHALLENGE   9
 #define MARKER_EXPIRY     10
 #define COMPLETE_FILE     11
+#define FENCE_KEPT        12
 
 #ifndef OMIT
 #define OMIT 0
@@ -86,6 +87,8 @@ active proctype system() {
      }
   /* They start again after the recovery, still cut off. */
   :: d_step { is_finished && stopped != 0 && OMIT == MARKER_EXPIRY -> proven = proven | stopped }
+  /* The attestation ends, and they start without markers. The next round keeps the short list. */
+  :: d_step { stopped != 0 && voter_file == SHORT_FILE && !is_finished && GUARD(FENCE_KEPT, is_reported) -> stopped = 0; is_reported = false; report_age = 0 }
   :: d_step { has_sent_long_quorum = HAS_QUORUM(LONG_FILE); has_sent_short_quorum = HAS_QUORUM(SHORT_FILE) }
   :: d_step { GUARD(FENCE_REPORT, (voter_file == LONG_FILE -> has_sent_long_quorum : has_sent_short_quorum)) -> is_reported = true }
   :: d_step {

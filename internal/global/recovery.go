@@ -62,6 +62,7 @@ func (v *Voter) refreshReplicaSet(now clock.Instant) {
 		v.replicaSet.config = current
 		if hash := current.HashReplicaSet(); hash != v.replicaSet.hash {
 			v.replicaSet.hash, v.replicaSet.since = hash, now
+			clear(v.fencedByAttestation)
 		}
 	}
 }
@@ -69,12 +70,16 @@ func (v *Voter) refreshReplicaSet(now clock.Instant) {
 // describeRecoveryFence returns the voters' part of the measurement of a wait, or nil.
 func (v *Voter) describeRecoveryFence(now clock.Instant) *peerpb.RecoveryFence {
 	v.refreshReplicaSet(now)
+	v.recoveryTimer.ObserveState(v.promises.State(), now)
 	recovery := v.Directory().GetRecovery()
 	if recovery == nil {
 		return nil
 	}
-	age := v.environment.Config().Timing.MaxClockDrift.Shrink(now.Sub(v.replicaSet.since))
-	return &peerpb.RecoveryFence{RecoveryId: recovery.Id, AgeMs: clock.ToMilliseconds(age), ReplicaSetHash: v.replicaSet.hash}
+	drift := v.environment.Config().Timing.MaxClockDrift
+	return &peerpb.RecoveryFence{
+		RecoveryId: recovery.Id, AgeMs: clock.ToMilliseconds(drift.Shrink(now.Sub(v.replicaSet.since))), ReplicaSetHash: v.replicaSet.hash,
+		CompletedAgeMs: clock.ToMilliseconds(drift.Shrink(v.recoveryTimer.GetElapsed(now))),
+	}
 }
 
 // getReportChallenge rejects a report that was delayed from before a deletion or an attestation of replicas.
@@ -101,6 +106,26 @@ func (l *leader) listUnfencedNodes() (nodes []string) {
 	return slices.Compact(nodes)
 }
 
+type replicaID struct{ node, group string }
+
+func (v *Voter) listKnownReplicas(group string) []string {
+	return v.environment.Config().ListKnownReplicas(group, directory.FindGroup(v.Directory(), group).GetMembers().GetNodes())
+}
+
+// recordFencingQuorum follows each accepted command. A fencing quorum has ended the group's earlier histories,
+// and a frozen log registers no other. So its attested replicas need no attestation in the next round.
+func (v *Voter) recordFencingQuorum(command *delegation.Command) {
+	if !v.promises.State().IsFrozen() || command.GetStartTerm().GetUnproven() {
+		clear(v.fencedByAttestation)
+	} else if group := command.GetRecoveryReport().GetGroup(); group != nil && !group.Intact { // Guard FENCE_KEPT
+		for _, node := range v.listKnownReplicas(group.Name) {
+			if v.member.IsAttested(node) {
+				v.fencedByAttestation[replicaID{node, group.Name}] = true
+			}
+		}
+	}
+}
+
 // hasReportQuorum reports whether no other replicas can serve as the group of report. Lost entries
 // may have changed its members, so any one replica may have a majority with nodes that nothing here lists.
 func (l *leader) hasReportQuorum(report *peerpb.RecoveryReport) bool {
@@ -108,8 +133,9 @@ func (l *leader) hasReportQuorum(report *peerpb.RecoveryReport) bool {
 		return true
 	}
 	group := report.Group.GetName()
-	known := l.environment.Config().ListKnownReplicas(group, directory.FindGroup(l.Directory(), group).GetMembers().GetNodes())
-	unfenced := slices.DeleteFunc(known, func(node string) bool { return slices.Contains(report.FencedNodes, node) || l.member.IsAttested(node) })
+	unfenced := slices.DeleteFunc(l.listKnownReplicas(group), func(node string) bool {
+		return slices.Contains(report.FencedNodes, node) || l.member.IsAttested(node) || l.fencedByAttestation[replicaID{node, group}]
+	})
 	l.unfencedByGroup[group] = unfencedReplicas{unfenced, l.environment.Now()}
 	return report.Challenge == l.getReportChallenge() && // Guard FENCE_CHALLENGE
 		len(unfenced) == 0 // Guard FENCE_REPORT

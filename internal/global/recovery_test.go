@@ -66,3 +66,23 @@ func TestReportFromBeforeAChangeOfReplicasIsRejected(t *testing.T) {
 	c.now = c.now.Add(time.Second)
 	require.False(t, leader.hasReportQuorum(report))
 }
+
+func TestExpiredAttestationCountsOnlyAfterAFencingQuorumOfTheSameRecovery(t *testing.T) {
+	c := startCluster(t)
+	leader := c.findLeader().voter.leader
+	leader.proposeCommand(leader.newTermStart(true))
+	c.runFor(time.Second)
+	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AttestStopped{AttestStopped: &meridianv1.AttestStopped{Nodes: []string{"a", "b", "c"}}}})
+	newReport := func(group string, isIntact bool) *peerpb.RecoveryReport {
+		return &peerpb.RecoveryReport{Group: &meridianv1.RecoveryGroup{Name: group, Intact: isIntact}, Recovery: leader.Directory().Recovery, Challenge: leader.getReportChallenge()}
+	}
+	leader.receiveRecoveryReport(newReport("a", false))
+	leader.receiveRecoveryReport(newReport("b", true))
+	c.runFor(time.Minute)
+	for group, hasQuorum := range map[string]bool{"a": true, "b": false, "c": false} {
+		require.Equal(t, hasQuorum, leader.hasReportQuorum(newReport(group, false)), group)
+	}
+	leader.proposeCommand(leader.newTermStart(true))
+	c.runFor(time.Second)
+	require.False(t, leader.hasReportQuorum(newReport("a", false)))
+}

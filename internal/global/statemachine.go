@@ -26,6 +26,9 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	previous, now := s.Directory(), s.environment.Now()
 	result := s.promises.Apply(index, command, now)
 	s.raiseWallClockBaseline(command.WallClock, now)
+	if result.Rejection == nil {
+		s.recordFencingQuorum(command)
+	}
 	s.forgetUnlistedNodes(command.GetStartTerm().GetUnproven())
 	if s.Directory() != previous {
 		s.recordChange(command)
@@ -75,6 +78,7 @@ func (s stateMachine) replaceState(data []byte) error {
 		return err
 	}
 	s.promises.RequireCatchUp() // After a rollback of the majority, the snapshot may lack applied entries.
+	clear(s.fencedByAttestation)
 	s.promises.InstallSnapshot(state, s.environment.Now())
 	return nil
 }

@@ -63,13 +63,15 @@ type Voter struct {
 	// unlistedUntil has the last instant at which each unlisted node may have run during the current recovery.
 	unlistedUntil map[unlistedSender]clock.Instant
 	// hasRepeatedRound is set if a group may have registered beside such a node, so that being intact proves nothing.
-	hasRepeatedRound bool
+	hasRepeatedRound    bool
+	fencedByAttestation map[replicaID]bool
+	recoveryTimer       delegation.RecoveryTimer
 }
 
 // Open starts the voter from its data directory.
 func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter, error) {
 	node := environment.Node()
-	v := &Voter{environment: environment, counters: newCounters(), unlistedUntil: map[unlistedSender]clock.Instant{}}
+	v := &Voter{environment: environment, counters: newCounters(), unlistedUntil: map[unlistedSender]clock.Instant{}, fencedByAttestation: map[replicaID]bool{}}
 	v.promises = delegation.NewPromiseTable(node.Name, func() clock.Drift { return environment.Config().Timing.MaxClockDrift }, environment.Now())
 	v.sampleWallClock() // Sets the baseline.
 	var err error

@@ -28,10 +28,6 @@ func TestLockSurvivesALeaderChangeOnSlowDisks(t *testing.T) {
 	expectSimulatedFailure(t, simulation.LeaderChangeOnSlowDisks)
 }
 
-func TestPartialPowerFailureEndsOnTime(t *testing.T) {
-	expectSimulatedFailure(t, simulation.PartialPowerFailure)
-}
-
 func TestRestoreBesideAnUnlistedMajorityGivesOneHolder(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RestoreBesideUnlistedMajority)
 }
@@ -54,8 +50,4 @@ func TestRegionServesAfterALongStopOfItsPeerDuringASplit(t *testing.T) {
 
 func TestLockSurvivesRebootsOfAllOtherRegionsWithTheirVoters(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RebootedPeersWithVoters)
-}
-
-func TestRecoveryNeedsNoRepeatedAttestation(t *testing.T) {
-	expectSimulatedFailure(t, simulation.ExpiredAttestation)
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 )
 
@@ -12,15 +11,14 @@ const CheckKnownIssue = "known issue"
 var (
 	RestoreBesideUnlistedMajority = Scenario{"restore-beside-unlisted-majority", runRestoreBesideUnlistedMajority}
 	LeaderChangeOnSlowDisks       = Scenario{"leader-change-on-slow-disks", runLeaderChangeOnSlowDisks}
-	PartialPowerFailure           = Scenario{"partial-power-failure", runPartialPowerFailure}
 	RestoreAfterFastClocks        = Scenario{"restore-after-fast-clocks", runRestoreAfterFastClocks}
 	SplitAtOwnershipRelease       = Scenario{"split-at-ownership-release", runSplitAtOwnershipRelease}
 	WaiterBehindDelaySpike        = Scenario{"waiter-behind-delay-spike", runWaiterBehindDelaySpike}
 
 	KnownIssues = []Scenario{
-		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, PartialPowerFailure, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
-		LongStopDuringSplit, RebootedPeersWithVoters, ExpiredAttestation,
-		TakeoverBesideStalledGroup, LeaderChangeAfterAttestation,
+		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
+		LongStopDuringSplit, RebootedPeersWithVoters,
+		TakeoverBesideStalledGroup,
 	}
 )
 
@@ -74,27 +72,6 @@ func runLeaderChangeOnSlowDisks(s *simulation) {
 	s.runFor(2 * probeTTL)
 	s.diskDelay = normalDelay
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the election", held)
-}
-
-// runPartialPowerFailure reboots three of five regions, but not the global leader.
-//
-// Expected: the owner grants again within the bound for a power failure of the whole cluster.
-func runPartialPowerFailure(s *simulation) {
-	const maxRecoveryTime = 30 * time.Second
-	s.livenessTimeout *= 2
-	s.startDefaultTimingScript(5)
-	failed := s.selectRegion("a").with(s.selectRegion("b")).with(s.selectRegion("c"))
-	survivor := s.global.nodes[slices.IndexFunc(s.global.nodes, s.selectRegion("d").contains)]
-	s.transferLeadership(s.global, survivor)
-	s.waitForCondition("leadership is transferred", survivor.roles[roleVoter].member.IsLeader)
-	s.runFor(time.Second)
-	for _, n := range s.selectNodes(failed.contains) {
-		n.cutPower(s.now + exchangeTime)
-	}
-	restartedAt := s.now
-	s.holdLock("d", probeTTL)
-	elapsed, limit := s.now-restartedAt, s.timing.MaxClockDrift.Stretch(maxRecoveryTime)
-	s.finishKnownIssue(elapsed <= limit, "the first grant took %s, expected at most %s", elapsed, limit)
 }
 
 // runRestoreAfterFastClocks is restoreAfterFastClocks with a reboot of every emptied machine.

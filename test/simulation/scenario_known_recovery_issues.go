@@ -3,8 +3,6 @@ package simulation
 import (
 	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/consensus/recovery"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -12,7 +10,6 @@ import (
 var (
 	LongStopDuringSplit     = Scenario{"long-stop-during-split", runLongStopDuringSplit}
 	RebootedPeersWithVoters = Scenario{"rebooted-peers-with-voters", runRebootedPeersWithVoters}
-	ExpiredAttestation      = Scenario{"expired-attestation", runExpiredAttestation}
 )
 
 // runLongStopDuringSplit cuts off regions a and b together, and stops two replicas of b until their markers have expired.
@@ -42,34 +39,4 @@ func runRebootedPeersWithVoters(s *simulation) {
 	s.rebootNodes(s.selectNodes(s.selectRegion("b").with(s.selectRegion("c")).contains)...)
 	s.runFor(2 * s.timing.DelegationDuration)
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the reboots", held)
-}
-
-// runExpiredAttestation leaves region c and one machine of a down after a power failure. The operator
-// attests the machine as stopped, and the region as destroyed once that attestation has expired.
-//
-// Expected: region a grants again without a third attestation.
-func runExpiredAttestation(s *simulation) {
-	s.configureScript(3, 3, 3)
-	s.needsWallClocks, s.hasSeparateVoters, s.votersPerRegion = true, false, 3
-	s.startScript()
-	s.holdLock("a", scriptDuration)
-	for _, n := range s.nodes {
-		n.wallClockError = 0
-	}
-	stopped := s.groups[0].nodes[2]
-	for _, n := range append(s.listRegionNodes("c"), stopped) {
-		n.cutPower(time.Hour)
-	}
-	s.rebootNodes(s.nodes...)
-	s.moveOperator("b")
-	s.runFor(15 * time.Second)
-	s.attestStopped(append(s.listRegionNodes("c"), stopped)...)
-	s.runFor(recovery.AttestationLifetime * 3 / 2)
-	s.attestDestroyed(&meridianv1.AttestDestroyed{Region: "c"})
-	waiter := s.addWaiter("b")
-	if s.runFor(time.Minute); waiter.grant == nil {
-		s.attestStopped(stopped)
-		s.waitForGrant(waiter)
-		s.failCheck(CheckKnownIssue, "region a granted only after the attestation of %s was repeated", stopped.Name)
-	}
 }

@@ -23,6 +23,9 @@ var directedRollbacks = []Scenario{
 	{"copied-disk", runCopiedDisk},
 	{"complete-power-failure", runCompletePowerFailure},
 	{"power-failure-with-machines-down", runPowerFailureWithMachinesDown},
+	{"leader-change-after-attestation", func(s *simulation) { s.runPowerFailure(3, true) }},
+	{"expired-attestation", runExpiredAttestation},
+	{"partial-power-failure", runPartialPowerFailure},
 }
 
 // rebootNodes cuts the power of nodes briefly. Their disks stay intact.
@@ -361,18 +364,15 @@ func (s *simulation) requireReturnKeepsLock(held *grant) {
 // runCompletePowerFailure lets every machine return, and changes the global leader during the wait.
 //
 // Expected: the first grant comes within 30 s, without an operator.
-func runCompletePowerFailure(s *simulation) { s.runPowerFailure(0, true, checkLiveness) }
+func runCompletePowerFailure(s *simulation) { s.runPowerFailure(0, true) }
 
 // runPowerFailureWithMachinesDown leaves one machine of each region down.
 //
 // Expected: the first grant comes within 30 s of one attestation, and the machines' return costs no lock.
-func runPowerFailureWithMachinesDown(s *simulation) { s.runPowerFailure(3, false, checkLiveness) }
+func runPowerFailureWithMachinesDown(s *simulation) { s.runPowerFailure(3, false) }
 
-// LeaderChangeAfterAttestation is an expected failure: runPowerFailureWithMachinesDown with a change of the global leader during the wait.
-var LeaderChangeAfterAttestation = Scenario{"leader-change-after-attestation", func(s *simulation) { s.runPowerFailure(3, true, CheckKnownIssue) }}
-
-// runPowerFailure uses the default timing. A late first grant violates durationCheck, after all other checks have passed.
-func (s *simulation) runPowerFailure(missingCount int, changesLeader bool, durationCheck string) {
+// runPowerFailure uses the default timing. A late first grant is reported after all other checks have passed.
+func (s *simulation) runPowerFailure(missingCount int, changesLeader bool) {
 	const maxTimeOnServerClocks = 30 * time.Second
 	s.configureScript(3, 3, 3)
 	s.timing, s.needsWallClocks, s.hasSeparateVoters, s.votersPerRegion = config.DefaultTiming(), true, false, 3
@@ -401,6 +401,6 @@ func (s *simulation) runPowerFailure(missingCount int, changesLeader bool, durat
 	elapsed := s.now - startedAt
 	s.requireReturnKeepsLock(held)
 	if float64(elapsed)*float64(1-s.timing.MaxClockDrift) > float64(maxTimeOnServerClocks) {
-		s.failCheck(durationCheck, "the first grant came %s after the power failure or the attestation", elapsed)
+		s.failCheck(checkLiveness, "the first grant came %s after the power failure or the attestation", elapsed)
 	}
 }

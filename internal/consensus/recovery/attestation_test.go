@@ -114,3 +114,11 @@ func TestMemberDoesNotWaitForAnElectionThatNeedsAnEmptyLog(t *testing.T) {
 	})
 	require.True(t, m.IsActive())
 }
+
+func TestTimeBeforeAnAttestationCountsTowardTheTimeout(t *testing.T) {
+	m := newTestMember("a", "b", "c")
+	m.runWithReplies(2*testTimeout, "b")
+	m.AttestStopped([]string{"c"}, m.now)
+	m.runWithReplies(testTimeout/4, "b")
+	require.True(t, m.IsActive())
+}

@@ -66,7 +66,19 @@ func (m *Machine) AdmitMessage(from string, sender, recipient Incarnation, known
 		return false, nil
 	}
 	m.mergeIncarnations(known)
-	return m.isActive && sender == m.marker.Incarnations[from], m.takeActions()
+	isAdmitted := m.isActive && sender == m.marker.Incarnations[from]
+	if isAdmitted {
+		m.admittedSenders[from] = sender
+	}
+	return isAdmitted, m.takeActions()
+}
+
+// HasLostQuorum reports whether half of the voters have begun an incarnation since their last Raft message.
+// They wait for as long as there is a leader, although it can commit no rejoin entry for them.
+func (m *Machine) HasLostQuorum(membership Membership) bool {
+	return !membership.HasMajority(func(node string) bool {
+		return m.admittedSenders[node] == 0 || m.admittedSenders[node] == m.marker.Incarnations[node]
+	})
 }
 
 // ExchangeIncarnations queries a node whose message was not admitted. The query and

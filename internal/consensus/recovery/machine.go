@@ -33,8 +33,8 @@ type Machine struct {
 	// provenTerm is the last term whose leader was seen with a proven history.
 	provenTerm raftlog.Term
 	// startedTimeline is the one that this process has started, until the history is proven. Otherwise it is 0.
-	startedTimeline                     uint64
-	stall, abandonment, lineageConflict stall
+	startedTimeline                              uint64
+	stall, absence, abandonment, lineageConflict stall
 	// reportedCommitted is the newest in any reply, and reportedMembership is from the same reply.
 	reportedMembership Membership
 	reportedCommitted  CommittedEntry
@@ -58,8 +58,9 @@ type Machine struct {
 	attestedUntil         map[string]clock.Instant
 	// hasPredecessor is set if another process has begun an incarnation of this node.
 	hasPredecessor bool
-	provenSenders  Incarnations
-	isLogComplete  bool
+	// These have the incarnation in each node's last Raft message of that kind.
+	provenSenders, admittedSenders Incarnations
+	isLogComplete                  bool
 
 	actions []Action
 }
@@ -69,7 +70,7 @@ func New(options Options) *Machine {
 	m := &Machine{
 		options: options, bootID: options.Random.Uint64(), hasMarker: options.Marker.Incarnation != 0, marker: options.Marker,
 		lastReplies: map[string]timedReply{}, campaigns: map[string]campaign{}, exchangedAt: map[string]clock.Instant{}, nextDuplicateReportAt: clock.Never,
-		attestedUntil: map[string]clock.Instant{}, hasPredecessor: options.Marker.Incarnation != 0, provenSenders: Incarnations{},
+		attestedUntil: map[string]clock.Instant{}, hasPredecessor: options.Marker.Incarnation != 0, provenSenders: Incarnations{}, admittedSenders: Incarnations{},
 	}
 	m.marker.Incarnations, m.round.nonce = Incarnations{}, m.bootID
 	maps.Copy(m.marker.Incarnations, options.Marker.Incarnations)

@@ -6,6 +6,7 @@ package recovery
 // The conditions here only avoid its cost where waiting would do.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
@@ -95,7 +96,10 @@ func (m *Machine) getMissingMemberTimeout() time.Duration {
 }
 
 func (m *Machine) recoverByMajority(local Local, now clock.Instant) {
-	stalledTime := m.stall.measure(m.isStalled(local, now) && m.mayStartUnprovenHistory(local, now), now, m.getMaxReplyAge())
+	isStalled := m.isStalled(local, now)
+	lacksMember := isStalled && slices.ContainsFunc(m.getNewestMembership(local).Members, func(member Member) bool { return !m.isResponsive(member.Node, now) })
+	absentTime := m.absence.measure(lacksMember, now, m.getMaxReplyAge()) // It includes the time before the attestation.
+	stalledTime := m.stall.measure(isStalled && m.mayStartUnprovenHistory(local, now), now, m.getMaxReplyAge())
 	if stalledTime == 0 {
 		return
 	}
@@ -103,7 +107,7 @@ func (m *Machine) recoverByMajority(local Local, now clock.Instant) {
 	if m.hasRecentMajority(local, now, m.getProof(local) != ProofCurrent, func(reply Reply) bool { return reply.Proof != ProofCurrent }) {
 		timeout = m.options.ElectionTimeout // The missing members could prove nothing.
 	}
-	if stalledTime >= timeout {
+	if max(stalledTime, absentTime) >= timeout {
 		m.activateWithoutMissingMembers(RuleMajority, local, now)
 	}
 }

@@ -59,6 +59,9 @@ func (m *Member) performActions(actions []recovery.Action) {
 			m.marker.recordRecovery(action.Marker)
 		case recovery.AbandonCampaign:
 			m.node.AbandonCampaign()
+			if m.isLeader && m.recovery.HasLostQuorum(m.recoveryMembership) {
+				m.node.Restart()
+			}
 		case recovery.Deactivate:
 			m.deactivate(action)
 		case recovery.LowerTerm:

@@ -22,8 +22,8 @@ type Coordinator struct {
 	renewingLeases  conditionTimer[LeaseID]
 	pendingMoves    conditionTimer[moveKey]
 	// copyProgressAt has, by source group, the last progress of a table's first copy.
-	copyProgressAt  map[string]clock.Instant
-	completedRounds conditionTimer[uint64]
+	copyProgressAt map[string]clock.Instant
+	recoveryTimer  RecoveryTimer
 	// outages has the latest takeover from each group.
 	outages map[string]outage
 	// moveAttempts has the latest move of each namespace that is not where it belongs.
@@ -41,7 +41,6 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 		renewingLeases:  conditionTimer[LeaseID]{},
 		pendingMoves:    conditionTimer[moveKey]{},
 		copyProgressAt:  map[string]clock.Instant{},
-		completedRounds: conditionTimer[uint64]{},
 		outages:         map[string]outage{},
 		moveAttempts:    map[string]moveAttempt{},
 		balance:         newBalanceState(),

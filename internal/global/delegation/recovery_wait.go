@@ -34,12 +34,35 @@ func getMaxValidity(version uint32) uint32 {
 	return clock.ToMilliseconds(protocol.MaxValidity)
 }
 
+// RecoveryTimer has the instant since which a voter has applied every report of a fencing round.
+type RecoveryTimer struct {
+	isRunning bool
+	id        uint64
+	since     clock.Instant
+}
+
+// ObserveState starts or stops the timer. now must be read after state was applied.
+func (t *RecoveryTimer) ObserveState(state *State, now clock.Instant) {
+	if id := state.GetDirectory().GetRecovery().GetId(); !state.GetRestoring() || state.IsFrozen() {
+		*t = RecoveryTimer{}
+	} else if !t.isRunning || t.id != id {
+		*t = RecoveryTimer{true, id, now}
+	}
+}
+
+// GetElapsed returns 0 unless the timer runs.
+func (t *RecoveryTimer) GetElapsed(now clock.Instant) time.Duration {
+	if !t.isRunning {
+		return 0
+	}
+	return now.Sub(t.since)
+}
+
 // planRestore runs while State.Restoring is set and the log is not frozen. A log
 // that was restored under format version 1 has no Recovery.
 func (p *planner) planRestore(cfg *config.Config) {
 	id := p.state.Directory.Recovery.GetId()
-	p.completedRounds.observeKey(id, p.now)
-	p.completedRounds.finishRound()
+	p.recoveryTimer.ObserveState(p.state, p.now)
 	if p.GetRecoveryRemainder(p.state, cfg, p.now) == 0 {
 		p.addCommand(&Command_FinishRestore{&FinishRestoreCommand{RecoveryId: id}})
 	}
@@ -53,8 +76,8 @@ func (s *State) GetRecoveryWait() time.Duration {
 // GetRecoveryRemainder returns the rest of the wait for earlier grants, or 0 if it is not running.
 func (c *Coordinator) GetRecoveryRemainder(state *State, cfg *config.Config, now clock.Instant) time.Duration {
 	recovery := state.GetDirectory().GetRecovery()
-	round, isWaiting := c.completedRounds[recovery.GetId()]
-	if !isWaiting || !state.Restoring || state.IsFrozen() || state.HasNoPredecessor {
+	round := c.recoveryTimer
+	if !round.isRunning || round.id != recovery.GetId() || !state.Restoring || state.IsFrozen() || state.HasNoPredecessor {
 		return 0
 	}
 	validity := state.GetRecoveryWait()
@@ -78,6 +101,12 @@ func (c *Coordinator) GetRecoveryRemainder(state *State, cfg *config.Config, now
 	// A round omits a group that was attested before it. No other group's measurement covers that one.
 	for _, group := range state.Directory.Groups {
 		measuredEnd = max(measuredEnd, getFenceEnd(group.Name))
+	}
+	// Another voter may have applied the last report long before this one led.
+	for sender, entry := range c.reports.reports {
+		if fence := entry.report.GetRecoveryFence(); sender.Group == "" && fence.GetCompletedAgeMs() > 0 && fence.GetRecoveryId() == round.id {
+			measuredEnd = min(measuredEnd, entry.receivedAt.Add(drift.Stretch(max(validity-clock.FromMilliseconds(fence.CompletedAgeMs), 0))))
+		}
 	}
 	return max(min(round.since.Add(drift.Stretch(validity)), measuredEnd).Sub(now), 0)
 }

@@ -135,3 +135,18 @@ func TestNewHistoryWaitsForTheLastRenewalOfTheOneThatItReplaces(t *testing.T) {
 		require.False(t, isRunning(), name)
 	}
 }
+
+func TestWaitCountsFromAnyVotersCompletionOfTheRound(t *testing.T) {
+	f := newFixture(t)
+	f.cutClusterPower()
+	f.runFor(time.Second)
+	reportCompletion := func(sender quorum.AcceptorID, recoveryID uint64) time.Duration {
+		fence := &peerpb.RecoveryFence{RecoveryId: recoveryID, CompletedAgeMs: clock.ToMilliseconds(protocol.MaxValidity - time.Second)}
+		f.coordinator.reports.Record(sender, &peerpb.AcceptorReport{RecoveryFence: fence}, f.now)
+		return f.coordinator.GetRecoveryRemainder(f.state, f.config, f.now)
+	}
+	id, voter := f.state.Directory.Recovery.Id, quorum.AcceptorID{Node: "voter"}
+	require.Greater(t, reportCompletion(getReplicaID("a"), id), protocol.MaxValidity)
+	require.Greater(t, reportCompletion(voter, id+1), protocol.MaxValidity)
+	require.Equal(t, testDrift.Stretch(time.Second), reportCompletion(voter, id))
+}

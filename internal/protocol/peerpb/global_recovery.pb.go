@@ -291,6 +291,8 @@ type RecoveryFence struct {
 	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The configured set of replicas against which the sender has measured.
 	ReplicaSetHash uint64 `protobuf:"fixed64,4,opt,name=replica_set_hash,json=replicaSetHash,proto3" json:"replica_set_hash,omitempty"`
+	// Set by a voter: the least time that has passed on any clock since it applied the last report of the round.
+	CompletedAgeMs uint32 `protobuf:"varint,5,opt,name=completed_age_ms,json=completedAgeMs,proto3" json:"completed_age_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -342,6 +344,13 @@ func (x *RecoveryFence) GetAgeMs() uint32 {
 func (x *RecoveryFence) GetReplicaSetHash() uint64 {
 	if x != nil {
 		return x.ReplicaSetHash
+	}
+	return 0
+}
+
+func (x *RecoveryFence) GetCompletedAgeMs() uint32 {
+	if x != nil {
+		return x.CompletedAgeMs
 	}
 	return 0
 }
@@ -473,12 +482,13 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\brecovery\x18\x02 \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12D\n" +
 	"\fcontradicted\x18\x03 \x01(\v2 .meridian.peer.DirectoryPositionR\fcontradicted\x12!\n" +
 	"\ffenced_nodes\x18x \x03(\tR\vfencedNodes\x12\x1c\n" +
-	"\tchallenge\x18y \x01(\x06R\tchallenge\"w\n" +
+	"\tchallenge\x18y \x01(\x06R\tchallenge\"\xa1\x01\n" +
 	"\rRecoveryFence\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
 	"recoveryId\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12(\n" +
-	"\x10replica_set_hash\x18\x04 \x01(\x06R\x0ereplicaSetHashJ\x04\b\x03\x10\x04\"H\n" +
+	"\x10replica_set_hash\x18\x04 \x01(\x06R\x0ereplicaSetHash\x12(\n" +
+	"\x10completed_age_ms\x18\x05 \x01(\rR\x0ecompletedAgeMsJ\x04\b\x03\x10\x04\"H\n" +
 	"\x0eWallClockQuery\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"\xad\x01\n" +
 	"\x0eWallClockReply\x126\n" +

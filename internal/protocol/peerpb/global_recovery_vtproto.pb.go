@@ -129,6 +129,7 @@ func (m *RecoveryFence) CloneVT() *RecoveryFence {
 	r.RecoveryId = m.RecoveryId
 	r.AgeMs = m.AgeMs
 	r.ReplicaSetHash = m.ReplicaSetHash
+	r.CompletedAgeMs = m.CompletedAgeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -310,6 +311,9 @@ func (this *RecoveryFence) EqualVT(that *RecoveryFence) bool {
 		return false
 	}
 	if this.ReplicaSetHash != that.ReplicaSetHash {
+		return false
+	}
+	if this.CompletedAgeMs != that.CompletedAgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -671,6 +675,11 @@ func (m *RecoveryFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CompletedAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompletedAgeMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ReplicaSetHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplicaSetHash))
@@ -907,6 +916,9 @@ func (m *RecoveryFence) SizeVT() (n int) {
 	}
 	if m.ReplicaSetHash != 0 {
 		n += 9
+	}
+	if m.CompletedAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompletedAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1568,6 +1580,25 @@ func (m *RecoveryFence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplicaSetHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompletedAgeMs", wireType)
+			}
+			m.CompletedAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompletedAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2428,6 +2459,25 @@ func (m *RecoveryFence) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReplicaSetHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompletedAgeMs", wireType)
+			}
+			m.CompletedAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompletedAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
