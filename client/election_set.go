@@ -54,5 +54,8 @@ func (c *Client) MoveElection(ctx context.Context, path string, token int64, mov
 	if errors.Is(err, ErrNotHeld) {
 		return nil
 	}
+	if isAccepted && (errors.Is(err, ErrFailedPrecondition) || errors.Is(err, ErrPermissionDenied)) {
+		return fmt.Errorf("%w: the move was accepted and may still end the term, but its repetition failed: %s", ErrUnavailable, err.Error())
+	}
 	return err
 }

@@ -21,6 +21,7 @@ func init() {
 		{"TENTATIVE_HIDDEN", "regional/lockstate/reads.go", ".hasEnded || t.isTentative(index)", ".hasEnded"},
 		{"revocation-from-snapshot", "regional/lockstate/decode.go", "index, clock.Never", "index, clock.Instant(0)"},
 		{"revocation-applied-at", "regional/lockstate/election_move.go", "t.revokeGrant(index, c.Now)", "t.revokeGrant(index, 0)"},
+		{"election-move-after-arrival", "regional/lockstate/ownership.go", "created.arrivedAt = now", ""},
 		{"unclaimed-import", "regional/lockstate/decode.go", "encoded.Unclaimed = false", ""},
 		{"unclaimed-version", "regional/lockstate/unclaimed.go", " && *t.version >= unclaimedGrantVersion", ""},
 		{"unclaimed-event", "regional/lockstate/notify.go", "meridianv1.Event_EVENT_RESYNC, 0", "meridianv1.Event_EVENT_GRANTED, int64(event.token)"},

@@ -22,6 +22,11 @@ type Revocation struct {
 	NotBefore clock.Instant
 }
 
+// MayLackMembers reports whether a live member can have sent no poll since this leader started, or since its namespace arrived.
+func (r *Registry) MayLackMembers(arrivedAt, now clock.Instant) bool {
+	return now.Sub(max(r.startedAt, arrivedAt)) <= recoveryDelay
+}
+
 // MoveElection chooses the successor for a valid MOVE_ELECTION request, whose token is that of the
 // current term. Repeating it changes nothing. The planner reads revocations from the Table.
 func (r *Registry) MoveElection(now clock.Instant, table Table, request *meridianv1.Request) error {

@@ -50,7 +50,8 @@ func (t *Table) moveElection(c *call) {
 }
 
 func (t *Table) planElectionMove(c *call) {
-	if err := c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request); errors.Is(err, electionset.ErrRecovering) {
+	err := c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request)
+	if errors.Is(err, electionset.ErrRecovering) || err != nil && c.electionSets.MayLackMembers(t.arrivedAt, c.Now) {
 		c.reject(meridianv1.Status_STATUS_RETRY, "%s", err)
 	} else if err != nil {
 		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "%s", err)

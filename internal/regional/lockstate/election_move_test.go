@@ -37,7 +37,7 @@ func TestRevocationOutlastsEveryValidation(t *testing.T) {
 	for _, changesLeader := range []bool{false, true} {
 		f := newFixture(t)
 		token := f.acquire(1, "set/a").Token
-		f.pollFor(time.Second)
+		f.pollFor(2 * time.Second)
 		require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, f.revokeElection(token, "absent"))
 		require.NotZero(t, f.validateElection(token))
 		require.Equal(t, statusOK, f.revokeElection(token, ""))
@@ -99,4 +99,22 @@ func TestNewLeaderCountsFromWhenItAppliedTheRevocation(t *testing.T) {
 		require.Empty(t, follower.pollFor(testTTL/2+2*time.Second))
 		require.Equal(t, loadsSnapshot, len(follower.pollFor(time.Second)) == 0)
 	}
+}
+
+func TestPlannerRejectsNothingUntilMembersCanHavePolledTheNewOwner(t *testing.T) {
+	f := newFixture(t)
+	f.advanceClock(0)
+	f.advanceClock(time.Minute)
+	f.applyView(2, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 2})
+	token := f.acquire(1, "set/a").Token
+	getSet := func() meridianv1.Status {
+		return f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET_ELECTION_SET, Name: "set"}).Status
+	}
+	require.Equal(t, statusRetry, f.revokeElection(token, ""))
+	require.Equal(t, statusRetry, getSet())
+	f.pollFor(time.Second)
+	require.Equal(t, statusRetry, f.revokeElection(token, "absent"))
+	f.pollFor(time.Second)
+	require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, f.revokeElection(token, "absent"))
+	require.Equal(t, statusOK, getSet())
 }

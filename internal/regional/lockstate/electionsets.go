@@ -38,6 +38,14 @@ func (t *Table) pollElectionSet(c *call) {
 	c.response.ElectionSet = reply
 }
 
+func (t *Table) describeElectionSet(c *call) {
+	if c.electionSets.MayLackMembers(t.arrivedAt, c.Now) {
+		c.reject(meridianv1.Status_STATUS_RETRY, "%s", electionset.ErrRecovering)
+	} else {
+		c.response.ElectionSetStatus = c.electionSets.DescribeSet(c.Now, c.request.Namespace, c.request.Name)
+	}
+}
+
 // SummarizeElectionSets returns the sets of each namespace. Only a leader may report them.
 func (s *State) SummarizeElectionSets() map[string][]*meridianv1.ElectionSetStatus {
 	return s.electionSets.SummarizeSets()

@@ -111,10 +111,12 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 		}
 		return current
 	case !namespace.Imported:
-		return newTable()
+		created := newTable()
+		created.arrivedAt = now
+		return created
 	case arriving != nil && arriving.progress.MoveId == namespace.TableId && arriving.progress.Complete:
 		delete(s.imports, namespace.Name)
-		arriving.table.transferTimes = transferTimes{importedAt: now}
+		arriving.table.transferTimes = transferTimes{importedAt: now, arrivedAt: now}
 		arriving.table.renewAllLiveness(now)
 		return arriving.table
 	default:

@@ -29,7 +29,7 @@ func (t *Table) answerRead(c *call) {
 	case meridianv1.Operation_OPERATION_POLL_ELECTION_SET:
 		t.pollElectionSet(c)
 	case meridianv1.Operation_OPERATION_GET_ELECTION_SET:
-		c.response.ElectionSetStatus = c.electionSets.DescribeSet(c.Now, request.Namespace, request.Name)
+		t.describeElectionSet(c)
 	case meridianv1.Operation_OPERATION_MOVE_ELECTION:
 		t.moveElection(c)
 	default:

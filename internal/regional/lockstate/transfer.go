@@ -36,6 +36,8 @@ type transferTimes struct {
 	firstRetryAt clock.Instant
 	// importedAt is no earlier than the transfer that delivered the table. It is 0 if there was none.
 	importedAt clock.Instant
+	// arrivedAt is when this replica applied the creation, move or takeover, or 0.
+	arrivedAt clock.Instant
 }
 
 // SetDestinationVersion must precede each proposal of an ownership release. The directory's version
