@@ -20,7 +20,8 @@ var moveMutations = []mutation{
 	{"transfer-version", "regional/lockstate/transfer.go", "table.destinationVersion >= transferTTLVersion", "true"},
 	{"transfer-promised-duration", "regional/lockstate/transfer.go", "min(duration, max(", "min(max("},
 	{"transfer-frozen-renewal", "regional/lockstate/transfer.go", "c.leaseMilliseconds > 0", "false"},
-	{"transfer-retry-limit", "regional/lockstate/transfer.go", "> maxRetryDuration", "> time.Hour"},
+	{"transfer-retry-limit", "regional/lockstate/transfer.go", "firstRetryAt) > maxRetryDuration", "firstRetryAt) > time.Hour"},
+	{"transfer-missing-table", "regional/lockstate/transfer.go", "return now.Sub(period.firstAt)", "return 0"},
 	{"transfer-adapter-resync", "gateway/rpcadapter/acquisitions.go", "key == (acquisitionKey{})", "false"},
 	{"transfer-withdrawal-reset", "regional/lockstate/liveness.go", "known.withdrawalTime = 0", ""},
 }

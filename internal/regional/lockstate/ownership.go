@@ -81,6 +81,9 @@ func (s *State) applyDirectory(view *meridianv1.Directory, now clock.Instant) er
 	maps.DeleteFunc(s.imports, func(name string, arriving *tableImport) bool {
 		return s.hasMoveEnded(name, protocol.MoveID(arriving.progress.MoveId))
 	})
+	maps.DeleteFunc(s.missingTables, func(name string, period *retryPeriod) bool {
+		return s.tablesByName[name] != nil || period.hasEnded(now)
+	})
 	s.recountCapacity()
 	return nil
 }

@@ -31,6 +31,7 @@ type State struct {
 	// The fields below are local to this replica.
 
 	mayNeedReclaim bool
+	missingTables  map[string]*retryPeriod
 	worklist       *worklist
 	window         [prefetchWindow]decodedRequest
 	renewalBuffer  []sharedRenewal
@@ -50,7 +51,7 @@ type Counters struct {
 func New() *State {
 	return &State{
 		view: &meridianv1.Directory{}, tablesByName: map[string]*Table{}, imports: map[string]*tableImport{},
-		capacity: groupCapacity{maxSize: maxGroupSize}, version: LatestVersion,
+		capacity: groupCapacity{maxSize: maxGroupSize}, version: LatestVersion, missingTables: map[string]*retryPeriod{},
 	}
 }
 

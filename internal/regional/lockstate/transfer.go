@@ -11,6 +11,7 @@ package lockstate
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -75,11 +76,30 @@ func (s *State) answerDuringTransfer(table *Table, c *call) {
 	}
 	c.response.Status, c.response.Message = meridianv1.Status_STATUS_RETRY, "the namespace is changing owner"
 	if table == nil {
+		if s.recordMissingTable(c.request.Namespace, c.Now) > maxRetryDuration {
+			c.reject(meridianv1.Status_STATUS_UNAVAILABLE, "the group has had no table for namespace %s for more than %s", c.request.Namespace, maxRetryDuration)
+		}
 		return
 	}
 	if table.firstRetryAt = cmp.Or(table.firstRetryAt, c.Now); c.Now.Sub(table.firstRetryAt) > maxRetryDuration {
 		c.reject(meridianv1.Status_STATUS_UNAVAILABLE, "namespace %s has been frozen for a move or deletion for more than %s", c.request.Namespace, maxRetryDuration)
 	}
+}
+
+// retryPeriod covers the requests for a missing table, none more than maxRetryDuration after the previous one.
+type retryPeriod struct{ firstAt, lastAt clock.Instant }
+
+func (p *retryPeriod) hasEnded(now clock.Instant) bool { return now.Sub(p.lastAt) > maxRetryDuration }
+
+// recordMissingTable returns for how long gateways have sent requests for the table, as after a rollback of the group's log.
+func (s *State) recordMissingTable(namespace string, now clock.Instant) time.Duration {
+	period := s.missingTables[namespace]
+	if period == nil || period.hasEnded(now) {
+		period = &retryPeriod{firstAt: now}
+		s.missingTables[strings.Clone(namespace)] = period
+	}
+	period.lastAt = now
+	return now.Sub(period.firstAt)
 }
 
 // getFrozenValidity returns the milliseconds for which a frozen table may renew the sessions of c.request.

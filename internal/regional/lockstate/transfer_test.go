@@ -102,6 +102,23 @@ func TestLongFreezeIsReportedAsUnavailable(t *testing.T) {
 	require.Equal(t, statusRetry, getStatus())
 }
 
+func TestMissingTableIsReportedAsUnavailable(t *testing.T) {
+	f := newFixture(t)
+	getStatus := func() meridianv1.Status {
+		return f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Name: "lock"}).Status
+	}
+	for _, index := range []uint64{2, 4} { // Each absence has its own period.
+		f.applyView(index, &meridianv1.Namespace{Group: "local", Epoch: index, TableId: index})
+		f.applyView(index+1, &meridianv1.Namespace{Group: "remote", Epoch: index + 1, TableId: index + 1})
+		for _, expectedStatus := range []meridianv1.Status{statusRetry, statusRetry, meridianv1.Status_STATUS_UNAVAILABLE} {
+			require.Equal(t, expectedStatus, getStatus())
+			f.advanceClock(maxRetryDuration/2 + 1)
+		}
+	}
+	f.advanceClock(maxRetryDuration)
+	require.Equal(t, statusRetry, getStatus())
+}
+
 func TestWaiterGetsAFullProbeTimeoutAfterAnUnfreezeOrAnElection(t *testing.T) {
 	for _, isUnfrozen := range []bool{true, false} {
 		f := newTentativeGrant(t, 2)
