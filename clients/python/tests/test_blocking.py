@@ -104,6 +104,14 @@ def test_prefix_update_that_is_taken_late_is_stale(client, path):
         assert [state.held for state in next(update for update in watch if update.locks).locks] == [False]
 
 
+def test_idle_prefix_watch_is_stale_at_a_timeout(client, path):
+    with client.watch_prefix(path) as watch:
+        was_stale = next(watch).stale
+        time.sleep(2)
+        assert was_stale or watch.read_next(timeout=0).stale
+        wait_until(lambda: not next(watch).stale)
+
+
 def test_unreferenced_watch_ends(client, path):
     token = client.create_session().acquire(path + "/a").token
     assert [state.token for state in next(client.watch_prefix(path)).locks] == [token]

@@ -96,14 +96,7 @@ class WatchCall(Call, Generic[Item]):
     async def take_item(self) -> Item | None:
         """Returns None once the watch is closed."""
         while not self.is_finished:
-            item, self._pending = self._pending, None
-            if item and read_clock() >= self._pending_stale_at:
-                self.set_stale(True)
-            if not item and self._repetition and self._repetition.stale != self._is_stale:
-                item = self._repetition
-            if item:
-                item = replace(item, stale=self._is_stale)
-                self._repetition = self._create_repetition(item)
+            if item := self._take_stored_item(check_age=self._pending is not None):
                 return item
             self._request_items()
             self._changed.clear()
@@ -111,6 +104,27 @@ class WatchCall(Call, Generic[Item]):
         if self._error:
             raise copy.copy(self._error)
         return None
+
+    async def take_item_within(self, timeout: float | None) -> Item | None:
+        try:
+            async with asyncio.timeout(timeout):
+                return await self.take_item()
+        except TimeoutError:
+            # A timeout would tell the application that its table is current.
+            if item := self._take_stored_item(check_age=True):
+                return item
+            raise
+
+    def _take_stored_item(self, *, check_age: bool) -> Item | None:
+        item, self._pending = self._pending, None
+        if check_age and read_clock() >= self._pending_stale_at:
+            self.set_stale(True)
+        if not item and self._repetition and self._repetition.stale != self._is_stale:
+            item = self._repetition
+        if item:
+            item = replace(item, stale=self._is_stale)
+            self._repetition = self._create_repetition(item)
+        return item
 
     def set_stale(self, is_stale: bool) -> None:
         if self._interruption_timer:
@@ -194,9 +208,10 @@ class PrefixWatchCall(WatchCall[PrefixUpdate]):
         if response.HasField("prefix_update"):
             self._cursor, locks = update.cursor, tuple(map(LockState.from_message, update.locks))
             self._pending = PrefixUpdate(update.restart, locks, update.complete, update.revision)
-            # No later change arrives until the application has taken this update.
+            # No later change arrives until the application has taken this update, and reads again.
             self._pending_stale_at = read_clock() + INTERRUPTION_TIMEOUT
         else:
+            self._pending_stale_at = math.inf
             self._request_items()
 
     def _create_repetition(self, item: PrefixUpdate) -> PrefixUpdate:
@@ -226,8 +241,7 @@ class Watch(Generic[Item]):
 
     async def read_next(self, *, timeout: float | None = None) -> Item | None:
         """Returns the next item, or None once the watch is closed. A timeout or cancellation loses no item."""
-        async with asyncio.timeout(timeout):
-            return await self._call.take_item()
+        return await self._call.take_item_within(timeout)
 
     def close(self) -> None:
         self._call.finish()

@@ -136,6 +136,16 @@ class ClientTest extends ServerFixture {
   }
 
   @Test
+  void idlePrefixWatchIsStaleAtTimeout() throws Exception {
+    try (Watch<PrefixUpdate> watch = client.watchPrefix(path)) {
+      boolean wasStale = watch.take().stale();
+      Thread.sleep(2100);
+      assertTrue(watch.poll(Duration.ZERO).map(PrefixUpdate::stale).orElse(wasStale));
+      waitUntil(() -> !watch.take().stale());
+    }
+  }
+
+  @Test
   void malformedInputIsRejected() {
     assertFails(Code.INVALID_ARGUMENT, () -> client.get(path + "\ud800"));
     assertFails(Code.INVALID_ARGUMENT, () -> ClientConfig.of("127.0.0.1:65536"));

@@ -15,7 +15,7 @@ public final class PrefixWatch extends WatchCall<PrefixUpdate> {
   private final LockNames prefix;
   private String cursor = "";
   private Wire.PrefixUpdate pending;
-  private long receivedAt;
+  private long staleAt = Long.MAX_VALUE;
   private PrefixUpdate delivered;
 
   public PrefixWatch(InactivityMonitor monitor, String pathPrefix) {
@@ -38,18 +38,24 @@ public final class PrefixWatch extends WatchCall<PrefixUpdate> {
     if (response.hasPrefixUpdate()) {
       pending = response.getPrefixUpdate();
       cursor = pending.getCursor();
-      receivedAt = BootClock.now();
+      // No later change arrives until the application has taken this update, and reads again.
+      staleAt = BootClock.now() + INTERRUPTION_TIMEOUT_MS;
     } else {
+      staleAt = Long.MAX_VALUE;
       requestItems();
     }
     return response.hasPrefixUpdate();
   }
 
   @Override
+  void checkAge() {
+    isStale |= BootClock.now() >= staleAt;
+  }
+
+  @Override
   Optional<PrefixUpdate> takeItem() {
     if (pending != null) {
-      // No later change arrives until the application has taken this update.
-      isStale |= BootClock.now() - receivedAt >= INTERRUPTION_TIMEOUT_MS;
+      checkAge();
       List<LockState> locks =
           pending.getLocksList().stream().map(state -> Read.convertState(state, false)).toList();
       delivered =

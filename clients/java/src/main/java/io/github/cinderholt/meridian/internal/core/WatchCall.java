@@ -44,6 +44,9 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
   /** Returns the stored item or, if only {@code isStale} has changed, a repetition of the last. */
   abstract Optional<T> takeItem();
 
+  /** Sets {@code isStale} if the application's slow reads have left the watch behind. */
+  void checkAge() {}
+
   public final Watch<T> start(CallOptions options) {
     survivesOutage = options.waitForAvailability();
     establishment
@@ -65,8 +68,9 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
 
   @Override
   public final Optional<T> poll(Duration timeout) throws InterruptedException {
-    return scheduler.awaitResult(
-        changed, TimeUnit.NANOSECONDS.convert(timeout), this::takeOrRequestItem);
+    return scheduler
+        .awaitResult(changed, TimeUnit.NANOSECONDS.convert(timeout), this::takeOrRequestItem)
+        .or(() -> scheduler.callLocked(this::takeItemAtTimeout));
   }
 
   @Override
@@ -150,6 +154,12 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
       requestItems();
     }
     return item;
+  }
+
+  /** An empty result tells the application that its last item is current. */
+  private Optional<T> takeItemAtTimeout() {
+    checkAge();
+    return takeOrRequestItem();
   }
 
   private void recordInterruption() {

@@ -1,0 +1,9 @@
+# An idle prefix watch reported neither a change nor `stale`
+
+An independent model-run test of the clients took a prefix update, waited 15 s in which the leader changed, and drained the watch with a timeout of 0.
+In Java and Python it got nothing, so its table named the former leader as current.
+
+No poll is in flight between an update and the next read, and only an unread update aged. Now a read that times out, 2 s or more after an update with no
+response since, returns an update with `stale`. Reads without a timeout, which are the only ones in Go and TypeScript, still wait for the response.
+
+Tests: `test_idle_prefix_watch_is_stale_at_a_timeout` and `idlePrefixWatchIsStaleAtTimeout`.
