@@ -1,6 +1,7 @@
 package client
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -27,4 +28,15 @@ func TestConnectWithMutualTLS(t *testing.T) {
 	client, err := Connect(t.Context(), config)
 	require.NoError(t, err)
 	require.NoError(t, client.Close())
+
+	// A later LoadTLS keeps the revocations of an earlier one.
+	serial, err := pki.ReadSerial(directory, "node")
+	require.NoError(t, err)
+	for _, revocations := range []string{serial, ""} {
+		require.NoError(t, os.WriteFile(pki.GetRevocationPath(directory), []byte(revocations), 0o600))
+		config.TLS, err = LoadTLS(filepath.Join(directory, "ca.crt"), filepath.Join(directory, "worker.crt"), filepath.Join(directory, "worker.key"))
+		require.NoError(t, err)
+		_, err = Connect(t.Context(), config)
+		require.ErrorContains(t, err, "is revoked")
+	}
 }

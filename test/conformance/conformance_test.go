@@ -24,6 +24,7 @@ var scenarios = map[string]func(*fixture){
 	"Election":                         checkElection,
 	"CloseFreesLocks":                  checkCloseFreesLocks,
 	"RevokedGatewayIsRejected":         checkRevokedGatewayIsRejected,
+	"RevocationMatchesIssuerAndChain":  checkRevocationMatchesIssuerAndChain,
 	"RevocationOutlastsItsFile":        checkRevocationOutlastsItsFile,
 	"RevokedGatewayEndsWaits":          checkRevokedGatewayEndsWaits,
 	"PartialRotationKeepsCredentials":  checkPartialRotationKeepsCredentials,

@@ -45,7 +45,10 @@ func startScriptedGateways(t *testing.T) *scriptedGateways {
 		listeners[index] = listener
 	}
 	slices.SortFunc(listeners, func(a, b net.Listener) int { return bytes.Compare(computeAffinity(a), computeAffinity(b)) })
+	return newScriptedGateways(listeners...)
+}
 
+func newScriptedGateways(listeners ...net.Listener) *scriptedGateways {
 	g := &scriptedGateways{requests: make(chan scriptedRequest, 1<<12)}
 	g.faults.Store(&map[int]string{})
 	for index, listener := range listeners {

@@ -1,18 +1,16 @@
 import { createPrivateKey, X509Certificate } from "node:crypto";
-import { readFileSync, statSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import type { Socket } from "node:net";
 import path from "node:path";
 import tls from "node:tls";
 import type { TlsFiles } from "./config.js";
+import { findRevokedSerial, readRevocations } from "./revocations.js";
 
 const NODE_ORGANIZATIONAL_UNIT = "meridian-node";
 const SERVER_AUTHENTICATION_OID = "1.3.6.1.5.5.7.3.1";
 
 /** Returns the stream to use on a TCP socket to host. */
 export type SocketWrapper = (socket: Socket, host: string) => Socket;
-
-/** Every serial number that each revocation list has had since the process started. */
-const revokedSerialsByFile = new Map<string, Set<bigint>>();
 
 /** Like the errors of OpenSSL's own checks, it has a code. */
 class CertificateError extends Error {
@@ -25,7 +23,7 @@ class CertificateError extends Error {
  */
 export function loadSocketWrapper(files: TlsFiles | undefined): SocketWrapper {
   if (!files) return (socket) => socket;
-  const revokedSerials = readRevokedSerials(path.resolve(path.dirname(files.caFile), "revoked.txt"));
+  const revocations = readRevocations(path.resolve(path.dirname(files.caFile), "revoked.txt"));
   const [ca, cert, key] = [
     readCertificates(files.caFile),
     readCertificates(files.certFile),
@@ -34,10 +32,12 @@ export function loadSocketWrapper(files: TlsFiles | undefined): SocketWrapper {
   if (!new X509Certificate(cert).checkPrivateKey(createPrivateKey(key)))
     throw new Error(`${files.keyFile} is not the key of ${files.certFile}`);
   const secureContext = tls.createSecureContext({ ca, cert, key, minVersion: "TLSv1.3" });
-  const checkServerIdentity = (host: string, certificate: tls.PeerCertificate) =>
-    revokedSerials.has(BigInt(`0x${certificate.serialNumber}`))
-      ? new CertificateError(`the certificate of ${host} with serial number ${certificate.serialNumber} is revoked`)
+  const checkServerIdentity = (host: string, certificate: tls.PeerCertificate) => {
+    const serial = findRevokedSerial(revocations, certificate as tls.DetailedPeerCertificate);
+    return serial
+      ? new CertificateError(`the certificate of ${host} with serial number ${serial} is revoked`)
       : checkNodeCertificate(host, certificate);
+  };
   // The default of rejectUnauthorized depends on NODE_TLS_REJECT_UNAUTHORIZED.
   return (socket, host) => tls.connect({ socket, host, secureContext, checkServerIdentity, rejectUnauthorized: true });
 }
@@ -48,24 +48,6 @@ function readCertificates(file: string): string {
   if (text.lastIndexOf("-----END") <= text.lastIndexOf("-----BEGIN"))
     throw new Error(`${file} must contain complete PEM certificates`);
   return text;
-}
-
-/**
- * Reads a revocation list, which need not exist: a hexadecimal serial number on each line, and comments after "#". It
- * adds every valid line to the set that earlier calls returned, even if it throws for another.
- */
-function readRevokedSerials(file: string): Set<bigint> {
-  const serials = revokedSerialsByFile.get(file) ?? new Set();
-  revokedSerialsByFile.set(file, serials);
-  const text = statSync(file, { throwIfNoEntry: false }) ? readFileSync(file, "utf8") : "";
-  let invalidLineNumber: number | undefined;
-  for (const [index, line] of text.split("\n").entries()) {
-    const digits = line.replace(/#.*|:/g, "").trim();
-    if (/^[0-9a-f]+$/i.test(digits)) serials.add(BigInt(`0x${digits}`));
-    else if (digits) invalidLineNumber ??= index + 1;
-  }
-  if (invalidLineNumber) throw new Error(`${file}: line ${invalidLineNumber} must be a hexadecimal serial number`);
-  return serials;
 }
 
 /** Replaces the host name check. Node has already verified the chain. */

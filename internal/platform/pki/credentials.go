@@ -58,6 +58,10 @@ func LoadNodeCredentials(directory, node string) (*Credentials, error) {
 func loadCredentials(caFile, certFile, keyFile, node string) (*Credentials, error) {
 	credentials := &Credentials{caFile: caFile, certFile: certFile, keyFile: keyFile, node: node}
 	credentials.revocations.path = GetRevocationPath(filepath.Dir(caFile))
+	if path, err := filepath.Abs(credentials.revocations.path); err == nil && node == "" {
+		shared, _ := sharedListsByPath.LoadOrStore(path, &revocationList{})
+		credentials.revocations.shared = shared.(*revocationList)
+	}
 	if err := credentials.Reload(); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -92,6 +93,8 @@ func parseRevocations(path, text string) (serials map[string]bool, firstErr erro
 // process started, so a file that is being copied, or is deleted, readmits no certificate.
 type revocationList struct {
 	path string
+	// shared, if set, stores the serial numbers instead of this list.
+	shared *revocationList
 	// mutex serializes the replacement of serials, whose map is immutable.
 	mutex   sync.Mutex
 	serials atomic.Pointer[map[string]bool]
@@ -101,6 +104,9 @@ type revocationList struct {
 	fileSerials []string
 	parseErr    error
 }
+
+// sharedListsByPath has a *revocationList for each absolute path, because a client process may load its credentials repeatedly.
+var sharedListsByPath sync.Map
 
 // update applies the file's valid lines even if it returns an error. Calls must not overlap.
 func (l *revocationList) update() error {
@@ -118,6 +124,7 @@ func (l *revocationList) update() error {
 
 // addSerials returns the number of serial numbers that are new.
 func (l *revocationList) addSerials(added []string) int {
+	l = cmp.Or(l.shared, l)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	previous, serials := l.getSerials(), map[string]bool{}
@@ -135,7 +142,7 @@ func (l *revocationList) addSerials(added []string) int {
 }
 
 func (l *revocationList) getSerials() map[string]bool {
-	if serials := l.serials.Load(); serials != nil {
+	if serials := cmp.Or(l.shared, l).serials.Load(); serials != nil {
 		return *serials
 	}
 	return nil

@@ -2,13 +2,13 @@
 
 import asyncio
 import contextlib
-import re
 import ssl
 from collections import defaultdict
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+from meridian._link.revocations import Revocation, check_chain, read_revocations
 from meridian._threads import start_thread
 from meridian.config import TlsFiles
 
@@ -17,7 +17,7 @@ MAX_RECORD_SIZE = 1 << 14
 RELOAD_TIMEOUT = 1.0
 """Bounds the wait for files whose previous content can be used instead."""
 
-_revoked_serials_by_path: defaultdict[Path, set[int]] = defaultdict(set)
+_revoked_serials_by_path: defaultdict[Path, set[Revocation]] = defaultdict(set)
 """Every serial number that each revocation list has had since the process started."""
 
 
@@ -27,7 +27,7 @@ class Credentials:
     def __init__(self, files: TlsFiles) -> None:
         revocation_path = Path(files.ca_file).absolute().with_name("revoked.txt")
         self._revoked_serials = _revoked_serials_by_path[revocation_path]
-        read_revoked_serials(revocation_path, self._revoked_serials)
+        read_revocations(revocation_path, self._revoked_serials)
         self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self.context.minimum_version = ssl.TLSVersion.TLSv1_3
         self.context.check_hostname = False  # check_certificate replaces that check.
@@ -37,13 +37,13 @@ class Credentials:
         except OSError as error:
             raise OSError(f"load {files}: {error}") from error
 
-    def check_certificate(self, certificate: dict[str, Any]) -> None:
+    def check_certificate(self, connection: ssl.SSLObject) -> None:
         """Checks a gateway's certificate, whose chain and key usage OpenSSL has verified."""
+        certificate: dict[str, Any] = connection.getpeercert() or {}
         serial = certificate["serialNumber"]
         if not any(("organizationalUnitName", NODE_ORGANIZATIONAL_UNIT) in name for name in certificate["subject"]):
             raise ssl.SSLCertVerificationError(1, f"certificate {serial} is not a node certificate")
-        if int(serial, 16) in self._revoked_serials:
-            raise ssl.SSLCertVerificationError(1, f"certificate {serial} is revoked")
+        check_chain(connection, self._revoked_serials)
 
 
 class CredentialsLoader:
@@ -67,26 +67,6 @@ class CredentialsLoader:
     def _store_credentials(self, load: asyncio.Future[Credentials | BaseException]) -> None:
         if isinstance(outcome := load.result(), Credentials):
             self._credentials = outcome
-
-
-def read_revoked_serials(path: Path, serials: set[int]) -> None:
-    """Reads a list that need not exist: a hexadecimal serial number on each line, and comments after "#".
-
-    It adds every valid line to serials, even if it raises OSError for another.
-    """
-    try:
-        lines = path.read_text(encoding="utf-8-sig", errors="replace").splitlines()
-    except FileNotFoundError:
-        return
-    invalid_line_numbers = []
-    for line_number, line in enumerate(lines, 1):
-        digits = re.sub("#.*|:", "", line).strip()
-        if re.fullmatch("[0-9a-fA-F]+", digits):
-            serials.add(int(digits, 16))
-        elif digits:
-            invalid_line_numbers.append(line_number)
-    if invalid_line_numbers:
-        raise OSError(f"{path}: line {invalid_line_numbers[0]} must be a hexadecimal serial number")
 
 
 class AgentAuthenticationError(ConnectionError):
@@ -115,7 +95,7 @@ class TlsSession:
         with contextlib.suppress(ssl.SSLWantReadError):
             if not self.is_established:
                 self._state.do_handshake()
-                self._credentials.check_certificate(self._state.getpeercert() or {})
+                self._credentials.check_certificate(self._state)
                 self.is_established = True
             while self._input.pending and (record := self._state.read(MAX_RECORD_SIZE)):
                 records.append(record)

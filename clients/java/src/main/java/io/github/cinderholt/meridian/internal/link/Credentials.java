@@ -1,6 +1,7 @@
 package io.github.cinderholt.meridian.internal.link;
 
 import io.github.cinderholt.meridian.ClientConfig;
+import io.github.cinderholt.meridian.internal.core.Digests;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,12 +45,16 @@ final class Credentials {
   private static final String NODE_UNIT = "OU=meridian-node";
   private static final Pattern PRIVATE_KEY =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
+  private static final Pattern ISSUER_HASH = Pattern.compile("#.*? issuer-hash=(.*)");
 
   /** Every serial number that each revocation list has had since the process started. */
-  private static final Map<Path, Set<BigInteger>> REVOKED_SERIALS = new ConcurrentHashMap<>();
+  private static final Map<Path, Set<Revocation>> REVOKED_SERIALS = new ConcurrentHashMap<>();
+
+  /** {@code issuerHash} is null if the serial number is revoked for every issuer. */
+  record Revocation(BigInteger serial, BigInteger issuerHash) {}
 
   private final SSLContext context;
-  private final Set<BigInteger> revokedSerials;
+  private final Set<Revocation> revokedSerials;
 
   Credentials(ClientConfig.TlsFiles files) throws IOException {
     revokedSerials = readRevokedSerials(files.caFile().resolveSibling("revoked.txt"));
@@ -94,8 +99,8 @@ final class Credentials {
    * Reads a list that need not exist: a hexadecimal serial number on each line, and comments after
    * "#". It adds every valid line to the set that earlier calls returned, even if it throws.
    */
-  static Set<BigInteger> readRevokedSerials(Path file) throws IOException {
-    Set<BigInteger> serials =
+  static Set<Revocation> readRevokedSerials(Path file) throws IOException {
+    Set<Revocation> serials =
         REVOKED_SERIALS.computeIfAbsent(
             file.toAbsolutePath(), key -> ConcurrentHashMap.newKeySet());
     List<String> lines;
@@ -107,8 +112,11 @@ final class Credentials {
     int invalidLineNumber = 0;
     for (int index = lines.size() - 1; index >= 0; index--) {
       String digits = lines.get(index).replaceAll("^\\x{FEFF}|#.*|:", "").strip();
-      if (digits.matches("\\p{XDigit}+")) {
-        serials.add(new BigInteger(digits, 16));
+      Matcher issuer = ISSUER_HASH.matcher(lines.get(index).replace(":", ""));
+      String hash = issuer.find() ? issuer.group(1).strip() : null;
+      if (digits.matches("\\p{XDigit}+") && (hash == null || hash.matches("\\p{XDigit}+"))) {
+        BigInteger issuerHash = hash == null ? null : new BigInteger(hash, 16);
+        serials.add(new Revocation(new BigInteger(digits, 16), issuerHash));
       } else if (!digits.isEmpty()) {
         invalidLineNumber = index + 1;
       }
@@ -138,10 +146,19 @@ final class Credentials {
     if (!isNodeCertificate(certificate)) {
       throw new SSLPeerUnverifiedException(description + " is not a node certificate");
     }
-    if (revokedSerials.contains(certificate.getSerialNumber())) {
-      throw new SSLPeerUnverifiedException(description + " is revoked");
+    for (Certificate element : secured.getSession().getPeerCertificates()) {
+      checkRevocation((X509Certificate) element);
     }
     return secured;
+  }
+
+  private void checkRevocation(X509Certificate certificate) throws SSLPeerUnverifiedException {
+    BigInteger serial = certificate.getSerialNumber();
+    byte[] digest = Digests.computeSha256(certificate.getIssuerX500Principal().getEncoded());
+    if (revokedSerials.contains(new Revocation(serial, null))
+        || revokedSerials.contains(new Revocation(serial, new BigInteger(1, digest, 0, 8)))) {
+      throw new SSLPeerUnverifiedException("certificate " + serial.toString(16) + " is revoked");
+    }
   }
 
   private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey)

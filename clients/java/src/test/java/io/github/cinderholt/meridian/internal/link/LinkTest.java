@@ -49,7 +49,9 @@ class LinkTest {
     Path file =
         Files.writeString(directory.resolve("revoked.txt"), "\ufeff0A:ff # old node\r\n\r\n1b\r\n");
     assertEquals(
-        Set.of(BigInteger.valueOf(0xaff), BigInteger.valueOf(0x1b)),
+        Set.of(
+            new Credentials.Revocation(BigInteger.valueOf(0xaff), null),
+            new Credentials.Revocation(BigInteger.valueOf(0x1b), null)),
         Credentials.readRevokedSerials(file));
     Files.writeString(file, "1b\nnode-1\n");
     assertThrows(IOException.class, () -> Credentials.readRevokedSerials(file));

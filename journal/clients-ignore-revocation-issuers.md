@@ -1,0 +1,9 @@
+# Three clients compared only a gateway's own serial number
+
+A model-run review of the [issuers of serial numbers](revocation-issuers.md) found that the Java, Python and TypeScript clients ignored `issuer-hash`.
+Revoking a client whose number equaled a gateway's locked them out. They also accepted a gateway under a revoked intermediate authority.
+They now apply Go's rule to the gateway's chain. Python and Node expose no encoded issuer, so those two clients take it from the certificate's DER.
+
+The Go client kept revocations for each result of `LoadTLS`, so a program that called it again forgot a removed line. They are now kept for each path.
+
+Tests: the conformance scenario `RevocationMatchesIssuerAndChain`, and `TestConnectWithMutualTLS`.
