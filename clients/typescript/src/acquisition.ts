@@ -58,7 +58,9 @@ export class Acquisition implements Dependent, Waiter {
       return;
     }
     const isQueued = this.#wasQueued && this.#namespaceSession.incarnation !== 0n;
-    if (this.#namespaceSession.isPastDeadline && this.#call.sendCount > 0 && !isQueued)
+    // A group below format version 5 would count the CANCEL as a renewal of the lost locks.
+    const omitsCancel = isQueued || (this.options.wait && this.#namespaceSession.hasLostLocks);
+    if (this.#namespaceSession.isPastDeadline && this.#call.sendCount > 0 && !omitsCancel)
       this.#endedSession ??= this.#namespaceSession;
     try {
       this.#bindNamespaceSession();

@@ -35,6 +35,8 @@ export interface NamespaceSessionOptions {
   ttlMs: number;
   label: string;
   releaseOnExit?: boolean;
+  onConfirmation?(): void;
+  onTtlRejection?(): void;
   onRenewalDue(): void;
   onEnd(): void;
 }
@@ -46,6 +48,8 @@ export class NamespaceSession {
   /** 0 until a response confirms the namespace session. */
   incarnation = 0n;
   endCause: MeridianError | undefined;
+  /** Whether it ended with a grant, or with a command other than a waiting acquisition. */
+  hasLostLocks = false;
   /** Until this instant, new acquisitions get this rejection locally, so that they do not delay renewals. */
   throttle: { until: number; cause: MeridianError } | undefined;
   readonly dependents = new Set<Dependent>();
@@ -160,6 +164,7 @@ export class NamespaceSession {
   end(cause: MeridianError): void {
     if (this.endCause) return;
     this.endCause = cause;
+    this.hasLostLocks = this.incarnation !== 0n && this.dependents.size > this.waiters.size;
     this.sendBinding();
     clearTimeout(this.#timer);
     this.options.onEnd();
@@ -187,7 +192,10 @@ export class NamespaceSession {
     const hasValidity = STATUSES_WITH_VALIDITY.includes(response.status);
     const isConfirmation = this.incarnation === 0n;
     if (isConfirmation) {
+      if (response.status === Status.INVALID_ARGUMENT && response.message.includes("exceeds the delegation duration"))
+        this.options.onTtlRejection?.();
       if (!hasValidity) return;
+      this.options.onConfirmation?.();
       this.incarnation = response.incarnation;
       this.#endsAt = -Infinity; // The provisional deadline ignored the delegation lease.
     }

@@ -31,6 +31,8 @@ export interface SessionOptions {
 export class Session {
   readonly #options: Required<SessionOptions>;
   readonly #sessionsByNamespace = new Map<string, NamespaceSession>();
+  /** Whether the cluster has accepted the session's TTL. */
+  #wasConfirmed = false;
   #closeCause: MeridianError | undefined;
   #closure: Promise<unknown> | undefined;
 
@@ -109,6 +111,15 @@ export class Session {
     });
   }
 
+  /** If the cluster once accepted the session's TTL, restarts the acquisitions with four fifths of this one. */
+  #reduceTtl(rejected: NamespaceSession): void {
+    if (!this.#wasConfirmed || rejected.options.ttlMs <= MIN_TTL_MS) return;
+    const { ttlMs } = this.#options;
+    this.#options.ttlMs = Math.max(Math.floor((rejected.options.ttlMs * 4) / 5), MIN_TTL_MS);
+    rejected.end(new MeridianError("LOCK_LOST", "the session's TTL was rejected"));
+    this.#options.ttlMs = ttlMs;
+  }
+
   #getNamespaceSession(namespace: string): NamespaceSession {
     // After a pause, the server could still grant on a namespace session that is past its deadline here.
     this.#sessionsByNamespace.get(namespace)?.checkDeadline();
@@ -120,6 +131,8 @@ export class Session {
     const namespaceSession: NamespaceSession = new NamespaceSession(channel, {
       ...this.#options,
       namespace,
+      onConfirmation: () => (this.#wasConfirmed = true),
+      onTtlRejection: () => this.#reduceTtl(namespaceSession),
       onRenewalDue: () => {
         if (!this.#closeCause) renewer.enqueueRenewal(namespaceSession);
       },

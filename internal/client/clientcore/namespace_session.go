@@ -1,6 +1,9 @@
 package clientcore
 
 import (
+	"cmp"
+	"slices"
+	"strings"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -19,6 +22,7 @@ type namespaceSession struct {
 	shard     *namespaceSessionShard
 	namespace string
 	id        uint64
+	ttl       time.Duration
 	// attach is sent until a response confirms the namespace session with an incarnation.
 	attach      *meridianv1.Attach
 	incarnation uint64
@@ -44,6 +48,8 @@ type namespaceSession struct {
 	// closure is set once the session is closed.
 	closure *closure
 	isEnded bool
+	// hasLostLocks says that it ended with a grant, or with a command other than a waiting acquisition.
+	hasLostLocks bool
 }
 
 // sessionCommand is an operation that belongs to a namespace session.
@@ -58,10 +64,12 @@ func (a *namespaceSession) isConfirmed() bool { return a.incarnation != 0 }
 func (a *namespaceSession) isIdle() bool { return a.commands.length+a.grants.length == 0 }
 
 func (c *Core) newNamespaceSession(session *Session, namespace string) *namespaceSession {
+	ttl := cmp.Or(session.reducedTTL, session.ttl)
 	a := &namespaceSession{
+		ttl:        ttl,
 		session:    session,
 		namespace:  namespace,
-		attach:     &meridianv1.Attach{Nonce: c.random.Uint64(), TtlMs: clock.ToMilliseconds(session.ttl), Label: session.label},
+		attach:     &meridianv1.Attach{Nonce: c.random.Uint64(), TtlMs: clock.ToMilliseconds(ttl), Label: session.label},
 		deadline:   clock.Never,
 		renewAt:    clock.Never,
 		extendedAt: c.now,
@@ -84,7 +92,7 @@ func (c *Core) addressRequest(request *meridianv1.Request, a *namespaceSession) 
 	request.SessionId, request.Incarnation, request.Attach = a.id, a.incarnation, a.attach
 	c.lastCommandAt = c.now
 	if a.deadline == clock.Never {
-		a.deadline = c.now.Add(a.session.ttl)
+		a.deadline = c.now.Add(a.ttl)
 		c.scheduleMaintenance(a)
 		c.sendBinding(a)
 	}
@@ -104,18 +112,34 @@ func (c *Core) updateNamespaceSession(call *call, response *meridianv1.Response)
 		c.endNamespaceSession(a, errSessionExpired)
 	case a.isConfirmed() && response.Incarnation != 0 && response.Incarnation != a.incarnation:
 		c.endNamespaceSession(a, errIncarnationChanged)
+	case a.canReduceTTL(response):
+		c.reduceTTL(a)
 	case !hasValidity(response.Status) || a.closure != nil:
 	case a.isConfirmed():
 		c.extendDeadline(a, call.sentAt, response.ValidityMs)
 	case response.Incarnation == 0:
 		c.endNamespaceSession(a, errIncarnationChanged)
 	default:
+		a.session.wasConfirmed = true
 		// The provisional deadline ignored the delegation lease, so it is dropped.
 		a.incarnation, a.attach, a.deadline, a.lastUnconfirmedID = response.Incarnation, nil, 0, c.lastRequestID
 		c.extendDeadline(a, call.sentAt, response.ValidityMs)
 		c.scheduleRenewal(a, c.getNextRenewalTime(a))
 	}
 	return !a.isEnded
+}
+
+// canReduceTTL reports that the delegation duration has fallen below a TTL that the cluster once accepted.
+func (a *namespaceSession) canReduceTTL(response *meridianv1.Response) bool {
+	return response.Status == meridianv1.Status_STATUS_INVALID_ARGUMENT && strings.Contains(response.Message, "exceeds the delegation duration") &&
+		a.session.wasConfirmed && !a.isConfirmed() && a.ttl > protocol.MinSessionTTL
+}
+
+// reduceTTL restarts a's acquisitions on a namespace session with four fifths of its TTL.
+func (c *Core) reduceTTL(a *namespaceSession) {
+	a.session.reducedTTL = max((a.ttl * 4 / 5).Truncate(time.Millisecond), protocol.MinSessionTTL)
+	c.endNamespaceSession(a, errSessionExpired)
+	a.session.reducedTTL = 0
 }
 
 func hasValidity(status meridianv1.Status) bool {
@@ -126,7 +150,7 @@ func hasValidity(status meridianv1.Status) bool {
 // extendDeadline counts validityMs from sentAt, and ends a if no time is left.
 func (c *Core) extendDeadline(a *namespaceSession, sentAt clock.Instant, validityMs uint32) {
 	a.extendedAt = max(a.extendedAt, sentAt)
-	a.deadline = max(a.deadline, sentAt.Add(min(clock.FromMilliseconds(validityMs), a.session.ttl)))
+	a.deadline = max(a.deadline, sentAt.Add(min(clock.FromMilliseconds(validityMs), a.ttl)))
 	if a.deadline <= c.now.Add(expiryMargin) {
 		c.endNamespaceSession(a, errDeadlinePassed)
 	}
@@ -134,7 +158,7 @@ func (c *Core) extendDeadline(a *namespaceSession, sentAt clock.Instant, validit
 
 // isNearlyExpired reports that so little of validityMs is left that a new grant might end before its first renewal.
 func (a *namespaceSession) isNearlyExpired(validityMs uint32) bool {
-	return a.deadline.Sub(a.session.core.now) < min(clock.FromMilliseconds(validityMs), a.session.ttl)/protocol.RenewalsPerTTL
+	return a.deadline.Sub(a.session.core.now) < min(clock.FromMilliseconds(validityMs), a.ttl)/protocol.RenewalsPerTTL
 }
 
 // endNamespaceSession ends a's grants with cause, and restarts its acquisitions on a
@@ -142,6 +166,10 @@ func (a *namespaceSession) isNearlyExpired(validityMs uint32) bool {
 // deadline while it stops.
 func (c *Core) endNamespaceSession(a *namespaceSession, cause error) {
 	a.isEnded = true
+	a.hasLostLocks = a.isConfirmed() && (a.grants.length > 0 || slices.ContainsFunc(a.commands.collect(), func(command *call) bool {
+		acquisition, _ := command.operation.(*Acquisition)
+		return acquisition == nil || !acquisition.Wait || acquisition.phase != phaseAcquiring
+	}))
 	c.sendBinding(a)
 	delete(c.namespaceSessionsByID, a.id)
 	a.session.removeNamespaceSession(a.namespace)

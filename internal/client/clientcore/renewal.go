@@ -41,7 +41,7 @@ func (c *Core) SetWallTime(wallTime time.Time) {
 }
 
 func (a *namespaceSession) getRenewalInterval() time.Duration {
-	return a.session.ttl / protocol.RenewalsPerTTL
+	return a.ttl / protocol.RenewalsPerTTL
 }
 
 // isTooOldToReuse reports that a is idle and was not extended for a renewal
@@ -110,7 +110,7 @@ func (c *Core) sendRenewal(namespaceSessions []*namespaceSession) {
 	var longestTTL time.Duration
 	for i, a := range namespaceSessions {
 		c.request.SessionIds[i], c.request.Incarnations[i] = a.id, a.incarnation
-		longestTTL = max(longestTTL, a.session.ttl)
+		longestTTL = max(longestTTL, a.ttl)
 	}
 	c.renewals[c.sendRequest(&c.request)] = renewal{sentAt: c.now, expiresAt: c.now.Add(longestTTL), namespaceSessions: namespaceSessions}
 }
@@ -128,7 +128,7 @@ func (c *Core) handleRenewalResponse(r renewal, response *meridianv1.Response) {
 		// One jitter for all keeps the namespace sessions in one request.
 		jitter := c.addJitter(time.Second).Seconds()
 		for _, a := range r.namespaceSessions {
-			c.scheduleRenewal(a, c.now.Add(time.Duration(jitter*float64(a.session.ttl/renewalRetriesPerTTL))))
+			c.scheduleRenewal(a, c.now.Add(time.Duration(jitter*float64(a.ttl/renewalRetriesPerTTL))))
 		}
 		return
 	}

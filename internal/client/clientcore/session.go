@@ -22,6 +22,9 @@ type Session struct {
 	// namespaceSessions is sorted by namespace. None has ended.
 	namespaceSessions []*namespaceSession
 	isClosed          bool
+	// wasConfirmed says that the cluster has accepted ttl. reducedTTL replaces ttl during reduceTTL.
+	wasConfirmed bool
+	reducedTTL   time.Duration
 }
 
 // NewSession returns a session without namespace sessions. ttl is rounded down to

@@ -1,4 +1,4 @@
-# A try whose namespace session reaches its deadline.
+# An acquisition whose namespace session reaches its deadline.
 vectors:
   - name: A try that outlasts its namespace session is canceled there before it restarts
     steps:
@@ -22,3 +22,16 @@ vectors:
       - {request: {operation: OPERATION_ACQUIRE, session_id: "not ${first.session_id}", incarnation: null, existing_only: null}}
       - {respond: {token: 9, incarnation: 8, validity_ms: 60000}}
       - {result: {token: 9}}
+  - name: A waiting acquisition is not canceled on a namespace session that has lost other locks
+    steps:
+      - {call: {operation: createSession, durationMs: 3600000}, as: session}
+      - {result: {}}
+      - {call: {operation: acquire, target: session, paths: ["${ns}/b"]}, as: waiter}
+      - {request: {operation: OPERATION_ACQUIRE, name: b}, as: first}
+      - {call: {operation: acquire, target: session, paths: ["${ns}/a"]}}
+      - {request: {operation: OPERATION_ACQUIRE, name: a}}
+      - {respond: {token: 5, incarnation: 7, validity_ms: 4000}}
+      - {result: {token: 5}}
+      - {request: {operation: OPERATION_ACQUIRE, name: b, session_id: "not ${first.session_id}"}}
+      - {respond: {token: 9, incarnation: 8, validity_ms: 60000}}
+      - {result: {token: 9}, of: waiter}

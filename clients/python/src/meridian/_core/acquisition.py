@@ -112,7 +112,9 @@ class Acquisition(Command):
     def handle_namespace_session_end(self, cause: MeridianError) -> None:
         is_past_deadline = self.namespace_session.deadline.get_remaining() == 0
         is_queued = self._was_queued and self.namespace_session.incarnation != 0
-        if is_past_deadline and self.send_count > 0 and not is_queued:
+        # A group below format version 5 would count the CANCEL as a renewal of the lost locks.
+        omits_cancel = is_queued or (self.request.wait and self.namespace_session.has_lost_locks)
+        if is_past_deadline and self.send_count > 0 and not omits_cancel:
             self._ended_session = self._ended_session or self.namespace_session
         if is_past_deadline and not self._may_restart_after_expiry():
             error = UnavailableError("the namespace's owner repeatedly did not answer within the session's TTL")

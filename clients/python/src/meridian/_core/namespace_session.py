@@ -17,6 +17,7 @@ from meridian.errors import LockLostError, MeridianError
 RENEWALS_PER_TTL = 5
 ALIGNED_TIMES_PER_INTERVAL = 20
 MIN_RENEWAL_INTERVAL = 0.05
+TTL_REJECTION_TEXT = "exceeds the delegation duration"
 _STATUSES_WITH_VALIDITY = (wire.STATUS_OK, wire.STATUS_QUEUED, wire.STATUS_LOCKED, wire.STATUS_NOT_HELD)
 
 
@@ -43,6 +44,8 @@ class Waiter(Protocol):
 
 
 class NamespaceSessionOwner(Protocol):
+    def handle_confirmation(self) -> None: ...
+    def handle_ttl_rejection(self, namespace_session: "NamespaceSession") -> None: ...
     def handle_renewal_due(self, namespace_session: "NamespaceSession") -> None: ...
     def remove_namespace_session(self, namespace_session: "NamespaceSession") -> None: ...
 
@@ -81,6 +84,8 @@ class NamespaceSession:
         """0 until a response confirms the namespace session."""
         self.deadline = Deadline()
         self.end_cause: MeridianError | None = None
+        self.has_lost_locks = False
+        """Whether it ended with a grant, or with a command other than a waiting acquisition."""
         self.throttle: tuple[float, MeridianError] | None = None
         """Until that instant, new acquisitions get that error locally, so that they do not delay renewals."""
         self.dependents: dict[Dependent, None] = {}
@@ -120,6 +125,7 @@ class NamespaceSession:
         if self.end_cause:
             return
         self.end_cause = cause
+        self.has_lost_locks = self.incarnation != 0 and len(self.dependents) > len(self.waiters)
         self.send_binding()
         self._timer.cancel()
         self._owner.remove_namespace_session(self)
@@ -160,8 +166,11 @@ class NamespaceSession:
         has_validity = response.status in _STATUSES_WITH_VALIDITY
         is_confirmation = self.incarnation == 0
         if is_confirmation:
+            if response.status == wire.STATUS_INVALID_ARGUMENT and TTL_REJECTION_TEXT in response.message:
+                self._owner.handle_ttl_rejection(self)
             if not has_validity:
                 return
+            self._owner.handle_confirmation()
             self.incarnation = response.incarnation
         if self._check_incarnation(response) and has_validity:
             self._extend_deadline(sent_at, response.validity_ms)

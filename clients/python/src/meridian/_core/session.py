@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Iterable, Sequence
 from contextvars import Context
+from dataclasses import replace
 from typing import Self
 
 from meridian._core.acquisition import Acquisition
@@ -14,7 +15,7 @@ from meridian._core.renewer import Renewer
 from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import MAX_LABEL_SIZE, check_range, check_text, encode_value, parse_paths
-from meridian.errors import ClosedError, MeridianError
+from meridian.errors import ClosedError, LockLostError, MeridianError
 
 DEFAULT_TTL = 10.0
 MIN_TTL = 1
@@ -52,6 +53,7 @@ class Session:
         self._client = client
         self._settings = SessionSettings(round(ttl * 1000), check_text("label", label, MAX_LABEL_SIZE), release_on_exit)
         self._namespace_sessions: dict[str, NamespaceSession] = {}
+        self._was_confirmed = False
         self._closure: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
@@ -96,6 +98,17 @@ class Session:
 
     def find_namespace_session(self, namespace: str) -> NamespaceSession | None:
         return self._namespace_sessions.get(namespace)
+
+    def handle_confirmation(self) -> None:
+        self._was_confirmed = True
+
+    def handle_ttl_rejection(self, namespace_session: NamespaceSession) -> None:
+        """If the cluster once accepted the session's TTL, restarts the acquisitions with four fifths of this one."""
+        if self._was_confirmed and namespace_session.ttl > MIN_TTL:
+            settings = self._settings
+            self._settings = replace(settings, ttl_ms=round(max(namespace_session.ttl * 4 / 5, MIN_TTL) * 1000))
+            namespace_session.end(LockLostError("the session's TTL was rejected"))
+            self._settings = settings
 
     def handle_renewal_due(self, namespace_session: NamespaceSession) -> None:
         if not self._closure:

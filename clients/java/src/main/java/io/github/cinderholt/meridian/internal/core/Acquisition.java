@@ -124,7 +124,9 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   public void handleNamespaceSessionEnd(MeridianException cause) {
     boolean isPastDeadline = namespaceSession.getRemainingMs() == 0;
     boolean isQueued = wasQueued && namespaceSession.getIncarnation() != 0;
-    if (isPastDeadline && sendCount > 0 && !isQueued && endedSession == null) {
+    // A group below format version 5 would count the CANCEL as a renewal of the lost locks.
+    boolean omitsCancel = isQueued || request.getWait() && namespaceSession.hasLostLocks;
+    if (isPastDeadline && sendCount > 0 && !omitsCancel && endedSession == null) {
       endedSession = namespaceSession;
     }
     if (isPastDeadline && !mayRestartAfterExpiry()) {

@@ -7,6 +7,7 @@ import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.Session;
 import io.github.cinderholt.meridian.SessionOptions;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +19,14 @@ import meridian.v1.Wire.Request;
 
 /** A session and its namespace sessions. The methods of {@link Session} take the mutex. */
 public final class ClientSession implements Session {
+  private static final long MIN_TTL_MS = 1000;
+
+  /** Whether the cluster has accepted the session's TTL. */
+  boolean wasConfirmed;
+
   private final ClientState client;
   private final Scheduler scheduler;
-  private final SessionOptions sessionOptions;
+  private SessionOptions sessionOptions;
   private final Map<String, NamespaceSession> namespaceSessions = new HashMap<>();
   private Outcome<Void> closure;
 
@@ -123,6 +129,20 @@ public final class ClientSession implements Session {
       namespaceSessions.get(namespace).checkDeadline();
     }
     return namespaceSessions.computeIfAbsent(namespace, this::createNamespaceSession);
+  }
+
+  /** If {@code wasConfirmed}, restarts the acquisitions with four fifths of the rejected TTL. */
+  void reduceTtl(NamespaceSession rejected) {
+    if (wasConfirmed && rejected.ttlMs > MIN_TTL_MS) {
+      SessionOptions original = sessionOptions;
+      sessionOptions =
+          original.withTtl(Duration.ofMillis(Math.max(rejected.ttlMs * 4 / 5, MIN_TTL_MS)));
+      try {
+        rejected.expire("the session's TTL was rejected");
+      } finally {
+        sessionOptions = original;
+      }
+    }
   }
 
   void removeNamespaceSession(NamespaceSession namespaceSession) {

@@ -67,6 +67,9 @@ final class NamespaceSession {
 
   MeridianException throttleCause;
 
+  /** Whether it ended with a grant, or with a command other than a waiting acquisition. */
+  boolean hasLostLocks;
+
   private final ClientSession session;
   private final Renewer renewer;
   private final Attach attach;
@@ -148,6 +151,7 @@ final class NamespaceSession {
       return;
     }
     endCause = cause;
+    hasLostLocks = incarnation != 0 && dependents.size() > waiters.size();
     finishEnd();
   }
 
@@ -213,9 +217,14 @@ final class NamespaceSession {
     boolean hasValidity = STATUSES_WITH_VALIDITY.contains(response.getStatus());
     boolean isConfirmation = incarnation == 0;
     if (isConfirmation) {
+      if (response.getStatus() == Status.STATUS_INVALID_ARGUMENT
+          && response.getMessage().contains("exceeds the delegation duration")) {
+        session.reduceTtl(this);
+      }
       if (!hasValidity) {
         return;
       }
+      session.wasConfirmed = true;
       incarnation = response.getIncarnation();
       endsAt = 0; // The provisional deadline ignored the delegation lease.
     }

@@ -1,10 +1,10 @@
-package knownissues
+package e2e
 
 import (
 	"context"
-	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/client"
@@ -12,9 +12,8 @@ import (
 )
 
 func TestElectorCampaignsAgainAfterTheDurationFallsBelowItsTTL(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	connection, terms, result := c.newClient(), make(chan context.Context), make(chan error, 1)
+	c := startCluster(t, devcluster.Options{Regions: []string{usEast}})
+	connection, terms, result := c.newClient(usEast), make(chan context.Context), make(chan error, 1)
 	go func() {
 		result <- connection.RunElector(c.ctx, client.ElectorConfig{
 			Set: "us-east/books", Label: "matcher", Elections: []string{"AAPL"},
@@ -37,19 +36,17 @@ func TestElectorCampaignsAgainAfterTheDurationFallsBelowItsTTL(t *testing.T) {
 	}
 	term, err := waitForTerm()
 	require.NoError(t, err)
-	c.runCommand("delegation", "set-duration", "8s")
-	require.True(t, isMetWithin(stepTimeout, func() bool {
+	c.newCLI(usEast).runCommand("delegation", "set-duration", "8s")
+	waitUntil(t, func(t *assert.CollectT) {
 		session, err := connection.NewSession()
 		require.NoError(t, err)
 		_, err = session.TryAcquire(c.ctx, "us-east/probe")
-		return errors.Is(err, client.ErrInvalidArgument)
-	}), "the group still accepts the default TTL")
+		require.ErrorIs(t, err, client.ErrInvalidArgument)
+	})
 
 	require.NoError(t, c.Pause(usEast))
 	<-term.Done()
 	require.NoError(t, c.Resume(usEast))
-	if _, err = waitForTerm(); err != nil {
-		require.ErrorContains(t, err, "exceeds the delegation duration")
-	}
-	expectFailure(t, err == nil, "the elector leads again; it returned: %v", err)
+	_, err = waitForTerm()
+	require.NoError(t, err)
 }

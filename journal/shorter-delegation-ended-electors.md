@@ -1,0 +1,11 @@
+# A shorter delegation duration ended electors at their next loss
+
+An independent model-run test lowered the duration below the TTL of running clients, and later paused their region. Each session's next namespace session
+was rejected, so waiting acquisitions failed, and electors ended with that error.
+
+In all four clients, a session whose TTL the cluster has accepted before now restarts its acquisitions with four fifths of the rejected TTL, until one is accepted.
+Its next namespace session tries the full TTL again. The clients recognize the rejection by its message, which every release has, so no logged rule changes.
+
+Accepting any TTL at the server was rejected, because a wrong TTL would no longer be reported. So a session that has never sent an acquisition is still rejected.
+
+Tests: `TestElectorCampaignsAgainAfterTheDurationFallsBelowItsTTL`, and `test/conformance/vectors/reduced_duration.yaml`.
