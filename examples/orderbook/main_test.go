@@ -3,6 +3,7 @@ package main
 import (
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -16,6 +17,9 @@ func TestBooksGetNewLeadersAfterCrashAndRedeploy(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, runDemo(t.Context(), &output))
 	require.Regexp(t, `(?s)kill -9 of matcher d: \d+ leader changes.*crash loop of matcher d: 0 leader changes.*redeploy of matchers a, b and c: \d+ leader changes`, output.String())
+	if runtime.GOOS == "linux" { // An expiry would take at least 3,000 ms.
+		require.Regexp(t, `kill -9 of matcher d: .* median [12]?\d{1,3} ms`, output.String())
+	}
 }
 
 func TestLedgerRejectsStaleToken(t *testing.T) {

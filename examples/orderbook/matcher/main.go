@@ -42,7 +42,10 @@ func runMatcher(books []string) error {
 		return err
 	}
 	defer connection.Close()
-	return connection.RunElector(ctx, client.ElectorConfig{Set: "us-east/books", Elections: books, Label: *instanceName, TTL: 3 * time.Second, Prepare: loadBook})
+	return connection.RunElector(ctx, client.ElectorConfig{
+		Set: "us-east/books", Elections: books, Label: *instanceName, TTL: 3 * time.Second, Prepare: loadBook,
+		ReleaseOnExit: true, // No other process works under this one's terms.
+	})
 }
 
 // loadBook stands for loading a book's orders. It runs before a handover, while the previous leader still works.
