@@ -16,7 +16,13 @@ Running a failed timer again was rejected: the error can end any update halfway,
 With 10,000 `onEnd` stages that all block, notices came after the next holder's grant. The timer thread started their threads one at a time.
 The pool's workers now start them in parallel, so renewals no longer wait. The notices can still be late: a `CompletableFuture` runs
 its stages on the thread that completes it, so each blocked stage needs a thread, and the JVM limits the rate of starts.
-On three cores, 1,800 of the 10,000 were late, by up to 0.8 s. This is still open.
+On three cores, 1,800 of the 10,000 were late, by up to 0.8 s.
+
+Grants now end 0.3 ms earlier for each grant with an `onEnd` future, up to 30% of the validity (`manyEndNoticesMakeGrantsEndEarlier`). Such a process
+survives correspondingly shorter outages. Starting the threads in advance was measured and rejected: 10,000 took 2.6 s and 640 MB, whether or not any stage
+blocks, and waking them still took 360 ms.
+
+Still open: the last of those stages starts seconds after `isValid` fails (`TestJavaReportsAMassLossOnTime`), and no lead time suffices for every count, or at the thread limit.
 
 ## Cost
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -142,6 +143,24 @@ class ClientTest extends ServerFixture {
       Thread.sleep(2100);
       assertTrue(watch.poll(Duration.ZERO).map(PrefixUpdate::stale).orElse(wasStale));
       waitUntil(() -> !watch.take().stale());
+    }
+  }
+
+  @Test
+  void manyEndNoticesMakeGrantsEndEarlier() throws Exception {
+    try (Session session = client.createSession()) {
+      IntStream.range(0, 2000)
+          .mapToObj(index -> session.acquireAsync(List.of(path + index), CallOptions.DEFAULT))
+          .toList()
+          .forEach(grant -> grant.join().onEnd());
+      assertTrue(measureValidityMs() <= 9400);
+    }
+    waitUntil(() -> measureValidityMs() > 9400);
+  }
+
+  private long measureValidityMs() throws InterruptedException {
+    try (Session session = client.createSession()) {
+      return session.acquire(path).getRemaining().toMillis();
     }
   }
 

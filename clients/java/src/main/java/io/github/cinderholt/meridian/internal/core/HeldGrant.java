@@ -30,6 +30,7 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   private final Queue<Proclamation> proclamations = new ArrayDeque<>(0);
 
   private volatile MeridianException endCause;
+  private volatile boolean isNoticeCounted;
   private Outcome<Void> release;
 
   HeldGrant(NamespaceSession namespaceSession, LockNames names, long token) {
@@ -94,7 +95,12 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
 
   @Override
   public CompletableFuture<MeridianException> onEnd() {
-    return ended.toFuture().thenApply(MeridianException::new);
+    CompletableFuture<MeridianException> notice = ended.toFuture();
+    if (!isNoticeCounted) {
+      isNoticeCounted = true;
+      notice = EndNotices.countNotice(notice);
+    }
+    return notice.thenApply(MeridianException::new);
   }
 
   @Override

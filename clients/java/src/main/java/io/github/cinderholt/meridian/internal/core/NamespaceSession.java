@@ -317,7 +317,9 @@ final class NamespaceSession {
 
   private void extendDeadline(long sentAt, Response response) {
     extendedAt = Math.max(extendedAt, sentAt);
-    endsAt = Math.max(endsAt, sentAt + getValidityMs(response) - EXPIRY_MARGIN_MS);
+    long validityMs = getValidityMs(response);
+    long marginMs = EXPIRY_MARGIN_MS + EndNotices.getLeadTimeMs(validityMs);
+    endsAt = Math.max(endsAt, sentAt + validityMs - marginMs);
   }
 
   /**

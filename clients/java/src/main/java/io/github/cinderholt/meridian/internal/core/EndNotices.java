@@ -1,0 +1,28 @@
+package io.github.cinderholt.meridian.internal.core;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Reserves time for the {@code onEnd} stages of the process. All grants can be lost together, and
+ * each stage that blocks needs a new thread.
+ */
+final class EndNotices {
+  private static final double THREAD_START_MS = 0.3;
+  private static final double MAX_VALIDITY_FRACTION = 0.3;
+  private static final AtomicLong PENDING_COUNT = new AtomicLong();
+
+  private EndNotices() {}
+
+  /** Counts {@code notice} until it completes, and returns a future with its result. */
+  static <T> CompletableFuture<T> countNotice(CompletableFuture<T> notice) {
+    PENDING_COUNT.incrementAndGet();
+    return notice.whenComplete((value, error) -> PENDING_COUNT.decrementAndGet());
+  }
+
+  /** Returns how long before the end of {@code validityMs} the notices must start. */
+  static long getLeadTimeMs(long validityMs) {
+    return (long)
+        Math.min(PENDING_COUNT.get() * THREAD_START_MS, validityMs * MAX_VALIDITY_FRACTION);
+  }
+}
