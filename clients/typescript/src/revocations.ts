@@ -29,9 +29,10 @@ export function readRevocations(file: string): Set<string> {
 /** Returns the serial number of leaf, or of one of its intermediate authorities, if that is revoked. */
 export function findRevokedSerial(revocations: Set<string>, leaf: DetailedPeerCertificate): string | undefined {
   const chain = new Set([leaf]);
-  for (const { raw, serialNumber, issuerCertificate: issuer } of chain) {
+  for (const { raw, serialNumber, issuerCertificate } of chain) {
     const matches = [[serialNumber], [serialNumber, hashIssuer(raw)]];
     if (matches.some((fields) => revocations.has(formatRevocation(fields)))) return serialNumber;
+    const issuer = issuerCertificate as DetailedPeerCertificate | undefined;
     if (issuer && issuer.issuerCertificate !== issuer) chain.add(issuer);
   }
   return undefined;
