@@ -12,3 +12,8 @@ languages' clients still read the file, and reject no less than before. `--seria
 **Rejected.** Applying numbers to leaves only would accept an intermediate again that is already revoked.
 
 **Test.** `TestRevocationByNameSparesEqualSerialNumbersOfOtherIssuers`.
+
+## Revoking a trusted intermediate had no effect
+
+An independent model-run test of certificate files revoked an intermediate that `ca.crt` also had. The command succeeded, but only presented certificates are checked, and
+that one's clients presented none but their own. The command now rejects it, which also covers the three other client libraries: `TestTrustedAuthorityCannotBeRevoked`.

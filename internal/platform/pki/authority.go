@@ -117,7 +117,7 @@ func issueCertificate(directory string, template *x509.Certificate, validity tim
 // loadAuthority returns ca.key with its certificate, which may be any in ca.crt.
 func loadAuthority(directory string) (*tls.Certificate, error) {
 	bundlePath, keyPath := GetCertificatePath(directory, AuthorityName), GetKeyPath(directory, AuthorityName)
-	keyPEM, err := os.ReadFile(keyPath)
+	keyPEM, err := readPEM(keyPath)
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority, which `meridian certs init` creates: %w", err)
 	}
@@ -136,7 +136,7 @@ func loadAuthority(directory string) (*tls.Certificate, error) {
 }
 
 func readCertificates(path string) ([]*x509.Certificate, error) {
-	data, err := os.ReadFile(path)
+	data, err := readPEM(path)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -156,7 +155,7 @@ func (c *Credentials) readFiles() error {
 func (c *Credentials) readKeyMaterial() error {
 	var contents [][]byte
 	for _, path := range []string{c.caFile, c.certFile, c.keyFile} {
-		data, err := os.ReadFile(path)
+		data, err := readPEM(path)
 		if err != nil {
 			return fmt.Errorf("load TLS credentials: %w", err)
 		}

@@ -87,3 +87,40 @@ func TestReportedExpiryCoversTheIntermediate(t *testing.T) {
 	require.Contains(t, expiries, CertificateExpiry{"node", "", intermediate[0].NotAfter})
 	require.Contains(t, expiries, CertificateExpiry{"client", "reports", intermediate[0].NotAfter})
 }
+
+func TestTrustedAuthorityCannotBeRevoked(t *testing.T) {
+	directory := t.TempDir()
+	root := writeChain(t, directory, "root", 1, time.Hour, nil)
+	serial := formatUniqueSerial(writeChain(t, directory, AuthorityName, 2, time.Hour, root)[0])
+	require.ErrorContains(t, RevokeCertificate(directory, serial, ""), "remove it from ca.crt")
+	require.NoError(t, os.Rename(GetCertificatePath(directory, "root"), GetCertificatePath(directory, AuthorityName)))
+	require.NoError(t, RevokeCertificate(directory, serial, ""))
+}
+
+func TestNoCertificateOfAChainIsSkipped(t *testing.T) {
+	directory := t.TempDir()
+	chain := writeChain(t, directory, "reports", 2, time.Hour, writeChain(t, directory, AuthorityName, 1, time.Hour, nil))
+	path := GetCertificatePath(directory, "reports")
+	text := string(readFile(t, path))
+	require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+text), 0o600))
+	serial, err := ReadSerial(directory, "reports")
+	require.NoError(t, err)
+	require.Equal(t, formatUniqueSerial(chain[0]), serial)
+
+	for _, damaged := range []string{" " + text, text[1:], text[:40] + "?" + text[41:]} {
+		require.NoError(t, os.WriteFile(path, []byte(damaged), 0o600))
+		_, err = ReadSerial(directory, "reports")
+		require.ErrorContains(t, err, "complete PEM certificates")
+	}
+}
+
+func TestCredentialsMayHaveByteOrderMarks(t *testing.T) {
+	directory := createDirectory(t)
+	for _, name := range []string{AuthorityName, "node"} {
+		for _, path := range []string{GetCertificatePath(directory, name), GetKeyPath(directory, name)} {
+			require.NoError(t, os.WriteFile(path, append([]byte("\uFEFF"), readFile(t, path)...), 0o600))
+		}
+	}
+	loadByName(t, directory, "node")
+	require.NoError(t, IssueClientCertificate(directory, "reports", time.Hour))
+}

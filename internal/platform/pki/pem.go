@@ -31,10 +31,18 @@ func parseCertificates(path string, data []byte) ([]*x509.Certificate, error) {
 		}
 		certificates = append(certificates, certificate)
 	}
-	if len(certificates) == 0 || bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) {
+	// pem.Decode skips a malformed block, after which an issuer would be taken for the leaf.
+	hasSkippedBlock := bytes.Count(data, []byte("\n-----END "+certificateBlockType+"-----")) > len(certificates)
+	if len(certificates) == 0 || hasSkippedBlock || bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) {
 		return nil, fmt.Errorf("parse %s: expected one or more complete PEM certificates", path)
 	}
 	return certificates, nil
+}
+
+// readPEM removes byte order marks, of which a concatenation of files can have several.
+func readPEM(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	return bytes.ReplaceAll(data, []byte("\uFEFF"), nil), err
 }
 
 // writePEM replaces path atomically. The file never has wider permissions than mode.
