@@ -8,6 +8,6 @@ kernel then kills the groups. A holder exits once its groups have ended.
 
 Rejected: ending a command that has too many groups, which would fail jobs without any fault.
 
-Cost: one more process whenever the descriptors run out. Under a limit below 40, `meridian lock` exits with 126.
+Cost: one more process whenever the descriptors run out. With fewer than 20 free descriptors, `meridian lock` exits with 126.
 
 Tests: `TestGroupsBeyondTheDescriptorLimitEndWithAllOfTheirSupervisors` and `TestPipeHoldersKillNoGroupAndExitAfterTheirTargets`.

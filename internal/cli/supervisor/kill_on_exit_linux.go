@@ -18,16 +18,27 @@ const (
 	scanCostFactor  = 50
 )
 
-// reservedDescriptorCount descriptors are not used for kill pipes, so that scans keep working.
-const reservedDescriptorCount = 32
+// reservedDescriptorCount free descriptors are not used for kill pipes, so that scans and startPipeHolder keep working.
+const reservedDescriptorCount = 16
 
-// minDescriptorLimit leaves room for four kill pipes.
-const minDescriptorLimit = reservedDescriptorCount + 8
+// minFreeDescriptorCount leaves room for two kill pipes.
+const minFreeDescriptorCount = reservedDescriptorCount + 4
 
 func getDescriptorLimit() uint64 {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid resource.
 	return limit.Cur
+}
+
+// hasFreeDescriptors reports whether count more files can be opened. It searches
+// downward from the limit, because the kernel allocates the lowest free descriptor.
+func hasFreeDescriptors(count int) bool {
+	for end := getDescriptorLimit(); end > 0 && count > 0; end-- {
+		if _, err := unix.FcntlInt(uintptr(end-1), unix.F_GETFD, 0); err != nil {
+			count--
+		}
+	}
+	return count == 0
 }
 
 // killPipe is a pipe whose closing makes the kernel send SIGKILL to a target.
@@ -74,8 +85,8 @@ type killPipeSet struct {
 // killDescendantsOnExit makes the kernel kill group when this process ends in any way, or calls
 // killRegistered. In the background, it does the same for the groups that descendants create.
 func killDescendantsOnExit(group int) (killRegistered func(), err error) {
-	if limit := getDescriptorLimit(); limit < minDescriptorLimit {
-		return nil, fmt.Errorf("the limit on open files (%d) must be at least %d", limit, minDescriptorLimit)
+	if !hasFreeDescriptors(minFreeDescriptorCount) {
+		return nil, fmt.Errorf("the limit on open files (%d) must leave at least %d descriptors free", getDescriptorLimit(), minFreeDescriptorCount)
 	}
 	pipe, err := openKillPipe(-group)
 	if err != nil {
@@ -132,7 +143,7 @@ func (s *killPipeSet) updateTargets(descendants map[int]process) (isOpen bool) {
 		if _, isRegistered := s.pipesByTarget[target]; isRegistered || s.coveredTargets[target] {
 			continue
 		}
-		isFull := uint64(2*len(s.pipesByTarget)+reservedDescriptorCount) >= max(getDescriptorLimit(), minDescriptorLimit)
+		isFull := len(s.pipesByTarget) > 0 && !hasFreeDescriptors(reservedDescriptorCount+len(killPipe{}))
 		if isFull && s.movePipesToHolder() != nil {
 			break // The next scan tries again.
 		}

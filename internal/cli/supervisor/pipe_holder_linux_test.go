@@ -2,6 +2,8 @@ package supervisor
 
 import (
 	"os"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,10 +11,11 @@ import (
 )
 
 // startManyGroups returns once a command has had 40 process groups for 3 s, under a limit of 64
-// descriptors. Each group prints a line and exits when closeInput is called.
-func startManyGroups(t *testing.T) (script *supervisedScript, closeInput func() error) {
+// descriptors, with inheritedCount extra open files. Each group prints a line and exits when closeInput is called.
+func startManyGroups(t *testing.T, inheritedCount int) (script *supervisedScript, closeInput func() error) {
 	supervisor := newTestCommand(t, "prlimit", "--nofile=64", os.Args[0], superviseArgument, "bash", "-c",
 		`for _ in {1..40}; do setsid sh -c 'read line; echo' <&0 & done; sleep 3; echo $$ $PPID; wait; exec sleep 60`)
+	supervisor.ExtraFiles = slices.Repeat([]*os.File{os.Stdin}, inheritedCount)
 	input, err := supervisor.StdinPipe()
 	require.NoError(t, err)
 	t.Cleanup(func() { input.Close() })
@@ -30,16 +33,21 @@ func listChildren(parent int) (children []int) {
 
 func TestGroupsBeyondTheDescriptorLimitEndWithAllOfTheirSupervisors(t *testing.T) {
 	t.Parallel()
-	script, _ := startManyGroups(t)
-	script.stopSupervisorAndWatchdog()
-	require.NoError(t, unix.Kill(script.watchdog, unix.SIGKILL))
-	script.signalSupervisor(unix.SIGKILL)
-	script.requireOutputEndsWithinTTL()
+	for _, inheritedCount := range []int{0, 24} {
+		t.Run(strconv.Itoa(inheritedCount), func(t *testing.T) {
+			t.Parallel()
+			script, _ := startManyGroups(t, inheritedCount)
+			script.stopSupervisorAndWatchdog()
+			require.NoError(t, unix.Kill(script.watchdog, unix.SIGKILL))
+			script.signalSupervisor(unix.SIGKILL)
+			script.requireOutputEndsWithinTTL()
+		})
+	}
 }
 
 func TestPipeHoldersKillNoGroupAndExitAfterTheirTargets(t *testing.T) {
 	t.Parallel()
-	script, closeInput := startManyGroups(t)
+	script, closeInput := startManyGroups(t, 0)
 	require.Eventually(t, func() bool { return len(listChildren(script.watchdog)) > 1 }, testTimeout, pollInterval)
 	require.NoError(t, closeInput())
 	require.Eventually(t, func() bool {
