@@ -11,16 +11,16 @@ A second independent test showed two ways around that rule:
 | Trigger | Fix |
 |---|---|
 | The other role grants `INSERT` on its table to `PUBLIC` | The table counts only if the caller could have fenced with it: `SELECT`, `INSERT`, `UPDATE`, and `USAGE` on its schema |
-| A restore with `pg_dump` gives that table the lowest OID | `CreateTable` comments its table, and a table with the comment precedes older ones. The order is still the same for every role |
+| A restore with `pg_dump` gives that table the lowest OID | A nonempty table precedes older empty ones. The order is still the same for every role |
 
-A forged comment hides no mark, because the real table still counts for each of its holders.
+A table with rows [counts for every role](fence-ignored-a-table-with-marks.md), so it stops all holders.
 
-Still open: a table on which the holder has all four privileges, as a superuser always does, stops it. Its owner can grant them. The catalog then looks exactly as it does
+Also open: a table on which the holder has all four privileges, as a superuser always does, stops it. Its owner can grant them. The catalog then looks exactly as it does
 after another database's real marks were imported. Each alternative is worse than the outage:
 
-- Trusting only some owners, or only the comment, ignores such imported marks, so a stale write commits.
+- Trusting only some owners ignores such imported marks, so a stale write commits.
 - Raising the mark in every table runs the other role's triggers with the holder's privileges. That role can also lock its table, or store the highest token.
 
-Cost: the lookup also reads `pg_attribute` and `pg_description`.
+Cost: the lookup also reads `pg_attribute` and the tables' sizes.
 
 Test: `TestDatabaseHasOneTable`. Expected failure: `TestFenceIgnoresTheTableOfARoleWithoutRights`.

@@ -127,24 +127,28 @@ func TestDatabaseHasOneTable(t *testing.T) {
 		})
 	}
 	// A restore can create the tables in another order, which has the effect of this rename.
-	for name, setup := range map[string]string{"new table": "SELECT", "table of 0.5.0": "COMMENT ON TABLE meridian_fence IS NULL;" + pgfence.Schema} {
-		runSubtest("older foreign table is ignored beside a "+name, func(f fixture, owner *pgx.Conn) {
-			f.runStatements("DROP TABLE meridian_fence", "SET ROLE tenant", createShadowTable, "ALTER TABLE meridian_fence RENAME TO report", "RESET ROLE",
-				pgfence.Schema, setup, "GRANT ALL ON meridian_fence TO worker")
-			require.NoError(f, f.advanceMark(owner, 5))
-			tenant := f.runStatements("SET ROLE tenant", "ALTER TABLE report RENAME TO meridian_fence")
-			require.ErrorContains(f, pgfence.CreateTable(f.Context(), tenant), "merge tenant.meridian_fence")
-			require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
-			f.requireMark(f.runStatements("SET ROLE worker"), 5)
-		})
-	}
-	runSubtest("comment is optional", func(f fixture, owner *pgx.Conn) {
-		for _, setup := range []string{"SET ROLE worker", "SET default_transaction_read_only = on"} {
-			require.NoError(f, pgfence.CreateTable(f.Context(), f.runStatements("COMMENT ON TABLE meridian_fence IS NULL", setup)))
-		}
-		f.runStatements("COMMENT ON TABLE meridian_fence IS 'custom'", pgfence.Schema)
-		f.waitForRow("SELECT FROM pg_description WHERE description = 'custom'")
-		f.requireMark(owner, 5)
+	runSubtest("older empty foreign table is ignored", func(f fixture, owner *pgx.Conn) {
+		f.runStatements("DROP TABLE meridian_fence", "SET ROLE tenant", pgfence.Schema, "ALTER TABLE meridian_fence RENAME TO report", "RESET ROLE",
+			pgfence.Schema, "GRANT ALL ON meridian_fence TO worker")
+		require.NoError(f, f.advanceMark(owner, 5))
+		tenant := f.runStatements("SET ROLE tenant", "ALTER TABLE report RENAME TO meridian_fence")
+		require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
+		require.ErrorContains(f, pgfence.CreateTable(f.Context(), tenant), "merge tenant.meridian_fence")
+		f.requireMark(f.runStatements("SET ROLE worker"), 5)
+	})
+	runSubtest("marks count for a role that cannot read them", func(f fixture, _ *pgx.Conn) {
+		tenant := f.runStatements("REVOKE ALL ON meridian_fence FROM tenant", "SET ROLE tenant", createShadowTable, "INSERT INTO meridian_fence VALUES ('other', 9)")
+		worker := f.runStatements("SET ROLE worker")
+		require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
+		require.ErrorContains(f, pgfence.Advance(f.Context(), worker, "other", 8), "several mark tables")
+		f.runStatements(pgfence.Schema)
+		f.requireMark(worker, 5)
+		require.ErrorIs(f, pgfence.Advance(f.Context(), worker, "other", 8), fence.ErrStaleToken)
+	})
+	runSubtest("first mark goes to the oldest table", func(f fixture, _ *pgx.Conn) {
+		tenant := f.runStatements("TRUNCATE meridian_fence", "REVOKE ALL ON meridian_fence FROM tenant", "SET ROLE tenant", createShadowTable)
+		require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
+		require.NoError(f, f.advanceMark(f.runStatements("SET ROLE worker"), 5))
 	})
 	runSubtest("unlogged table is rejected", func(f fixture, _ *pgx.Conn) {
 		require.ErrorContains(f, f.advanceMark(f.runStatements("ALTER TABLE meridian_fence SET UNLOGGED"), 5), "SET LOGGED")

@@ -13,15 +13,14 @@ import (
 // is unusable, or NULL. The first is the table that a merge keeps. It reads the catalog,
 // so the result does not depend on search_path.
 //
-// The primary table counts for every role, so no two roles use different ones. It is the oldest
-// with Schema's comment, which a restore keeps, or else the oldest. Another counts only if
-// its owner can write the primary, or the caller has every privilege that a fence needs on it.
+// A table that may have rows counts for every role, so no role writes past its marks. So does the primary
+// table: the oldest nonempty one, or else the oldest. Another counts only if its owner can write the primary,
+// or the caller has every privilege that a fence needs on it. pg_relation_size needs no privilege on the table.
 const selectTables = `WITH candidate AS (
 		SELECT class.oid, relowner, relnamespace, nspname, format('%I.%I', nspname, relname) AS name,
 			relpersistence = 'u' AS is_unlogged, relkind = 'p' AS is_partitioned,
-			first_value(class.oid) OVER (ORDER BY description IS DISTINCT FROM 'Meridian fencing marks', class.oid) AS primary_table
+			first_value(class.oid) OVER (ORDER BY pg_catalog.pg_relation_size(class.oid) = 0, class.oid) AS primary_table
 		FROM pg_catalog.pg_class class JOIN pg_catalog.pg_namespace namespace ON namespace.oid = relnamespace
-			LEFT JOIN pg_catalog.pg_description ON objoid = class.oid AND classoid = class.tableoid AND objsubid = 0
 		WHERE relname = 'meridian_fence' AND relkind IN ('r', 'p') AND relpersistence <> 't'
 			AND (SELECT count(*) FROM pg_catalog.pg_attribute WHERE attrelid = class.oid AND attname IN ('lock_name', 'token')) = 2)
 	SELECT array_agg(name ORDER BY is_unlogged, is_partitioned, nspname <> 'public', oid), CASE
@@ -31,7 +30,8 @@ const selectTables = `WITH candidate AS (
 			format('table %s is partitioned; replace it with an ordinary table that has its rows', min(name) FILTER (WHERE is_partitioned))
 		END
 	FROM candidate
-	WHERE (oid = primary_table OR has_any_column_privilege(relowner, primary_table, 'INSERT, UPDATE')
+	WHERE (is_partitioned OR pg_catalog.pg_relation_size(oid) > 0
+		OR oid = primary_table OR has_any_column_privilege(relowner, primary_table, 'INSERT, UPDATE')
 		OR has_schema_privilege(relnamespace, 'USAGE') AND has_any_column_privilege(oid, 'SELECT')
 			AND has_any_column_privilege(oid, 'INSERT') AND has_any_column_privilege(oid, 'UPDATE')) IS NOT FALSE`
 
@@ -56,8 +56,9 @@ BEGIN
 		RAISE USING MESSAGE = defect;
 	END IF;
 	IF tables IS NULL THEN
-		tables := ARRAY[format('%I.meridian_fence', coalesce((SELECT name FROM unnest(current_schemas(false)) name WHERE name !~ '^pg_' LIMIT 1), 'public'))];
-		EXECUTE format('CREATE TABLE %s (lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))', tables[1]);
+		EXECUTE format('CREATE TABLE %I.meridian_fence (lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))',
+			coalesce((SELECT name FROM unnest(current_schemas(false)) name WHERE name !~ '^pg_' LIMIT 1), 'public'));
+		RETURN;
 	END IF;
 	FOREACH duplicate IN ARRAY tables[2:] LOOP
 		BEGIN
@@ -70,19 +71,12 @@ BEGIN
 				'to merge %s into %s, use a role that owns the first and can write the second: %s', duplicate, tables[1], SQLERRM);
 		END;
 	END LOOP;
-	BEGIN
-		IF obj_description(tables[1]::regclass, 'pg_class') IS NULL THEN
-			EXECUTE format('COMMENT ON TABLE %s IS %L', tables[1], 'Meridian fencing marks');
-		END IF;
-	EXCEPTION WHEN insufficient_privilege OR read_only_sql_transaction THEN
-		NULL; -- The table works without the comment.
-	END;
 END $$`
 
 // CreateTable leaves the database with exactly one table meridian_fence. If there
 // is none, it creates one in the first permanent schema of search_path. If there is
-// one in any schema, it needs no privilege, and only adds a missing table comment if it may.
-// If there are several, it merges their marks into the one in public, or else the oldest, and
+// one in any schema, it changes nothing and needs no privilege. If there are
+// several, it merges their marks into the one in public, or else the oldest, and
 // drops the others. It keeps no unlogged or partitioned table, and fails if there is
 // no other. Concurrent calls are safe. database must not be in a transaction.
 func CreateTable(ctx context.Context, database Database) error {

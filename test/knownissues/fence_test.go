@@ -21,11 +21,18 @@ func TestFenceIgnoresTheTableOfARoleWithoutRights(t *testing.T) {
 	require.NoError(t, pgfence.CreateTable(ctx, connection))
 	require.NoError(t, pgfence.Advance(ctx, connection, "orders/book", 5))
 
-	_, err = connection.Exec(ctx, `SET ROLE analyst; CREATE TABLE meridian_fence (lock_name text PRIMARY KEY, token bigint);
-		GRANT ALL ON meridian_fence TO PUBLIC; GRANT USAGE ON SCHEMA analyst TO PUBLIC; SET ROLE holder`)
-	require.NoError(t, err)
-	if err = pgfence.Advance(ctx, connection, "orders/book", 6); err != nil {
-		require.ErrorContains(t, err, "analyst.meridian_fence")
+	isAccepted := true
+	for _, statement := range []string{
+		"INSERT INTO meridian_fence VALUES ('report', 1)",
+		"GRANT ALL ON meridian_fence TO PUBLIC; GRANT USAGE ON SCHEMA analyst TO PUBLIC",
+	} {
+		_, err = connection.Exec(ctx, `SET ROLE analyst; DROP TABLE IF EXISTS meridian_fence;
+			CREATE TABLE meridian_fence (lock_name text PRIMARY KEY, token bigint);`+statement+"; SET ROLE holder")
+		require.NoError(t, err)
+		if err = pgfence.Advance(ctx, connection, "orders/book", 6); err != nil {
+			require.ErrorContains(t, err, "analyst.meridian_fence")
+			isAccepted = false
+		}
 	}
-	expectFailure(t, err == nil, "the holder's write passes the fence")
+	expectFailure(t, isAccepted, "the holder's write passes the fence")
 }

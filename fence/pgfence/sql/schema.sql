@@ -13,9 +13,8 @@ BEGIN
 	SELECT * INTO tables, defect FROM (WITH candidate AS (
 		SELECT class.oid, relowner, relnamespace, nspname, format('%I.%I', nspname, relname) AS name,
 			relpersistence = 'u' AS is_unlogged, relkind = 'p' AS is_partitioned,
-			first_value(class.oid) OVER (ORDER BY description IS DISTINCT FROM 'Meridian fencing marks', class.oid) AS primary_table
+			first_value(class.oid) OVER (ORDER BY pg_catalog.pg_relation_size(class.oid) = 0, class.oid) AS primary_table
 		FROM pg_catalog.pg_class class JOIN pg_catalog.pg_namespace namespace ON namespace.oid = relnamespace
-			LEFT JOIN pg_catalog.pg_description ON objoid = class.oid AND classoid = class.tableoid AND objsubid = 0
 		WHERE relname = 'meridian_fence' AND relkind IN ('r', 'p') AND relpersistence <> 't'
 			AND (SELECT count(*) FROM pg_catalog.pg_attribute WHERE attrelid = class.oid AND attname IN ('lock_name', 'token')) = 2)
 	SELECT array_agg(name ORDER BY is_unlogged, is_partitioned, nspname <> 'public', oid), CASE
@@ -25,15 +24,17 @@ BEGIN
 			format('table %s is partitioned; replace it with an ordinary table that has its rows', min(name) FILTER (WHERE is_partitioned))
 		END
 	FROM candidate
-	WHERE (oid = primary_table OR has_any_column_privilege(relowner, primary_table, 'INSERT, UPDATE')
+	WHERE (is_partitioned OR pg_catalog.pg_relation_size(oid) > 0
+		OR oid = primary_table OR has_any_column_privilege(relowner, primary_table, 'INSERT, UPDATE')
 		OR has_schema_privilege(relnamespace, 'USAGE') AND has_any_column_privilege(oid, 'SELECT')
 			AND has_any_column_privilege(oid, 'INSERT') AND has_any_column_privilege(oid, 'UPDATE')) IS NOT FALSE) AS found_tables;
 	IF defect IS NOT NULL THEN
 		RAISE USING MESSAGE = defect;
 	END IF;
 	IF tables IS NULL THEN
-		tables := ARRAY[format('%I.meridian_fence', coalesce((SELECT name FROM unnest(current_schemas(false)) name WHERE name !~ '^pg_' LIMIT 1), 'public'))];
-		EXECUTE format('CREATE TABLE %s (lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))', tables[1]);
+		EXECUTE format('CREATE TABLE %I.meridian_fence (lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))',
+			coalesce((SELECT name FROM unnest(current_schemas(false)) name WHERE name !~ '^pg_' LIMIT 1), 'public'));
+		RETURN;
 	END IF;
 	FOREACH duplicate IN ARRAY tables[2:] LOOP
 		BEGIN
@@ -46,11 +47,4 @@ BEGIN
 				'to merge %s into %s, use a role that owns the first and can write the second: %s', duplicate, tables[1], SQLERRM);
 		END;
 	END LOOP;
-	BEGIN
-		IF obj_description(tables[1]::regclass, 'pg_class') IS NULL THEN
-			EXECUTE format('COMMENT ON TABLE %s IS %L', tables[1], 'Meridian fencing marks');
-		END IF;
-	EXCEPTION WHEN insufficient_privilege OR read_only_sql_transaction THEN
-		NULL; -- The table works without the comment.
-	END;
 END $$
