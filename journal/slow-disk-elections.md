@@ -21,5 +21,6 @@
 | 1.2 s | Gets SIGTERM | Not run | 5 to 13 s; kept in 3 of 4 runs |
 
 **Still open.** A new leader answers renewals only after three syncs in a row, and a split vote adds more. So a leader change with syncs above about 1 s can outlast a TTL of 10 s.
+Syncs above about half of the delegation duration end locks under writes without any other fault. No fix was tried; `TestLockSurvivesVerySlowSyncs` is the expected failure.
 
 **Tests.** `TestLeaderKeepsLeadingIfAllDisksAreSlow`, `TestElectionTimeGrowsLinearlyWithSyncLatency`, `TestHandoverWithSlowDisksTakesOneTerm`.

@@ -23,6 +23,10 @@ func TestRollingRestartDelaysNoOtherTakeover(t *testing.T) {
 	expectSimulatedFailure(t, simulation.TakeoverDuringRollingRestart)
 }
 
+func TestLockSurvivesVerySlowSyncs(t *testing.T) {
+	expectSimulatedFailure(t, simulation.VerySlowSyncs)
+}
+
 func TestBusyGatewayHidesDelaySpikes(t *testing.T) {
 	const gateway, path = "us-east-gateway-1", "eu-central/lock"
 	const pauseDuration, maxLatency = 30 * time.Millisecond, time.Second
