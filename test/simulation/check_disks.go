@@ -41,7 +41,7 @@ func (s *simulation) checkMajorityIsDurable(leader *role) {
 	s.countEvent("durability checks")
 	var voterCount, durableCount int
 	for _, member := range leader.member.Membership().Members {
-		if n := s.nodesByName[member.Node]; !member.Learner {
+		if n := s.resolveNode(leader.node, member.Node); !member.Learner {
 			voterCount++
 			if n.unrepairedCounts[leader.group.slot] > 0 || containsPosition(s.readDurableState(n, leader.group), leader.member.Applied()) {
 				durableCount++

@@ -1,6 +1,11 @@
 package simulation
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/global/delegation"
+)
 
 const (
 	maxWallClockError = 20 * 365 * 24 * time.Hour
@@ -55,9 +60,14 @@ func (s *simulation) setWallClocks() {
 	})
 }
 
-// repairWallClocks ends that fault only if the global log is recovering, since nothing else may need the time.
+// repairWallClocks ends that fault only where the runbook requires it: the global log is recovering,
+// and a voter is missing or has an implausible wall clock.
 func (s *simulation) repairWallClocks() {
-	if s.directory.GetRecovery() != nil {
+	lacksReading := func(n *node) bool {
+		wallTime := runStartTime.Add(s.now + s.wallTimeOffset + n.wallClockError)
+		return s.global.isMember(n) && (n.isDestroyed || !delegation.IsPlausibleWallClock(wallTime.UnixNano()))
+	}
+	if s.directory.GetRecovery() != nil && slices.ContainsFunc(s.global.nodes, lacksReading) {
 		for _, n := range s.nodes {
 			n.wallClockError = 0
 		}

@@ -110,13 +110,19 @@ func (s *simulation) drawLANDelay() time.Duration {
 	return s.random.drawDuration(s.lanDelay/4, s.lanDelay)
 }
 
+// resolveNode returns the machine that from reaches under name, or nil.
+func (s *simulation) resolveNode(from *node, name string) *node {
+	n := s.nodesByName[name]
+	if n != nil && n.predecessorPeers.contains(from) {
+		return n.predecessor
+	}
+	return n
+}
+
 func (s *simulation) sendEnvelope(from *node, envelope *peerpb.Envelope) {
-	to, kind := s.nodesByName[envelope.To], classifyEnvelope(envelope)
+	to, kind := s.resolveNode(from, envelope.To), classifyEnvelope(envelope)
 	if to == nil {
 		s.failCheck(checkNoFailure, "%s sent a message to the unknown node %q", from, envelope.To)
-	}
-	if to.predecessorPeers.contains(from) {
-		to = to.predecessor
 	}
 	s.addToFingerprint(uint64(s.now) ^ uint64(kind)<<40 ^ uint64(from.index)<<8 ^ uint64(to.index))
 	if s.encodesMessages {

@@ -27,7 +27,7 @@ var RandomOverload = Scenario{"random-overload", (*simulation).runRandomOverload
 var RandomElections = Scenario{"random-elections", (*simulation).runRandomElections}
 
 // Randomized lists the scenarios that draw their faults from the seed.
-var Randomized = []Scenario{Random, RandomRejoins, RandomMistakes, RandomRollbacks, RandomOutages, RandomOverload, RandomElections, RandomAgents, RandomPrefixWatches}
+var Randomized = []Scenario{Random, RandomRejoins, RandomMistakes, RandomRollbacks, RandomDuplicates, RandomOutages, RandomOverload, RandomElections, RandomAgents, RandomPrefixWatches}
 
 // Directed lists the scenarios for sequences of faults that Random rarely draws.
 var Directed = []Scenario{

@@ -39,6 +39,7 @@ func (s *simulation) replaceMachine(old *node, disk *vfs.Memory) *node {
 
 // startSecondMachine is replaceMachine with the hardware IDs that disk already has.
 func (s *simulation) startSecondMachine(old *node, disk *vfs.Memory) *node {
+	s.countEvent("second machines")
 	n := &node{Node: old.Node, simulation: s, config: old.config, index: len(s.nodes), groups: old.groups, disk: disk, predecessor: old}
 	n.clock = s.newClock(true, n.isRemoteAcceptor())
 	for _, g := range n.groups {

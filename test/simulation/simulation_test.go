@@ -71,6 +71,11 @@ func TestRandomRollbacks(t *testing.T) {
 	requireEvents(t, runSeeds(t, RandomRollbacks, 8), "rollbacks of a majority", "grants after a mistake")
 }
 
+func TestRandomDuplicates(t *testing.T) {
+	t.Parallel()
+	requireEvents(t, runSeeds(t, RandomDuplicates, 16), "second machines")
+}
+
 func TestRandomOutages(t *testing.T) {
 	t.Parallel()
 	requireEvents(t, runSeeds(t, RandomOutages, 12), obligationMachineDown, obligationSplit, obligationNoGlobalQuorum)
