@@ -10,10 +10,20 @@
 | In the simulator, one rolled-back disk ended the comparison of all groups, a forced release exempted its namespace, and any exit was excused during a restore | The exemptions cover only that group, that client, and the two errors that reject an incomplete restore | `TestExemptionsHideNoUnrelatedError` |
 | Tests were skipped in CI without privileges or git history | The first fail there. The installations from git create their own repository | |
 | A conformance test discarded a result | It must be a success or `UNAVAILABLE` | |
+| Tolerated faults hit only leaders, all at once, for 16 s | `--tolerated-faults` continues with random targets, starts and lengths until `--duration` | |
+| No random scenario ran a node twice, or restored a configuration file | `random-duplicates` does both. It found no violation in 400 seeds. The durability check had read the second machine's disk for a leader that uses the first, and now reads the latter | A build without `VERIFIED_STORES`: 2 of 32 seeds |
+| The simulated operator corrected the wall clocks in every global recovery | Only with a voter that is missing or has an implausible clock, as the runbook says | |
+| Without git history, the rehearsal's upgrade passed as a rolling restart | That step is reported as skipped | |
+| `TestNoisyNeighbor` raised its priority | Not in CI | |
+| A forced release had 440 ms to end a reservation | It has none | |
 
 **Unchanged.**
 
-- The random runs still accept losses at a deadline. With their 5 s leases and 1 s TTLs, nearly every fault explains one.
-- Without git history, the rehearsal cannot build the previous release. Its upgrade is then a rolling restart.
-- The rehearsal has three regions below four CPUs, `TestNoisyNeighbor` raises its priority, and a slow fault run is extended until it has its counts. None of these removes an assertion.
-- The datagram tests turn off the saturation meter. A saturated node still sends no copies.
+- The runs with 5 s leases still accept losses at a deadline. With TTLs from 1 s and three overlapping sequences of faults, nearly every loss has an explanation.
+- The rehearsal has three regions below four CPUs. [Five were tried](starved-link-emulator.md).
+- A fault run is extended until it has its counts. The faults and all checks continue meanwhile. A fixed time would fail whenever random faults happen to prevent one scenario.
+- The datagram tests turn off the saturation meter. What a saturated node costs is [an expected failure](slow-links-without-copies.md).
+- The HTTP API's tests fail if their servers get no CPU for 3 s. That rejection is the documented behavior, and a longer timeout would only loosen them.
+
+`TestInitWithoutBackupOutlastsTheOldCluster` once failed with "unexpected EOF". It then expected an answer to an HTTP call at a gateway that it killed. That assertion is now in a test whose gateway keeps running.
+The rest passes with outages of 5 and 25 s.

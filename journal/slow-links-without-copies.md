@@ -8,6 +8,7 @@ A review found that the datagram tests turn off the saturation meter, and that n
 | UDP blocked; stalls of 2 s and 3% loss on all of the owner's links | None of 50 locks was lost, and none of 180 tries failed. The slowest took 2.3 s |
 | UDP blocked; 2 s more round trip | No loss or failure |
 | UDP blocked; a step to 4.1 s more | No loss; 16 tries failed |
+| UDP open; 2 s more round trip and 3% loss | No loss or failure |
 | UDP blocked; 2 s more round trip **and** 3% loss | All 50 locks were lost after 43 s, and 69 tries failed |
 
 In the last row, each lost packet stalls the one TCP stream for 2.4 s, and a second loss for 4.8 s more. A few of those exceed a TTL of 10 s. The emulator models TCP's retransmission timeout, and no fast retransmit.

@@ -11,12 +11,16 @@ Independent model-run readings and tests left these unsettled. The runs used 4 c
 | A session exhausts its request IDs | [Reproduced and fixed](request-id-blocks.md) |
 | The duration falls below an elector's TTL | Reproduced, and a known issue. After its next loss it ends with a clear error. Without the change it leads again |
 | A restart with large logs outlasts the TTL | No lock was lost. A million small locks served after 0.9 s, 0.7 GB after 2.2 to 3.9 s, and three such groups after 6.6 s, with cached files. After a stop of 12 s, one marker on each node expired while the earlier groups loaded: a known issue. Opening groups concurrently was not tried |
-| Rollback seeds 1110023 and 2200060 | Both pass, but the recovery rules have changed, so that diagnoses nothing |
-| Redirects lose locks with little CPU | Seed 507 lost locks on 2 cores and passed on 4. On 2 cores with the servers at nice 10, it had one violation instead of 140. The emulated links share those cores. Open |
+| Rollback seeds 1110023 and 2200060 | [Diagnosed](mixed-image-seeds.md). Both causes are fixed |
+| Redirects lose locks with little CPU | [The servers starved the emulated links](starved-link-emulator.md) |
 | Recovery from a power failure exceeds 30 s with little CPU | Seed 506, with one machine per region attested, missed the bound once on 2 cores and **twice on 4**, where an earlier release passed. The global election ended 4 s after the attestation, and the 24.4 s wait follows; the rest is not diagnosed. Open |
-| A step to a long round trip fails requests or loses sessions | No failure or loss among 50 holders with 3% loss and round trips of 2 and 4.1 s, at a light load. Not run: TCP alone, and a busy node |
+| A step to a long round trip fails requests or loses sessions | None of 50 holders lost its lock at round trips of 2 s with 3% loss, or of 4.2 s. A step to 4.2 s failed 18 of 180 tries in one of two runs: until the first answer it equals a cut, which a gateway must report after 3 s. TCP alone and a busy node are [a known issue](slow-links-without-copies.md) |
 | A wrong wall clock blocks a recovery | With one of three voters an hour off, it took 27 s. With another missing too, it waited until 2 s after the correction, and `status` advised checking the clocks. Trusting the slow clock could repeat tokens. Not run: a second recovery within 20 s |
-
-Not run: a force-deleted pod; a corrupt snapshot in the global group; old voters behind flapping links; stalls with one cut link and node faults;
-lost grants, lost sessions and a gateway stall in overloaded benchmarks of earlier builds;
-moves that abort under spikes on all links; a missing takeover during another region's node faults; an unexplained exit of the agent.
+| A force-deleted pod keeps running | With the chart and an emulated kubelet, a new pod on the same volume exited at the directory's lock. One on a new volume joined, the old process reported the duplicate, and the lock kept its one holder |
+| The global leader sends a corrupt snapshot | It detected the flipped bit, and saved the snapshot again. The receiver then led with the right directory |
+| Old voters return behind flapping links, after a restore with a false `--destroyed` | Neither side granted in 4 runs. `status` reported the wait for the running nodes that the file omits |
+| One cut link and faults of single nodes stall requests | In 20 kills and pauses, none of 1,510 tries across the cut failed. The slowest took 1.3 s |
+| Moves abort under spikes on all links | 30 of 30 completed within 4.9 s, with stalls of 2 s and 3% loss. No lock was lost, and none of 1,007 tries failed |
+| A takeover is missing during another region's node faults | [Reproduced](rolling-restart-blocks-takeover.md), and a known issue |
+| The agent exits without a cause | It survived 949 killed or stopped clients, its own pauses, and faults of its gateways. SIGHUP ends it without a message, which may have been the cause |
+| Overloaded benchmarks of earlier builds lost grants or sessions, or stalled a gateway | At 5% of their scale on 2 cores, `election-set`, `renewals`, `follower-kill-one-core` and `mass-reconnect-one-core` lost nothing and failed no request. The slowest acquire took 1.6 s. The two losses were at load averages of 180 and 758, and remain undiagnosed. Not run: the full scale |

@@ -12,8 +12,12 @@ import (
 //
 // The test is not parallel, so it runs alone. If permitted, as for root on Linux, its clients
 // and the servers that it starts also get one common priority above that of other programs.
+// CI has no other load, so there the test keeps the default priority.
 func reserveMachine(t *testing.T) {
 	const raisedNiceness = -19
+	if os.Getenv("CI") == "true" {
+		return
+	}
 	if err := setNiceness(raisedNiceness); err != nil {
 		t.Log("other programs can delay this test's servers:", err)
 	}

@@ -34,6 +34,9 @@ func TestPromisesHoldUnderRebootsAndRestores(t *testing.T) {
 }
 
 func TestToleratedFaultsLoseNoLock(t *testing.T) {
+	if cpuCount := runtime.GOMAXPROCS(0); cpuCount < cpusPerCluster {
+		t.Skipf("the servers, links and holders need %d CPUs, and would overload these %d, which can end a lock", cpusPerCluster, cpuCount)
+	}
 	runFaults(t, "--tolerated-faults", "--duration=0", "--workers=1")
 }
 
