@@ -7,3 +7,9 @@ They now do until the release. If the successor is still preparing at that time,
 That costs one more handover, and also covers older clients.
 
 Tests: the second vector of `test/conformance/vectors/revoked_elections.yaml`, and `TestOperatorsSuccessorLeadsAfterAnEarlyRelease`.
+
+## A hung successor
+
+A model-run review of that fix asked what follows if the successor never prepares. The standby led, but still counted as the standby, so no other instance was prepared
+for its failure. The planner now adds a temporary standby (`TestRevocationInFavorOfAHungSuccessorLeavesAStandby`). The operator's choice stays
+until the next `move`, because a hung preparation cannot be distinguished from a long one.

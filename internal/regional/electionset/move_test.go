@@ -126,6 +126,21 @@ func TestOperatorsSuccessorLeadsAfterAnEarlyRelease(t *testing.T) {
 	require.Zero(t, f.countHandovers(), "handovers back to a successor whose term has ended")
 }
 
+func TestRevocationInFavorOfAHungSuccessorLeavesAStandby(t *testing.T) {
+	f, elections := startFleet(t, 3, 1)
+	queue := slices.Clone(f.queues[elections[0]])
+	successor := f.instances[slices.IndexFunc(f.instances, func(i *instance) bool { return !slices.Contains(queue, i) })]
+	successor.isNeverReady = true
+	move := &meridianv1.ElectionMove{Election: elections[0], Successor: successor.poll.Label, Revoke: true}
+	require.NoError(t, f.registry.MoveElection(f.now, f, &meridianv1.Request{Namespace: "orders", Name: "set", Token: f.tokens[elections[0]], ElectionMove: move}))
+	f.runFor(time.Second)
+	f.endCampaign(queue[0], elections[0])
+	f.runFor(settleTime)
+	require.Len(t, f.queues[elections[0]], 2, "the leader and its prepared standby")
+	require.True(t, f.isLeader(queue[1], elections[0]))
+	require.Zero(t, f.countHandovers())
+}
+
 func TestHolderLearnsOfARevocationOnlyWhenItIsDue(t *testing.T) {
 	f, elections := startFleet(t, 1, 1)
 	f.addInstances(1, elections)

@@ -148,11 +148,13 @@ func (p *pass) isStalled(m *member) bool { return m != nil && p.now.Sub(m.prepar
 func (p *pass) selectTemporaryStandby(e *election) (best *member) {
 	isEligible := func(m *member) bool { return m != e.target && m != e.standby && m != e.holder && e.isCandidate(m) }
 	current, isLeaderless := e.campaigners[2], !e.isHeld && p.isStalled(e.target)
+	// A standby that has won before a stalled target was prepared leaves e without one.
+	needsStandby := p.isStalled(e.standby) && (isLeaderless || e.standby.preparedCount == 0) || e.holder != nil && e.holder == e.standby && p.isStalled(e.target)
 	if isEligible(current) {
 		if current.preparedCount > 0 || !p.isStalled(current) || !p.hasBudget() {
 			return current
 		}
-	} else if !p.isStalled(e.standby) || !p.hasBudget() || !isLeaderless && e.standby.preparedCount > 0 {
+	} else if !needsStandby || !p.hasBudget() {
 		return nil
 	}
 	p.comparisonCount += len(p.unstalledMembers)
