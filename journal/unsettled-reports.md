@@ -13,7 +13,7 @@ Independent model-run readings and tests left these unsettled. The runs used 4 c
 | A restart with large logs outlasts the TTL | No lock was lost. A million small locks served after 0.9 s, 0.7 GB after 2.2 to 3.9 s, and three such groups after 6.6 s, with cached files. After a stop of 12 s, one marker on each node expired while the earlier groups loaded: a known issue. Opening groups concurrently was not tried |
 | Rollback seeds 1110023 and 2200060 | [Diagnosed](mixed-image-seeds.md). Both causes are fixed |
 | Redirects lose locks with little CPU | [The servers starved the emulated links](starved-link-emulator.md) |
-| Recovery from a power failure exceeds 30 s with little CPU | Seed 506, with one machine per region attested, missed the bound once on 2 cores and **twice on 4**, where an earlier release passed. The global election ended 4 s after the attestation, and the 24.4 s wait follows; the rest is not diagnosed. Open |
+| Recovery from a power failure exceeds 30 s with little CPU | CPU was not the cause. With seed 506, the voters' timeout for missing members, their election and two rounds of reports took 6.3 s after the attestation, and the 24.4 s wait followed. That timeout now includes the time before the attestation. The seed's two recoveries then took 28.7 and 29.3 s |
 | A step to a long round trip fails requests or loses sessions | None of 50 holders lost its lock at round trips of 2 s with 3% loss, or of 4.2 s. A step to 4.2 s failed 18 of 180 tries in one of two runs: until the first answer it equals a cut, which a gateway must report after 3 s. TCP alone and a busy node are [a known issue](slow-links-without-copies.md) |
 | A wrong wall clock blocks a recovery | With one of three voters an hour off, it took 27 s. With another missing too, it waited until 2 s after the correction, and `status` advised checking the clocks. Trusting the slow clock could repeat tokens. Not run: a second recovery within 20 s |
 | A force-deleted pod keeps running | With the chart and an emulated kubelet, a new pod on the same volume exited at the directory's lock. One on a new volume joined, the old process reported the duplicate, and the lock kept its one holder |
