@@ -11,9 +11,11 @@ if (($# < 2)); then
 fi
 namespace=$1 release=$2
 kubectl=(kubectl --namespace "$namespace" "${@:3}")
+# In a pod, --request-timeout makes kubectl ignore the service account.
+kubectl_with_timeout=("${kubectl[@]}" --request-timeout 3s)
+[[ -z ${KUBERNETES_SERVICE_HOST-} ]] || kubectl_with_timeout=(timeout 5 "${kubectl[@]}")
 server_selector="app.kubernetes.io/name=meridian,app.kubernetes.io/instance=$release,app.kubernetes.io/component=server"
 last_message=
-has_proxy=false
 
 print_progress() {
 	[[ $1 == "$last_message" ]] || echo "$1"
@@ -28,24 +30,30 @@ list_outdated_pods() {
 		sed 's/^ready=Unknown/ready=False/' | LC_ALL=C sort
 }
 
-# Fails unless every server answers now. The pod of a failed machine stays ready for about 50 s.
-# If no server has ever answered, the API server's proxy is unusable, and readiness alone decides.
+# Fails, and prints the cause, unless the server of each pod named in $1 answers now.
 probe_servers() {
-	local names name error failure=
-	names=$("${kubectl[@]}" get pods --selector "$server_selector" --output 'jsonpath={.items[*].metadata.name}') || return
-	for name in $names; do
-		if error=$("${kubectl[@]}" get --request-timeout 3s --raw "/api/v1/namespaces/$namespace/pods/$name:7403/proxy/healthz" 2>&1); then
-			has_proxy=true
-		else
-			failure="$name does not answer: $error"
+	local name error
+	for name in $1; do
+		if ! error=$("${kubectl_with_timeout[@]}" get --raw "/api/v1/namespaces/$namespace/pods/$name:7403/proxy/healthz" 2>&1); then
+			echo "$name does not answer on port 7403 through the API server's pods/proxy: ${error:-timeout}"
+			return 1
 		fi
 	done
-	if ! $has_proxy; then
-		echo "warning: no server answers through the API server, so a recent machine failure is not detected; $failure" >&2
-	elif [[ -n $failure ]]; then
-		print_progress "waiting: $failure"
-		return 1
-	fi
+}
+
+# The pod of a failed machine stays ready for about 50 s, and the disruption budget counts it.
+probe_ready_servers() {
+	local names
+	names=$("${kubectl[@]}" get pods --selector "$server_selector" \
+		--output 'jsonpath={range .items[*]}{.status.conditions[?(@.type=="Ready")].status} {.metadata.name}{"\n"}{end}' | sed -n 's/^True //p') &&
+		probe_servers "$names"
+}
+
+# Fails unless revision $1 has pods, and all of their servers answer.
+probe_revision() {
+	local names
+	names=$("${kubectl[@]}" get pods --selector "$server_selector,controller-revision-hash=$1" --output 'jsonpath={.items[*].metadata.name}') &&
+		[[ -n $names ]] && probe_servers "$names" >/dev/null
 }
 
 # Evicts the pod with name $1 and UID $2.
@@ -65,10 +73,16 @@ while true; do
 		--output 'jsonpath={.metadata.generation},{.status.observedGeneration},{.spec.replicas},{.status.availableReplicas},{.status.updateRevision}')
 	IFS=, read -r generation observed_generation replica_count available_count revision <<<"$state"
 	outdated_pods=$(list_outdated_pods "$revision")
-	# A server that keeps exiting is already down, but the budget rejects its eviction if another is too.
-	read -r readiness pod uid pod_state <<<"$(grep ' CrashLoopBackOff,$' <<<"$outdated_pods" || echo "$outdated_pods")"
+	read -r readiness pod uid _ <<<"$outdated_pods"
 	remove_pod=evict_pod
-	[[ $pod_state != CrashLoopBackOff, ]] || remove_pod=delete_pod
+	# The budget rejects the eviction of a server that keeps exiting if another is down. That server may
+	# recover, so it is deleted only for a revision that is known to start, or if every server keeps exiting.
+	if crashing_pods=$(grep ' CrashLoopBackOff,$' <<<"$outdated_pods"); then
+		if (($(wc -l <<<"$crashing_pods") == replica_count)) || probe_revision "$revision"; then
+			read -r readiness pod uid _ <<<"$crashing_pods"
+			remove_pod=delete_pod
+		fi
+	fi
 
 	if [[ $generation != "$observed_generation" ]]; then
 		print_progress "waiting for the StatefulSet controller"
@@ -77,8 +91,8 @@ while true; do
 	elif [[ -z $pod ]]; then
 		echo "all $replica_count servers are up to date"
 		exit
-	elif [[ $readiness == ready=True ]] && ! probe_servers; then
-		: # probe_servers has printed the cause.
+	elif [[ $remove_pod == evict_pod ]] && ! error=$(probe_ready_servers 2>&1); then
+		print_progress "waiting: $error"
 	elif error=$("$remove_pod" "$pod" "$uid" 2>&1); then
 		print_progress "evicted $pod"
 	elif [[ $error =~ \((TooManyRequests|Conflict|NotFound)\) ]]; then

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -45,11 +46,13 @@ const machineCount, zoneCount = 9, 3
 type controlPlane struct {
 	t         *testing.T
 	directory string
+	// unreachableAddresses has a key for each pod's "IP:port" that does not answer the API server.
+	unreachableAddresses sync.Map
 }
 
 func startControlPlane(t *testing.T) *controlPlane {
 	requirePrograms(t, "etcd", "kube-apiserver", "kube-controller-manager", "kube-scheduler", "kubectl", "helm")
-	c := &controlPlane{t, t.TempDir()}
+	c := &controlPlane{t: t, directory: t.TempDir()}
 	address, etcdURL, token := allocateAddress(t), "http://"+allocateAddress(t), rand.Text()
 	host, port, _ := net.SplitHostPort(address)
 	writeFile(t, filepath.Join(c.directory, "kubeconfig"), fmt.Sprintf(kubeconfigFormat, address, token))
@@ -63,6 +66,7 @@ func startControlPlane(t *testing.T) *controlPlane {
 		"--service-account-issuer=test", "--service-account-key-file=ca.crt", "--service-account-signing-key-file=ca.key",
 		"--disable-admission-plugins=ServiceAccount,TaintNodesByCondition")
 	serverCommand.Dir = c.directory
+	serverCommand.Env = append(serverCommand.Env, "HTTP_PROXY="+c.startPodNetwork(), "NO_PROXY=localhost")
 	startProcess(t, serverCommand).waitUntil(t, func(t *assert.CollectT) {
 		require.NoError(t, c.newCommand("kubectl get --raw /readyz").Run())
 	})

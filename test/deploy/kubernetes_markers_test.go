@@ -39,6 +39,19 @@ func TestHelmUpgradeKeepsTheMarkerDirectory(t *testing.T) {
 	r.checkLockSurvivesNewPods()
 }
 
+func TestHelmExplicitMarkerPathNeedsNoAccessToTheNamespace(t *testing.T) {
+	t.Parallel()
+	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
+	r.prepareFiles()
+	r.allowHostPaths()
+	r.grantToDeployer("*", "secrets,configmaps,services,persistentvolumeclaims,pods,statefulsets,daemonsets,jobs,poddisruptionbudgets")
+	r.runCommand(installCommand + " --kube-as-user deployer --set initialize=,markerHostPath=/dev/shm")
+	r.waitForPods("component=server", serverCount)
+	r.runCommand(upgradeCommand + "--kube-as-user deployer")
+	r.runCommand(upgradeCommand + "--kube-as-user deployer --set markerHostPath=")
+	r.requireRejection(`cannot get resource "namespaces"`, upgradeCommand+"--kube-as-user deployer --set markerHostPath=auto")
+}
+
 func (r *release) checkLockSurvivesNewPods() {
 	t := r.t
 	r.bindVolumesToMachines()

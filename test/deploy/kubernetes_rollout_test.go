@@ -1,8 +1,8 @@
 package deploy
 
 import (
+	"crypto/rand"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -11,14 +11,19 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/testutil/skiptest"
 )
 
 // controllerDelay is longer than a controller or rollout.sh takes to act on a change.
 const controllerDelay = 3 * time.Second
 
-// formatReadiness returns a pod's status, whose Ready condition has had value for longer than minReadySeconds.
-func formatReadiness(value string) string {
-	return fmt.Sprintf(`{"phase":"Running","conditions":[{"type":"Ready","status":%q,"lastTransitionTime":"2020-01-01T00:00:00Z"}]}`, value)
+const crashLoopStatus = `{"containerStatuses":[{"name":"server","state":{"waiting":{"reason":"CrashLoopBackOff"}}}]}`
+
+// setReadiness gives server the address 192.0.2.ORDINAL, and a Ready condition that has had value for longer than minReadySeconds.
+func (r *release) setReadiness(server pod, value string) {
+	const statusFormat = `{"phase":"Running","podIP":"192.0.2.%s","conditions":[{"type":"Ready","status":%q,"lastTransitionTime":"2020-01-01T00:00:00Z"}]}`
+	r.setPodStatus(server, fmt.Sprintf(statusFormat, strings.TrimPrefix(server.Metadata.Name, "us-east-"), value))
 }
 
 func TestHelmRolloutStopsNoServerWhileAnotherIsDown(t *testing.T) {
@@ -28,9 +33,9 @@ func TestHelmRolloutStopsNoServerWhileAnotherIsDown(t *testing.T) {
 	r.installWithRollingUpdates()
 	r.pods = r.waitForPods("component=server", serverCount)
 	for _, server := range r.pods[1:] {
-		r.setPodStatus(server, formatReadiness("True"))
+		r.setReadiness(server, "True")
 	}
-	r.setPodStatus(r.pods[0], formatReadiness("False"))
+	r.setReadiness(r.pods[0], "False")
 
 	r.runCommand(upgradeCommand + "--set image=meridian:next")
 	r.requireTerminatingPods()
@@ -40,10 +45,10 @@ func TestHelmRolloutStopsNoServerWhileAnotherIsDown(t *testing.T) {
 
 	// The first server fails again while the second is being replaced.
 	r.waitForTerminatingPods("us-east-2")
-	r.setPodStatus(r.pods[0], formatReadiness("False"))
+	r.setReadiness(r.pods[0], "False")
 	r.replacePod(1)
 	r.requireTerminatingPods()
-	r.setPodStatus(r.pods[0], formatReadiness("True"))
+	r.setReadiness(r.pods[0], "True")
 	for index := 2; index < serverCount; index++ {
 		r.waitForTerminatingPods(r.pods[index].Metadata.Name)
 		r.replacePod(index)
@@ -59,23 +64,28 @@ func TestHelmRolloutStopsNoServerWhileAnotherIsDown(t *testing.T) {
 	r.checkNodeAdditionKeepsTemplate()
 }
 
-// mockPodProxy replaces the API server's proxy, which rejects loopback addresses. A pod answers unless the file NAME.down exists.
-const mockPodProxy = `kubectl() { if [[ $* =~ /pods/(.*):7403/proxy/healthz ]]; then [[ ! -e ${BASH_REMATCH[1]}.down ]]; else command kubectl "$@"; fi; }`
-
 // The pod of a failed machine stays ready until the node lifecycle controller's grace period ends.
 func TestHelmRolloutWaitsForAFailedMachineWhosePodIsReady(t *testing.T) {
 	t.Parallel()
 	r := createOutdatedPods(t, "True")
-	failurePath := filepath.Join(r.directory, "us-east-3.down")
-	writeFile(t, failurePath, "")
-	writeFile(t, filepath.Join(r.directory, "proxy.sh"), mockPodProxy)
-	rollout := r.newCommand("bash rollout.sh meridian us-east")
-	rollout.Env = append(rollout.Env, "BASH_ENV=proxy.sh")
-	startProcess(t, rollout)
+	r.unreachableAddresses.Store("192.0.2.3:7403", true)
+	r.grantToDeployer("get,list,create", "statefulsets,pods,pods/eviction")
+	waitUntil(t, func(t *assert.CollectT) { require.NoError(t, r.newCommand("kubectl get pods --as deployer").Run()) })
+	rollout := startProcess(t, r.newCommand("bash rollout.sh meridian us-east --as deployer"))
+	requireNoEviction := func(expectedMessage string) {
+		rollout.waitUntil(t, func(t *assert.CollectT) { require.Regexp(t, expectedMessage+"|evicted", readFile(t, rollout.logPath)) })
+		r.requireTerminatingPods()
+	}
+	requireNoEviction("us-east-1 does not answer.*Forbidden")
+	r.grantToDeployer("get", "pods/proxy")
+	requireNoEviction("us-east-3 does not answer")
 
+	// An unready server can still vote, and the disruption budget allows its eviction.
+	r.setReadiness(r.pods[1], "False")
+	time.Sleep(controllerDelay) // The current probe times out.
 	r.requireTerminatingPods()
-	require.NoError(t, os.Remove(failurePath))
-	r.waitForTerminatingPods("us-east-1")
+	r.unreachableAddresses.Clear()
+	r.waitForTerminatingPods("us-east-2")
 }
 
 // The disruption budget allows no eviction of these pods. The others run, without a leader.
@@ -83,10 +93,56 @@ func TestHelmRolloutReplacesSeveralPodsThatCannotStart(t *testing.T) {
 	t.Parallel()
 	r := createOutdatedPods(t, "False")
 	for _, server := range r.pods[2:] {
-		r.setPodStatus(server, `{"containerStatuses":[{"name":"server","state":{"waiting":{"reason":"CrashLoopBackOff"}}}]}`)
+		r.setPodStatus(server, crashLoopStatus)
 	}
 	startProcess(t, r.newCommand("bash rollout.sh meridian us-east"))
+	r.requireTerminatingPods() // No pod has the new revision.
+
+	r.unreachableAddresses.Store("192.0.2.1:7403", true)
+	r.runCommand("kubectl delete pod --force us-east-1")
+	r.setReadiness(r.waitForPods("component=server", serverCount)[0], "False")
+	time.Sleep(controllerDelay) // The first probe times out.
+	r.requireTerminatingPods()
+	r.unreachableAddresses.Clear()
 	r.requireTerminatingPods("us-east-3", "us-east-4", "us-east-5")
+}
+
+func TestHelmRolloutReplacesOnePodIfNoneCanStart(t *testing.T) {
+	t.Parallel()
+	r := createOutdatedPods(t, "False")
+	for _, server := range r.pods {
+		r.setPodStatus(server, crashLoopStatus)
+	}
+	startProcess(t, r.newCommand("bash rollout.sh meridian us-east"))
+	r.requireTerminatingPods("us-east-1")
+}
+
+func TestHelmRolloutRunsInAPodWithAServiceAccount(t *testing.T) {
+	t.Parallel()
+	if err := newCommand(t, nil, "unshare", "--mount", "true").Run(); err != nil {
+		skiptest.SkipUnlessCI(t, "mounting a service account needs a mount namespace")
+	}
+	r := createOutdatedPods(t, "True")
+	rollout := newCommand(t, nil, "unshare", "--mount", "bash", "-ec", `
+		mount -t tmpfs tmpfs /var/run
+		account=/var/run/secrets/kubernetes.io/serviceaccount
+		install -D apiserver.crt $account/ca.crt
+		printf %s "$(cut -d, -f1 tokens)" >$account/token
+		[[ $(<kubeconfig) =~ https://([0-9.]+):([0-9]+) ]]
+		export KUBERNETES_SERVICE_HOST=${BASH_REMATCH[1]} KUBERNETES_SERVICE_PORT=${BASH_REMATCH[2]}
+		exec bash rollout.sh meridian us-east`)
+	// Without the service account, kubectl falls back to KUBERNETES_MASTER.
+	rollout.Dir, rollout.Env = r.directory, r.newCommand("kubectl").Env
+	rollout.Env = append(rollout.Env, "KUBERNETES_MASTER=http://"+allocateAddress(t))
+	startProcess(t, rollout)
+	r.waitForTerminatingPods("us-east-1")
+}
+
+// grantToDeployer binds a new role to the user "deployer". verbs and resources are comma-separated.
+func (r *release) grantToDeployer(verbs, resources string) {
+	role := strings.ToLower(rand.Text())
+	r.runCommand(fmt.Sprintf("kubectl create role %s --verb %s --resource %s", role, verbs, resources))
+	r.runCommand(fmt.Sprintf("kubectl create rolebinding %[1]s --role %[1]s --user deployer", role))
 }
 
 func createOutdatedPods(t *testing.T, readiness string) *release {
@@ -95,7 +151,7 @@ func createOutdatedPods(t *testing.T, readiness string) *release {
 	r.runCommand(installCommand + " --set initialize=")
 	r.pods = r.waitForPods("component=server", serverCount)
 	for _, server := range r.pods {
-		r.setPodStatus(server, formatReadiness(readiness))
+		r.setReadiness(server, readiness)
 	}
 	r.runCommand(upgradeCommand + "--set image=meridian:next")
 	return r
@@ -129,7 +185,7 @@ func (r *release) checkNodeAdditionKeepsTemplate() {
 func (r *release) replacePod(index int) {
 	r.runCommand("kubectl delete pod --force " + r.pods[index].Metadata.Name)
 	r.pods = r.waitForPods("component=server", serverCount)
-	r.setPodStatus(r.pods[index], formatReadiness("True"))
+	r.setReadiness(r.pods[index], "True")
 }
 
 func (r *release) listTerminatingPods(t require.TestingT) (names []string) {

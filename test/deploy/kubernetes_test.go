@@ -102,7 +102,6 @@ func (r *release) prepareFiles() {
 
 func (r *release) checkInvalidValues() {
 	r.requireRejection("replicas", installCommand+" --set replicas=3")
-	r.requireRejection(`forbids markerHostPath ("/dev/shm")`, installCommand+",markerHostPath=/dev/shm")
 	for _, test := range []struct{ oldText, newText, expectedMessage string }{
 		{`"us-east-2"`, `"us-east-9"`, `config has no node "us-east-2"`},
 		{"/var/lib/meridian", "/data", `data_directory ("/data") of node "us-east-1" must be "/var/lib/meridian"`},
@@ -161,7 +160,7 @@ func (r *release) waitUntilReady(index int) {
 			require.Equal(t, http.StatusOK, status, body)
 		})
 	}
-	r.setPodStatus(r.pods[index], formatReadiness("True"))
+	r.setReadiness(r.pods[index], "True")
 }
 
 func (r *release) checkPlacement() {

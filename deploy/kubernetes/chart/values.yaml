@@ -38,7 +38,7 @@ serviceAnnotations: {}
 
 # A directory in the host's memory that every user may write to. With "", there is none, and recreating
 # a majority of the pods at once loses the region's locks. auto is /dev/shm, or "" if the namespace's
-# Pod Security label forbids host paths.
+# Pod Security label forbids host paths. auto needs the right to get the namespace.
 markerHostPath: auto
 
 # One DaemonSet of host agents for each client identity:

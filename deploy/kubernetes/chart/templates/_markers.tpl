@@ -1,12 +1,9 @@
-{{/* The host path for the markers, or "" for an emptyDir. */}}
+{{/* The host path for the markers, or "" for an emptyDir. Only auto needs the right to get the namespace. */}}
 {{- define "meridian.markerHostPath" -}}
-{{- with .Values.markerHostPath -}}
-  {{- $standard := lookup "v1" "Namespace" "" $.Release.Namespace | dig "metadata" "labels" "pod-security.kubernetes.io/enforce" "privileged" -}}
-  {{- if eq $standard "privileged" -}}
-    {{- eq . "auto" | ternary "/dev/shm" . -}}
-  {{- else if ne . "auto" -}}
-    {{- fail (printf "namespace %s enforces the %s Pod Security Standard, which forbids markerHostPath (%q). Allow host paths, or pass --set markerHostPath= and accept that recreating a majority of the pods at once loses the region's locks" $.Release.Namespace $standard .) -}}
-  {{- end -}}
+{{- if ne .Values.markerHostPath "auto" -}}
+  {{- .Values.markerHostPath | default "" -}}
+{{- else if lookup "v1" "Namespace" "" .Release.Namespace | dig "metadata" "labels" "pod-security.kubernetes.io/enforce" "privileged" | eq "privileged" -}}
+  /dev/shm
 {{- end -}}
 {{- end }}
 
