@@ -1,8 +1,7 @@
-"""After a loss, the workers of an asyncio campaign stop, wherever the cancellation reaches the campaign."""
+"""After a loss, an asyncio campaign stops and finishes its cleanup, and the elector cancels no other task."""
 
 import asyncio
 import contextlib
-import contextvars
 import time
 from typing import Any
 
@@ -21,12 +20,15 @@ async def wait_forever():
 
 async def discard_first_cancellation():
     """Behaves like aiohttp when a cancellation coincides with its timeout."""
-    with contextlib.suppress(asyncio.CancelledError):
-        await wait_forever()
-    task = asyncio.current_task()
-    assert task
-    task.uncancel()
-    await wait_forever()
+    for is_retry in (False, True):
+        try:
+            await wait_forever()
+        except asyncio.CancelledError:
+            if is_retry:
+                raise
+            task = asyncio.current_task()
+            assert task
+            task.uncancel()
 
 
 class Term:
@@ -35,8 +37,7 @@ class Term:
     def __init__(self, campaign, leadership):
         self.campaign, self.leadership = campaign, leadership
         self.task: Any = asyncio.current_task()
-        # Like a thread, this worker stops only if the cleanup finishes.
-        self.worker = asyncio.create_task(wait_forever(), context=contextvars.Context())
+        self.worker = asyncio.create_task(wait_forever())
         self.other_task = asyncio.create_task(wait_forever())
 
     async def stop_worker(self, delay):
@@ -44,35 +45,26 @@ class Term:
         self.worker.cancel()
 
     async def lead_with_handover_cleanup(self):
-        self.worker = self.other_task
         try:
             await wait_forever()
         finally:
-            await self.stop_worker(2 * TIMEOUT)
-
-    async def lead_with_cleanup_after_an_error(self):
-        self.worker = self.other_task
-        try:
-            raise OSError
-        finally:
-            await self.stop_worker(2 * TIMEOUT)
+            await asyncio.sleep(1)  # The term is lost meanwhile.
+            await self.stop_worker(2.5)
 
     async def lead_with_cleanup_outside_a_handler(self):
-        self.worker = self.other_task
         with contextlib.suppress(asyncio.CancelledError):
             await wait_forever()
-        await self.stop_worker(2 * TIMEOUT)
+        await self.stop_worker(2.5)
 
-    async def lead_while_valid(self):
-        self.worker = self.other_task
-        while self.leadership.is_valid():  # noqa: ASYNC110
-            await asyncio.sleep(0)
-        await self.stop_worker(2 * TIMEOUT)
+    async def lead_with_cleanup_in_a_child(self):
+        await asyncio.gather(self.lead_with_cleanup_outside_a_handler())
 
     async def lead_until_stop_cause(self):
-        while not self.campaign.stop_cause:  # noqa: ASYNC110
-            await asyncio.sleep(0)
-        await self.stop_worker(0.05)
+        try:
+            while not self.campaign.stop_cause:  # noqa: ASYNC110
+                await asyncio.sleep(0)
+        finally:
+            await self.stop_worker(2.5)
 
     async def lead_with_cleanup_under_anext(self):
         async def read_orders():
@@ -100,19 +92,9 @@ class Term:
         finally:
             self.worker.cancel()
 
-    async def lead_with_a_discarding_worker(self):
-        self.worker = asyncio.create_task(discard_first_cancellation())
-        try:
-            await wait_forever()
-        finally:
-            self.worker.cancel()
-            await asyncio.wait([self.worker])
-
-    async def lead_with_short_cleanup(self):
-        try:
-            await wait_forever()
-        finally:
-            await self.stop_worker(0)
+    async def lead_with_a_discarding_child(self):
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.lead_in_an_error_handler())
 
 
 ELECTIONS = [name for name in vars(Term) if name.startswith("lead_")]
@@ -148,9 +130,5 @@ def outcomes(server):
 
 
 @pytest.mark.parametrize("election", ELECTIONS)
-def test_callback_and_worker_stop(outcomes, election):
-    assert outcomes[election][:2] == [True, True]
-
-
-def test_other_tasks_of_a_callback_that_returns_on_time_continue(outcomes):
-    assert outcomes["lead_with_short_cleanup"] == [True, True, False]
+def test_callback_and_worker_stop_and_other_tasks_continue(outcomes, election):
+    assert outcomes[election] == [True, True, False]

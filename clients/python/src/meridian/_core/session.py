@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Iterable, Sequence
-from contextvars import Context
 from dataclasses import replace
 from typing import Self
 
@@ -92,7 +91,7 @@ class Session:
                 for dependent in list(namespace_session.dependents):
                     dependent.handle_session_close(cause)
             self._closure = self._client.channel.loop.create_task(
-                wait_for_all(_close_namespace_session(each, cause) for each in namespace_sessions), context=Context()
+                wait_for_all(_close_namespace_session(each, cause) for each in namespace_sessions)
             )
         return self._closure
 

@@ -7,13 +7,8 @@ from typing import Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
-from meridian._elector.cancellation import (
-    cancel_task,
-    is_awaiting_task_group,
-    is_handling_exception,
-    list_canceled_tasks,
-)
-from meridian._elector.lost_term import LostTerm
+from meridian._elector.cancellation import cancel_task, read_await_stacks
+from meridian._elector.lost_term import repeat_discarded_cancellations
 from meridian._fork import ForkDetector, create_fork_error
 from meridian._log import log_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
@@ -37,12 +32,9 @@ class CampaignState:
         self.revocation_deadline: asyncio.Future[None] | None = None
         """Completes at the last deadline of a revoked grant."""
         self.callback_task: asyncio.Task[None] | None = None
-        self.key = object()
-        """The value of current_campaign in the campaign's tasks."""
-        self.has_read_stop_cause = self.has_read_expiry = False
-        """Whether the callback's task has seen the end of the term. The clock can show it before the cancellation."""
         self._owner, self._cleanup_timeout = owner, cleanup_timeout
         self._acquisition: asyncio.Task[None] | None = None
+        self._is_lost = False
         self._fork_detector = ForkDetector()
 
     def read_stop_cause(self) -> MeridianError | None:
@@ -56,7 +48,7 @@ class CampaignState:
 
     def is_called_by_callback(self) -> bool:
         with contextlib.suppress(RuntimeError):  # The caller's thread has no event loop.
-            return asyncio.current_task() is self.callback_task
+            return asyncio.current_task() is self.callback_task and not self._fork_detector.is_in_child
         return False
 
     async def wait_for_grant(self) -> Grant:
@@ -84,7 +76,7 @@ class CampaignState:
             self.revocation_deadline = loop.create_future()
             self.revocation_deadline.add_done_callback(lambda _: self._start_release())
             loop.call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.revocation_deadline.set_result, None)
-            self._stop_lost_term(_create_revocation_error())
+            self.stop_lost_term(_create_revocation_error())
 
     def release_grant(self) -> None:
         if not self.is_revoked:
@@ -105,32 +97,19 @@ class CampaignState:
 
     def _handle_grant_end(self, cause: MeridianError) -> None:
         if not self.is_revoked:
-            self._stop_lost_term(cause)
+            self.stop_lost_term(cause)
         self._owner.report_change()
 
-    def _stop_lost_term(self, cause: MeridianError) -> None:
+    def stop_lost_term(self, cause: MeridianError) -> None:
         def log_timeout() -> None:
             log_error("The lost campaign for election %r has exceeded shutdown_timeout", self.election, error=cause)
 
         task = self.callback_task
-        if not task or task.done():
-            self.request_stop(cause)
-            return
-        may_abort_cleanup = False
-        if not self.stop_cause and self.has_read_stop_cause and not is_awaiting_task_group(task):
-            self.stop_cause = cause  # The callback is already stopping.
-        elif not self.stop_cause:
-            may_abort_cleanup = self.has_read_expiry or is_handling_exception(task)
-            self.request_stop(cause)
-        elif not isinstance(self.stop_cause, LockLostError):  # The cleanup of a handover may act as the leader.
-            may_abort_cleanup = True
-            for target in {task, *list_canceled_tasks(task)}:
-                cancel_task(target)
-        lost_term = LostTerm(self.key, task, self._cleanup_timeout, log_timeout)
-        if may_abort_cleanup:
-            lost_term.cancel_workers()
-        else:
-            lost_term.wait_for_callback()
+        canceled_stacks = read_await_stacks(task) if task and not self.stop_cause else {}
+        self.request_stop(cause)
+        if task and not task.done() and not self._is_lost:
+            self._is_lost = True
+            repeat_discarded_cancellations(task, canceled_stacks, self._cleanup_timeout, log_timeout)
 
 
 class Leadership:
@@ -149,8 +128,6 @@ class Leadership:
     def get_remaining(self) -> float:
         """Returns the seconds that the term lasts if no further renewal succeeds, or 0 if it has ended."""
         remaining = self._grant.get_remaining()  # In this order, no renewal after a revocation can count.
-        if remaining == 0 and self._state.is_called_by_callback():
-            self._state.has_read_expiry = True
         return 0.0 if self._state.is_revoked else remaining
 
     async def proclaim(self, value: str | bytes) -> None:
@@ -175,10 +152,12 @@ class Campaign:
         """Why the callback must return, once it must: HandoverError, LockLostError, or the elector's end.
 
         It reads the clock, so the result is correct even if the event loop is blocked. Any thread may read it.
+        If the callback's own task is the first to find a loss, that one read cancels the task and returns None.
         """
         cause = self._state.read_stop_cause()
-        if cause and self._state.is_called_by_callback():
-            self._state.has_read_stop_cause = True
+        if cause and not self._state.stop_cause and self._state.is_called_by_callback():
+            self._state.stop_lost_term(cause)
+            return None  # Otherwise the task would start its cleanup, and the cancellation would abort that.
         return cause
 
     async def wait_for_leadership(self) -> Leadership:

@@ -1,7 +1,7 @@
 """Canceling a task that may discard a cancellation, without aborting its cleanup.
 
 In Python 3.11, asyncio.wait_for discards a cancellation if its inner future is done; cancel_task repeats that one at
-once. LostTerm covers any other cause. asyncio has no public interface for the tasks that a task awaits.
+once. lost_term.py covers any other cause. asyncio has no public interface for the tasks that a task awaits.
 """
 
 import asyncio
@@ -9,7 +9,7 @@ import gc
 import inspect
 import sys
 from collections.abc import Iterator
-from types import AsyncGeneratorType, CoroutineType, GeneratorType
+from types import AsyncGeneratorType, CodeType, CoroutineType, GeneratorType
 from typing import Any
 from weakref import WeakSet
 
@@ -17,6 +17,9 @@ from meridian.errors import MeridianError
 
 CAN_DISCARD_CANCELLATIONS = sys.version_info < (3, 12)
 FRAME_OWNER_TYPES = (CoroutineType, AsyncGeneratorType, GeneratorType)
+
+AwaitStack = list[tuple[CodeType, int]]
+"""The code and the instruction offset of each coroutine in which a task is suspended."""
 
 _followed_tasks: WeakSet[asyncio.Task[Any]] = WeakSet()
 _tasks_with_scheduled_check: WeakSet[asyncio.Task[Any]] = WeakSet()
@@ -37,13 +40,13 @@ def is_cleaning_up(root: asyncio.Task[Any]) -> bool:
     )
 
 
-def is_handling_exception(root: asyncio.Task[Any]) -> bool:
-    """Like is_cleaning_up, for any exception."""
-    return any(isinstance(referents[-1], BaseException) for referents in _list_frame_referents(root))
+def read_await_stack(task: asyncio.Task[Any]) -> AwaitStack:
+    frames = (getattr(each, "cr_frame", None) or getattr(each, "ag_frame", None) for each in _list_awaitables(task))
+    return [(frame.f_code, frame.f_lasti) for frame in frames if frame]
 
 
-def is_awaiting_task_group(task: asyncio.Task[Any]) -> bool:
-    return _read_local(task, asyncio.TaskGroup.__aexit__, "self") is not None
+def read_await_stacks(root: asyncio.Task[Any]) -> dict[asyncio.Task[Any], AwaitStack]:
+    return {task: stack for task in _list_task_tree(root) if (stack := read_await_stack(task))}
 
 
 def list_canceled_tasks(root: asyncio.Task[Any]) -> set[asyncio.Task[Any]]:
@@ -80,11 +83,7 @@ def _list_awaited_futures(task: asyncio.Task[Any]) -> list[object]:
 def _list_frame_referents(root: asyncio.Task[Any]) -> Iterator[list[object]]:
     """In CPython, the last referent of a coroutine or generator is the exception that it is handling, if any."""
     for task in _list_task_tree(root):
-        awaitable: object = task.get_coro()
-        while awaitable is not None:
-            if type(awaitable) in FRAME_OWNER_TYPES:
-                yield gc.get_referents(awaitable)
-            awaitable = _get_awaited(awaitable)
+        yield from (gc.get_referents(each) for each in _list_awaitables(task) if type(each) in FRAME_OWNER_TYPES)
 
 
 def _track_cancellation(future: object) -> None:
@@ -137,12 +136,17 @@ def _is_unstarted(task: asyncio.Task[Any]) -> bool:
 
 def _read_local(task: asyncio.Task[Any], function: Any, name: str) -> Any:
     """Returns a local variable of the call of function in which task is suspended, or None."""
-    awaitable: object = task.get_coro()
-    while awaitable is not None:
+    for awaitable in _list_awaitables(task):
         if isinstance(awaitable, CoroutineType) and awaitable.cr_code is function.__code__ and awaitable.cr_frame:
             return awaitable.cr_frame.f_locals.get(name) if awaitable.cr_suspended else None
-        awaitable = _get_awaited(awaitable)
     return None
+
+
+def _list_awaitables(task: asyncio.Task[Any]) -> Iterator[object]:
+    awaitable: object = task.get_coro()
+    while awaitable is not None:
+        yield awaitable
+        awaitable = _get_awaited(awaitable)
 
 
 def _get_awaited(awaitable: object) -> object:

@@ -10,7 +10,6 @@ from meridian._core.grant import Grant
 from meridian._core.session import ClientState, Session
 from meridian._elector.campaign import Campaign, CampaignState
 from meridian._elector.config import ElectorConfig, sort_elections
-from meridian._elector.lost_term import current_campaign
 from meridian._elector.poll import Poll
 from meridian._generated.election_pb2 import ElectionAssignment, ElectionSetPoll
 from meridian._log import log_error
@@ -136,7 +135,6 @@ class ElectorState:
 
     def _start_campaign(self, election: str) -> None:
         async def run_callback() -> None:
-            current_campaign.set(campaign.key)
             await self._callback(Campaign(campaign))
 
         campaign = self._campaigns[election] = CampaignState(self, election, self._config.shutdown_timeout)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from contextvars import Context
 
 from meridian._clock import add_jitter
 from meridian._core.channel import PING_ID, Channel
@@ -62,7 +61,7 @@ class Link:
         if response.event != wire.EVENT_REDIRECT:
             self._channel.handle_response(response)
         elif not self._dial_task or self._dial_task.done():
-            self._dial_task = asyncio.create_task(self._follow_redirect(response.gateway_address), context=Context())
+            self._dial_task = asyncio.create_task(self._follow_redirect(response.gateway_address))
 
     def _handle_state_change(self) -> None:
         connection = self._connection
@@ -73,7 +72,7 @@ class Link:
                 return  # The search for a replacement continues.
         self._cancel_dialing()
         if not self._connection or self._connection.is_suspect:
-            self._dial_task = asyncio.create_task(self._replace_connection(), context=Context())
+            self._dial_task = asyncio.create_task(self._replace_connection())
 
     def _cancel_dialing(self) -> None:
         if self._dial_task:
