@@ -6,11 +6,20 @@ Independent model-run tests of a regional group and of recorded client histories
 |---|---|---|---|
 | A frozen or killed multi-lock waiter kept a free lock from a live waiter for 11 s | Its eligibility was checked only when it reserved the lock, and nothing probed it | The leader probes a reservation that blocks another waiter. From regional format version 5, that reservation ends with its session's eligibility | `TestUnresponsiveMultiLockWaiterBlocksAFreeLockForOneProbe`, `TestIneligibleWaiterKeepsOnlyAReservationThatBlocksNobody` |
 | Twenty HTTP waiters without an open call delayed a handover by 20 s | `RenewSessions` answered their probes, so they timed out one after another | Only the renewals of a waiting call answer a probe | `TestRenewalsWithoutAnOpenCallAnswerNoProbe` |
-| An HTTP waiter without an open call gets the lock if its session has a call open for another lock | Probes and tentative grants belong to a session, not to an acquisition | From version 5, each grant from a queue to such a session stays tentative until its own `ACQUIRE`, and is withdrawn after 1.32 s | `TestEachAcquisitionOfASessionHasItsOwnTurn`, `TestActiveSessionLosesOnlyItsUnclaimedGrant` |
+| An HTTP waiter without an open call gets the lock if its session has a call open for another lock | Probes and tentative grants belong to a session, not to an acquisition | **None** | `TestAbandonedHTTPWaiterIsSkipped`, an expected failure |
 
 In the third case the gateway cannot cancel the acquisition, because the caller may have repeated it at another one. Disconnecting the whole session would skip its open calls too.
-A session that has missed a turn gets a TTL for the next, until it answers a probe in time, so a slow link starves nobody.
-At first the probe went only to the session's last gateway. With calls at two gateways, a get of a busy lock then took up to 640 ms instead of 50, so it also goes to the acquisition's own.
+A caller that gives up must call `Cancel`.
 
-**Cost.** An open HTTP call loses its turn if its gateway takes over 1.32 s to answer. A get or a try waits for one more commit during a handover to an HTTP waiter.
-A live multi-lock waiter that blocks a free lock loses its position if it misses that probe, or does not reconnect within 440 ms.
+**Failed attempt.** Each grant from a queue to a gRPC or HTTP session stayed tentative until its own `ACQUIRE`, and was withdrawn after 1.32 s.
+A session that had missed a turn got a TTL for the next, so that a slow link starved nobody. That skipped the abandoned waiter. But a tentative grant blocks gets and
+delays watches, and an independent model-run test of queues found three regressions that needed no fault:
+
+- After a session had abandoned two acquisitions, a watch named a former holder for a whole TTL, without `stale`. A Go `Get` took as long, and an HTTP `Get` failed.
+- Twenty abandoned acquisitions timed out one after another, so a handover and a get took 26.8 s.
+- From another region, a get of a busy lock took several round trips.
+
+A wrong answer to other callers is worse than a grant to a session that asked for it and never canceled, so the change was reverted.
+Another attempt must publish the release at once, answer gets meanwhile, and probe the acquisitions of a queue together.
+
+**Cost.** A live multi-lock waiter that blocks a free lock loses its position if it misses that probe, or does not reconnect within 440 ms.

@@ -7,11 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
@@ -28,13 +25,8 @@ func (c stallingConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestEachAcquisitionOfASessionHasItsOwnTurn(t *testing.T) {
+func TestSessionSkippedOnTwoLocksKeepsBothTurns(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	c.runParallelTest("a session that is skipped on two locks keeps both turns", testSkippedOnTwoLocks)
-	c.runParallelTest("an abandoned HTTP waiter is skipped", testAbandonedHTTPWaiter)
-}
-
-func testSkippedOnTwoLocks(t *testing.T, c *testCluster) {
 	config, err := c.GetClientConfig(usEast)
 	require.NoError(t, err)
 	var stall sync.RWMutex
@@ -83,31 +75,4 @@ func testSkippedOnTwoLocks(t *testing.T, c *testCluster) {
 		}
 	}
 	require.Len(t, grantsByPath, heldCount, "the skipped session is next for both locks")
-}
-
-func testAbandonedHTTPWaiter(t *testing.T, c *testCluster) {
-	const abandonedPath, awaitedPath, handoverTimeout = "us-east/abandoned", "us-east/awaited", 5 * time.Second
-	grant := c.acquireLock(usEast, abandonedPath)
-	c.acquireLock(usEast, awaitedPath)
-	service := meridianv1connect.NewLockServiceClient(c.newAPIClient(usEast), c.getSettings(usEast).HTTPURL)
-	opened, err := service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
-	require.NoError(t, err)
-	_, err = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: abandonedPath, AcquireId: 1, WaitMs: 100})
-	require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(err), err)
-	openCall := make(chan error, 1)
-	go func() {
-		_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: awaitedPath, AcquireId: 2, WaitMs: 120_000})
-		openCall <- err
-	}()
-	c.waitForWaiterCount(awaitedPath, 1)
-	liveWaiter := c.startAcquire(c.newSession(usEast), abandonedPath)
-	c.waitForWaiterCount(abandonedPath, 2)
-	time.Sleep(4 * time.Second)
-
-	require.NoError(t, grant.Release(c.ctx))
-	releasedAt := time.Now()
-	receiveValue(t, liveWaiter).requireGrant(t)
-	require.Less(t, time.Since(releasedAt), handoverTimeout)
-	c.waitForWaiterCount(awaitedPath, 1)
-	require.Empty(t, openCall)
 }

@@ -22,11 +22,6 @@ func init() {
 		{"revocation-from-snapshot", "regional/lockstate/decode.go", "index, clock.Never", "index, clock.Instant(0)"},
 		{"revocation-applied-at", "regional/lockstate/election_move.go", "t.revokeGrant(index, c.Now)", "t.revokeGrant(index, 0)"},
 		{"election-move-after-arrival", "regional/lockstate/ownership.go", "created.arrivedAt = now", ""},
-		{"unclaimed-import", "regional/lockstate/decode.go", "encoded.Unclaimed = false", ""},
-		{"unclaimed-version", "regional/lockstate/unclaimed.go", " && *t.version >= unclaimedGrantVersion", ""},
-		{"unclaimed-event", "regional/lockstate/notify.go", "meridianv1.Event_EVENT_RESYNC, 0", "meridianv1.Event_EVENT_GRANTED, int64(event.token)"},
-		{"WITHDRAW_UNCLAIMED", "regional/lockstate/unclaimed.go", "t.setUnclaimed(index, false)", ""},
-		{"ACQUIRE_CLAIMS", "regional/lockstate/commands.go", "t.claimGrant(c, sessionIndex)", ""},
 	}...)
 }
 

@@ -92,10 +92,6 @@ func (t *Table) applySessionCommand(c *call) {
 	}
 	if c.response.Status == meridianv1.Status_STATUS_QUEUED {
 		t.retestClient(index, c)
-		t.recordClaimRoute(index, c)
-	}
-	if t.sessions.get(index).unclaimedCount == 0 {
-		t.liveness[index].claimDeadline = 0
 	}
 	t.finishEarlyProbe(index, c)
 	if !isRenewed {

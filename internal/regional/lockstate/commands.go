@@ -140,6 +140,7 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 		t.reclaimNames(names)
 	}
 
+	var token protocol.Token
 	var grantedCount, queuedCount, freeCount int
 	c.lockSlots = c.lockSlots[:0]
 	for _, name := range names {
@@ -152,7 +153,7 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 			t.acquireLocks(c, sessionIndex)
 			return
 		case t.isGrantedTo(waiterKey{sessionIndex, index, acquireID}):
-			grantedCount++
+			grantedCount, token = grantedCount+1, t.locks.get(index).token
 		case t.findWaiter(waiterKey{sessionIndex, index, acquireID}) != 0:
 			queuedCount++
 		}
@@ -161,8 +162,7 @@ func (t *rules) acquireLocks(c *command, sessionIndex sessionSlot) {
 	owner, isFree := t.sessions.get(sessionIndex), freeCount == len(names)
 	switch {
 	case grantedCount == len(names):
-		t.claimGrant(c, sessionIndex)
-		c.response.Token = int64(t.locks.get(c.lockSlots[len(names)-1]).token)
+		c.response.Token = int64(token)
 	case queuedCount == len(names):
 		c.response.Status = meridianv1.Status_STATUS_QUEUED
 	case grantedCount+queuedCount > 0:

@@ -133,9 +133,6 @@ func dropLaterLockFields(encoded *statepb.Lock, version uint32) {
 	if version < rejectedReleaseVersion {
 		encoded.RejectedReleaseSequence = 0
 	}
-	if version < unclaimedGrantVersion {
-		encoded.Unclaimed = false
-	}
 }
 
 func (t *Table) loadRecord(record *statepb.Record) error {
@@ -193,9 +190,6 @@ func (t *Table) loadLock(encoded *statepb.Lock) error {
 		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, protocol.Token(encoded.Token), storeBytes(&t.cells, encoded.Value))
 		record := t.editLock(index)
 		record.valueSequence, record.rejectedReleaseSequence = encoded.ValueSequence, encoded.RejectedReleaseSequence
-		if encoded.Unclaimed {
-			t.setUnclaimed(index, true)
-		}
 		if encoded.Revoked {
 			t.revokeGrant(index, clock.Never)
 		}

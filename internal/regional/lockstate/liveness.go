@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
-	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
@@ -49,9 +48,6 @@ type sessionLiveness struct {
 	earlyAcquireID, earlyNotificationCount uint64
 	// withdrawalTime is 0 until a scan finds a tentative grant, and again after the session's next command.
 	withdrawalTime clock.Instant
-	// claimDeadline is 0, or when the unclaimed grants up to maxUnclaimedToken time out.
-	claimDeadline     clock.Instant
-	maxUnclaimedToken protocol.Token
 	// earliestStaleTime is clock.Never while the client may be too slow for probes.
 	earliestStaleTime clock.Instant
 	// retestDeadline is clock.Never from a missed probe until the client queues again.
@@ -96,7 +92,6 @@ func (t *Table) renewAllLiveness(now clock.Instant) {
 		known.recordRenewal(now)
 		known.recordedAt, known.validatedAt = now, now
 		known.withdrawalTime = 0
-		known.claimDeadline = 0
 	}
 }
 
@@ -178,7 +173,6 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 			if version >= tentativeGrantVersion && t.checkBecameStale(index, context.Now) {
 				stale = append(stale, index)
 			}
-			commands = t.appendClaimTimeout(commands, index, context.Now)
 		case t.leadsElection(index):
 			known.isExpiring, expiredLeaders = true, append(expiredLeaders, index)
 		default:

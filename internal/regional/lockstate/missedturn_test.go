@@ -95,3 +95,17 @@ func TestSessionSkippedOnTwoLocksKeepsEachTurnOnce(t *testing.T) {
 		}
 	}
 }
+
+// A replica of the previous release ignores these fields, and all replicas of a group must have the same state.
+func TestImportDropsTheWaiterFieldsOfALaterVersion(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "a")
+	f.repeatAcquire(2)
+	source, imported := f.getTable(), newTable()
+	source.addSkippedTurn(waiterKey{session: source.findSession(2), lock: source.findLock("a")})
+	source.sessions.edit(source.findSession(2)).isUnresponsive = true
+	require.NoError(t, imported.loadRecords(encodeChanges(t, source.Capture(), &TableCapture{}), skippedTurnListVersion-1))
+	record := imported.sessions.get(imported.findSession(2))
+	require.False(t, record.isUnresponsive)
+	require.Zero(t, record.skippedTurns)
+}

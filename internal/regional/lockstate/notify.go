@@ -23,10 +23,6 @@ func (t *Table) sendNotifications(context *Context) {
 	}
 	if context.Output != nil && context.getLeaseMilliseconds(t) > 0 {
 		for _, event := range t.grantEvents {
-			if event.isUnclaimed {
-				t.startClaimTimeout(event.session, context.Now)
-				t.probeClaimRoute(event.waiterKey, context)
-			}
 			if event.isTentative {
 				t.probeWaiter(event.waiterKey, event.notificationCount, context)
 				t.probeNextWaiters(event.lock, context)
@@ -34,9 +30,6 @@ func (t *Table) sendNotifications(context *Context) {
 			}
 			context.event = meridianv1.Response{
 				Event: meridianv1.Event_EVENT_GRANTED, AcquireId: event.acquireID, Token: int64(event.token), NotificationCount: event.notificationCount,
-			}
-			if event.isUnclaimed {
-				context.event.Event, context.event.Token = meridianv1.Event_EVENT_RESYNC, 0
 			}
 			t.sendEvent(event.session, context)
 		}

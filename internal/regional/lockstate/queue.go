@@ -23,7 +23,6 @@ type grantEvent struct {
 	notificationCount uint64
 	token             protocol.Token
 	isTentative       bool
-	isUnclaimed       bool
 }
 
 func iterateQueue(waiters pages[waiter], first waiterSlot) iter.Seq[waiterSlot] {
@@ -103,28 +102,24 @@ func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
 		return
 	}
 	token := t.advanceRevision()
-	key := t.waiters.get(waiterIndex).waiterKey
-	isUnclaimed := t.mustClaimGrants(key.session)
+	var key waiterKey
 	for _, sibling := range siblings {
 		record := t.waiters.edit(sibling)
 		value, revision := record.value, record.revision
 		key, record.value = record.waiterKey, 0
 		t.addSize(key.session, -countBytes(t.cells.pages, value))
 		t.deleteWaiter(sibling)
-		if isUnclaimed || t.sessions.get(key.session).isStale {
+		if t.sessions.get(key.session).isStale {
 			t.addTentativeWaiter(&waiter{waiterKey: key, revision: revision})
 		}
 		t.grantLock(key, value)
-		if isUnclaimed {
-			t.setUnclaimed(key.lock, true)
-		}
 	}
 	owner := t.sessions.edit(key.session)
 	owner.notificationCount++
 	if owner.isStale {
 		owner.firstTentativeToken = cmp.Or(owner.firstTentativeToken, token)
 	}
-	t.grantEvents = append(t.grantEvents, grantEvent{key, owner.notificationCount, token, owner.isStale, isUnclaimed})
+	t.grantEvents = append(t.grantEvents, grantEvent{key, owner.notificationCount, token, owner.isStale})
 }
 
 // promoteSuccessor moves the successor with label to the front of the queue. It reports whether there is one.

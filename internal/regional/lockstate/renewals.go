@@ -40,7 +40,6 @@ func (s *State) StartLeading(now clock.Instant) {
 			known.isInherited, known.needsLoggedRenewal, known.sharedAt = true, !s.HasSharedRenewals(), 0
 			known.validatedAt = now
 			known.withdrawalTime = 0
-			known.claimDeadline = 0
 		}
 	}
 }

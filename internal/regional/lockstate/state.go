@@ -123,10 +123,6 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		s.applyToSessions(kind.Disconnect, func(table *Table, index sessionSlot) { table.disconnectUnresponsiveSession(index, context) }, func(*Table, sessionSlot) {})
 	case *statepb.Command_SetStale:
 		s.applyToSessions(kind.SetStale, func(table *Table, index sessionSlot) { table.sessions.edit(index).isStale = true }, func(*Table, sessionSlot) {})
-	case *statepb.Command_WithdrawUnclaimed:
-		s.applyToSessions(kind.WithdrawUnclaimed.Sessions, func(table *Table, index sessionSlot) {
-			table.applyClaimTimeout(index, protocol.Token(kind.WithdrawUnclaimed.MaxToken), context)
-		}, func(*Table, sessionSlot) {})
 	case *statepb.Command_Reclaim:
 		s.reclaimSessions(context, int(kind.Reclaim))
 	case *statepb.Command_TrimTombstones:

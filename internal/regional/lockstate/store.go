@@ -28,8 +28,6 @@ type session struct {
 	urgentLocks, otherLocks lockSlot
 	waiters                 waiterSlot
 	lockCount, waiterCount  uint32
-	// unclaimedCount is the number of its locks that have isUnclaimed.
-	unclaimedCount uint32
 	// An ended session holds nothing, though its records may not be reclaimed yet.
 	hasEnded, isRevoked, isDisconnected, isStale bool
 	// isUnresponsive implies isDisconnected, after a timeout and not only a closed connection (reservations.go).
@@ -61,8 +59,6 @@ type lock struct {
 	isUrgent bool
 	// isRevoked is set once an operator has revoked the current grant alone (election_move.go).
 	isRevoked bool
-	// isUnclaimed makes the current grant tentative (unclaimed.go).
-	isUnclaimed bool
 	// remoteTurnCount missed turns may be taken by acquisitions from other regions (missedturn.go).
 	remoteTurnCount uint8
 }
@@ -224,9 +220,6 @@ func (t *store) clearHolder(index lockSlot) {
 	holder := t.sessions.edit(record.holder)
 	t.holderList.remove(holder.getLockList(record.isUrgent), index)
 	holder.lockCount--
-	if record.isUnclaimed {
-		t.setUnclaimed(index, false)
-	}
 	t.addSize(record.holder, -t.getGrantSize(record))
 	freeBytes(&t.cells, record.value)
 	record.holder, record.acquireID, record.token, record.value, record.valueSequence, record.isUrgent = 0, 0, 0, 0, 0, false

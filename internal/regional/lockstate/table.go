@@ -26,9 +26,6 @@ type Table struct {
 	lastIncarnation uint64
 	tombstoneAges   tombstoneAges
 
-	// claimRoutes is indexed by waiter slot, and has the sender of a single-use acquisition's last ACQUIRE.
-	claimRoutes []claimRoute
-
 	// revokedGrants includes every lock with isRevoked.
 	revokedGrants []revokedGrant
 

@@ -116,7 +116,7 @@ func (e *TableEncoder) writeLock(writer *recordWriter, index int) {
 		Name: record.name.appendTo(e.lock.Name[:0], c.cells), SessionId: c.sessions.getOrZero(record.holder).id,
 		AcquireId: record.acquireID, Token: int64(record.token), ValueSequence: record.valueSequence,
 		Value: appendBytes(e.lock.Value[:0], c.cells, record.value), Urgent: record.isUrgent, Revoked: record.isRevoked,
-		RemoteTurnCount: uint32(record.remoteTurnCount), RejectedReleaseSequence: record.rejectedReleaseSequence, Unclaimed: record.isUnclaimed,
+		RemoteTurnCount: uint32(record.remoteTurnCount), RejectedReleaseSequence: record.rejectedReleaseSequence,
 	}
 	e.record = statepb.Record{Lock: &e.lock}
 	writer.writeRecord(&e.record)

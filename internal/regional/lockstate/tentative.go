@@ -15,8 +15,6 @@ package lockstate
 //   - Nobody else sees it either, so it takes effect only when it becomes final. A watch
 //     skips it, and a get or a try is answered with RETRY. Guard TENTATIVE_HIDDEN.
 //     Listings and counts show it as a waiter (tentative_waiters.go).
-//
-// An unclaimed grant is tentative too, whatever else its session does (unclaimed.go).
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -32,12 +30,12 @@ func (t *rules) isTentative(index lockSlot) bool {
 	}
 	record := t.locks.get(index)
 	holder := t.sessions.get(record.holder)
-	return (record.isUnclaimed || holder.firstTentativeToken != 0 && record.token >= holder.firstTentativeToken) && !holder.hasEnded
+	return holder.firstTentativeToken != 0 && record.token >= holder.firstTentativeToken && !holder.hasEnded
 }
 
 func (t *rules) listTentativeGrants(sessionIndex sessionSlot) (indexes []lockSlot) {
 	holder := t.sessions.get(sessionIndex)
-	if holder.firstTentativeToken == 0 && holder.unclaimedCount == 0 {
+	if holder.firstTentativeToken == 0 {
 		return nil
 	}
 	for _, first := range [...]lockSlot{holder.urgentLocks, holder.otherLocks} {
@@ -50,16 +48,22 @@ func (t *rules) listTentativeGrants(sessionIndex sessionSlot) (indexes []lockSlo
 	return indexes
 }
 
+// takeTentativeGrants returns a session's tentative grants, which are final unless the caller releases them.
+func (t *rules) takeTentativeGrants(sessionIndex sessionSlot) []lockSlot {
+	indexes := t.listTentativeGrants(sessionIndex)
+	for _, index := range indexes {
+		t.removeTentativeWaiter(index)
+	}
+	t.sessions.edit(sessionIndex).firstTentativeToken = 0
+	return indexes
+}
+
 // finalizeTentativeGrants gives each acquisition a new token. A token is the revision at
 // which its grant took effect, and a reader may have seen these locks as free until now.
 func (t *rules) finalizeTentativeGrants(sessionIndex sessionSlot) {
 	t.sessions.edit(sessionIndex).isStale = false
 	finalTokens := map[protocol.Token]protocol.Token{}
-	for _, index := range t.listTentativeGrants(sessionIndex) {
-		if t.locks.get(index).isUnclaimed {
-			continue
-		}
-		t.removeTentativeWaiter(index)
+	for _, index := range t.takeTentativeGrants(sessionIndex) {
 		record := t.editLock(index)
 		if finalTokens[record.token] == 0 {
 			finalTokens[record.token] = t.advanceRevision()
@@ -67,15 +71,13 @@ func (t *rules) finalizeTentativeGrants(sessionIndex sessionSlot) {
 		record.token = finalTokens[record.token]
 		t.onLockChange(index)
 	}
-	t.sessions.edit(sessionIndex).firstTentativeToken = 0
 }
 
 func (t *rules) withdrawTentativeGrants(sessionIndex sessionSlot) {
-	for _, index := range t.listTentativeGrants(sessionIndex) {
+	for _, index := range t.takeTentativeGrants(sessionIndex) {
 		t.recordSkippedTurn(waiterKey{sessionIndex, index, t.locks.get(index).acquireID})
 		t.releaseLock(index)
 	}
-	t.sessions.edit(sessionIndex).firstTentativeToken = 0
 	t.grantNextWaiters()
 }
 

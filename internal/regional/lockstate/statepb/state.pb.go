@@ -156,7 +156,6 @@ type Command struct {
 	//	*Command_ReportInactivity
 	//	*Command_SetStale
 	//	*Command_TrimTombstones
-	//	*Command_WithdrawUnclaimed
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -334,15 +333,6 @@ func (x *Command) GetTrimTombstones() *TombstoneTrim {
 	return nil
 }
 
-func (x *Command) GetWithdrawUnclaimed() *ClaimTimeout {
-	if x != nil {
-		if x, ok := x.Kind.(*Command_WithdrawUnclaimed); ok {
-			return x.WithdrawUnclaimed
-		}
-	}
-	return nil
-}
-
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -419,11 +409,6 @@ type Command_TrimTombstones struct {
 	TrimTombstones *TombstoneTrim `protobuf:"bytes,110,opt,name=trim_tombstones,json=trimTombstones,proto3,oneof"`
 }
 
-type Command_WithdrawUnclaimed struct {
-	// From version 5.
-	WithdrawUnclaimed *ClaimTimeout `protobuf:"bytes,111,opt,name=withdraw_unclaimed,json=withdrawUnclaimed,proto3,oneof"`
-}
-
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_ApplyView) isCommand_Kind() {}
@@ -453,8 +438,6 @@ func (*Command_ReportInactivity) isCommand_Kind() {}
 func (*Command_SetStale) isCommand_Kind() {}
 
 func (*Command_TrimTombstones) isCommand_Kind() {}
-
-func (*Command_WithdrawUnclaimed) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -524,59 +507,6 @@ func (x *SessionList) GetIncarnations() []uint64 {
 	return nil
 }
 
-// Selects the unclaimed grants of sessions with a token up to max_token.
-type ClaimTimeout struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sessions      *SessionList           `protobuf:"bytes,1,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	MaxToken      int64                  `protobuf:"varint,2,opt,name=max_token,json=maxToken,proto3" json:"max_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClaimTimeout) Reset() {
-	*x = ClaimTimeout{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClaimTimeout) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClaimTimeout) ProtoMessage() {}
-
-func (x *ClaimTimeout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClaimTimeout.ProtoReflect.Descriptor instead.
-func (*ClaimTimeout) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ClaimTimeout) GetSessions() *SessionList {
-	if x != nil {
-		return x.Sessions
-	}
-	return nil
-}
-
-func (x *ClaimTimeout) GetMaxToken() int64 {
-	if x != nil {
-		return x.MaxToken
-	}
-	return 0
-}
-
 type TombstoneTrim struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -589,7 +519,7 @@ type TombstoneTrim struct {
 
 func (x *TombstoneTrim) Reset() {
 	*x = TombstoneTrim{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +531,7 @@ func (x *TombstoneTrim) String() string {
 func (*TombstoneTrim) ProtoMessage() {}
 
 func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +544,7 @@ func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneTrim.ProtoReflect.Descriptor instead.
 func (*TombstoneTrim) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TombstoneTrim) GetNamespace() string {
@@ -648,7 +578,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +590,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +603,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MoveStep) GetNamespace() string {
@@ -710,7 +640,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +652,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +665,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Record) GetHeader() *Header {
@@ -807,7 +737,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +749,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +762,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -886,7 +816,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +828,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +841,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -984,7 +914,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +926,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +939,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Session) GetId() uint64 {
@@ -1162,15 +1092,13 @@ type Lock struct {
 	RemoteTurnCount uint32 `protobuf:"varint,100,opt,name=remote_turn_count,json=remoteTurnCount,proto3" json:"remote_turn_count,omitempty"`
 	// The highest Request.value_sequence of the grant's rejected releases. From version 5.
 	RejectedReleaseSequence uint32 `protobuf:"varint,110,opt,name=rejected_release_sequence,json=rejectedReleaseSequence,proto3" json:"rejected_release_sequence,omitempty"`
-	// The grant is tentative until its own ACQUIRE is applied. From version 5.
-	Unclaimed     bool `protobuf:"varint,111,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1110,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1123,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lock) GetName() []byte {
@@ -1268,13 +1196,6 @@ func (x *Lock) GetRejectedReleaseSequence() uint32 {
 	return 0
 }
 
-func (x *Lock) GetUnclaimed() bool {
-	if x != nil {
-		return x.Unclaimed
-	}
-	return false
-}
-
 type Waiter struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1290,7 +1211,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1223,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1236,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -1377,7 +1298,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1310,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1323,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -1448,7 +1369,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
-	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\xab\a\n" +
+	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\xd8\x06\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
 	"\n" +
@@ -1470,18 +1391,14 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12-\n" +
 	"\x11report_inactivity\x18< \x01(\fH\x00R\x10reportInactivity\x12>\n" +
 	"\tset_stale\x18= \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\bsetStale\x12L\n" +
-	"\x0ftrim_tombstones\x18n \x01(\v2!.meridian.lockstate.TombstoneTrimH\x00R\x0etrimTombstones\x12Q\n" +
-	"\x12withdraw_unclaimed\x18o \x01(\v2 .meridian.lockstate.ClaimTimeoutH\x00R\x11withdrawUnclaimedB\x06\n" +
+	"\x0ftrim_tombstones\x18n \x01(\v2!.meridian.lockstate.TombstoneTrimH\x00R\x0etrimTombstonesB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
 	"\vsession_ids\x18\x03 \x03(\x06R\n" +
 	"sessionIds\x12\"\n" +
-	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"h\n" +
-	"\fClaimTimeout\x12;\n" +
-	"\bsessions\x18\x01 \x01(\v2\x1f.meridian.lockstate.SessionListR\bsessions\x12\x1b\n" +
-	"\tmax_token\x18\x02 \x01(\x03R\bmaxToken\"i\n" +
+	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"i\n" +
 	"\rTombstoneTrim\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
@@ -1536,7 +1453,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x14missed_lock_checksum\x18> \x01(\aR\x12missedLockChecksum\x12.\n" +
 	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\x12\"\n" +
 	"\funresponsive\x18@ \x01(\bR\funresponsive\x12#\n" +
-	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\"\xe3\x02\n" +
+	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\"\xc5\x02\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1549,8 +1466,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x0evalue_sequence\x18\x14 \x01(\x04R\rvalueSequence\x12\x18\n" +
 	"\arevoked\x18Z \x01(\bR\arevoked\x12*\n" +
 	"\x11remote_turn_count\x18d \x01(\rR\x0fremoteTurnCount\x12:\n" +
-	"\x19rejected_release_sequence\x18n \x01(\rR\x17rejectedReleaseSequence\x12\x1c\n" +
-	"\tunclaimed\x18o \x01(\bR\tunclaimed\"\xa9\x01\n" +
+	"\x19rejected_release_sequence\x18n \x01(\rR\x17rejectedReleaseSequence\"\xa9\x01\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1586,55 +1502,52 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),             // 0: meridian.lockstate.TermEvent
 	(*Entry)(nil),              // 1: meridian.lockstate.Entry
 	(*Command)(nil),            // 2: meridian.lockstate.Command
 	(*SessionList)(nil),        // 3: meridian.lockstate.SessionList
-	(*ClaimTimeout)(nil),       // 4: meridian.lockstate.ClaimTimeout
-	(*TombstoneTrim)(nil),      // 5: meridian.lockstate.TombstoneTrim
-	(*MoveStep)(nil),           // 6: meridian.lockstate.MoveStep
-	(*Record)(nil),             // 7: meridian.lockstate.Record
-	(*Header)(nil),             // 8: meridian.lockstate.Header
-	(*TableStart)(nil),         // 9: meridian.lockstate.TableStart
-	(*Session)(nil),            // 10: meridian.lockstate.Session
-	(*Lock)(nil),               // 11: meridian.lockstate.Lock
-	(*Waiter)(nil),             // 12: meridian.lockstate.Waiter
-	(*TableEnd)(nil),           // 13: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),       // 14: meridian.peer.Batch
-	(*v1.Directory)(nil),       // 15: meridian.v1.Directory
-	(*peerpb.ImportChunk)(nil), // 16: meridian.peer.ImportChunk
-	(*peerpb.ImportReply)(nil), // 17: meridian.peer.ImportReply
+	(*TombstoneTrim)(nil),      // 4: meridian.lockstate.TombstoneTrim
+	(*MoveStep)(nil),           // 5: meridian.lockstate.MoveStep
+	(*Record)(nil),             // 6: meridian.lockstate.Record
+	(*Header)(nil),             // 7: meridian.lockstate.Header
+	(*TableStart)(nil),         // 8: meridian.lockstate.TableStart
+	(*Session)(nil),            // 9: meridian.lockstate.Session
+	(*Lock)(nil),               // 10: meridian.lockstate.Lock
+	(*Waiter)(nil),             // 11: meridian.lockstate.Waiter
+	(*TableEnd)(nil),           // 12: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),       // 13: meridian.peer.Batch
+	(*v1.Directory)(nil),       // 14: meridian.v1.Directory
+	(*peerpb.ImportChunk)(nil), // 15: meridian.peer.ImportChunk
+	(*peerpb.ImportReply)(nil), // 16: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	2,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	14, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	15, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
+	13, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	14, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
 	3,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
 	3,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	6,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	16, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	5,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
+	15, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 7: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	6,  // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
-	6,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	5,  // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
+	5,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
 	3,  // 10: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
-	5,  // 11: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
-	4,  // 12: meridian.lockstate.Command.withdraw_unclaimed:type_name -> meridian.lockstate.ClaimTimeout
-	3,  // 13: meridian.lockstate.ClaimTimeout.sessions:type_name -> meridian.lockstate.SessionList
-	8,  // 14: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	9,  // 15: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	10, // 16: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	11, // 17: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	12, // 18: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	13, // 19: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	15, // 20: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	17, // 21: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	4,  // 11: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
+	7,  // 12: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	8,  // 13: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	9,  // 14: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	10, // 15: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	11, // 16: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	12, // 17: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	14, // 18: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	16, // 19: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -1658,7 +1571,6 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_ReportInactivity)(nil),
 		(*Command_SetStale)(nil),
 		(*Command_TrimTombstones)(nil),
-		(*Command_WithdrawUnclaimed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1666,7 +1578,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_regional_lockstate_statepb_state_proto_rawDesc), len(file_internal_regional_lockstate_statepb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,60 @@
+package knownissues
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+// handoverTimeout is ten times the promised delay for skipping a waiter, and a third of a session's TTL.
+const handoverTimeout = 5 * time.Second
+
+func (c *testCluster) waitForWaiterCount(path string, expectedCount int) {
+	connection := c.newClient()
+	require.True(c.t, isMetWithin(stepTimeout, func() bool {
+		state, err := connection.Get(c.ctx, path)
+		return err == nil && int(state.WaiterCount) == expectedCount
+	}), "%s does not have %d waiters", path, expectedCount)
+}
+
+// startWaiter queues a new session for path, and returns a function that reports whether it was granted the lock.
+func (c *testCluster) startWaiter(path string) (isGranted func() bool) {
+	result := make(chan error, 1)
+	c.newSession().AcquireAsync(c.ctx, path, func(_ *client.Grant, err error) { result <- err }, client.WithWaitForAvailability())
+	return func() bool {
+		select {
+		case err := <-result:
+			require.NoError(c.t, err)
+			return true
+		default:
+			return false
+		}
+	}
+}
+
+func TestAbandonedHTTPWaiterIsSkipped(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	grant := c.acquireLock("us-east/a")
+	c.acquireLock("us-east/b")
+	service, session := c.openHTTPSession()
+	_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/a", AcquireId: 1, WaitMs: 100})
+	require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(err), err)
+	c.waitForWaiterCount("us-east/a", 1)
+	isGranted := c.startWaiter("us-east/a")
+	c.waitForWaiterCount("us-east/a", 2)
+	go func() {
+		_, _ = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/b", AcquireId: 2, WaitMs: 30000})
+	}()
+	c.waitForWaiterCount("us-east/b", 1)
+	time.Sleep(4 * time.Second)
+
+	require.NoError(t, grant.Release(c.ctx))
+	expectFailure(t, isMetWithin(handoverTimeout, isGranted), "the live waiter is granted the free lock within %s", handoverTimeout)
+}
