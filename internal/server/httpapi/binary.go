@@ -8,7 +8,11 @@ import (
 
 // binaryCodec is the connect.Codec for gRPC. Unlike the default, it rejects an unknown
 // field, so that no call is executed in part.
-type binaryCodec struct{}
+type binaryCodec struct {
+	queue *decodingQueue
+	// allowsUnknownFields is for the standard services, whose clients may have later definitions.
+	allowsUnknownFields bool
+}
 
 func (binaryCodec) Name() string { return "proto" }
 
@@ -19,9 +23,11 @@ func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
 }
 
-func (binaryCodec) Unmarshal(data []byte, message any) error {
-	if err := proto.Unmarshal(data, message.(proto.Message)); err != nil {
-		return err
-	}
-	return protocol.ValidateKnownFields(message.(proto.Message).ProtoReflect())
+func (c binaryCodec) Unmarshal(data []byte, message any) error {
+	return c.queue.decodeMessage(func(data []byte, message proto.Message) error {
+		if err := proto.Unmarshal(data, message); err != nil || c.allowsUnknownFields {
+			return err
+		}
+		return protocol.ValidateKnownFields(message.ProtoReflect())
+	}, data, message)
 }

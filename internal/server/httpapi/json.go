@@ -13,16 +13,19 @@ var jsonFormat = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues
 
 // jsonCodec is the connect.Codec with that name. Unlike the default, it rejects
 // a misspelled field, and writes fields such as "held": false.
-type jsonCodec string
+type jsonCodec struct {
+	name  string
+	queue *decodingQueue
+}
 
-func (c jsonCodec) Name() string { return string(c) }
+func (c jsonCodec) Name() string { return c.name }
 
 func (jsonCodec) Marshal(message any) ([]byte, error) {
 	return jsonFormat.Marshal(message.(proto.Message))
 }
 
-func (jsonCodec) Unmarshal(data []byte, message any) error {
-	return protojson.Unmarshal(data, message.(proto.Message))
+func (c jsonCodec) Unmarshal(data []byte, message any) error {
+	return c.queue.decodeMessage(protojson.Unmarshal, data, message)
 }
 
 // rejectForms explains the content type that curl sends by default, which

@@ -15,12 +15,23 @@ import (
 // it costs more than it saves: see journal/http-adapter.md.
 const minCompressedSize = 32 << 10
 
-func (s *Server) buildRoutes() http.Handler {
+// routeRequest gives each identity its own handlers, because Connect passes no context to a codec.
+func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) {
+	name := getPeer(request).identity.Name
+	routes, found := s.routesByIdentity.Load(name)
+	if !found {
+		routes, _ = s.routesByIdentity.LoadOrStore(name, s.buildRoutes(&decodingQueue{}))
+	}
+	routes.(http.Handler).ServeHTTP(writer, request)
+}
+
+func (s *Server) buildRoutes(queue *decodingQueue) http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(convertDisconnects), messageCharger{}),
 		connect.WithCompressMinBytes(minCompressedSize),
-		connect.WithCodec(jsonCodec("json")),
-		connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		connect.WithCodec(jsonCodec{"json", queue}),
+		connect.WithCodec(jsonCodec{"json; charset=utf-8", queue}),
+		connect.WithCodec(binaryCodec{queue: queue, allowsUnknownFields: true}),
 	)
 	routes := http.NewServeMux()
 	addProbeRoutes(routes, s.options.TakeSample)
@@ -29,7 +40,7 @@ func (s *Server) buildRoutes() http.Handler {
 	services := []string{grpchealth.HealthV1ServiceName}
 	if s.service != nil {
 		services = append(services, meridianv1connect.LockServiceName)
-		path, handler := meridianv1connect.NewLockServiceHandler(s.service, options, connect.WithCodec(binaryCodec{}))
+		path, handler := meridianv1connect.NewLockServiceHandler(s.service, options, connect.WithCodec(binaryCodec{queue: queue}))
 		handler = s.rejectForms(s.bindCaller(handler))
 		routes.Handle(path, handler)
 		routes.Handle(meridianv1connect.LockServiceWatchProcedure, limitUnsentOutput(handler))

@@ -61,6 +61,8 @@ type Server struct {
 	// service is nil without a gateway.
 	service    *rpcadapter.Service
 	identities identityTable
+	// routesByIdentity maps names to http.Handler.
+	routesByIdentity sync.Map
 	// peers maps each open net.Conn to its *peer.
 	peers          sync.Map
 	handshakes     netio.HandshakeQuota
@@ -82,7 +84,7 @@ func Start(options Options) (*Server, error) {
 		s.service = rpcadapter.New(options.Gateway, func() clock.Drift { return options.GetConfig().Timing.MaxClockDrift })
 	}
 	s.server = &http.Server{
-		Handler:           limitTransfers(s.admitRequest(restrictBrowsers(s.buildRoutes(), !usesTLS && !configuration.TLS.AllowPlaintext)), transferTimeout),
+		Handler:           limitTransfers(s.admitRequest(restrictBrowsers(http.HandlerFunc(s.routeRequest), !usesTLS && !configuration.TLS.AllowPlaintext)), transferTimeout),
 		BaseContext:       func(net.Listener) context.Context { return lifetime },
 		ConnContext:       s.addPeer,
 		ConnState:         s.handleConnectionState,

@@ -1,0 +1,8 @@
+# HTTP bodies that are slow to decode ended other identities' locks
+
+In an independent model-run test of the HTTP API, an identity without rights kept 1,000 calls in progress at each gateway, each with a JSON array of 20,000 strings.
+Only their memory was limited. Each was decoded on its own goroutine, so renewals and heartbeats waited behind 1,000 others, and every holder lost its lock within 30 s.
+
+An identity's messages above 2 KiB are now decoded one at a time, for every service and encoding. `TestIdentityDecodesOneLargeMessageAtATime` shows it.
+
+**Cost.** Those messages use one processor for each identity and node, and wait behind each other.
