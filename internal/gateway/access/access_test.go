@@ -137,3 +137,21 @@ func TestAuditLogAppendsAfterATornLineAndBoundsDenials(t *testing.T) {
 	log.Close()
 	require.Error(t, log.SyncRecord(t.Context(), AuditRecord{Request: request}))
 }
+
+func TestAuditLogCountsRecordsThatItCannotWrite(t *testing.T) {
+	path := filepath.Join(t.TempDir(), AuditFileName)
+	log, err := OpenAuditLog(filepath.Dir(path), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer log.Close()
+	record := AuditRecord{Event: AuditRequested, Request: &meridianv1.Request{}}
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.Mkdir(path, 0o700))
+	for range 2 {
+		require.Error(t, log.SyncRecord(t.Context(), record))
+	}
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, log.SyncRecord(t.Context(), record))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(content), `"dropped_count":2`)
+}

@@ -161,16 +161,22 @@ func (l *AuditLog) admitDenial(now time.Time) bool {
 
 func (l *AuditLog) writeQueuedLines() {
 	defer close(l.done)
+	failedCount := 0
 	for first := range l.queue {
 		lines := []auditLine{first}
 		for range len(l.queue) {
 			lines = append(lines, <-l.queue)
 		}
+		lines[0].DroppedCount += failedCount
+		failedCount = 0
 		err := l.appendLines(lines)
 		if err != nil {
 			l.logger.Error("cannot write the audit log", "record_count", len(lines), "error", err)
 		}
 		for _, line := range lines {
+			if err != nil {
+				failedCount += 1 + line.DroppedCount
+			}
 			if line.result != nil {
 				line.result <- err
 			}
