@@ -53,3 +53,8 @@ The last row was 0 at first, because a simulated gateway saw a connection close 
 An independent model-run test of the operator's tools repeated a call after 4,096 later actions. The state had dropped its hash, so the answer asked for a new ticket.
 A ticket now has 12 bits of the log index at its issue. If the hashes are full and 4,096 entries may have followed, the outcome is reported as unknown:
 `TestForgottenCallHasAnUnknownOutcome`. Those bits repeat after 4 million entries.
+
+## A used ticket confirmed another action
+
+An independent model-run test of the HTTP API sent a second action with the ticket of a successful one. It got `OK`, with no effect, because the state recorded only the ticket.
+The record now covers the request too, once every voter is upgraded: `TestUsedTicketConfirmsNoOtherAction`.

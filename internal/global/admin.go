@@ -2,12 +2,16 @@ package global
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/global/delegation"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
+
+// requestDigestVersion is the first global format version at which every voter finds a call by its digest.
+const requestDigestVersion = 4
 
 // handleAdminCall drops a call that cannot be served yet; its gateway repeats it.
 func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
@@ -37,9 +41,15 @@ func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
 	}
 }
 
-// newLoggedCall identifies call by its ticket, which its copies share across gateways.
-func newLoggedCall(call *peerpb.AdminCall) *peerpb.AdminCall {
-	return &peerpb.AdminCall{Id: call.Ticket, Request: call.Request}
+// newLoggedCall identifies call by its ticket, which its copies share across gateways. With hasDigest, a digest
+// of the request takes the place of the gateway, so that a used ticket confirms no other request.
+func newLoggedCall(call *peerpb.AdminCall, hasDigest bool) *peerpb.AdminCall {
+	logged := &peerpb.AdminCall{Id: call.Ticket, Request: call.Request}
+	if hasDigest {
+		encoded, _ := call.Request.MarshalVT() // The encoding of a decoded message cannot fail.
+		logged.Gateway = fmt.Sprintf("%x", sha256.Sum256(encoded))
+	}
+	return logged
 }
 
 // answerLoggedCall follows the application of a call that this leader has proposed.
@@ -49,7 +59,7 @@ func (v *Voter) answerLoggedCall(logged *peerpb.AdminCall, rejection *delegation
 
 func (v *Voter) findAdminResult(call *peerpb.AdminCall) *meridianv1.Response {
 	switch state := v.promises.State(); {
-	case state.HasExecutedCall(newLoggedCall(call)):
+	case state.HasExecutedCall(newLoggedCall(call, true)), state.HasExecutedCall(newLoggedCall(call, false)):
 		return v.newDirectoryResponse()
 	case state.MayHaveForgottenCall(v.member.CountEntriesSinceTicket(call.Ticket)):
 		return &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE, Message: "the request's ticket is too old, so its outcome is unknown: read the directory"}
@@ -64,7 +74,8 @@ func (v *Voter) newDirectoryResponse() *meridianv1.Response {
 
 func (l *leader) proposeAdminCall(call *peerpb.AdminCall) {
 	now := l.environment.Now()
-	command, rejection := l.coordinator.NewAdminCommand(l.promises.State(), l.environment.Config(), newLoggedCall(call), now)
+	logged := newLoggedCall(call, l.promises.State().Version >= requestDigestVersion)
+	command, rejection := l.coordinator.NewAdminCommand(l.promises.State(), l.environment.Config(), logged, now)
 	rejection = cmp.Or(rejection, l.coordinator.CheckAttestation(l.promises.State(), l.environment.Config(), call.Request.GetAttestDestroyed(), now))
 	if call.Request.GetRemoveGroup() != nil { // The region's voters may become its acceptors.
 		rejection = cmp.Or(rejection, l.promises.State().CheckRemovalsRecorded(l.member.Membership()))

@@ -172,3 +172,11 @@ func TestForgottenCallHasAnUnknownOutcome(t *testing.T) {
 	}
 	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, c.sendAdminCall(creation).Status)
 }
+
+func TestUsedTicketConfirmsNoOtherAction(t *testing.T) {
+	c := startCluster(t)
+	creation := &peerpb.AdminCall{Id: 1, Gateway: "e", Request: newCreateRequest("orders")}
+	require.Equal(t, meridianv1.Status_STATUS_OK, c.sendAdminCall(creation).Status)
+	other := &peerpb.AdminCall{Id: 2, Gateway: "e", Request: newCreateRequest("trades"), Ticket: creation.Ticket}
+	require.Equal(t, meridianv1.Status_STATUS_RETRY, c.sendAdminCall(other).Status)
+}

@@ -75,7 +75,7 @@ func (m *Member) issueTicket(call *peerpb.AdminCall, findResult func(*peerpb.Adm
 	}
 	number := 1<<63 | m.environment.Random().Uint64()&^(logIndexMask|nodesVersionMask) |
 		uint64(m.Applied().Index)<<logIndexShift&logIndexMask | m.Membership().GetNodesVersion()&nodesVersionMask
-	if m.tickets[number] != nil || findResult != nil && findResult(&peerpb.AdminCall{Ticket: number}) != nil {
+	if m.tickets[number] != nil || findResult != nil && findResult(&peerpb.AdminCall{Ticket: number, Request: call.Request}) != nil {
 		return // The gateway's next copy gets another number.
 	}
 	m.tickets[number] = &ticket{call: call, expiresAt: m.environment.Now().Add(ticketLifetime), term: m.Term(), nodesVersion: m.Membership().GetNodesVersion()}
