@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -154,4 +155,20 @@ func TestAuditLogCountsRecordsThatItCannotWrite(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Contains(t, string(content), `"dropped_count":2`)
+}
+
+func TestAuditLogLeavesSpaceForTheStores(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, AuditFileName)
+	var volume syscall.Statfs_t
+	require.NoError(t, syscall.Statfs(directory, &volume))
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	require.NoError(t, os.Truncate(path, int64(volume.Blocks*uint64(volume.Bsize)))) // A sparse file takes no space.
+	log, err := OpenAuditLog(directory, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer log.Close()
+	record := AuditRecord{Event: AuditRequested, Request: &meridianv1.Request{}}
+	require.ErrorContains(t, log.SyncRecord(t.Context(), record), "exceeds the free space")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, log.SyncRecord(t.Context(), record))
 }

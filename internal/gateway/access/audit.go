@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -190,6 +191,9 @@ func (l *AuditLog) appendLines(lines []auditLine) error {
 		return err
 	}
 	defer file.Close()
+	if err := checkFreeSpace(file); err != nil && len(lines) > 0 {
+		return err
+	}
 	if err := prepareAppend(file); err != nil {
 		return err
 	}
@@ -223,6 +227,16 @@ func prepareAppend(file *os.File) error {
 	var last [1]byte
 	if _, err = file.ReadAt(last[:], info.Size()-1); err == nil && last[0] != '\n' {
 		_, err = file.WriteString("\n")
+	}
+	return err
+}
+
+// checkFreeSpace keeps file from filling its volume, which would stop the node's replicas. A volume may report no size.
+func checkFreeSpace(file *os.File) error {
+	var volume syscall.Statfs_t
+	info, err := file.Stat()
+	if err == nil && syscall.Statfs(file.Name(), &volume) == nil && volume.Blocks > 0 && uint64(info.Size()) > volume.Bavail*uint64(volume.Bsize) {
+		return fmt.Errorf("the size of %s (%d bytes) exceeds the free space of its volume; move it to another volume", file.Name(), info.Size())
 	}
 	return err
 }
