@@ -13,4 +13,4 @@ Two leads from reading that change then held on real processes.
 | With a spike of 2 s every 6 s, a live waiter got nothing in 70 s; now it is granted after 17 s | Each spike made it miss a probe, and a multi-lock acquisition queues again at the end | The acquisition that follows a missed probe is not probed before its grant | `TestSlowMultiLockWaiterLosesItsPositionOnlyOnce` |
 
 **Cost.** While contenders keep arriving, a live waiter answers up to four probes per second, and loses its position if it misses one.
-If it freezes after that, it blocks a free lock for half of its TTL. The exemption covers one acquisition of a session.
+If it freezes after that, it blocks a free lock for half of its TTL. The exemption now covers [the whole session](two-multi-lock-waiters-starve.md).

@@ -74,6 +74,9 @@ func (t *Table) applySessionCommand(c *call) {
 		t.resetLiveness(index, t.getFirstCheckTime(c.Now, t.getTTL(index)))
 	}
 	t.liveness[index].withdrawalTime = 0
+	if t.sessions.get(index).waiterCount == 0 {
+		t.liveness[index].skipsMultiLockProbes = false
+	}
 	if !isNew && c.request.Operation == meridianv1.Operation_OPERATION_CANCEL && c.request.ExistingOnly && c.version >= cancelWithoutRenewalVersion {
 		t.executeCommand(&c.command, index) // The client has given up the session's other locks, which a renewal would prolong.
 		return

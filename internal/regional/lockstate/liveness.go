@@ -53,8 +53,9 @@ type sessionLiveness struct {
 	// retestDeadline is clock.Never from a missed probe until the client queues again.
 	retestDeadline  clock.Instant
 	retestAcquireID uint64
-	// unprobedAcquireID is the multi-lock acquisition that was queued again after a missed probe.
-	unprobedAcquireID uint64
+	// skipsMultiLockProbes lasts from the client's return after a missed probe until it has no waiter.
+	// A multi-lock acquisition keeps no turn, so recurring delay spikes would starve it.
+	skipsMultiLockProbes bool
 }
 
 func (p *sessionLiveness) recordRenewal(now clock.Instant) {

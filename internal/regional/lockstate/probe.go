@@ -54,7 +54,7 @@ func (t *Table) startProbeTimeout(index sessionSlot, now clock.Instant) {
 func (t *Table) canProbe(waiterIndex waiterSlot) bool {
 	record := t.waiters.get(waiterIndex)
 	known := &t.liveness[record.session]
-	return known.probeDeadline == 0 && record.acquireID != known.unprobedAcquireID && t.isEligible(waiterIndex)
+	return known.probeDeadline == 0 && (record.allNames == 0 || !known.skipsMultiLockProbes) && t.isEligible(waiterIndex)
 }
 
 func (t *Table) probeNextWaiters(lockIndex lockSlot, context *Context) {
@@ -113,9 +113,7 @@ func (t *Table) retestClient(index sessionSlot, c *call) {
 	switch known := &t.liveness[index]; {
 	case known.retestDeadline == clock.Never:
 		known.retestDeadline, known.retestAcquireID = c.Now.Add(probeTimeout), c.getAcquireID()
-		if len(c.request.AdditionalNames) > 0 { // It keeps no turn, so recurring delay spikes would starve it.
-			known.unprobedAcquireID = known.retestAcquireID
-		}
+		known.skipsMultiLockProbes = true
 		c.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: known.retestAcquireID}
 		t.sendEvent(index, c.Context)
 	case c.Now < known.retestDeadline && c.getAcquireID() == known.retestAcquireID:

@@ -113,3 +113,31 @@ func TestSlowMultiLockWaiterLosesItsPositionOnlyOnce(t *testing.T) {
 	f.apply(f.advanceClock(testTTL / 2)...)
 	require.Equal(t, statusOK, f.write(buildAcquire(3, false, "a")).Status)
 }
+
+func TestMissedProbeExemptsEveryReservationUntilTheSessionHasNoWaiter(t *testing.T) {
+	f, freeNames := newFixture(t), []string{"a", "b"}
+	f.acquire(1, "held")
+	sendAcquisitions := func(operation meridianv1.Operation) {
+		for index, name := range freeNames {
+			request := buildAcquire(2, true, name, "held")
+			request.Operation, request.AcquireId = operation, uint64(1+index)
+			f.write(request)
+		}
+	}
+	for _, expectedStatus := range []meridianv1.Status{statusOK, statusLocked, statusOK} {
+		for range 2 { // The second transmission answers the probe of a returning client.
+			sendAcquisitions(meridianv1.Operation_OPERATION_ACQUIRE)
+		}
+		f.advanceClock(staleTimeout + scanInterval)
+		f.write(buildAcquire(3, false, freeNames...))
+		f.apply(f.advanceClock(2 * probeTimeout)...)
+		for _, name := range freeNames {
+			response := f.write(buildAcquire(3, false, name))
+			require.Equal(t, expectedStatus, response.Status)
+			f.write(buildRelease(3, response.Token, name))
+		}
+		if expectedStatus == statusLocked {
+			sendAcquisitions(meridianv1.Operation_OPERATION_CANCEL)
+		}
+	}
+}
