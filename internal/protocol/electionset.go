@@ -33,6 +33,9 @@ func HashElections(elections []string) []byte {
 // JoinElectionName returns the name of the lock of an election in a set.
 func JoinElectionName(setName, election string) string { return setName + "/" + election }
 
+// OmittedSetsName names the status entry that sums a namespace's unlisted election sets.
+const OmittedSetsName = "*"
+
 func validateElectionSetPoll(setName string, poll *meridianv1.ElectionSetPoll) error {
 	switch {
 	case poll.GetMemberId() == 0:

@@ -1,6 +1,10 @@
 package clusterstatus
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+)
 
 func (b *builder) checkNamespace(namespace Namespace) {
 	lease := namespace.Group + "/" + namespace.Policy
@@ -41,6 +45,9 @@ func (b *builder) checkNamespace(namespace Namespace) {
 func (b *builder) checkElectionSet(set ElectionSet) {
 	path := set.Namespace + "/" + set.Name
 	action := fmt.Sprintf("find the instances at fault with `meridian election-set show %s`", path)
+	if set.Name == protocol.OmittedSetsName {
+		action = fmt.Sprintf("this entry sums the namespace's unlisted sets; check each with `meridian election-set show %s/SET`", set.Namespace)
+	}
 	if set.LeaderlessCount > 0 {
 		b.addWarning(SeverityWarning, "elections_leaderless", path,
 			fmt.Sprintf("election set %s has no leader for %d of %s", path, set.LeaderlessCount, formatCount(int(set.ElectionCount), "election")), action)

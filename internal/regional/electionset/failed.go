@@ -30,7 +30,7 @@ func (f failedSet) buildSummary() *meridianv1.ElectionSetStatus {
 func (r *Registry) listFailedSets() []failedSet {
 	failed := slices.Clone(r.inheritedSets)
 	for _, s := range r.sets {
-		if len(failed) >= maxListedSets || slices.ContainsFunc(s.members, func(m *member) bool { return !m.hasEnded || m.isLeaving }) {
+		if slices.ContainsFunc(s.members, func(m *member) bool { return !m.hasEnded || m.isLeaving }) {
 			continue
 		}
 		retainedUntil := s.retainedUntil
@@ -39,7 +39,30 @@ func (r *Registry) listFailedSets() []failedSet {
 		}
 		failed = append(failed, failedSet{s.key, uint32(len(s.elections)), retainedUntil})
 	}
-	return failed
+	return limitFailedSets(failed)
+}
+
+func limitFailedSets(failed []failedSet) []failedSet {
+	kept, _ := splitAtLimit(failed, maxListedSets, func(f failedSet) string { return f.key.namespace })
+	return kept
+}
+
+// compactFailedSets keeps only the election count of each selected set without members. It reports whether there was one.
+func (r *Registry) compactFailedSets(now clock.Instant, isSelected func(*set) bool) bool {
+	previousCount := len(r.sets)
+	r.sets = slices.DeleteFunc(r.sets, func(s *set) bool {
+		if len(s.members) > 0 || !isSelected(s) {
+			return false
+		}
+		if now < s.retainedUntil {
+			r.inheritedSets = append(r.inheritedSets, failedSet{s.key, uint32(len(s.elections)), s.retainedUntil})
+		}
+		s.removeUnusedCatalogs()
+		delete(r.setsByKey, s.key)
+		return true
+	})
+	r.inheritedSets = limitFailedSets(r.inheritedSets)
+	return len(r.sets) < previousCount
 }
 
 // ExportFailedSets returns the argument of a follower's ImportFailedSets.
@@ -105,5 +128,5 @@ func (r *Registry) inheritForeignSets(now clock.Instant, findTable func(namespac
 	slices.SortFunc(r.inheritedSets[previousCount:], func(a, b failedSet) int {
 		return cmp.Or(cmp.Compare(a.key.namespace, b.key.namespace), cmp.Compare(a.key.name, b.key.name))
 	})
-	r.inheritedSets = r.inheritedSets[:min(len(r.inheritedSets), maxListedSets)]
+	r.inheritedSets = limitFailedSets(r.inheritedSets)
 }

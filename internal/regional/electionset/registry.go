@@ -9,6 +9,7 @@ package electionset
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,8 @@ const (
 	// maxCooldownDebt is how far ahead of its cooldowns an identity's passes may run. It covers a wave of crashes.
 	maxCooldownDebt = 50 * time.Millisecond
 )
+
+var errMemoryLimit = errors.New("planner memory limit exceeded")
 
 // Lock is the state of an election's lock.
 type Lock struct {
@@ -92,7 +95,7 @@ type Registry struct {
 	// hasNewEnd is set from the end of a member's session until the next tick.
 	hasNewEnd bool
 	handovers handoverHistory
-	// inheritedSets failed under earlier leaders. None of them is in sets.
+	// inheritedSets failed under earlier leaders, or were compacted. None of them is in sets.
 	inheritedSets []failedSet
 	// foreignSets failed in other groups.
 	foreignSets map[setKey]foreignSet
@@ -120,6 +123,9 @@ func (r *Registry) AnswerPoll(now clock.Instant, table Table, sender Sender, req
 	default:
 		var err error
 		if m, err = r.registerMember(s, m, now, sender.Identity, poll); err != nil {
+			if r.compactFailedSets(now, func(failed *set) bool { return failed == s || errors.Is(err, errMemoryLimit) }) {
+				return r.AnswerPoll(now, table, sender, request)
+			}
 			return nil, err
 		}
 	}
@@ -154,8 +160,8 @@ func (r *Registry) registerMember(s *set, m *member, now clock.Instant, identity
 		return nil, fmt.Errorf("election set %q would have %d members (limit %d) and %d elections (limit %d)",
 			s.key.name, memberCount, maxMembersPerSet, electionCount, maxElectionsPerSet)
 	case r.accounts[identity].size+size > maxIdentitySize || r.size+size > maxRegistrySize:
-		return nil, fmt.Errorf("election sets would use %d bytes for this identity (limit %d) and %d in this group (limit %d)",
-			r.accounts[identity].size+size, maxIdentitySize, r.size+size, maxRegistrySize)
+		return nil, fmt.Errorf("%w: election sets would use %d bytes for this identity (limit %d) and %d in this group (limit %d)",
+			errMemoryLimit, r.accounts[identity].size+size, maxIdentitySize, r.size+size, maxRegistrySize)
 	}
 	if r.setsByKey == nil {
 		r.setsByKey, r.membersBySession, r.accounts = map[setKey]*set{}, map[sessionKey]*member{}, map[protocol.IdentityID]account{}

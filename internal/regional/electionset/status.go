@@ -3,9 +3,11 @@ package electionset
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // These keep a status within one frame, and bound the number of metric series.
@@ -15,6 +17,7 @@ const (
 )
 
 // SummarizeSets returns the sets of each namespace in the order of their names.
+// Those beyond maxListedSets are summed in one entry for each namespace.
 func (r *Registry) SummarizeSets() map[string][]*meridianv1.ElectionSetStatus {
 	type summary struct {
 		namespace string
@@ -28,13 +31,59 @@ func (r *Registry) SummarizeSets() map[string][]*meridianv1.ElectionSetStatus {
 		sets = append(sets, summary{f.key.namespace, f.buildSummary()})
 	}
 	slices.SortStableFunc(sets, func(a, b summary) int { return cmp.Compare(b.LeaderlessCount, a.LeaderlessCount) })
-	sets = sets[:min(len(sets), maxListedSets)]
-	slices.SortFunc(sets, func(a, b summary) int { return cmp.Compare(a.Name, b.Name) })
+	// Sets with leaderless elections have priority.
+	boundary := sort.Search(len(sets), func(index int) bool { return sets[index].LeaderlessCount == 0 })
+	getNamespace := func(s summary) string { return s.namespace }
+	leaderless, omittedLeaderless := splitAtLimit(sets[:boundary], maxListedSets, getNamespace)
+	others, omittedOthers := splitAtLimit(sets[boundary:], maxListedSets-len(leaderless), getNamespace)
 	summaries := map[string][]*meridianv1.ElectionSetStatus{}
-	for _, s := range sets {
+	totalsByNamespace := map[string]*meridianv1.ElectionSetStatus{}
+	for _, s := range slices.Concat(leaderless, others) {
 		summaries[s.namespace] = append(summaries[s.namespace], s.ElectionSetStatus)
+		if s.Name == protocol.OmittedSetsName { // Metric series must be distinct.
+			totalsByNamespace[s.namespace] = s.ElectionSetStatus
+		}
+	}
+	for _, s := range slices.Concat(omittedLeaderless, omittedOthers) {
+		total := totalsByNamespace[s.namespace]
+		if total == nil {
+			total = &meridianv1.ElectionSetStatus{Name: protocol.OmittedSetsName}
+			totalsByNamespace[s.namespace], summaries[s.namespace] = total, append(summaries[s.namespace], total)
+		}
+		addGauges(total, s.ElectionSetStatus)
+	}
+	for _, listed := range summaries {
+		slices.SortFunc(listed, func(a, b *meridianv1.ElectionSetStatus) int { return cmp.Compare(a.Name, b.Name) })
 	}
 	return summaries
+}
+
+// addGauges omits the counters, whose sum would jump whenever the selection of sets changes.
+func addGauges(total, status *meridianv1.ElectionSetStatus) {
+	total.MemberCount += status.MemberCount
+	total.FailingMemberCount += status.FailingMemberCount
+	total.ElectionCount += status.ElectionCount
+	total.LeaderlessCount += status.LeaderlessCount
+	total.PendingHandoverCount += status.PendingHandoverCount
+}
+
+// splitAtLimit keeps up to limit sets, round robin over their namespaces, and each namespace's in order.
+func splitAtLimit[T any](sets []T, limit int, getNamespace func(T) string) (kept, omitted []T) {
+	if len(sets) <= limit {
+		return sets, nil
+	}
+	var rounds [][]T
+	countsByNamespace := map[string]int{}
+	for _, s := range sets {
+		index := min(countsByNamespace[getNamespace(s)], limit)
+		countsByNamespace[getNamespace(s)]++
+		if index == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[index] = append(rounds[index], s)
+	}
+	ordered := slices.Concat(rounds...)
+	return slices.Clone(ordered[:limit]), ordered[limit:]
 }
 
 // DescribeSet returns nil if the set is unknown.
