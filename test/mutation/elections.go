@@ -14,6 +14,7 @@ func init() {
 		{"REVOCATION_ENDS_VALIDITY", "regional/lockstate/reads.go", "; !record.isRevoked {", "; true {"},
 		{"REVOCATION_OUTLASTS_VALIDITY", "regional/electionset/move.go", "p.checkTimeout(revoked.NotBefore)", "true"},
 		{"revocation-delays-handover", "regional/electionset/assignment.go", " || isDelayed", ""},
+		{"revocation-plans-after-commit", "regional/lockstate/election_move.go", "electionSets.ValidateMove", "electionSets.MoveElection"},
 		{"REVOCATION_INHERITS_VALIDITY", "regional/lockstate/renewals.go", "known.validatedAt = now", ""},
 		{"core-close-spares-electors", "client/clientcore/close.go", "return a.session == e.session", "return false"},
 	}...)

@@ -30,32 +30,54 @@ func (r *Registry) MayLackMembers(arrivedAt, now clock.Instant) bool {
 // MoveElection chooses the successor for a valid MOVE_ELECTION request, whose token is that of the
 // current term. Repeating it changes nothing. The planner reads revocations from the Table.
 func (r *Registry) MoveElection(now clock.Instant, table Table, request *meridianv1.Request) error {
+	successor, err := r.findSuccessor(now, table, request)
+	if err != nil {
+		return err
+	}
+	s := r.setsByKey[setKey{request.Namespace, request.Name}]
+	if successor != nil {
+		e := s.electionsByName[request.ElectionMove.Election]
+		s.setTarget(e, successor, now)
+		e.isPinned = true
+	}
+	s.isUrgent, r.hasUrgentSet = true, true
+	return nil
+}
+
+// ValidateMove returns the error of MoveElection, and changes nothing.
+func (r *Registry) ValidateMove(now clock.Instant, table Table, request *meridianv1.Request) error {
+	_, err := r.findSuccessor(now, table, request)
+	return err
+}
+
+// findSuccessor can return nil without an error for a revocation that names no successor.
+func (r *Registry) findSuccessor(now clock.Instant, table Table, request *meridianv1.Request) (*member, error) {
 	s, move := r.setsByKey[setKey{request.Namespace, request.Name}], request.ElectionMove
 	switch {
 	case s == nil && r.startedAt != 0 && now.Sub(r.startedAt) > recoveryDelay:
-		return fmt.Errorf("election set %q has no members", request.Name)
+		return nil, fmt.Errorf("election set %q has no members", request.Name)
 	case s == nil || !s.hasPlan:
-		return ErrRecovering
+		return nil, ErrRecovering
 	}
 	var lock Lock
 	lockName := protocol.JoinElectionName(request.Name, move.Election)
 	table.ReadLock(lockName, &lock)
 	holder, p := s.findSessionMember(lock.SessionID), pass{set: s, now: now, table: table}
 	if holder == nil {
-		return fmt.Errorf("the holder of %q is no responsive member of election set %q", lockName, request.Name)
+		return nil, fmt.Errorf("the holder of %q is no responsive member of election set %q", lockName, request.Name)
 	}
-	if err := p.pinSuccessor(holder, move); err != nil && (!move.Revoke || move.Successor != "") {
-		return err
+	successor, err := p.chooseSuccessor(holder, move)
+	if err != nil && (!move.Revoke || move.Successor != "") {
+		return nil, err
 	}
-	s.isUrgent, r.hasUrgentSet = true, true
-	return nil
+	return successor, nil
 }
 
-// pinSuccessor gives the election a target other than holder, which balancing does not change.
-func (p *pass) pinSuccessor(holder *member, move *meridianv1.ElectionMove) error {
+// chooseSuccessor returns a target other than holder.
+func (p *pass) chooseSuccessor(holder *member, move *meridianv1.ElectionMove) (*member, error) {
 	e := p.electionsByName[move.Election]
 	if e == nil {
-		return fmt.Errorf("no member lists election %q", move.Election)
+		return nil, fmt.Errorf("no member lists election %q", move.Election)
 	}
 	isAcceptable := func(m *member) bool { return m != holder && (move.Successor == "" || m.label == move.Successor) }
 	successor := e.target
@@ -65,15 +87,13 @@ func (p *pass) pinSuccessor(holder *member, move *meridianv1.ElectionMove) error
 	}
 	switch {
 	case successor != nil:
-		p.setTarget(e, successor, p.now)
-		e.isPinned = true
-		return nil
+		return successor, nil
 	case move.Successor == "":
-		return fmt.Errorf("election %q has no available candidate besides its leader %q", e.name, holder.label)
+		return nil, fmt.Errorf("election %q has no available candidate besides its leader %q", e.name, holder.label)
 	case move.Successor == holder.label:
-		return fmt.Errorf("%q already leads election %q", holder.label, e.name)
+		return nil, fmt.Errorf("%q already leads election %q", holder.label, e.name)
 	}
-	return fmt.Errorf("election %q has no available candidate with label %q", e.name, move.Successor)
+	return nil, fmt.Errorf("election %q has no available candidate with label %q", e.name, move.Successor)
 }
 
 // addRevocations returns the tokens whose revocation is not due yet. Their holders must not be asked to hand over either.

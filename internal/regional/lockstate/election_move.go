@@ -30,12 +30,14 @@ func (t *Table) moveElection(c *call) {
 	case index == 0 || t.isTentative(index):
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !move.GetRevoke():
-		t.planElectionMove(c)
+		t.rejectMoveOnError(c, c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request))
 	case c.version < grantRevocationVersion:
 		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "a revocation needs format version %d, but the group has version %d", grantRevocationVersion, c.version)
 	case !c.isLogged && !t.locks.get(index).isRevoked:
 		// The planner sees it first, so that a rejected revocation leaves the grant alone.
-		if t.planElectionMove(c); c.response.Status == meridianv1.Status_STATUS_OK {
+		// It must not plan yet: before the commit, a new target would start an undelayed handover.
+		t.rejectMoveOnError(c, c.electionSets.ValidateMove(c.Now, plannerView{t, c.Context}, c.request))
+		if c.response.Status == meridianv1.Status_STATUS_OK {
 			c.deferToLog()
 		}
 	default:
@@ -49,8 +51,7 @@ func (t *Table) moveElection(c *call) {
 	}
 }
 
-func (t *Table) planElectionMove(c *call) {
-	err := c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request)
+func (t *Table) rejectMoveOnError(c *call, err error) {
 	if errors.Is(err, electionset.ErrRecovering) || err != nil && c.electionSets.MayLackMembers(t.arrivedAt, c.Now) {
 		c.reject(meridianv1.Status_STATUS_RETRY, "%s", err)
 	} else if err != nil {

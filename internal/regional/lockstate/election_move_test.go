@@ -118,3 +118,25 @@ func TestPlannerRejectsNothingUntilMembersCanHavePolledTheNewOwner(t *testing.T)
 	require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, f.revokeElection(token, "absent"))
 	require.Equal(t, statusOK, getSet())
 }
+
+func TestUncommittedRevocationStartsNoHandover(t *testing.T) {
+	f, elections := newFixture(t), []string{"a"}
+	token := f.acquire(1, "set/a").Token
+	countPendingHandovers := func() uint32 {
+		standby := &meridianv1.ElectionSetPoll{MemberId: 2, Label: getSessionLabel(2), Weight: 1, Elections: elections, ElectionsDigest: protocol.HashElections(elections)}
+		for range 8 {
+			f.pollFor(250 * time.Millisecond)
+			f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_POLL_ELECTION_SET, Name: "set", ElectionSet: standby})
+		}
+		return f.state.electionSets.DescribeSet(f.context.Now, f.getTable().namespace.Name, "set").PendingHandoverCount
+	}
+	require.Zero(t, countPendingHandovers())
+	c := &call{Context: f.context, electionSets: &f.state.electionSets}
+	c.version = grantRevocationVersion
+	c.request = &meridianv1.Request{Namespace: f.getTable().namespace.Name, Name: "set", Token: token, ElectionMove: &meridianv1.ElectionMove{Election: "a", Revoke: true}}
+	f.getTable().moveElection(c)
+	require.True(t, c.isDeferred)
+	require.Zero(t, countPendingHandovers())
+	require.Equal(t, statusOK, f.revokeElection(token, ""))
+	require.EqualValues(t, 1, countPendingHandovers())
+}
