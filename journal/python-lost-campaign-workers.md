@@ -1,33 +1,30 @@
-# The cleanup and the workers of a lost asyncio campaign outlived its term
+# The cleanup and the workers of a lost asyncio campaign outlive its term
 
-Two independent model-run tests of the electors found two working leaders, for 20 s or with no end:
+Independent model-run tests of the electors found two working leaders, for 20 s or with no end. The elector [repeats a lost campaign's cancellation](python-cancellation-discarded-by-libraries.md)
+every 2 s unless it is handling an exception, which misjudges both cleanup and work. And `stop_cause` reads the clock, so a campaign can start its cleanup before its first cancellation.
 
-| The campaign | Cause | Fix |
-|---|---|---|
-| Worked inside `except OSError`, where aiohttp discarded the cancellation | A task that handled any exception was exempt until `shutdown_timeout` | Only `CancelledError` and `MeridianError` indicate cleanup |
-| Read the loss from `stop_cause`, flushed, and then canceled its worker | `stop_cause` reads the clock, so the first cancellation came later, and aborted the flush | That read cancels the task and returns `None`, so the cancellation comes first, as in 0.5.0 |
-| Caught `CancelledError` before its `finally`, or cleaned up in a generator under `anext(generator, default)` | The elector did not recognize that cleanup, and aborted it after 2 s | Before `shutdown_timeout`, a task is canceled again only at the `await` where it was first canceled |
+One case is fixed: the elector now recognizes cleanup in a generator under `anext(generator, default)`. Two general fixes failed further independent tests, and are undone:
 
-## A failed attempt
+- **Marking** canceled a handover's cleanup at a loss, and every task that the campaign had started. A campaign that had read its loss got 2 s.
+- **Sampling** repeated a cancellation before `shutdown_timeout` only at the `await` that had discarded it. The first read of a loss from `stop_cause` canceled the task and returned `None`.
 
-The elector canceled a handover's cleanup at a loss, and compensated by canceling every task that the campaign had started, which a context variable marked.
-It gave 2 s to a campaign that had read its loss. A third independent model-run test found that worse than 0.5.0 in four ways:
+The table gives the overlap with the successor, on real processes. A blank was not run.
 
-- An aborted cleanup never stopped its threads, timers and listeners.
-- A connection pool that opened on first use had the mark, so one split broke it permanently.
-- With a TTL below 9 s, those 2 s ended after the next term had started.
-- Where threads inherit contexts, unrelated calls of the blocking client had the mark, and failed.
+| The campaign | 0.5.0 | Present rule | Marking | Sampling |
+|---|---|---|---|---|
+| Reads the loss from `stop_cause`, flushes, and stops its worker | Its cleanup | **No end** | Its cleanup | Its cleanup |
+| Catches `CancelledError`, flushes for 3 s, and stops its worker | Its cleanup | **No end** | Its cleanup | Its cleanup |
+| Works inside `except OSError`, where aiohttp discards the cancellation | **No end** | **20 s** | 2 s | 0.2 s |
+| Posts once per second, and aiohttp discards the cancellation | **No end** | 1 s | | **4 to 11 s** |
+| Discards the cancellation, and has a `CancelledError` in a variable | **No end** | None | **18 s** | **No end** |
+| Loses its term in a handover's cleanup, which then stops a timer | 2.9 s | 2.9 s | **No end** | 2.9 s |
+| Drains a queue in its cleanup, and then stops a timer | 0.7 s | 0.7 s | **No end** | 0.7 s |
+| Awaits its workers after reading `stop_cause`, with a TTL of 3 s | None | None | **1.3 s** | None |
+| Checks `stop_cause` before a write, after blocking the loop | **One write** | None | | **One write** |
+| Opens a shared connection pool on first use | None | None | **Breaks the pool** | None |
+| Is a blocking one, and threads inherit contexts | | None | **Fails other calls** | None |
 
-That is undone. The elector now repeats only a cancellation that a task has already received, and never aborts cleanup that it recognizes, even after `shutdown_timeout`.
+The second and fifth rows look the same from outside the task, and need opposite treatment. So the present rule stays, although its first two rows are worse than 0.5.0.
 
-## Open
-
-Cleanup can work beside the successor for as long as it takes, as in 0.5.0 (`test_handover_cleanup_stops_at_a_loss`). A task that discards its cancellation and
-continues elsewhere looks like cleanup, and has until `shutdown_timeout` (`test_other_work_after_a_discarded_cancellation_stops`). Both tests are strict expected failures.
-No rule can tell the statement that writes from the one that stops a writer, and skipping the second makes a bounded overlap unbounded.
-
-Cost: the campaign's own task can run one more iteration of `while not campaign.stop_cause`. `leadership.is_valid()` has no such delay.
-
-The other clients report a loss during a handover: Java interrupts again, Go ends `leadership.Context()`, and TypeScript aborts `grant.signal`.
-
-Tests: `clients/python/tests/test_lost_terms.py`.
+Tests: `clients/python/tests/test_lost_terms.py`, whose `KNOWN_FAILURES` are strict expected failures, as are `test_handover_cleanup_stops_at_a_loss` and
+`test_discarded_cancellation_is_repeated_promptly`.

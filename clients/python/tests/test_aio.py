@@ -75,8 +75,7 @@ def test_lost_campaign_is_canceled_until_it_returns(run_with_client, path):
             finally:
                 has_returned.set()
 
-        config = meridian.ElectorConfig(path, ["a"], label="worker", ttl=1, shutdown_timeout=2)
-        await client.start_elector(config, run_campaign)
+        await client.start_elector(meridian.ElectorConfig(path, ["a"], label="worker", ttl=1), run_campaign)
         await asyncio.wait_for(has_returned.wait(), TIMEOUT)
 
     run_with_client(run_scenario)
@@ -140,30 +139,25 @@ def test_children_of_lost_campaign_are_canceled_again_and_finish_a_long_cleanup(
             task.uncancel()
             await asyncio.sleep(2 * TIMEOUT)
         finally:
-            await asyncio.sleep(2.5)  # Longer than shutdown_timeout.
+            await asyncio.sleep(2.5)  # Longer than CANCELLATION_INTERVAL.
             cleanup_count += 1
 
-    run_lost_term(work, [run_in_child_of_task_group, run_in_child_of_gather], shutdown_timeout=2)
+    run_lost_term(work, [run_in_child_of_task_group, run_in_child_of_gather])
     assert cleanup_count == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be cleanup, so it has until shutdown_timeout")
-def test_other_work_after_a_discarded_cancellation_stops(run_lost_term):
-    write_count = 0
-
-    async def work():
-        nonlocal write_count
-        with contextlib.suppress(asyncio.CancelledError):
-            await asyncio.Event().wait()
-        for _ in range(30):
-            await asyncio.sleep(0.1)
-            write_count += 1
-
-    run_lost_term(work)
-    assert write_count < 30
+async def drain_after_cancellation():
+    try:
+        await asyncio.Event().wait()
+    finally:
+        await asyncio.sleep(2 * TIMEOUT)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cleanup is never canceled")
+def test_handover_cleanup_is_canceled_at_shutdown_timeout_after_a_loss(run_lost_term):
+    run_lost_term(drain_after_cancellation, is_handover=True, shutdown_timeout=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cleanup is not canceled before shutdown_timeout")
 def test_handover_cleanup_stops_at_a_loss(run_lost_term):
     write_count = 0
 
@@ -178,6 +172,22 @@ def test_handover_cleanup_stops_at_a_loss(run_lost_term):
 
     run_lost_term(work, is_handover=True)
     assert write_count < 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cancellation is repeated only after 2 s")
+def test_discarded_cancellation_is_repeated_promptly(run_lost_term):
+    has_written = False
+
+    async def work():
+        nonlocal has_written
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.Event().wait()
+        for _ in range(10):
+            await asyncio.sleep(0)
+        has_written = True
+
+    run_lost_term(work)
+    assert not has_written
 
 
 def test_lost_campaign_stops_in_wait_for_and_finishes_its_cleanup(run_with_client, path):

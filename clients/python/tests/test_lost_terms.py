@@ -1,7 +1,8 @@
-"""After a loss, an asyncio campaign stops and finishes its cleanup, and the elector cancels no other task."""
+"""After a loss, the workers of an asyncio campaign stop, wherever the cancellation reaches the campaign."""
 
 import asyncio
 import contextlib
+import contextvars
 import time
 from typing import Any
 
@@ -20,15 +21,12 @@ async def wait_forever():
 
 async def discard_first_cancellation():
     """Behaves like aiohttp when a cancellation coincides with its timeout."""
-    for is_retry in (False, True):
-        try:
-            await wait_forever()
-        except asyncio.CancelledError:
-            if is_retry:
-                raise
-            task = asyncio.current_task()
-            assert task
-            task.uncancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await wait_forever()
+    task = asyncio.current_task()
+    assert task
+    task.uncancel()
+    await wait_forever()
 
 
 class Term:
@@ -37,7 +35,8 @@ class Term:
     def __init__(self, campaign, leadership):
         self.campaign, self.leadership = campaign, leadership
         self.task: Any = asyncio.current_task()
-        self.worker = asyncio.create_task(wait_forever())
+        # Like a thread, this worker stops only if the cleanup finishes.
+        self.worker = asyncio.create_task(wait_forever(), context=contextvars.Context())
         self.other_task = asyncio.create_task(wait_forever())
 
     async def stop_worker(self, delay):
@@ -45,26 +44,40 @@ class Term:
         self.worker.cancel()
 
     async def lead_with_handover_cleanup(self):
+        self.worker = self.other_task
         try:
             await wait_forever()
         finally:
-            await asyncio.sleep(1)  # The term is lost meanwhile.
-            await self.stop_worker(2.5)
+            await self.stop_worker(2 * TIMEOUT)
+
+    async def lead_with_cleanup_after_an_error(self):
+        self.worker = self.other_task
+        try:
+            raise OSError
+        finally:
+            await self.stop_worker(2 * TIMEOUT)
 
     async def lead_with_cleanup_outside_a_handler(self):
+        self.worker = self.other_task
         with contextlib.suppress(asyncio.CancelledError):
             await wait_forever()
-        await self.stop_worker(2.5)
+        await self.stop_worker(2 * TIMEOUT)
 
-    async def lead_with_cleanup_in_a_child(self):
-        await asyncio.gather(self.lead_with_cleanup_outside_a_handler())
+    async def lead_with_cleanup_after_a_caught_cancellation(self):
+        with contextlib.suppress(asyncio.CancelledError):
+            await wait_forever()
+        await self.stop_worker(3)
+
+    async def lead_while_valid(self):
+        self.worker = self.other_task
+        while self.leadership.is_valid():  # noqa: ASYNC110
+            await asyncio.sleep(0)
+        await self.stop_worker(2 * TIMEOUT)
 
     async def lead_until_stop_cause(self):
-        try:
-            while not self.campaign.stop_cause:  # noqa: ASYNC110
-                await asyncio.sleep(0)
-        finally:
-            await self.stop_worker(2.5)
+        while not self.campaign.stop_cause:  # noqa: ASYNC110
+            await asyncio.sleep(0)
+        await self.stop_worker(0.05)
 
     async def lead_with_cleanup_under_anext(self):
         async def read_orders():
@@ -92,12 +105,32 @@ class Term:
         finally:
             self.worker.cancel()
 
-    async def lead_with_a_discarding_child(self):
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self.lead_in_an_error_handler())
+    async def lead_with_a_discarding_worker(self):
+        self.worker = asyncio.create_task(discard_first_cancellation())
+        try:
+            await wait_forever()
+        finally:
+            self.worker.cancel()
+            await asyncio.wait([self.worker])
+
+    async def lead_with_short_cleanup(self):
+        try:
+            await wait_forever()
+        finally:
+            await self.stop_worker(0)
 
 
 ELECTIONS = [name for name in vars(Term) if name.startswith("lead_")]
+KNOWN_FAILURES = {
+    "lead_with_handover_cleanup": "cleanup is not canceled before shutdown_timeout",
+    "lead_in_an_error_handler": "the handling of any exception counts as cleanup",
+    "lead_with_a_discarding_worker": "it is canceled again only after shutdown_timeout, if at all",
+    "lead_with_cleanup_after_an_error": "the first cancellation aborts the cleanup",
+    "lead_while_valid": "the first cancellation aborts the cleanup",
+    "lead_until_stop_cause": "the first cancellation aborts the cleanup",
+    "lead_with_cleanup_outside_a_handler": "the second cancellation aborts the cleanup",
+    "lead_with_cleanup_after_a_caught_cancellation": "the second cancellation aborts the cleanup",
+}
 
 
 @pytest.fixture(scope="module")
@@ -122,13 +155,20 @@ def outcomes(server):
             await elector.set_elections(set(ELECTIONS) - {"lead_with_handover_cleanup"})
             await asyncio.sleep(0.1)
             time.sleep(TTL)  # noqa: ASYNC251
-            await asyncio.wait([task for term in terms.values() for task in (term.task, term.worker)], timeout=TIMEOUT)
             tasks = {name: (term.task, term.worker, term.other_task) for name, term in terms.items()}
+            for names, timeout in ((tasks.keys() - KNOWN_FAILURES.keys(), TIMEOUT), (set(KNOWN_FAILURES), 2)):
+                await asyncio.wait([task for name in names for task in tasks[name][:2]], timeout=timeout)
             return {name: [not task.cancel() for task in tasks[name]] for name in tasks}
 
     return asyncio.run(run_scenario())
 
 
 @pytest.mark.parametrize("election", ELECTIONS)
-def test_callback_and_worker_stop_and_other_tasks_continue(outcomes, election):
-    assert outcomes[election] == [True, True, False]
+def test_callback_and_worker_stop(outcomes, election, request):
+    if reason := KNOWN_FAILURES.get(election):
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+    assert outcomes[election][:2] == [True, True]
+
+
+def test_other_tasks_of_a_callback_that_returns_on_time_continue(outcomes):
+    assert outcomes["lead_with_short_cleanup"] == [True, True, False]

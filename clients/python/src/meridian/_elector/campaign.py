@@ -1,17 +1,19 @@
 """One instance's preparation, wait and term for one election."""
 
 import asyncio
-import contextlib
 import copy
-from typing import Protocol
+from typing import Any, Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
-from meridian._elector.cancellation import cancel_task, read_await_stacks
-from meridian._elector.lost_term import repeat_discarded_cancellations
+from meridian._elector.cancellation import cancel_task, list_canceled_tasks, repeat_cancellation
 from meridian._fork import ForkDetector, create_fork_error
 from meridian._log import log_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
+
+CANCELLATION_INTERVAL = 2.0
+"""Shorter than the time between a term's deadline and the next term, at the default TTL."""
+CLEANUP_POLL_INTERVAL = 0.25
 
 
 class CampaignOwner(Protocol):
@@ -34,7 +36,6 @@ class CampaignState:
         self.callback_task: asyncio.Task[None] | None = None
         self._owner, self._cleanup_timeout = owner, cleanup_timeout
         self._acquisition: asyncio.Task[None] | None = None
-        self._is_lost = False
         self._fork_detector = ForkDetector()
 
     def read_stop_cause(self) -> MeridianError | None:
@@ -45,11 +46,6 @@ class CampaignState:
         if self.is_revoked:
             return _create_revocation_error()
         return end_cause if end_cause and not isinstance(end_cause, NotHeldError) else self.stop_cause
-
-    def is_called_by_callback(self) -> bool:
-        with contextlib.suppress(RuntimeError):  # The caller's thread has no event loop.
-            return asyncio.current_task() is self.callback_task and not self._fork_detector.is_in_child
-        return False
 
     async def wait_for_grant(self) -> Grant:
         if not self.stop_cause:
@@ -76,7 +72,7 @@ class CampaignState:
             self.revocation_deadline = loop.create_future()
             self.revocation_deadline.add_done_callback(lambda _: self._start_release())
             loop.call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.revocation_deadline.set_result, None)
-            self.stop_lost_term(_create_revocation_error())
+            self._stop_lost_term(_create_revocation_error())
 
     def release_grant(self) -> None:
         if not self.is_revoked:
@@ -97,19 +93,33 @@ class CampaignState:
 
     def _handle_grant_end(self, cause: MeridianError) -> None:
         if not self.is_revoked:
-            self.stop_lost_term(cause)
+            self._stop_lost_term(cause)
         self._owner.report_change()
 
-    def stop_lost_term(self, cause: MeridianError) -> None:
-        def log_timeout() -> None:
-            log_error("The lost campaign for election %r has exceeded shutdown_timeout", self.election, error=cause)
+    def _stop_lost_term(self, cause: MeridianError) -> None:
+        """Cancels the callback until it returns, because TaskGroup and other libraries can discard a cancellation."""
+        has_logged = False
 
-        task = self.callback_task
-        canceled_stacks = read_await_stacks(task) if task and not self.stop_cause else {}
+        def schedule_check(task: asyncio.Task[Any], elapsed: float, delay: float) -> None:
+            # elapsed sums the delays, so that a pause of the process does not consume cleanup_timeout.
+            task.get_loop().call_later(delay, check_task, task, elapsed + delay)
+
+        def check_task(task: asyncio.Task[Any], elapsed: float) -> None:
+            nonlocal has_logged
+            if task.done():
+                return
+            is_overdue = elapsed >= self._cleanup_timeout
+            if is_overdue and not has_logged:
+                has_logged = True
+                log_error("The lost campaign for election %r has exceeded shutdown_timeout", self.election, error=cause)
+            has_canceled = repeat_cancellation(task, abort_cleanup=is_overdue)
+            schedule_check(task, elapsed, CANCELLATION_INTERVAL if has_canceled else CLEANUP_POLL_INTERVAL)
+
         self.request_stop(cause)
-        if task and not task.done() and not self._is_lost:
-            self._is_lost = True
-            repeat_discarded_cancellations(task, canceled_stacks, self._cleanup_timeout, log_timeout)
+        if self.callback_task and not self.callback_task.done():
+            # A child of gather that discards its cancellation can outlast the callback.
+            for task in {self.callback_task, *list_canceled_tasks(self.callback_task)}:
+                schedule_check(task, 0, CANCELLATION_INTERVAL)
 
 
 class Leadership:
@@ -152,13 +162,8 @@ class Campaign:
         """Why the callback must return, once it must: HandoverError, LockLostError, or the elector's end.
 
         It reads the clock, so the result is correct even if the event loop is blocked. Any thread may read it.
-        If the callback's own task is the first to find a loss, that one read cancels the task and returns None.
         """
-        cause = self._state.read_stop_cause()
-        if cause and not self._state.stop_cause and self._state.is_called_by_callback():
-            self._state.stop_lost_term(cause)
-            return None  # Otherwise the task would start its cleanup, and the cancellation would abort that.
-        return cause
+        return self._state.read_stop_cause()
 
     async def wait_for_leadership(self) -> Leadership:
         """Declares this instance ready, and waits until it leads. A standby may wait indefinitely."""

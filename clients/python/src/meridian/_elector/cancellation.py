@@ -1,25 +1,19 @@
 """Canceling a task that may discard a cancellation, without aborting its cleanup.
 
 In Python 3.11, asyncio.wait_for discards a cancellation if its inner future is done; cancel_task repeats that one at
-once. lost_term.py covers any other cause. asyncio has no public interface for the tasks that a task awaits.
+once. repeat_cancellation covers any other cause. asyncio has no public interface for the tasks that a task awaits.
 """
 
 import asyncio
 import gc
 import inspect
 import sys
-from collections.abc import Iterator
-from types import AsyncGeneratorType, CodeType, CoroutineType, GeneratorType
+from types import AsyncGeneratorType, CoroutineType, GeneratorType
 from typing import Any
 from weakref import WeakSet
 
-from meridian.errors import MeridianError
-
 CAN_DISCARD_CANCELLATIONS = sys.version_info < (3, 12)
 FRAME_OWNER_TYPES = (CoroutineType, AsyncGeneratorType, GeneratorType)
-
-AwaitStack = list[tuple[CodeType, int]]
-"""The code and the instruction offset of each coroutine in which a task is suspended."""
 
 _followed_tasks: WeakSet[asyncio.Task[Any]] = WeakSet()
 _tasks_with_scheduled_check: WeakSet[asyncio.Task[Any]] = WeakSet()
@@ -31,22 +25,19 @@ def cancel_task(task: asyncio.Task[Any]) -> None:
         _track_cancellation(task)
 
 
-def is_cleaning_up(root: asyncio.Task[Any]) -> bool:
-    """Returns whether a cancellation or a loss has led a task in root's tree into an except, finally or __aexit__."""
-    # Inside a nested handler, the outer exception is on the frame's stack.
-    return any(
-        isinstance(referents[-1], MeridianError) or any(type(each) is asyncio.CancelledError for each in referents)
-        for referents in _list_frame_referents(root)
-    )
+def repeat_cancellation(task: asyncio.Task[Any], *, abort_cleanup: bool) -> bool:
+    """Cancels task and the canceled tasks that it awaits, and returns whether it has canceled any.
 
-
-def read_await_stack(task: asyncio.Task[Any]) -> AwaitStack:
-    frames = (getattr(each, "cr_frame", None) or getattr(each, "ag_frame", None) for each in _list_awaitables(task))
-    return [(frame.f_code, frame.f_lasti) for frame in frames if frame]
-
-
-def read_await_stacks(root: asyncio.Task[Any]) -> dict[asyncio.Task[Any], AwaitStack]:
-    return {task: stack for task in _list_task_tree(root) if (stack := read_await_stack(task))}
+    Unless abort_cleanup is set, it skips a task that is handling an exception or awaits one that is.
+    """
+    targets = [
+        target
+        for target in {task, *list_canceled_tasks(task)}
+        if abort_cleanup or not any(map(_is_handling_exception, _list_task_tree(target)))
+    ]
+    for target in targets:
+        cancel_task(target)
+    return bool(targets)
 
 
 def list_canceled_tasks(root: asyncio.Task[Any]) -> set[asyncio.Task[Any]]:
@@ -80,10 +71,15 @@ def _list_awaited_futures(task: asyncio.Task[Any]) -> list[object]:
     return [getattr(task, "_fut_waiter", None), _read_local(task, asyncio.wait_for, "fut"), *group_tasks, *waited_tasks]
 
 
-def _list_frame_referents(root: asyncio.Task[Any]) -> Iterator[list[object]]:
-    """In CPython, the last referent of a coroutine or generator is the exception that it is handling, if any."""
-    for task in _list_task_tree(root):
-        yield from (gc.get_referents(each) for each in _list_awaitables(task) if type(each) in FRAME_OWNER_TYPES)
+def _is_handling_exception(task: asyncio.Task[Any]) -> bool:
+    """Returns whether an exception has led task into the except, finally or __aexit__ in which it is suspended."""
+    awaitable: object = task.get_coro()
+    while awaitable is not None:
+        # In CPython, the last referent of a coroutine or generator is the exception that it is handling, if any.
+        if type(awaitable) in FRAME_OWNER_TYPES and isinstance(gc.get_referents(awaitable)[-1], BaseException):
+            return True
+        awaitable = _get_awaited(awaitable)
+    return False
 
 
 def _track_cancellation(future: object) -> None:
@@ -136,17 +132,12 @@ def _is_unstarted(task: asyncio.Task[Any]) -> bool:
 
 def _read_local(task: asyncio.Task[Any], function: Any, name: str) -> Any:
     """Returns a local variable of the call of function in which task is suspended, or None."""
-    for awaitable in _list_awaitables(task):
-        if isinstance(awaitable, CoroutineType) and awaitable.cr_code is function.__code__ and awaitable.cr_frame:
-            return awaitable.cr_frame.f_locals.get(name) if awaitable.cr_suspended else None
-    return None
-
-
-def _list_awaitables(task: asyncio.Task[Any]) -> Iterator[object]:
     awaitable: object = task.get_coro()
     while awaitable is not None:
-        yield awaitable
+        if isinstance(awaitable, CoroutineType) and awaitable.cr_code is function.__code__ and awaitable.cr_frame:
+            return awaitable.cr_frame.f_locals.get(name) if awaitable.cr_suspended else None
         awaitable = _get_awaited(awaitable)
+    return None
 
 
 def _get_awaited(awaitable: object) -> object:
