@@ -32,6 +32,7 @@ var scenarios = map[string]func(*fixture){
 	"AgentReleasesOnExit":              checkAgentReleasesOnExit,
 	"RejectedCertificateEndsConnect":   checkRejectedCertificateEndsConnect,
 	"InvalidInput":                     checkInvalidInput,
+	"ShorterDurationReducesTTL":        checkShorterDurationReducesTTL,
 	"ForcedReleaseEndsGrant":           checkForcedReleaseEndsGrant,
 	"DeadlineCountsFromSendTime":       checkDeadlineCountsFromSendTime,
 	"LossPrecedesNextGrant":            checkLossPrecedesNextGrant,
