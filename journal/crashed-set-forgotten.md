@@ -7,5 +7,5 @@
 - **Rejected.** Copying every set would raise a critical alert for one that left cleanly during a leader change.
 - **Moves and takeovers** hid the set too. The leader now also announces the list to every group when it grows, and every 5 s. They keep each entry for 2 minutes.
 - **Cost.** A set that recovers, leaves cleanly and changes owner within those 2 minutes is reported as crashed.
-- **Limits.** The list lacks a set that crashed within seconds of its leader, or of a move. An inherited set shows counts but no names.
+- **Limits.** The list lacks a set that crashed within seconds of its leader, or of a move (`TestElectionSetThatCrashesJustBeforeAMoveIsReported`, an expected failure), because only the rejected copy would cover it. An inherited set shows counts but no names.
 - **Tests.** `TestCrashedElectionSetOutlastsItsGroupsLeader`, `TestCrashedElectionSetIsReportedAfterAMoveAndATakeover` and `TestFailedSetIsInheritedUntilItExpiresOrGetsAMember`.

@@ -9,4 +9,5 @@ An independent model-run test of a regional group changed its leader during each
 
 A new leader does not know when a token was last validated, so each one waited 1.22 TTLs before it delivered a revocation, and repeated changes postponed it without bound.
 No validation that is sent after the commit gets a validity, so the wait now runs from when that replica applied the revocation (`TestRevocationEndsATermOnTimeDespiteLeaderChanges`).
-A restart or a move loses that instant, as it does the time of a dead holder's last renewal.
+A restart or a move loses that instant, as it does the time of a dead holder's last renewal. Instants do not compare between processes,
+and a wait that is too short gives two leaders, so that stays open: with three moves, a revocation took 37 s (`TestRevocationEndsATermOnTimeDespiteMoves`, an expected failure).

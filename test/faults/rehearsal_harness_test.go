@@ -68,8 +68,8 @@ func installCluster(t *testing.T) *rehearsal {
 	r.currentBinary, err = devcluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	firstBinary := r.currentBinary
-	if r.hasPreviousRelease() {
-		firstBinary = r.buildPreviousRelease()
+	if clustertest.HasPreviousRelease(r.t) {
+		firstBinary = clustertest.BuildPreviousRelease(r.t)
 	}
 	r.directory = clustertest.CreateDataDirectory(t)
 	require.NoError(t, installBinary(firstBinary, r.getInstalledBinary()))
@@ -100,20 +100,6 @@ func selectRegions(example *config.Config) []string {
 	example.Nodes = slices.DeleteFunc(example.Nodes, func(node config.Node) bool { return !node.Witness && !slices.Contains(regions, node.Region) })
 	example.Namespaces = slices.DeleteFunc(example.Namespaces, func(namespace config.Namespace) bool { return !slices.Contains(regions, namespace.Group) })
 	return regions
-}
-
-// hasPreviousRelease is false in a shallow clone or a source archive.
-func (r *rehearsal) hasPreviousRelease() bool {
-	return exec.CommandContext(r.t.Context(), "git", "-C", repositoryRoot, "cat-file", "-e", previousRelease).Run() == nil
-}
-
-func (r *rehearsal) buildPreviousRelease() (binary string) {
-	archive, err := exec.CommandContext(r.t.Context(), "git", "-C", repositoryRoot, "archive", previousRelease).Output()
-	require.NoError(r.t, err)
-	build := exec.CommandContext(r.t.Context(), "sh", "-c", "tar -x && go build -o meridian ./cmd/meridian")
-	build.Dir, build.Stdin, build.Stderr = r.t.TempDir(), bytes.NewReader(archive), r.t.Output()
-	require.NoError(r.t, build.Run())
-	return filepath.Join(build.Dir, "meridian")
 }
 
 func (r *rehearsal) getSettings(identity, region string) devcluster.ClientSettings {

@@ -11,12 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 	"github.com/cinderholt/meridian/test/faults/workload"
 	"github.com/cinderholt/meridian/test/history"
 )
-
-// previousRelease is the commit from which a rolling upgrade must work.
-const previousRelease = "27d6037"
 
 const (
 	operatorRegion = "us-east"
@@ -86,8 +84,8 @@ func (r *rehearsal) upgradeNodes() {
 	}
 	r.waitForLatestFormat()
 	r.waitUntilHealthy()
-	if !r.hasPreviousRelease() {
-		r.t.Skipf("the checkout lacks the commit %s, so this step tested a rolling restart and no upgrade", previousRelease)
+	if !clustertest.HasPreviousRelease(r.t) {
+		r.t.Skipf("the checkout lacks the commit %s, so this step tested a rolling restart and no upgrade", clustertest.PreviousRelease)
 	}
 }
 

@@ -1,6 +1,7 @@
 package knownissues
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
 	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 )
 
@@ -43,7 +45,7 @@ type testCluster struct {
 func startCluster(t *testing.T, options devcluster.Options) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	options.Binary, options.DataDirectory = meridianBinary, clustertest.CreateDataDirectory(t)
+	options.Binary, options.DataDirectory = cmp.Or(options.Binary, meridianBinary), clustertest.CreateDataDirectory(t)
 	cluster, err := devcluster.Start(ctx, options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -58,6 +60,20 @@ func (c *testCluster) newClient() *client.Client {
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { connection.Close() })
 	return connection
+}
+
+// newProxiedClient returns a client that reaches usEast only through the proxy.
+func (c *testCluster) newProxiedClient() (*client.Client, *wanproxy.ClientProxy) {
+	clientConfig, err := c.GetClientConfig(usEast)
+	require.NoError(c.t, err)
+	proxy, err := wanproxy.StartClientProxy(clientConfig.Endpoints[0])
+	require.NoError(c.t, err)
+	c.t.Cleanup(proxy.Close)
+	clientConfig.Endpoints, clientConfig.OnlyListedEndpoints = proxy.Endpoints, true
+	connection, err := client.Connect(c.ctx, clientConfig)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { connection.Close() })
+	return connection, proxy
 }
 
 // newSession returns a session with its own connection and the longest TTL.
@@ -130,4 +146,15 @@ func isMetWithin(timeout time.Duration, condition func() bool) bool {
 		}
 	}
 	return false
+}
+
+// passesEveryAttempt repeats a scenario whose trigger a busy machine can miss, until it returns false.
+func passesEveryAttempt(runScenario func() bool) bool {
+	const attemptCount = 3
+	for range attemptCount {
+		if !runScenario() {
+			return false
+		}
+	}
+	return true
 }
