@@ -21,7 +21,7 @@ func newMemberCommand() *cobra.Command {
 and start it with an empty data directory.`,
 		Args: cobra.ExactArgs(1),
 	}
-	remove := &cobra.Command{Use: "remove NODE", Short: "Remove a replica, voter or witness, and wait until no lease needs it", Args: cobra.ExactArgs(1)}
+	remove := &cobra.Command{Use: "remove NODE", Short: "Remove a replica, voter or witness, and wait until no quorum needs it", Args: cobra.ExactArgs(1)}
 	transfer := &cobra.Command{
 		Use:   "transfer-leadership [NODE]",
 		Short: "Transfer leadership to NODE, or to the member with the longest log",
@@ -67,6 +67,9 @@ func addMember(ctx context.Context, call *invocation, group string) error {
 func removeMember(ctx context.Context, call *invocation, group string) error {
 	action := &meridianv1.AdminRequest_RemoveMember{RemoveMember: &meridianv1.RemoveMember{Node: call.args[0]}}
 	return call.applyChange(ctx, &meridianv1.AdminRequest{Group: group, Action: action}, "node "+call.args[0]+" is removed", func() (string, error) {
+		if status, err := getLeaderStatus(ctx, call, group); err != nil || slices.Contains(status.GetVoters(), call.args[0]) {
+			return "node " + call.args[0] + " to stop voting", err
+		}
 		current, err := readDirectory(ctx, call)
 		if errors.Is(err, client.ErrUnavailable) && group != "" {
 			printDiagnostic(call.stderr, "the leases count node %s as a failed acceptor until the global group is available: %v", call.args[0], err)

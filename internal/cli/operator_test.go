@@ -39,7 +39,7 @@ func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 	aborted := newDirectoryResponse("east", nil)
 	aborted.Directory.Namespaces[0].LastAbort = &meridianv1.MoveAbort{MoveId: 5, DestinationGroup: "west", Cause: meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_FULL}
 	newStatus := func(leader string, voters ...string) *meridianv1.AdminResponse {
-		return &meridianv1.AdminResponse{NodeStatus: &meridianv1.NodeStatus{Consensus: &meridianv1.ConsensusStatus{Leader: leader, Voters: voters}}}
+		return &meridianv1.AdminResponse{Directory: inEast.Directory, NodeStatus: &meridianv1.NodeStatus{Consensus: &meridianv1.ConsensusStatus{Leader: leader, Voters: voters}}}
 	}
 	for _, test := range []struct {
 		commandLine    string
@@ -54,6 +54,7 @@ func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 		{"namespace delete ns", newDirectoryResponse("east", &meridianv1.Move{Id: 5}), newDirectoryResponse("", nil), 0, "is deleted"},
 		{"region drain east", inEast, inWest, 0, "is drained"},
 		{"member add b --group east", newStatus("a", "a"), newStatus("a", "a", "b"), 0, "b is a voting member"},
+		{"member remove b --group east", newStatus("b", "a", "b"), newStatus("a", "a"), 0, "node b to stop voting"},
 		{"member remove v --global", newTermsResponse("x", "v"), newTermsResponse("x"), 0, "the terms of the leases to omit node v"},
 		{"member remove w --global", newTermsResponse("w"), newTermsResponse("x"), 0, "the terms of the leases to omit node w"},
 		{"member transfer-leadership --global", newStatus("a"), newStatus("b"), 0, "b is the leader"},

@@ -192,3 +192,14 @@ func TestTicketFloodNeitherFillsTheTableNorScansItForEachRequest(t *testing.T) {
 	leader.prepareCall(request)
 	require.Equal(t, 3, len(leader.member.tickets))
 }
+
+func TestStatusListsRemovedNodeWhileItVotes(t *testing.T) {
+	_, leader, followers := startGroup(t)
+	leader.member.options.MayChangeVoters = func(string) bool { return false }
+	leader.executeRequest(newRemoval(followers[0]))
+	require.Contains(t, leader.member.GetStatus().Voters, followers[0].name)
+
+	leader.member.options.MayChangeVoters = nil
+	leader.runFor(5 * time.Second)
+	require.NotContains(t, leader.member.GetStatus().Voters, followers[0].name)
+}

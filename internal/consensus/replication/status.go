@@ -85,6 +85,11 @@ func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 			status.Learners = append(status.Learners, node)
 		}
 	}
+	for _, node := range listVoters(m.Membership()) {
+		if !slices.Contains(status.Voters, node) { // Its removal is accepted, but Raft still counts its vote.
+			status.Voters = append(status.Voters, node)
+		}
+	}
 	if local, now := m.describeLocal(), m.environment.Now(); status.State == "recovering" {
 		status.AwaitedNodes, status.UnverifiedNodes = m.recovery.ListAwaitedNodes(local, now), m.recovery.ListUnverifiedNodes(local, now)
 	} else if m.recovery.IsActive() && m.IsStoreForeign() && m.recovery.HasAppliedVoteFloor(local) {
