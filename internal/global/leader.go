@@ -38,7 +38,8 @@ type leader struct {
 	announcedAt    clock.Instant
 	moves          moveBatcher
 
-	unfencedByGroup map[string]unfencedReplicas
+	unfencedByGroup         map[string]unfencedReplicas
+	hasAdoptedUnlistedNodes bool
 }
 
 func newLeader(voter *Voter) *leader {
@@ -60,6 +61,7 @@ func (l *leader) proposeDueCommands() (needsFlush bool) {
 	l.queryWallClocks(now)
 	isStarting := !l.hasStartedTerm()
 	l.proposeTermStart()
+	l.syncUnlistedNodes(now)
 	l.repeatRoundForAddedNodes()
 	commands := l.coordinator.Plan(l.promises.State(), l.environment.Config(), l.member.Membership(), now)
 	wallClock := l.getWallClock()
@@ -67,7 +69,7 @@ func (l *leader) proposeDueCommands() (needsFlush bool) {
 		commands = append(commands, &delegation.Command{Action: &delegation.Command_GrowTokenRanges{GrowTokenRanges: true}})
 	}
 	for _, command := range commands {
-		if !l.isAwaitingTokens(command, wallClock) && (command.GetFinishRestore() == nil || l.getUnlistedRemainder(now) == 0) {
+		if !l.isAwaitingTokens(command, wallClock) && (command.GetFinishRestore() == nil || l.mayFinishRecovery(now)) {
 			l.submitCommand(command)
 		}
 	}

@@ -22,6 +22,11 @@ const (
 func (l *leader) receiveAcceptorReport(envelope *peerpb.Envelope) {
 	report := envelope.GetAcceptorReport()
 	sender, isAcceptor := acceptor.IdentifySender(l.environment.Config(), envelope)
+	for _, node := range report.GetRecoveryFence().GetUnlistedNodes() {
+		if isAcceptor && envelope.From != l.environment.Node().Name { // Its own report would renew the observation forever.
+			l.observeSender(decodeUnlistedSender(node))
+		}
+	}
 	isInLog := report.GetGlobalLogId() == l.Directory().LogId && report.GetDirectoryIndex() <= l.Directory().Index
 	if isAcceptor && isInLog && l.reports.Record(sender, report, l.environment.Now()) {
 		l.nextPlanAt = 0

@@ -43,6 +43,11 @@ func (l *leader) newTermStart(isUnproven bool) *delegation.Command {
 			}
 		}
 	}
+	for _, record := range l.promises.State().UnlistedNodes {
+		if l.isListed(decodeUnlistedSender(record.Node)) {
+			start.ListedNodes = append(start.ListedNodes, record.Node)
+		}
+	}
 	return &delegation.Command{Action: &delegation.Command_StartTerm{StartTerm: start}}
 }
 
@@ -79,6 +84,8 @@ func (v *Voter) describeRecoveryFence(now clock.Instant) *peerpb.RecoveryFence {
 	return &peerpb.RecoveryFence{
 		RecoveryId: recovery.Id, AgeMs: clock.ToMilliseconds(drift.Shrink(now.Sub(v.replicaSet.since))), ReplicaSetHash: v.replicaSet.hash,
 		CompletedAgeMs: clock.ToMilliseconds(drift.Shrink(v.recoveryTimer.GetElapsed(now))),
+		// The leader adds unlistedNodeTimeout itself, so an observation is sent for only two report intervals.
+		UnlistedNodes: v.describeUnlistedNodes(now.Add(unlistedNodeTimeout - 2*delegation.ReportInterval)),
 	}
 }
 
@@ -142,7 +149,7 @@ func (l *leader) hasReportQuorum(report *peerpb.RecoveryReport) bool {
 }
 
 func (l *leader) receiveRecoveryReport(report *peerpb.RecoveryReport) {
-	if (!report.Group.GetIntact() || l.hasRepeatedRound) && !l.hasReportQuorum(report) {
+	if (!report.Group.GetIntact() || l.hasSeenUnlistedNodes()) && !l.hasReportQuorum(report) {
 		return
 	}
 	report = &peerpb.RecoveryReport{Group: report.Group, Recovery: report.Recovery, Contradicted: report.Contradicted}

@@ -4,12 +4,15 @@ package global
 // round of recovery then awaits those members. Their connections and messages are the only evidence of them.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/global/delegation"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -20,7 +23,11 @@ const unlistedNodeTimeout = 3 * time.Second
 // unlistedSender is a node that the configuration file omits, or a replica that it does not give that node.
 type unlistedSender struct {
 	node, group string
-	role        meridianv1.Role
+	isReplica   bool
+}
+
+func decodeUnlistedSender(node *peerpb.UnlistedNode) unlistedSender {
+	return unlistedSender{node.GetNode(), node.GetGroup(), node.GetReplica()}
 }
 
 // ObserveUnlistedNode records a connection attempt of a voter or replica that the configuration file omits.
@@ -33,8 +40,8 @@ func (v *Voter) observeSender(sender unlistedSender) {
 }
 
 func (v *Voter) isListed(sender unlistedSender) bool {
-	if sender.role == meridianv1.Role_ROLE_REPLICA {
-		return actor.GetSenderGroup(v.environment.Config(), &peerpb.Envelope{From: sender.node, FromRole: sender.role, FromGroup: sender.group}) != ""
+	if sender.isReplica {
+		return actor.GetSenderGroup(v.environment.Config(), &peerpb.Envelope{From: sender.node, FromRole: meridianv1.Role_ROLE_REPLICA, FromGroup: sender.group}) != ""
 	}
 	return v.environment.Config().FindNode(sender.node) != nil
 }
@@ -53,14 +60,24 @@ func (v *Voter) forgetUnlistedNodes(hasStartedRound bool) {
 	}
 }
 
-// listUnlistedNodes returns those that still run.
-func (v *Voter) listUnlistedNodes(now clock.Instant) (nodes []string) {
+// describeUnlistedNodes returns those that still run, sorted.
+func (v *Voter) describeUnlistedNodes(now clock.Instant) (nodes []*peerpb.UnlistedNode) {
 	for sender, until := range v.unlistedUntil {
 		if now < until {
-			nodes = append(nodes, sender.node)
+			nodes = append(nodes, &peerpb.UnlistedNode{Node: sender.node, Group: sender.group, Replica: sender.isReplica})
 		}
 	}
-	slices.Sort(nodes)
+	slices.SortFunc(nodes, func(a, b *peerpb.UnlistedNode) int {
+		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Group, b.Group), cmp.Compare(strconv.FormatBool(a.Replica), strconv.FormatBool(b.Replica)))
+	})
+	return nodes
+}
+
+// listUnlistedNodes returns the names of those that still run.
+func (v *Voter) listUnlistedNodes(now clock.Instant) (nodes []string) {
+	for _, node := range v.describeUnlistedNodes(now) {
+		nodes = append(nodes, node.Node)
+	}
 	return slices.Compact(nodes)
 }
 
@@ -74,7 +91,42 @@ func (v *Voter) getUnlistedRemainder(now clock.Instant) (remainder time.Duration
 
 // repeatRoundForAddedNodes discards the reports that were accepted before the file listed a running node.
 func (l *leader) repeatRoundForAddedNodes() {
-	if slices.ContainsFunc(slices.Collect(maps.Keys(l.unlistedUntil)), l.isListed) {
+	if l.hasAddedNodes() {
 		l.proposeCommand(l.newTermStart(true))
 	}
+}
+
+// hasAddedNodes reports whether the file lists a node that the accepted reports may not account for.
+func (v *Voter) hasAddedNodes() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(v.unlistedUntil)), v.isListed) ||
+		slices.ContainsFunc(v.promises.State().UnlistedNodes, func(record *delegation.UnlistedNodeRecord) bool {
+			return !record.Covered && v.isListed(decodeUnlistedSender(record.Node))
+		})
+}
+
+// syncUnlistedNodes logs the observations of this leader, and adopts those of its
+// predecessors. The log does not say when a node stopped, so it counts as running until then.
+func (l *leader) syncUnlistedNodes(now clock.Instant) {
+	state := l.promises.State()
+	if !l.hasAdoptedUnlistedNodes {
+		l.hasAdoptedUnlistedNodes = l.hasStartedTerm()
+		for _, record := range state.UnlistedNodes {
+			l.observeSender(decodeUnlistedSender(record.Node))
+		}
+	}
+	for _, node := range l.describeUnlistedNodes(now) {
+		if !l.isListed(decodeUnlistedSender(node)) && state.CheckUnlistedNode(node) == nil {
+			l.proposeCommand(&delegation.Command{Action: &delegation.Command_RecordUnlistedNode{RecordUnlistedNode: node}})
+		}
+	}
+}
+
+func (l *leader) mayFinishRecovery(now clock.Instant) bool {
+	return l.getUnlistedRemainder(now) == 0 && !l.hasAddedNodes()
+}
+
+// hasSeenUnlistedNodes reports whether a group may have registered beside such a node.
+// A log of format version 3 has no records, so only hasRepeatedRound covers it.
+func (v *Voter) hasSeenUnlistedNodes() bool {
+	return v.hasRepeatedRound || slices.ContainsFunc(v.promises.State().UnlistedNodes, (*delegation.UnlistedNodeRecord).GetCovered)
 }

@@ -104,7 +104,7 @@ func (v *Voter) Directory() *meridianv1.Directory { return v.promises.State().Ge
 // Receive implements actor.Actor.
 func (v *Voter) Receive(envelope *peerpb.Envelope) {
 	if envelope.FromRole == meridianv1.Role_ROLE_REPLICA {
-		v.observeSender(unlistedSender{envelope.From, envelope.FromGroup, envelope.FromRole})
+		v.observeSender(unlistedSender{envelope.From, envelope.FromGroup, true})
 	}
 	if directory.IsLogScoped(envelope) && envelope.GlobalLogId != v.Directory().GetLogId() {
 		return

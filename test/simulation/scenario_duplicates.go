@@ -27,6 +27,9 @@ var directedDuplicates = []Scenario{
 	{"upgrade-of-sole-voter", func(s *simulation) { s.runRollingUpgrade(3) }},
 	{"images-before-replacement", runImagesBeforeReplacement},
 	{"restore-beside-unlisted-replica", runRestoreBesideUnlistedReplica},
+	{"unlisted-replica-reaches-followers", runUnlistedReplicaReachesFollowers},
+	{"restart-beside-unlisted-replica", runRestartBesideUnlistedReplica},
+	{"rollout-beside-unlisted-replica", runRolloutBesideUnlistedReplica},
 }
 
 // replaceMachine starts another machine with disk at the address of old, which keeps running.
@@ -318,5 +321,70 @@ func runRestoreBesideUnlistedReplica(s *simulation) {
 		s.moveOperator("b")
 		s.attestStopped(successor)
 	}
+	s.waitForGrant(waiter)
+}
+
+// delayRecoveryByUnlistedReplica returns once the recovery waits for nothing but the successor.
+func (s *simulation) delayRecoveryByUnlistedReplica() (waiter *lockRequest, successor *node, voters []*node) {
+	_, servingSide := s.restoreBesideUnlistedReplica()
+	s.separateNodes(newNodeSet(s.listGateways("a")...), ^servingSide, allKinds)
+	waiter = s.addWaiter("b")
+	s.runFor(s.getRecoveryTime())
+	return waiter, s.groups[0].getSpare(), s.selectNodes(func(n *node) bool { return n.isRunning && n.roles[roleVoter] != nil && !servingSide.contains(n) })
+}
+
+// runUnlistedReplicaReachesFollowers cuts the link between the successor and the global leader.
+//
+// Expected: the restored side grants only after the successor has been stopped.
+func runUnlistedReplicaReachesFollowers(s *simulation) {
+	waiter, successor, _ := s.delayRecoveryByUnlistedReplica()
+	s.separateNodes(newNodeSet(successor), newNodeSet(s.global.findLeader().node), allKinds)
+	s.runFor(s.getRecoveryTime())
+	s.expectWaiting(waiter)
+	successor.kill(never)
+	s.waitForGrant(waiter)
+}
+
+// runRestartBesideUnlistedReplica restarts the voters that can lead, while the successor reaches no voter for a few seconds.
+//
+// Expected: the restored side grants only after the successor has been stopped.
+func runRestartBesideUnlistedReplica(s *simulation) {
+	waiter, successor, voters := s.delayRecoveryByUnlistedReplica()
+	for range 5 {
+		cuts := s.separateNodes(newNodeSet(successor), newNodeSet(voters...), allKinds)
+		s.runFor(4 * time.Second)
+		for _, voter := range voters {
+			if !voter.Witness {
+				voter.kill(never)
+				voter.start()
+			}
+		}
+		s.runFor(10 * time.Second)
+		s.removeRules(cuts...)
+		s.runFor(5 * time.Second)
+	}
+	s.expectWaiting(waiter)
+	successor.kill(never)
+	s.waitForGrant(waiter)
+}
+
+// runRolloutBesideUnlistedReplica restarts every voter with the current configuration, after a split has isolated the successor.
+//
+// Expected: the restored side grants only after the successor has been attested.
+func runRolloutBesideUnlistedReplica(s *simulation) {
+	waiter, successor, voters := s.delayRecoveryByUnlistedReplica()
+	s.isolateNodes(newNodeSet(append(s.listGateways("a"), successor)...))
+	for _, voter := range voters {
+		voter.kill(never)
+	}
+	reloadConfig(s.nodes, s.config)
+	for _, voter := range voters {
+		voter.start()
+	}
+	s.runFor(s.getRecoveryTime())
+	s.expectWaiting(waiter)
+	successor.kill(never)
+	s.moveOperator("b")
+	s.attestStopped(successor)
 	s.waitForGrant(waiter)
 }

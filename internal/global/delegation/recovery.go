@@ -50,7 +50,7 @@ func (s *State) IsFrozen() bool {
 
 // checkUnfrozen admits only the commands that a frozen log needs to finish its round.
 func (s *State) checkUnfrozen(command *Command) *Rejection {
-	if !s.IsFrozen() || command.GetStartTerm() != nil || command.GetRecoveryReport() != nil ||
+	if !s.IsFrozen() || command.GetStartTerm() != nil || command.GetRecoveryReport() != nil || command.GetRecordUnlistedNode() != nil ||
 		command.GetAdmin().GetCall().GetRequest().GetAttestDestroyed() != nil {
 		return nil
 	}
@@ -64,6 +64,7 @@ func (s *State) rejectDuringRecovery() *Rejection {
 
 func (t *transition) startTerm(command *StartTermCommand) {
 	t.LeaderTerm, t.BranchId = command.Term, command.BranchId
+	t.updateUnlistedNodeCoverage(command)
 	isUpgraded := t.Directory.Version < t.Version
 	if isUpgraded {
 		t.Directory.Version = t.Version
@@ -168,7 +169,7 @@ func (t *transition) concludeVerification() {
 		return
 	}
 	if !t.Restoring && !slices.ContainsFunc(recovery.Groups, func(group *meridianv1.RecoveryGroup) bool { return !group.Intact }) { // Guard KEEP_INTACT.
-		t.Directory.Recovery, t.ConfiguredGroups = nil, nil
+		t.Directory.Recovery, t.ConfiguredGroups, t.UnlistedNodes = nil, nil, nil
 		return
 	}
 	t.clearOwners(func(namespace *meridianv1.Namespace) bool {
@@ -189,7 +190,7 @@ func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 	}
 	t.TokenFloor = max(t.TokenFloor, recovery.GetTokenFloor(), int64(t.clockToken+t.getTokenMargin())) // Guard CLOCK_FLOOR.
 	t.Restoring, t.Directory.Recovery, t.Directory.TokenLimit = false, nil, max(t.Directory.TokenLimit, t.TokenFloor)
-	t.HasNoPredecessor = false
+	t.HasNoPredecessor, t.UnlistedNodes = false, nil
 	t.completeDeferredDeletions()
 	for _, namespace := range t.Directory.Namespaces {
 		if !needsOwner(namespace) || !acceptsNamespaces(directory.FindGroup(t.Directory, namespace.HomeGroup)) {

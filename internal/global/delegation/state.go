@@ -171,6 +171,8 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		t.startTerm(action.StartTerm)
 	case *Command_RecoveryReport:
 		return t.applyRecoveryReport(action.RecoveryReport)
+	case *Command_RecordUnlistedNode:
+		return t.recordUnlistedNode(action.RecordUnlistedNode)
 	case *Command_RegisterLog:
 		return t.registerLog(action.RegisterLog)
 	case *Command_ResetLapseCount:

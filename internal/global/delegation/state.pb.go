@@ -52,8 +52,10 @@ type State struct {
 	// Set only in a new development cluster, until its first round ends. No earlier
 	// grant exists, so no wait follows the reports of that round.
 	HasNoPredecessor bool `protobuf:"varint,150,opt,name=has_no_predecessor,json=hasNoPredecessor,proto3" json:"has_no_predecessor,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The nodes that ran during the current recovery while a leader's configuration file omitted them. From version 4.
+	UnlistedNodes []*UnlistedNodeRecord `protobuf:"bytes,160,rep,name=unlisted_nodes,json=unlistedNodes,proto3" json:"unlisted_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -177,6 +179,66 @@ func (x *State) GetHasNoPredecessor() bool {
 	return false
 }
 
+func (x *State) GetUnlistedNodes() []*UnlistedNodeRecord {
+	if x != nil {
+		return x.UnlistedNodes
+	}
+	return nil
+}
+
+type UnlistedNodeRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *peerpb.UnlistedNode   `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The file of every leader has listed the node since the last verifying round started.
+	Covered       bool `protobuf:"varint,2,opt,name=covered,proto3" json:"covered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlistedNodeRecord) Reset() {
+	*x = UnlistedNodeRecord{}
+	mi := &file_internal_global_delegation_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlistedNodeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlistedNodeRecord) ProtoMessage() {}
+
+func (x *UnlistedNodeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_global_delegation_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlistedNodeRecord.ProtoReflect.Descriptor instead.
+func (*UnlistedNodeRecord) Descriptor() ([]byte, []int) {
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UnlistedNodeRecord) GetNode() *peerpb.UnlistedNode {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *UnlistedNodeRecord) GetCovered() bool {
+	if x != nil {
+		return x.Covered
+	}
+	return false
+}
+
 // Command is one entry of the global log.
 type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -207,6 +269,7 @@ type Command struct {
 	//	*Command_GrowTokenRanges
 	//	*Command_SetRoundTrips
 	//	*Command_ReinstateLease
+	//	*Command_RecordUnlistedNode
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -214,7 +277,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[1]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +289,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[1]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +302,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Command) GetVersion() uint32 {
@@ -461,6 +524,15 @@ func (x *Command) GetReinstateLease() *LeaseEpoch {
 	return nil
 }
 
+func (x *Command) GetRecordUnlistedNode() *peerpb.UnlistedNode {
+	if x != nil {
+		if x, ok := x.Action.(*Command_RecordUnlistedNode); ok {
+			return x.RecordUnlistedNode
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -561,6 +633,11 @@ type Command_ReinstateLease struct {
 	ReinstateLease *LeaseEpoch `protobuf:"bytes,150,opt,name=reinstate_lease,json=reinstateLease,proto3,oneof"`
 }
 
+type Command_RecordUnlistedNode struct {
+	// Records the node in State.unlisted_nodes as not covered. From version 4.
+	RecordUnlistedNode *peerpb.UnlistedNode `protobuf:"bytes,160,opt,name=record_unlisted_node,json=recordUnlistedNode,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -605,6 +682,8 @@ func (*Command_SetRoundTrips) isCommand_Action() {}
 
 func (*Command_ReinstateLease) isCommand_Action() {}
 
+func (*Command_RecordUnlistedNode) isCommand_Action() {}
+
 type GroupRoundTrips struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -615,7 +694,7 @@ type GroupRoundTrips struct {
 
 func (x *GroupRoundTrips) Reset() {
 	*x = GroupRoundTrips{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[2]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +706,7 @@ func (x *GroupRoundTrips) String() string {
 func (*GroupRoundTrips) ProtoMessage() {}
 
 func (x *GroupRoundTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[2]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +719,7 @@ func (x *GroupRoundTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoundTrips.ProtoReflect.Descriptor instead.
 func (*GroupRoundTrips) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupRoundTrips) GetGroup() string {
@@ -668,7 +747,7 @@ type LeaseEpoch struct {
 
 func (x *LeaseEpoch) Reset() {
 	*x = LeaseEpoch{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +759,7 @@ func (x *LeaseEpoch) String() string {
 func (*LeaseEpoch) ProtoMessage() {}
 
 func (x *LeaseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +772,7 @@ func (x *LeaseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseEpoch.ProtoReflect.Descriptor instead.
 func (*LeaseEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaseEpoch) GetGroup() string {
@@ -731,7 +810,7 @@ type RenewingLease struct {
 
 func (x *RenewingLease) Reset() {
 	*x = RenewingLease{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +822,7 @@ func (x *RenewingLease) String() string {
 func (*RenewingLease) ProtoMessage() {}
 
 func (x *RenewingLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +835,7 @@ func (x *RenewingLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewingLease.ProtoReflect.Descriptor instead.
 func (*RenewingLease) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewingLease) GetGroup() string {
@@ -792,7 +871,7 @@ type AdminCommand struct {
 
 func (x *AdminCommand) Reset() {
 	*x = AdminCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +883,7 @@ func (x *AdminCommand) String() string {
 func (*AdminCommand) ProtoMessage() {}
 
 func (x *AdminCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +896,7 @@ func (x *AdminCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCommand.ProtoReflect.Descriptor instead.
 func (*AdminCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdminCommand) GetCall() *peerpb.AdminCall {
@@ -854,7 +933,7 @@ type ExpireCommand struct {
 
 func (x *ExpireCommand) Reset() {
 	*x = ExpireCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +945,7 @@ func (x *ExpireCommand) String() string {
 func (*ExpireCommand) ProtoMessage() {}
 
 func (x *ExpireCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +958,7 @@ func (x *ExpireCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireCommand.ProtoReflect.Descriptor instead.
 func (*ExpireCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExpireCommand) GetLease() *LeaseEpoch {
@@ -913,7 +992,7 @@ type AssignCommand struct {
 
 func (x *AssignCommand) Reset() {
 	*x = AssignCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1004,7 @@ func (x *AssignCommand) String() string {
 func (*AssignCommand) ProtoMessage() {}
 
 func (x *AssignCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1017,7 @@ func (x *AssignCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignCommand.ProtoReflect.Descriptor instead.
 func (*AssignCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AssignCommand) GetRenewing() []*RenewingLease {
@@ -962,7 +1041,7 @@ type StartMoveCommand struct {
 
 func (x *StartMoveCommand) Reset() {
 	*x = StartMoveCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1053,7 @@ func (x *StartMoveCommand) String() string {
 func (*StartMoveCommand) ProtoMessage() {}
 
 func (x *StartMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1066,7 @@ func (x *StartMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveCommand.ProtoReflect.Descriptor instead.
 func (*StartMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StartMoveCommand) GetNamespace() string {
@@ -1029,7 +1108,7 @@ type AbortMoveCommand struct {
 
 func (x *AbortMoveCommand) Reset() {
 	*x = AbortMoveCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1120,7 @@ func (x *AbortMoveCommand) String() string {
 func (*AbortMoveCommand) ProtoMessage() {}
 
 func (x *AbortMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1133,7 @@ func (x *AbortMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMoveCommand.ProtoReflect.Descriptor instead.
 func (*AbortMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AbortMoveCommand) GetNamespace() string {
@@ -1089,7 +1168,7 @@ type SetVotersCommand struct {
 
 func (x *SetVotersCommand) Reset() {
 	*x = SetVotersCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1180,7 @@ func (x *SetVotersCommand) String() string {
 func (*SetVotersCommand) ProtoMessage() {}
 
 func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1193,7 @@ func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVotersCommand.ProtoReflect.Descriptor instead.
 func (*SetVotersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetVotersCommand) GetVoters() []*v1.Voter {
@@ -1136,7 +1215,7 @@ type FinishRestoreCommand struct {
 
 func (x *FinishRestoreCommand) Reset() {
 	*x = FinishRestoreCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1227,7 @@ func (x *FinishRestoreCommand) String() string {
 func (*FinishRestoreCommand) ProtoMessage() {}
 
 func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1240,7 @@ func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreCommand.ProtoReflect.Descriptor instead.
 func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinishRestoreCommand) GetRecoveryId() uint64 {
@@ -1181,13 +1260,15 @@ type StartTermCommand struct {
 	Unproven bool `protobuf:"varint,3,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The groups of the configuration file that the directory omits, or lists as destroyed.
 	ConfiguredGroups []*v1.RecoveryGroup `protobuf:"bytes,4,rep,name=configured_groups,json=configuredGroups,proto3" json:"configured_groups,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of State.unlisted_nodes that the configuration file lists. From version 4.
+	ListedNodes   []*peerpb.UnlistedNode `protobuf:"bytes,5,rep,name=listed_nodes,json=listedNodes,proto3" json:"listed_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartTermCommand) Reset() {
 	*x = StartTermCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1280,7 @@ func (x *StartTermCommand) String() string {
 func (*StartTermCommand) ProtoMessage() {}
 
 func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1293,7 @@ func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTermCommand.ProtoReflect.Descriptor instead.
 func (*StartTermCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartTermCommand) GetTerm() uint64 {
@@ -1243,6 +1324,13 @@ func (x *StartTermCommand) GetConfiguredGroups() []*v1.RecoveryGroup {
 	return nil
 }
 
+func (x *StartTermCommand) GetListedNodes() []*peerpb.UnlistedNode {
+	if x != nil {
+		return x.ListedNodes
+	}
+	return nil
+}
+
 // SetMembersCommand covers several groups, so that they share one change of terms.
 type SetMembersCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1254,7 +1342,7 @@ type SetMembersCommand struct {
 
 func (x *SetMembersCommand) Reset() {
 	*x = SetMembersCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1354,7 @@ func (x *SetMembersCommand) String() string {
 func (*SetMembersCommand) ProtoMessage() {}
 
 func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1367,7 @@ func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMembersCommand.ProtoReflect.Descriptor instead.
 func (*SetMembersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetMembersCommand) GetGroups() []*v1.Group {
@@ -1301,7 +1389,7 @@ type MoveBatchCommand struct {
 
 func (x *MoveBatchCommand) Reset() {
 	*x = MoveBatchCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1401,7 @@ func (x *MoveBatchCommand) String() string {
 func (*MoveBatchCommand) ProtoMessage() {}
 
 func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1414,7 @@ func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveBatchCommand.ProtoReflect.Descriptor instead.
 func (*MoveBatchCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveBatchCommand) GetReports() []*peerpb.NamespaceReport {
@@ -1354,7 +1442,7 @@ var File_internal_global_delegation_state_proto protoreflect.FileDescriptor
 
 const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\n" +
-	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\xcd\x04\n" +
+	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\x9e\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x122\n" +
@@ -1373,7 +1461,11 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x11configured_groups\x18\v \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\x12E\n" +
 	"\vround_trips\x18< \x03(\v2$.meridian.delegation.GroupRoundTripsR\n" +
 	"roundTrips\x12-\n" +
-	"\x12has_no_predecessor\x18\x96\x01 \x01(\bR\x10hasNoPredecessor\"\xdf\v\n" +
+	"\x12has_no_predecessor\x18\x96\x01 \x01(\bR\x10hasNoPredecessor\x12O\n" +
+	"\x0eunlisted_nodes\x18\xa0\x01 \x03(\v2'.meridian.delegation.UnlistedNodeRecordR\runlistedNodes\"_\n" +
+	"\x12UnlistedNodeRecord\x12/\n" +
+	"\x04node\x18\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeR\x04node\x12\x18\n" +
+	"\acovered\x18\x02 \x01(\bR\acovered\"\xb1\f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1406,7 +1498,8 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"move_batch\x18\x17 \x01(\v2%.meridian.delegation.MoveBatchCommandH\x00R\tmoveBatch\x12,\n" +
 	"\x11grow_token_ranges\x18\x18 \x01(\bH\x00R\x0fgrowTokenRanges\x12N\n" +
 	"\x0fset_round_trips\x18< \x01(\v2$.meridian.delegation.GroupRoundTripsH\x00R\rsetRoundTrips\x12K\n" +
-	"\x0freinstate_lease\x18\x96\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\x0ereinstateLeaseB\b\n" +
+	"\x0freinstate_lease\x18\x96\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\x0ereinstateLease\x12P\n" +
+	"\x14record_unlisted_node\x18\xa0\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeH\x00R\x12recordUnlistedNodeB\b\n" +
 	"\x06action\"b\n" +
 	"\x0fGroupRoundTrips\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x129\n" +
@@ -1445,12 +1538,13 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x06voters\x18\x01 \x03(\v2\x12.meridian.v1.VoterR\x06voters\"7\n" +
 	"\x14FinishRestoreCommand\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
-	"recoveryId\"\xa8\x01\n" +
+	"recoveryId\"\xe8\x01\n" +
 	"\x10StartTermCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x06R\bbranchId\x12\x1a\n" +
 	"\bunproven\x18\x03 \x01(\bR\bunproven\x12G\n" +
-	"\x11configured_groups\x18\x04 \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\"?\n" +
+	"\x11configured_groups\x18\x04 \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\x12>\n" +
+	"\flisted_nodes\x18\x05 \x03(\v2\x1b.meridian.peer.UnlistedNodeR\vlistedNodes\"?\n" +
 	"\x11SetMembersCommand\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\"\xca\x01\n" +
 	"\x10MoveBatchCommand\x128\n" +
@@ -1470,77 +1564,83 @@ func file_internal_global_delegation_state_proto_rawDescGZIP() []byte {
 	return file_internal_global_delegation_state_proto_rawDescData
 }
 
-var file_internal_global_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_global_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_global_delegation_state_proto_goTypes = []any{
 	(*State)(nil),                  // 0: meridian.delegation.State
-	(*Command)(nil),                // 1: meridian.delegation.Command
-	(*GroupRoundTrips)(nil),        // 2: meridian.delegation.GroupRoundTrips
-	(*LeaseEpoch)(nil),             // 3: meridian.delegation.LeaseEpoch
-	(*RenewingLease)(nil),          // 4: meridian.delegation.RenewingLease
-	(*AdminCommand)(nil),           // 5: meridian.delegation.AdminCommand
-	(*ExpireCommand)(nil),          // 6: meridian.delegation.ExpireCommand
-	(*AssignCommand)(nil),          // 7: meridian.delegation.AssignCommand
-	(*StartMoveCommand)(nil),       // 8: meridian.delegation.StartMoveCommand
-	(*AbortMoveCommand)(nil),       // 9: meridian.delegation.AbortMoveCommand
-	(*SetVotersCommand)(nil),       // 10: meridian.delegation.SetVotersCommand
-	(*FinishRestoreCommand)(nil),   // 11: meridian.delegation.FinishRestoreCommand
-	(*StartTermCommand)(nil),       // 12: meridian.delegation.StartTermCommand
-	(*SetMembersCommand)(nil),      // 13: meridian.delegation.SetMembersCommand
-	(*MoveBatchCommand)(nil),       // 14: meridian.delegation.MoveBatchCommand
-	(*v1.Directory)(nil),           // 15: meridian.v1.Directory
-	(*v1.Voter)(nil),               // 16: meridian.v1.Voter
-	(*v1.RecoveryGroup)(nil),       // 17: meridian.v1.RecoveryGroup
-	(*peerpb.NamespaceReport)(nil), // 18: meridian.peer.NamespaceReport
-	(*peerpb.LogRegistration)(nil), // 19: meridian.peer.LogRegistration
-	(*peerpb.RecoveryReport)(nil),  // 20: meridian.peer.RecoveryReport
-	(*peerpb.RoundTrip)(nil),       // 21: meridian.peer.RoundTrip
-	(v1.Policy)(0),                 // 22: meridian.v1.Policy
-	(*peerpb.AdminCall)(nil),       // 23: meridian.peer.AdminCall
-	(v1.AbortCause)(0),             // 24: meridian.v1.AbortCause
-	(*v1.Group)(nil),               // 25: meridian.v1.Group
+	(*UnlistedNodeRecord)(nil),     // 1: meridian.delegation.UnlistedNodeRecord
+	(*Command)(nil),                // 2: meridian.delegation.Command
+	(*GroupRoundTrips)(nil),        // 3: meridian.delegation.GroupRoundTrips
+	(*LeaseEpoch)(nil),             // 4: meridian.delegation.LeaseEpoch
+	(*RenewingLease)(nil),          // 5: meridian.delegation.RenewingLease
+	(*AdminCommand)(nil),           // 6: meridian.delegation.AdminCommand
+	(*ExpireCommand)(nil),          // 7: meridian.delegation.ExpireCommand
+	(*AssignCommand)(nil),          // 8: meridian.delegation.AssignCommand
+	(*StartMoveCommand)(nil),       // 9: meridian.delegation.StartMoveCommand
+	(*AbortMoveCommand)(nil),       // 10: meridian.delegation.AbortMoveCommand
+	(*SetVotersCommand)(nil),       // 11: meridian.delegation.SetVotersCommand
+	(*FinishRestoreCommand)(nil),   // 12: meridian.delegation.FinishRestoreCommand
+	(*StartTermCommand)(nil),       // 13: meridian.delegation.StartTermCommand
+	(*SetMembersCommand)(nil),      // 14: meridian.delegation.SetMembersCommand
+	(*MoveBatchCommand)(nil),       // 15: meridian.delegation.MoveBatchCommand
+	(*v1.Directory)(nil),           // 16: meridian.v1.Directory
+	(*v1.Voter)(nil),               // 17: meridian.v1.Voter
+	(*v1.RecoveryGroup)(nil),       // 18: meridian.v1.RecoveryGroup
+	(*peerpb.UnlistedNode)(nil),    // 19: meridian.peer.UnlistedNode
+	(*peerpb.NamespaceReport)(nil), // 20: meridian.peer.NamespaceReport
+	(*peerpb.LogRegistration)(nil), // 21: meridian.peer.LogRegistration
+	(*peerpb.RecoveryReport)(nil),  // 22: meridian.peer.RecoveryReport
+	(*peerpb.RoundTrip)(nil),       // 23: meridian.peer.RoundTrip
+	(v1.Policy)(0),                 // 24: meridian.v1.Policy
+	(*peerpb.AdminCall)(nil),       // 25: meridian.peer.AdminCall
+	(v1.AbortCause)(0),             // 26: meridian.v1.AbortCause
+	(*v1.Group)(nil),               // 27: meridian.v1.Group
 }
 var file_internal_global_delegation_state_proto_depIdxs = []int32{
-	15, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
-	16, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
-	17, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	2,  // 3: meridian.delegation.State.round_trips:type_name -> meridian.delegation.GroupRoundTrips
-	5,  // 4: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
-	3,  // 5: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
-	6,  // 6: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
-	3,  // 7: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
-	7,  // 8: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
-	8,  // 9: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
-	9,  // 10: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
-	18, // 11: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
-	10, // 12: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
-	11, // 13: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
-	19, // 14: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
-	12, // 15: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
-	20, // 16: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
-	13, // 17: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
-	14, // 18: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
-	2,  // 19: meridian.delegation.Command.set_round_trips:type_name -> meridian.delegation.GroupRoundTrips
-	3,  // 20: meridian.delegation.Command.reinstate_lease:type_name -> meridian.delegation.LeaseEpoch
-	21, // 21: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
-	22, // 22: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	22, // 23: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	23, // 24: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	4,  // 25: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	3,  // 26: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	4,  // 27: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	4,  // 28: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	24, // 29: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
-	16, // 30: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	17, // 31: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	25, // 32: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	18, // 33: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	9,  // 34: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	8,  // 35: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	16, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
+	17, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
+	18, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	3,  // 3: meridian.delegation.State.round_trips:type_name -> meridian.delegation.GroupRoundTrips
+	1,  // 4: meridian.delegation.State.unlisted_nodes:type_name -> meridian.delegation.UnlistedNodeRecord
+	19, // 5: meridian.delegation.UnlistedNodeRecord.node:type_name -> meridian.peer.UnlistedNode
+	6,  // 6: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
+	4,  // 7: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
+	7,  // 8: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
+	4,  // 9: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
+	8,  // 10: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
+	9,  // 11: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
+	10, // 12: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
+	20, // 13: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
+	11, // 14: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
+	12, // 15: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
+	21, // 16: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
+	13, // 17: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
+	22, // 18: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
+	14, // 19: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
+	15, // 20: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
+	3,  // 21: meridian.delegation.Command.set_round_trips:type_name -> meridian.delegation.GroupRoundTrips
+	4,  // 22: meridian.delegation.Command.reinstate_lease:type_name -> meridian.delegation.LeaseEpoch
+	19, // 23: meridian.delegation.Command.record_unlisted_node:type_name -> meridian.peer.UnlistedNode
+	23, // 24: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
+	24, // 25: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	24, // 26: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	25, // 27: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	5,  // 28: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	4,  // 29: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	5,  // 30: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	5,  // 31: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	26, // 32: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
+	17, // 33: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	18, // 34: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	19, // 35: meridian.delegation.StartTermCommand.listed_nodes:type_name -> meridian.peer.UnlistedNode
+	27, // 36: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	20, // 37: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	10, // 38: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	9,  // 39: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_global_delegation_state_proto_init() }
@@ -1548,7 +1648,7 @@ func file_internal_global_delegation_state_proto_init() {
 	if File_internal_global_delegation_state_proto != nil {
 		return
 	}
-	file_internal_global_delegation_state_proto_msgTypes[1].OneofWrappers = []any{
+	file_internal_global_delegation_state_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Admin)(nil),
 		(*Command_Revoke)(nil),
 		(*Command_Expire)(nil),
@@ -1571,6 +1671,7 @@ func file_internal_global_delegation_state_proto_init() {
 		(*Command_GrowTokenRanges)(nil),
 		(*Command_SetRoundTrips)(nil),
 		(*Command_ReinstateLease)(nil),
+		(*Command_RecordUnlistedNode)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1578,7 +1679,7 @@ func file_internal_global_delegation_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_global_delegation_state_proto_rawDesc), len(file_internal_global_delegation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

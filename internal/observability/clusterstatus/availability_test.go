@@ -127,3 +127,15 @@ func TestGlobalRecoveryNamesUnlistedNodes(t *testing.T) {
 	require.Equal(t, SeverityCritical, warning.Severity)
 	require.Contains(t, warning.Action, "stop b4;")
 }
+
+func TestGlobalRecoveryNamesGroupWithDisjointLeaders(t *testing.T) {
+	cluster := newFakeCluster()
+	cluster.directory.Recovery = &meridianv1.Recovery{Id: 7, Groups: []*meridianv1.RecoveryGroup{{Name: "b"}}}
+	cluster.statuses[nodeRole{"a1", roleVoter, ""}].UnfencedNodes = []string{"b2"}
+	for _, node := range []string{"b1", "b2"} {
+		cluster.getReplica(node).Consensus = &meridianv1.ConsensusStatus{State: "leader", Leader: node, Voters: []string{node}}
+	}
+	warnings := cluster.buildReport(t).Warnings
+	warning := warnings[slices.IndexFunc(warnings, func(warning Warning) bool { return warning.Code == "global_recovery" })]
+	require.Contains(t, warning.Action, "group b has two leaders")
+}

@@ -92,9 +92,13 @@ func (b *builder) checkRecovery() {
 			if b.needsAttestation(replicas) {
 				action += "; or " + b.adviseAttestation()
 			}
-			// Only the report of a release before 0.5.0 omits its own sender.
+			// Only the report of a release before 0.5.0 omits its own sender, unless the group has two leaders.
 			if index := slices.IndexFunc(b.report.Groups, func(group Group) bool { return slices.Contains(replicas, group.Leader) }); index >= 0 {
 				severity, action = SeverityCritical, "upgrade the replicas of group "+b.report.Groups[index].Name+", whose release cannot take part in this recovery"
+			}
+			if index := slices.IndexFunc(awaitedGroups, b.hasDisjointLeader); index >= 0 {
+				severity = SeverityCritical
+				action = "group " + awaitedGroups[index] + " has two leaders with different members: stop the replicas that were removed from it, and attest them"
 			}
 		}
 	} else if nodes := strings.Join(b.getGlobalLeaderStatus().GetUnlistedNodes(), ", "); nodes != "" {
@@ -104,6 +108,16 @@ func (b *builder) checkRecovery() {
 		progress, action = fmt.Sprintf("every namespace serves in %s, when any earlier grants have expired", formatCountdown(b.report.RecoveryRemainingMs)), "wait"
 	}
 	b.addWarning(severity, "global_recovery", "global", cause+"; "+progress, action)
+}
+
+// hasDisjointLeader reports whether a node leads group while the reported leader does not count its vote.
+func (b *builder) hasDisjointLeader(group string) bool {
+	for target, status := range b.statuses {
+		if target.group == group && status.GetConsensus().GetState() == "leader" && !slices.Contains(b.leaders[group].GetConsensus().GetVoters(), target.node) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *builder) checkLinks() {

@@ -293,8 +293,10 @@ type RecoveryFence struct {
 	ReplicaSetHash uint64 `protobuf:"fixed64,4,opt,name=replica_set_hash,json=replicaSetHash,proto3" json:"replica_set_hash,omitempty"`
 	// Set by a voter: the least time that has passed on any clock since it applied the last report of the round.
 	CompletedAgeMs uint32 `protobuf:"varint,5,opt,name=completed_age_ms,json=completedAgeMs,proto3" json:"completed_age_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by a voter: the running nodes that its configuration file omits.
+	UnlistedNodes []*UnlistedNode `protobuf:"bytes,6,rep,name=unlisted_nodes,json=unlistedNodes,proto3" json:"unlisted_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryFence) Reset() {
@@ -355,6 +357,75 @@ func (x *RecoveryFence) GetCompletedAgeMs() uint32 {
 	return 0
 }
 
+func (x *RecoveryFence) GetUnlistedNodes() []*UnlistedNode {
+	if x != nil {
+		return x.UnlistedNodes
+	}
+	return nil
+}
+
+// UnlistedNode is a node that a configuration file omits, or a replica that it does not give that node.
+type UnlistedNode struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Replica bool                   `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Envelope.from_group of the replica.
+	Group         string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlistedNode) Reset() {
+	*x = UnlistedNode{}
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlistedNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlistedNode) ProtoMessage() {}
+
+func (x *UnlistedNode) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlistedNode.ProtoReflect.Descriptor instead.
+func (*UnlistedNode) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnlistedNode) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *UnlistedNode) GetReplica() bool {
+	if x != nil {
+		return x.Replica
+	}
+	return false
+}
+
+func (x *UnlistedNode) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 // WallClockQuery goes from the global leader to the other voters.
 type WallClockQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -365,7 +436,7 @@ type WallClockQuery struct {
 
 func (x *WallClockQuery) Reset() {
 	*x = WallClockQuery{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +448,7 @@ func (x *WallClockQuery) String() string {
 func (*WallClockQuery) ProtoMessage() {}
 
 func (x *WallClockQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +461,7 @@ func (x *WallClockQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WallClockQuery.ProtoReflect.Descriptor instead.
 func (*WallClockQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WallClockQuery) GetChallenge() *Challenge {
@@ -412,7 +483,7 @@ type WallClockReply struct {
 
 func (x *WallClockReply) Reset() {
 	*x = WallClockReply{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +495,7 @@ func (x *WallClockReply) String() string {
 func (*WallClockReply) ProtoMessage() {}
 
 func (x *WallClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +508,7 @@ func (x *WallClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WallClockReply.ProtoReflect.Descriptor instead.
 func (*WallClockReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WallClockReply) GetChallenge() *Challenge {
@@ -482,13 +553,18 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\brecovery\x18\x02 \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12D\n" +
 	"\fcontradicted\x18\x03 \x01(\v2 .meridian.peer.DirectoryPositionR\fcontradicted\x12!\n" +
 	"\ffenced_nodes\x18x \x03(\tR\vfencedNodes\x12\x1c\n" +
-	"\tchallenge\x18y \x01(\x06R\tchallenge\"\xa1\x01\n" +
+	"\tchallenge\x18y \x01(\x06R\tchallenge\"\xe5\x01\n" +
 	"\rRecoveryFence\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
 	"recoveryId\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12(\n" +
 	"\x10replica_set_hash\x18\x04 \x01(\x06R\x0ereplicaSetHash\x12(\n" +
-	"\x10completed_age_ms\x18\x05 \x01(\rR\x0ecompletedAgeMsJ\x04\b\x03\x10\x04\"H\n" +
+	"\x10completed_age_ms\x18\x05 \x01(\rR\x0ecompletedAgeMs\x12B\n" +
+	"\x0eunlisted_nodes\x18\x06 \x03(\v2\x1b.meridian.peer.UnlistedNodeR\runlistedNodesJ\x04\b\x03\x10\x04\"R\n" +
+	"\fUnlistedNode\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\bR\areplica\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\"H\n" +
 	"\x0eWallClockQuery\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"\xad\x01\n" +
 	"\x0eWallClockReply\x126\n" +
@@ -508,33 +584,35 @@ func file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_global_recovery_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_global_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_protocol_peerpb_global_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_protocol_peerpb_global_recovery_proto_goTypes = []any{
 	(*DirectoryPosition)(nil),     // 0: meridian.peer.DirectoryPosition
 	(*Challenge)(nil),             // 1: meridian.peer.Challenge
 	(*DirectoryConfirmation)(nil), // 2: meridian.peer.DirectoryConfirmation
 	(*RecoveryReport)(nil),        // 3: meridian.peer.RecoveryReport
 	(*RecoveryFence)(nil),         // 4: meridian.peer.RecoveryFence
-	(*WallClockQuery)(nil),        // 5: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 6: meridian.peer.WallClockReply
-	(*v1.Directory)(nil),          // 7: meridian.v1.Directory
-	(*v1.RecoveryGroup)(nil),      // 8: meridian.v1.RecoveryGroup
-	(*v1.Recovery)(nil),           // 9: meridian.v1.Recovery
+	(*UnlistedNode)(nil),          // 5: meridian.peer.UnlistedNode
+	(*WallClockQuery)(nil),        // 6: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 7: meridian.peer.WallClockReply
+	(*v1.Directory)(nil),          // 8: meridian.v1.Directory
+	(*v1.RecoveryGroup)(nil),      // 9: meridian.v1.RecoveryGroup
+	(*v1.Recovery)(nil),           // 10: meridian.v1.Recovery
 }
 var file_internal_protocol_peerpb_global_recovery_proto_depIdxs = []int32{
-	1, // 0: meridian.peer.DirectoryConfirmation.challenge:type_name -> meridian.peer.Challenge
-	0, // 1: meridian.peer.DirectoryConfirmation.position:type_name -> meridian.peer.DirectoryPosition
-	7, // 2: meridian.peer.DirectoryConfirmation.directory:type_name -> meridian.v1.Directory
-	8, // 3: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
-	9, // 4: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
-	0, // 5: meridian.peer.RecoveryReport.contradicted:type_name -> meridian.peer.DirectoryPosition
-	1, // 6: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
-	1, // 7: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: meridian.peer.DirectoryConfirmation.challenge:type_name -> meridian.peer.Challenge
+	0,  // 1: meridian.peer.DirectoryConfirmation.position:type_name -> meridian.peer.DirectoryPosition
+	8,  // 2: meridian.peer.DirectoryConfirmation.directory:type_name -> meridian.v1.Directory
+	9,  // 3: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
+	10, // 4: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
+	0,  // 5: meridian.peer.RecoveryReport.contradicted:type_name -> meridian.peer.DirectoryPosition
+	5,  // 6: meridian.peer.RecoveryFence.unlisted_nodes:type_name -> meridian.peer.UnlistedNode
+	1,  // 7: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
+	1,  // 8: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_global_recovery_proto_init() }
@@ -548,7 +626,7 @@ func file_internal_protocol_peerpb_global_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_global_recovery_proto_rawDesc), len(file_internal_protocol_peerpb_global_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
