@@ -15,7 +15,7 @@ func init() {
 		{"unlisted-node-forwarded", "global/leases.go", "l.observeSender(decodeUnlistedSender(node))", "_ = node"},
 		{"unlisted-node-adopted", "global/unlisted.go", "!l.hasAdoptedUnlistedNodes", "false"},
 		{"unlisted-node-recorded", "global/unlisted.go", "!record.Covered &&", "false &&"},
-		{"unlisted-node-added", "global/leader.go", "l.repeatRoundForAddedNodes()", ""},
+		{"unlisted-node-added", "global/unlisted.go", "hasAddedNodes() bool {", "hasAddedNodes() bool { return false;"},
 		{"unlisted-node-quorum", "global/recovery.go", "|| l.hasSeenUnlistedNodes()", ""},
 		{"token-limit-in-marker", "regional/view.go", "r.member.TokenLimit()", "0"},
 		{"token-limit-of-follower", "consensus/replication/fence.go", "m.RaiseTokenLimit(reply.TokenLimit)", ""},
