@@ -73,13 +73,13 @@ while true; do
 		--output 'jsonpath={.metadata.generation},{.status.observedGeneration},{.spec.replicas},{.status.availableReplicas},{.status.updateRevision}')
 	IFS=, read -r generation observed_generation replica_count available_count revision <<<"$state"
 	outdated_pods=$(list_outdated_pods "$revision")
-	read -r readiness pod uid _ <<<"$outdated_pods"
+	read -r readiness pod uid pod_state <<<"$outdated_pods"
 	remove_pod=evict_pod
 	# The budget rejects the eviction of a server that keeps exiting if another is down. That server may
 	# recover, so it is deleted only for a revision that is known to start, or if every server keeps exiting.
 	if crashing_pods=$(grep ' CrashLoopBackOff,$' <<<"$outdated_pods"); then
 		if (($(wc -l <<<"$crashing_pods") == replica_count)) || probe_revision "$revision"; then
-			read -r readiness pod uid _ <<<"$crashing_pods"
+			read -r readiness pod uid pod_state <<<"$crashing_pods"
 			remove_pod=delete_pod
 		fi
 	fi
@@ -91,6 +91,9 @@ while true; do
 	elif [[ -z $pod ]]; then
 		echo "all $replica_count servers are up to date"
 		exit
+	elif [[ $pod_state != *, ]]; then
+		# Another eviction could reach the pod's successor. It would fail, but use up the budget for 2 min.
+		print_progress "waiting for $pod to terminate"
 	elif [[ $remove_pod == evict_pod ]] && ! error=$(probe_ready_servers 2>&1); then
 		print_progress "waiting: $error"
 	elif error=$("$remove_pod" "$pod" "$uid" 2>&1); then
