@@ -3,7 +3,7 @@
 Independent model-run tests of the electors found two working leaders, for 20 s or with no end. The elector [repeats a lost campaign's cancellation](python-cancellation-discarded-by-libraries.md)
 every 2 s unless it is handling an exception, which misjudges both cleanup and work. And `stop_cause` reads the clock, so a campaign can start its cleanup before its first cancellation.
 
-One case is fixed: the elector now recognizes cleanup in a generator under `anext(generator, default)`. Two general fixes failed further independent tests, and are undone:
+Two cases are fixed: the elector recognizes cleanup in a generator under `anext(generator, default)`, and a campaign that has read its loss gets a tenth of the TTL, at most 1 s. Two general fixes failed further independent tests, and are undone:
 
 - **Marking** canceled a handover's cleanup at a loss, and every task that the campaign had started. A campaign that had read its loss got 2 s.
 - **Sampling** repeated a cancellation before `shutdown_timeout` only at the `await` that had discarded it. The first read of a loss from `stop_cause` canceled the task and returned `None`.
@@ -12,7 +12,7 @@ The table gives the overlap with the successor, on real processes. A blank was n
 
 | The campaign | 0.5.0 | Present rule | Marking | Sampling |
 |---|---|---|---|---|
-| Reads the loss from `stop_cause`, flushes, and stops its worker | Its cleanup | **No end** | Its cleanup | Its cleanup |
+| Reads the loss from `stop_cause`, flushes, and stops its worker | Its cleanup | Its cleanup; **no end** beyond that time | Its cleanup | Its cleanup |
 | Catches `CancelledError`, flushes for 3 s, and stops its worker | Its cleanup | **No end** | Its cleanup | Its cleanup |
 | Works inside `except OSError`, where aiohttp discards the cancellation | **No end** | **20 s** | 2 s | 0.2 s |
 | Posts once per second, and aiohttp discards the cancellation | **No end** | 1 s | | **4 to 11 s** |

@@ -79,6 +79,11 @@ class Term:
             await asyncio.sleep(0)
         await self.stop_worker(0.05)
 
+    async def lead_until_invalid(self):
+        while self.leadership.is_valid():  # noqa: ASYNC110
+            await asyncio.sleep(0)
+        await self.stop_worker(0.05)
+
     async def lead_with_cleanup_under_anext(self):
         async def read_orders():
             try:
@@ -127,7 +132,6 @@ KNOWN_FAILURES = {
     "lead_with_a_discarding_worker": "it is canceled again only after shutdown_timeout, if at all",
     "lead_with_cleanup_after_an_error": "the first cancellation aborts the cleanup",
     "lead_while_valid": "the first cancellation aborts the cleanup",
-    "lead_until_stop_cause": "the first cancellation aborts the cleanup",
     "lead_with_cleanup_outside_a_handler": "the second cancellation aborts the cleanup",
     "lead_with_cleanup_after_a_caught_cancellation": "the second cancellation aborts the cleanup",
 }

@@ -101,6 +101,9 @@ class Session:
     def handle_confirmation(self) -> None:
         self._was_confirmed = True
 
+    def get_ttl(self) -> float:
+        return self._settings.ttl_ms / 1000
+
     def handle_ttl_rejection(self, namespace_session: NamespaceSession) -> None:
         """If the cluster once accepted the session's TTL, restarts the acquisitions with four fifths of this one."""
         if self._was_confirmed and namespace_session.ttl > MIN_TTL:

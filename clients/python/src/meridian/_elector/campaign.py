@@ -14,11 +14,14 @@ from meridian.errors import LockLostError, MeridianError, NotHeldError
 CANCELLATION_INTERVAL = 2.0
 """Shorter than the time between a term's deadline and the next term, at the default TTL."""
 CLEANUP_POLL_INTERVAL = 0.25
+CLEANUP_TTL_SHARE = 0.1
+"""Less than half of the time between a term's deadline and the next term, at the default clock drift bound."""
 
 
 class CampaignOwner(Protocol):
     async def acquire_election(self, election: str) -> Grant: ...
     def report_change(self) -> None: ...
+    def get_ttl(self) -> float: ...
 
 
 class CampaignState:
@@ -37,6 +40,7 @@ class CampaignState:
         self._owner, self._cleanup_timeout = owner, cleanup_timeout
         self._acquisition: asyncio.Task[None] | None = None
         self._fork_detector = ForkDetector()
+        self._has_callback_read_loss = False
 
     def read_stop_cause(self) -> MeridianError | None:
         """Reads the clock. Any thread may call it. The loss of the grant replaces an earlier cause."""
@@ -46,6 +50,11 @@ class CampaignState:
         if self.is_revoked:
             return _create_revocation_error()
         return end_cause if end_cause and not isinstance(end_cause, NotHeldError) else self.stop_cause
+
+    def record_loss_read(self) -> None:
+        """A callback that reads its loss from the clock starts its cleanup before it is canceled."""
+        if (task := self.callback_task) and asyncio.current_task(task.get_loop()) is task:
+            self._has_callback_read_loss = True
 
     async def wait_for_grant(self) -> Grant:
         if not self.stop_cause:
@@ -61,7 +70,10 @@ class CampaignState:
             return
         self.stop_cause = cause
         for task in (self._acquisition, self.callback_task):
-            if task:
+            if task and self._has_callback_read_loss:
+                delay = min(CLEANUP_TTL_SHARE * self._owner.get_ttl(), CANCELLATION_INTERVAL / 2)
+                task.get_loop().call_later(delay, cancel_task, task)
+            elif task:
                 cancel_task(task)
 
     def revoke_grant(self) -> None:
@@ -138,6 +150,8 @@ class Leadership:
     def get_remaining(self) -> float:
         """Returns the seconds that the term lasts if no further renewal succeeds, or 0 if it has ended."""
         remaining = self._grant.get_remaining()  # In this order, no renewal after a revocation can count.
+        if remaining <= 0:
+            self._state.record_loss_read()
         return 0.0 if self._state.is_revoked else remaining
 
     async def proclaim(self, value: str | bytes) -> None:
@@ -163,7 +177,9 @@ class Campaign:
 
         It reads the clock, so the result is correct even if the event loop is blocked. Any thread may read it.
         """
-        return self._state.read_stop_cause()
+        if cause := self._state.read_stop_cause():
+            self._state.record_loss_read()
+        return cause
 
     async def wait_for_leadership(self) -> Leadership:
         """Declares this instance ready, and waits until it leads. A standby may wait indefinitely."""

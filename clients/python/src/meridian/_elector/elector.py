@@ -105,6 +105,9 @@ class ElectorState:
         elif assignment:
             self._apply_assignment(assignment)
 
+    def get_ttl(self) -> float:
+        return self.session.get_ttl()
+
     def report_change(self) -> None:
         self._poll.send_within(REPORT_DELAY)
 
