@@ -16,6 +16,12 @@ func init() {
 		{"limit-http-bodies", httpapi + "admission.go", "request.Body = chargedBody{request.Body, charge}", ""},
 		{"limit-decompression", httpapi + "admission.go", "decompressRequest(request, charge)", ""},
 		{"limit-pipelined-wait", httpapi + "admission.go", "defer sender.watchSocket()()", ""},
+		{"limit-http-decoding", httpapi + "decoding.go", "len(data) > maxUnqueuedSize", "false"},
+		{"limit-status-queries", "gateway/routing/admin_status.go", "now < a.nextStatusAt[key]", "false"},
+		{"limit-audit-size", "gateway/access/audit.go", "err != nil && len(lines) > 0", "false"},
+		{"ticket-request-digest", "global/admin.go", "Version >= requestDigestVersion", "Version == 0"},
+		{"ticket-forgotten-call", "global/delegation/admin.go", "min(entryCount, len(s.GetCallHashes())) >= maxCallHashCount", "false"},
+		{"deletion-at-takeover", "global/delegation/lease.go", "cancelConditionalDeletion(namespace)", ""},
 		{"http-half-close", "server/httpapi/disconnects.go", "errors.Is(err, context.Canceled)", "false"},
 	}...)
 }

@@ -230,7 +230,7 @@ func runReturningOwner(s *simulation) {
 	s.startMove("a")
 	s.waitForOwner("a")
 	s.runFor(exchangeTime)
-	s.removeMarkerExpiry() // After an expiry, the unproven history would drop the table regardless of its ID.
+	s.removeMarkerExpiry(s.nodes...) // After an expiry, the unproven history would drop the table regardless of its ID.
 	first.start()
 	s.runFor(2 * time.Second)
 	s.addReader("a")
