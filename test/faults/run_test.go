@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cinderholt/meridian/internal/testutil/skiptest"
 	"github.com/cinderholt/meridian/test/conformance/drivertest"
 )
 
@@ -35,7 +36,7 @@ func TestPromisesHoldUnderRebootsAndRestores(t *testing.T) {
 
 func TestToleratedFaultsLoseNoLock(t *testing.T) {
 	if cpuCount := runtime.GOMAXPROCS(0); cpuCount < cpusPerCluster {
-		t.Skipf("the servers, links and holders need %d CPUs, and would overload these %d, which can end a lock", cpusPerCluster, cpuCount)
+		skiptest.SkipUnlessCI(t, "the servers, links and holders need %d CPUs, and would overload these %d, which can end a lock", cpusPerCluster, cpuCount)
 	}
 	runFaults(t, "--tolerated-faults", "--duration=0", "--workers=1")
 }
