@@ -76,9 +76,9 @@ while true; do
 	read -r readiness pod uid pod_state <<<"$outdated_pods"
 	remove_pod=evict_pod
 	# The budget rejects the eviction of a server that keeps exiting if another is down. That server may
-	# recover, so it is deleted only for a revision that is known to start, or if every server keeps exiting.
+	# recover, so it is deleted only for a revision that is known to start, or as the first pod to try the revision.
 	if crashing_pods=$(grep ' CrashLoopBackOff,$' <<<"$outdated_pods"); then
-		if (($(wc -l <<<"$crashing_pods") == replica_count)) || probe_revision "$revision"; then
+		if (($(grep -c ',$' <<<"$outdated_pods") == replica_count)) || probe_revision "$revision"; then
 			read -r readiness pod uid pod_state <<<"$crashing_pods"
 			remove_pod=delete_pod
 		fi
