@@ -5,6 +5,4 @@ An independent model-run test of `rollout.sh` upgraded three servers to an image
 
 It now bypasses the budget only if the new revision has pods and all of their servers answer, as after a rollback. If the revision has no pod, it deletes one, to try it. A first version did that only if every pod was crashing, so a corrected image never replaced two broken pods.
 
-Cost: if several pods keep exiting, but not all, and none has the new revision, an operator must delete the first.
-
 Tests: `TestHelmRolloutReplacesSeveralPodsThatCannotStart` and `TestHelmRolloutReplacesOnePodIfNoneCanStart`.
