@@ -12,8 +12,8 @@
 | The leader restarted | The log records the node, and each new leader starts its wait again | `restart-beside-unlisted-replica` |
 | The voters restarted with the current file | A leader whose file lists a recorded node repeats the round | `rollout-beside-unlisted-replica` |
 
-With the current file, the restored replicas and their replacements can both lead the group. Neither accounts for the other, so nothing serves until the operator
-stops and attests the removed ones. `status` advised an upgrade instead: `TestGlobalRecoveryNamesGroupWithDisjointLeaders`.
+With the current file, the restored replicas and their replacements can both lead the group. Neither accounts for the other, so nothing serves.
+`status` advised an upgrade, and now advises stopping and attesting the removed ones: `TestGlobalRecoveryNamesGroupWithDisjointLeaders`.
 
 **Failed attempt.** The leader also took observations from its own report, so the wait never ended.
 
@@ -21,3 +21,5 @@ stops and attests the removed ones. `status` advised an upgrade instead: `TestGl
 
 **Open.** The record needs global format version 4, because release 0.5.0 stops at an unknown command. Until the upgrade has finished, a restart still loses
 the evidence, and a leader of that release ignores it. No test covers that.
+
+In two runs with two leaders, the group granted nothing for 60 s after one attestation of the removed replica. The cause is unknown.
