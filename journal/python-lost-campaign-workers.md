@@ -28,3 +28,6 @@ The second and fifth rows look the same from outside the task, and need opposite
 
 Tests: `clients/python/tests/test_lost_terms.py`, whose `KNOWN_FAILURES` are strict expected failures, as are `test_handover_cleanup_stops_at_a_loss` and
 `test_discarded_cancellation_is_repeated_promptly`.
+
+The time after a read has a cost, which an independent model-run test found: after a pause the successor already leads, so the campaign's `TaskGroup` works beside it for that long.
+That is `test_workers_stop_promptly_after_a_read_of_the_loss`. Another thread's read also counted at first, because `current_task(loop)` ignores the calling thread.

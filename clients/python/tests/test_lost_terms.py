@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import contextvars
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
@@ -176,3 +177,33 @@ def test_callback_and_worker_stop(outcomes, election, request):
 
 def test_other_tasks_of_a_callback_that_returns_on_time_continue(outcomes):
     assert outcomes["lead_with_short_cleanup"] == [True, True, False]
+
+
+@pytest.mark.parametrize("reader", ["thread", "callback"])
+def test_workers_stop_promptly_after_a_read_of_the_loss(server, reader, request):
+    if reader == "callback":
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="cleanup gets TTL/10"))
+    step_counts: asyncio.Queue[int] = asyncio.Queue()
+
+    async def run_campaign(campaign):
+        leadership, step_count = await campaign.wait_for_leadership(), 0
+        time.sleep(2 * TTL)  # noqa: ASYNC251
+        if reader == "callback":
+            leadership.is_valid()
+        else:
+            with ThreadPoolExecutor() as executor:
+                executor.submit(leadership.is_valid)
+        try:
+            while True:
+                await asyncio.sleep(0)
+                step_count += 1
+        finally:
+            step_counts.put_nowait(step_count)
+
+    async def run_scenario():
+        config = meridian.ElectorConfig(f"test/read-by-{reader}", ["a"], label="a", ttl=TTL)
+        async with await aio.Client.connect(server.config) as client:
+            await client.start_elector(config, run_campaign)
+            return await asyncio.wait_for(step_counts.get(), TIMEOUT)
+
+    assert asyncio.run(run_scenario()) < 20

@@ -1,6 +1,7 @@
 """One instance's preparation, wait and term for one election."""
 
 import asyncio
+import contextlib
 import copy
 from typing import Any, Protocol
 
@@ -53,8 +54,9 @@ class CampaignState:
 
     def record_loss_read(self) -> None:
         """A callback that reads its loss from the clock starts its cleanup before it is canceled."""
-        if (task := self.callback_task) and asyncio.current_task(task.get_loop()) is task:
-            self._has_callback_read_loss = True
+        with contextlib.suppress(RuntimeError):  # Another thread may have no event loop.
+            if asyncio.current_task() is self.callback_task:
+                self._has_callback_read_loss = True
 
     async def wait_for_grant(self) -> Grant:
         if not self.stop_cause:
