@@ -53,7 +53,7 @@ type sessionLiveness struct {
 	// retestDeadline is clock.Never from a missed probe until the client queues again.
 	retestDeadline  clock.Instant
 	retestAcquireID uint64
-	// skipsMultiLockProbes lasts from the client's return after a missed probe until it has no waiter.
+	// skipsMultiLockProbes lasts from a multi-lock acquisition's return after a missed probe until the session has no waiter.
 	// A multi-lock acquisition keeps no turn, so recurring delay spikes would starve it.
 	skipsMultiLockProbes bool
 }

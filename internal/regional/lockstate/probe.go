@@ -110,10 +110,13 @@ func (t *Table) disconnectUnresponsiveSession(index sessionSlot, context *Contex
 // is back after a missed probe, to distinguish a pause from a round trip above probeTimeout.
 // With such a round trip it would starve, so its session never becomes stale.
 func (t *Table) retestClient(index sessionSlot, c *call) {
-	switch known := &t.liveness[index]; {
+	known := &t.liveness[index]
+	if c.Now < known.retestDeadline && len(c.request.AdditionalNames) > 0 {
+		known.skipsMultiLockProbes = true
+	}
+	switch {
 	case known.retestDeadline == clock.Never:
 		known.retestDeadline, known.retestAcquireID = c.Now.Add(probeTimeout), c.getAcquireID()
-		known.skipsMultiLockProbes = true
 		c.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: known.retestAcquireID}
 		t.sendEvent(index, c.Context)
 	case c.Now < known.retestDeadline && c.getAcquireID() == known.retestAcquireID:

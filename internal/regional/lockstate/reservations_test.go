@@ -141,3 +141,29 @@ func TestMissedProbeExemptsEveryReservationUntilTheSessionHasNoWaiter(t *testing
 		}
 	}
 }
+
+func TestMissedProbeForOneLockExemptsNoLaterReservation(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "held")
+	token := f.write(buildAcquire(1, false, "single")).Token
+	sendAcquisition := func(acquireID uint64, names ...string) {
+		request := buildAcquire(2, true, names...)
+		request.AcquireId = acquireID
+		f.write(request)
+	}
+	sendAcquisition(1, "held")
+	sendAcquisition(2, "single")
+	f.apply(f.advanceClock(staleTimeout + scanInterval)...)
+	f.write(buildRelease(1, token, "single"))
+	f.apply(f.advanceClock(2 * probeTimeout)...)
+	for range 2 { // The second transmission answers the probe of a returning client.
+		sendAcquisition(1, "held")
+	}
+	f.apply(f.advanceClock(2 * probeTimeout)...)
+
+	sendAcquisition(3, "a", "held")
+	f.advanceClock(staleTimeout + scanInterval)
+	f.write(buildAcquire(3, false, "a"))
+	f.apply(f.advanceClock(2 * probeTimeout)...)
+	require.Equal(t, statusOK, f.write(buildAcquire(3, false, "a")).Status)
+}
