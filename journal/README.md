@@ -124,33 +124,52 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A namespace was deleted without a `requested` audit line](action-audited-as-prepared.md)
 - [One process's listings cost its neighbor behind the agent its locks](agent-neighbor-delayed-renewals.md)
 - [A rejected attestation advised a useless repetition](attestation-during-an-upgrade.md)
+- [An attestation expired between two rounds](attestation-expired-between-rounds.md)
+- [An administrator of one namespace could fill the data volume](audit-log-fills-the-volume.md)
 - [Log readers that stall or exit](blocked-service-logs.md)
 - [Calls to a frozen namespace never returned](calls-to-a-frozen-namespace.md)
+- [Calls hung while a restored group lacked their table](calls-to-a-missing-table.md)
+- [The chart's markers broke restricted namespaces and upgrades](chart-default-and-marker-upgrade.md)
+- [The chart failed for a role that could not get its namespace](chart-needed-the-namespace.md)
 - [Clients accepted revoked gateways](clients-forget-revocations.md)
+- [Three clients compared only a gateway's own serial number](clients-ignore-revocation-issuers.md)
 - [The command of `meridian lock` worked under the next grant](command-kill-depends-on-nothing.md)
 - [An oversized compressed request got a retryable error](compressed-request-limit.md)
 - [Corrupt snapshots in transfers](corrupt-snapshot-transfers.md)
 - [A leader change hid a crashed election set](crashed-set-forgotten.md)
+- [The elections of crashed instances counted toward a set's limits](crashed-set-rejects-new-instances.md)
 - [`init` accepted a damaged or foreign backup](damaged-backup.md)
 - [A damaged store of another member](damaged-foreign-store.md)
 - [A cut link while the best relays are down](dead-relay-candidates.md)
 - [Dead and abandoned waiters blocked locks](dead-waiters-block-locks.md)
+- [Delay spikes reorder live waiters](delay-spikes-reorder-waiters.md)
 - [Store files that are deleted under a running node](deleted-store-files.md)
 - [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
 - [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
 - [Membership commands succeeded too early](early-membership-success.md)
 - [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
+- [After a namespace move, a live election set had "no members"](election-move-rejected-after-a-namespace-move.md)
 - [Dead or abandoned work kept its election](elections-held-by-dead-work.md)
 - [A closed or expired session took its lock again](ended-sessions-revive.md)
+- [Copies on machines with the original's hardware ID give two holders](equal-hardware-ids.md)
+- [The fence ignored a table that had marks](fence-ignored-a-table-with-marks.md)
+- [The Go fence failed for a role without PL/pgSQL](fence-needed-plpgsql.md)
 - [A role with no right on the fence stopped all fenced writes](fence-stopped-by-another-role.md)
 - [The fences failed on ordinary PostgreSQL set-ups](fences-on-ordinary-postgres-setups.md)
 - [Floods outside flow control ended other identities' locks](floods-outside-flow-control.md)
+- [A forced release after a move reported "not held"](forced-release-reported-not-held.md)
+- [A recovery forgot an unlisted node](forgotten-unlisted-nodes.md)
 - [`group remove` dropped acceptors that a takeover still needed](group-removal-drops-acceptors.md)
+- [Process groups beyond the descriptor limit outlived their lock](groups-beyond-the-descriptor-limit.md)
+- [An HTTP Acquire was answered CANCELED, and took the lock](half-closed-call-reported-canceled.md)
 - [The Helm chart stopped a second server, and rejected a large backup](helm-rollout-with-a-pod-down.md)
 - [Planned moves ended live holders](holders-lost-in-moves.md)
+- [HTTP bodies that are slow to decode ended other identities' locks](http-decoding-starves-a-node.md)
 - [One HTTP instance ended the locks of its identity's others](http-renewal-reserve.md)
 - [Hung preparations left small sets without a leader](hung-preparations-in-small-sets.md)
 - [Hung preparations left elections without a leader](hung-preparations.md)
+- [An idle prefix watch reported neither a change nor `stale`](idle-prefix-watch-not-stale.md)
+- [With inherited open files, process groups outlived their lock](inherited-descriptors-hid-process-groups.md)
 - [Intermediates that expired without an alert](intermediate-expiry.md)
 - [Invalid arguments left requests that were repeated indefinitely](invalid-names-leak-cancellations.md)
 - [A blocked log kept a Java election held](java-blocked-log.md)
@@ -160,8 +179,10 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A stack overflow in `isValid()` ended every grant of a Java client](java-stack-overflow.md)
 - [Java leaders were told of a loss late, or never](java-stop-notices.md)
 - [A replica that never caught up](lagging-replicas.md)
+- [A large drift bound terminated commands without any fault](large-drift-ended-commands.md)
+- [A pipelined flood gets its rejections late](late-rejections-of-pipelined-floods.md)
 - [Watches named former leaders as current](late-watches-not-stale.md)
-- [A global election restarts the wait after an attestation](leader-change-after-an-attestation.md)
+- [A global election restarted the wait after an attestation](leader-change-after-an-attestation.md)
 - [Where Meridian promises less than its requirements](limits-of-the-promises.md)
 - [A list change discarded the Go elector's standbys](list-change-discards-standbys.md)
 - [Live clients lost their locks](live-clients-lose-locks.md)
@@ -169,18 +190,25 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A lowered drift bound that did not apply](lowered-clock-drift.md)
 - [Undoing a migration gave two holders](marker-expiry.md)
 - [Undoing a migration from 0.5.0 gave two holders](markers-without-expiry.md)
+- [`member remove` returned while the node still voted](member-removal-returned-early.md)
 - [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
+- [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
 - [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)
 - [A multi-lock waiter that froze after one probe blocked a free lock](multi-lock-waiter-frozen-after-probe.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
+- [The order book example failed over in 3.2 s instead of 12 ms](orderbook-example-waited-for-expiry.md)
+- [A surviving leader delayed a recovery](partial-power-failure.md)
 - [A reload that was applied, but logged as ignored](partly-failed-reload.md)
 - [An HTTP/1.1 client that had exited kept its locks](pipelined-wait-after-exit.md)
+- [Pods that are recreated on other machines lose their locks, and elect no leader](pods-on-other-machines.md)
 - [An election poll could name another identity's session](poll-names-foreign-session.md)
 - [A prefix watch never started on a slow link](prefix-watch-never-starts.md)
 - [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
 - [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
 - [A forked asyncio child freed its parent's locks](python-fork-closes-parent-session.md)
+- [Thousands of idle Python threads starved the renewals](python-idle-threads-starve-renewals.md)
+- [The cleanup and the workers of a lost asyncio campaign outlive its term](python-lost-campaign-workers.md)
 - [The blocking Python client hung in signal handlers and forked children](python-signal-handler-deadlock.md)
 - [Python campaigns outlived their terms](python-stop-notices.md)
 - [A duration that was raised soon after it was lowered](raised-duration.md)
@@ -193,6 +221,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)
 - [A long-lived gRPC or HTTP session exhausted its gateways' request IDs](request-id-blocks.md)
 - [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
+- [A restarted acquisition prolonged lost locks on a 0.5.0 group](restart-renewed-ended-session.md)
 - [A restore that omits members of the backup](restore-with-omitted-members.md)
 - [A restored drain left a namespace without an owner](restored-drain-left-no-owner.md)
 - [One gateway pause turned release on exit off for good](return-to-the-agent.md)
@@ -200,32 +229,50 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Serial numbers of several issuers](revocation-issuers.md)
 - [A leader change dropped a revocation, or prolonged a forced release](revocations-across-leader-changes.md)
 - [A restarted node accepted a revoked certificate](revocations-across-restarts.md)
+- [The clients of a revoked host agent waited without an error](revoked-agent-left-clients-waiting.md)
 - [Revoked certificates that still acted at a server](revoked-connections.md)
+- [A revoked election passed on before a reported deadline](revoked-election-passes-on-early.md)
 - [Calls waited indefinitely when every gateway was revoked](revoked-gateways-not-reported.md)
+- [A rolling restart delays another region's takeover](rolling-restart-blocks-takeover.md)
+- [The rollout evicted a server just after a machine had failed](rollout-beside-a-failed-machine.md)
+- [The rollout replaced a restarting server with a revision that could not start](rollout-deleted-a-restarting-server.md)
+- [After a rollback, the rollout never replaced two pods that could not start](rollout-kept-broken-pods.md)
 - [Two procedures of the runbook could not be completed](runbook-rebuild-and-region-removal.md)
+- [One group's load expired the markers of the others](serial-store-loads.md)
+- [A session that was skipped on two locks lost both turns](session-skipped-on-several-locks.md)
 - [A restore lost a drain and a home region](settings-lost-in-a-restore.md)
 - [Pods deleted each other's markers, and had none by default](shared-marker-directory.md)
 - [A move just after a recovery got few tokens](short-range-after-recovery.md)
 - [A shorter delegation duration terminated every command under `meridian lock`](shorter-delegation-ended-commands.md)
+- [A shorter delegation duration ended electors at their next loss](shorter-delegation-ended-electors.md)
 - [A shutdown freed a revoked election before its deadline](shutdown-frees-revoked-election.md)
 - [One late poll stopped a leaving leader before its successor had prepared](shutdown-with-late-successor.md)
 - [Old images gave two holders](silent-nodes-in-recovery.md)
+- [Revoking one identity revoked its intermediate](skipped-pem-blocks.md)
 - [Elections on slow disks](slow-disk-elections.md)
+- [Slow links without datagram copies](slow-links-without-copies.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
 - [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)
 - [Stalled large frames made a healthy client lose its locks](stalled-large-frames.md)
 - [Groups that cannot commit](stalled-majority.md)
+- [Fault runs on two cores lost locks](starved-link-emulator.md)
 - [`status` and the alerts missed outages](status-and-alerts-miss-outages.md)
 - [`status` missed a cut that has no relay](status-misses-cut.md)
+- [Status and alerts omitted a leaderless election set](status-omits-election-sets.md)
+- [Status queries ended another identity's locks](status-queries-stall-a-group.md)
 - [Replica stores from another founding](stores-of-other-foundings.md)
 - [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
 - [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
 - [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)
+- [Two multi-lock acquisitions of one session starved](two-multi-lock-waiters-starve.md)
 - [A rebuilt node and its old process gave two holders](two-processes-with-one-name.md)
 - [A TypeScript prefix watch reported a former leader as current](typescript-late-prefix-update.md)
 - [A reentrant close kept a TypeScript client's locks](typescript-reentrant-close.md)
+- [Connections without a certificate excluded clients](unauthenticated-client-connections.md)
 - [An identity without rights filled a node's memory and disk](unbounded-input.md)
+- [Failed audit writes were not counted](uncounted-audit-records.md)
 - [A node stayed excluded after its revocation was undone](undone-revocation-excludes-node.md)
 - [A copied volume in a container gave two holders](unknown-machine-identity.md)
+- [A restore beside unlisted nodes gave two holders](unlisted-nodes-in-recovery.md)
 - [Suspected bugs that were tried on the real programs](unsettled-reports.md)
 - [Untrue answers to operators and HTTP callers](untrue-answers.md)
