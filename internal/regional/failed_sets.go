@@ -3,12 +3,14 @@ package regional
 // Any group can become a namespace's owner by a move or a takeover, so a leader announces its failed election sets to all of them.
 
 import (
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 
 type failedSetAnnouncer struct {
 	nextCheckAt, nextRepeatAt clock.Instant
-	setCount                  int
+	sets                      []*peerpb.FailedElectionSet
 }
 
 func (r *Replica) announceFailedSets(now clock.Instant) {
@@ -27,9 +29,11 @@ func (r *Replica) announceFailedSets(now clock.Instant) {
 	if now < announcer.nextCheckAt {
 		return
 	}
-	sets, previousCount := r.state.ElectionSets().ExportFailedSets(now), announcer.setCount
-	announcer.nextCheckAt, announcer.setCount = now.Add(failedSetCheckInterval), len(sets)
-	if len(sets) == 0 || len(sets) <= previousCount && now < announcer.nextRepeatAt {
+	sets, previous := r.state.ElectionSets().ExportFailedSets(now), announcer.sets
+	announcer.nextCheckAt, announcer.sets = now.Add(failedSetCheckInterval), sets
+	if retractions := r.listRetractions(previous, sets); len(retractions) > 0 {
+		sets = slices.Concat(sets, retractions)
+	} else if len(sets) == 0 || len(sets) <= len(previous) && now < announcer.nextRepeatAt {
 		return
 	}
 	announcer.nextRepeatAt = now.Add(failedSetRepeatInterval)
@@ -39,4 +43,18 @@ func (r *Replica) announceFailedSets(now clock.Instant) {
 			r.environment.Send(&peerpb.Envelope{To: node.Name, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: actor.AllGroups, Lane: peerpb.Lane_LANE_BULK, Body: body})
 		}
 	}
+}
+
+// listRetractions returns an entry without remaining time for each set that has recovered. The next owner keeps one whose namespace has left.
+func (r *Replica) listRetractions(previous, current []*peerpb.FailedElectionSet) (retractions []*peerpb.FailedElectionSet) {
+	for _, set := range previous {
+		isSame := func(other *peerpb.FailedElectionSet) bool {
+			return other.Name == set.Name && other.Namespace == set.Namespace
+		}
+		hasSet := func(table *lockstate.Table) bool { return table.Namespace().Name == set.Namespace }
+		if !slices.ContainsFunc(current, isSame) && slices.ContainsFunc(r.state.Tables(), hasSet) {
+			retractions = append(retractions, &peerpb.FailedElectionSet{Namespace: set.Namespace, Name: set.Name})
+		}
+	}
+	return retractions
 }

@@ -109,7 +109,9 @@ func (r *Registry) RecordForeignSets(now clock.Instant, exported []*peerpb.Faile
 }
 
 func (r *Registry) expireForeignSets(now clock.Instant) {
-	maps.DeleteFunc(r.foreignSets, func(_ setKey, f foreignSet) bool { return now.Sub(f.announcedAt) >= foreignSetRetention })
+	maps.DeleteFunc(r.foreignSets, func(_ setKey, f foreignSet) bool {
+		return now >= min(f.retainedUntil, f.announcedAt.Add(foreignSetRetention))
+	})
 }
 
 // inheritForeignSets takes over the sets of the namespaces that have arrived, unless a member has polled.

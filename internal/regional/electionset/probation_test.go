@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/stretchr/testify/require"
 )
 
@@ -229,4 +230,13 @@ func TestProcessesWithOneLabelThatEndTogetherCountOnce(t *testing.T) {
 	}
 	f.runFor(time.Second)
 	require.EqualValues(t, 1, f.getStatus().Members[0].FailureCount)
+}
+
+func TestNextOwnerInheritsNoRetractedSet(t *testing.T) {
+	f := newFleet(t)
+	for _, remainingMs := range []uint32{60_000, 0} {
+		f.registry.RecordForeignSets(f.now, []*peerpb.FailedElectionSet{{Namespace: "orders", Name: "set", ElectionCount: 3, RemainingMs: remainingMs}})
+	}
+	f.runFor(fleetTick)
+	require.Empty(t, f.registry.SummarizeSets()["orders"])
 }
