@@ -41,7 +41,9 @@ func TestHelmRolloutStopsNoServerWhileAnotherIsDown(t *testing.T) {
 	r.requireTerminatingPods()
 	rollout := startProcess(t, r.newCommand("bash rollout.sh meridian us-east"))
 	r.requireTerminatingPods("us-east-1")
-	rollout.waitUntil(t, func(t *assert.CollectT) { require.Contains(t, readFile(t, rollout.logPath), "waiting for us-east-1 to terminate") })
+	rollout.waitUntil(t, func(t *assert.CollectT) {
+		require.Contains(t, readFile(t, rollout.logPath), "waiting for us-east-1 to terminate")
+	})
 	r.replacePod(0)
 
 	// The first server fails again while the second is being replaced.
