@@ -36,8 +36,6 @@ type handshakeScheduler struct {
 	// admission is a FIFO mutex, held by the new handshake that waits for a slot.
 	admission   chan struct{}
 	needsPauses bool
-	// quota counts only the handshakes that wait for their client, so a mass reconnect evicts none that waits for a slot.
-	quota netio.HandshakeQuota
 }
 
 // newHandshakeScheduler gives handshakes half of processorCount processors.
@@ -119,8 +117,9 @@ func (h *handshake) Read(data []byte) (int, error) {
 		h.releaseSlot()
 		defer h.acquireSlot()
 	}
-	h.scheduler.quota.AddConnection(h.conn)
-	defer h.scheduler.quota.RemoveConnection(h.conn)
+	// Only the wait for the client counts, so a mass reconnect evicts no handshake that waits for a slot.
+	netio.ClientHandshakes.AddConnection(h.conn)
+	defer netio.ClientHandshakes.RemoveConnection(h.conn)
 	return h.conn.Read(data)
 }
 

@@ -63,6 +63,17 @@ func TestUnauthenticatedConnectionsExcludeNoClient(t *testing.T) {
 	node, settings := c.Config().FindNode(name), c.getSettings(name)
 	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
 	require.NoError(t, err)
+	// A mass reconnect that leaves enough descriptors evicts no client.
+	pending := make([]net.Conn, descriptorLimit/3)
+	for index := range pending {
+		pending[index], err = net.Dial("tcp", node.ClientAddress)
+		require.NoError(t, err)
+	}
+	time.Sleep(time.Second) // The node accepts them meanwhile.
+	for _, conn := range pending {
+		require.NoError(t, tls.Client(conn, tlsConfig).Handshake())
+		require.NoError(t, conn.Close())
+	}
 	for _, address := range []string{node.ClientAddress, node.HTTPAddress, cmp.Or(node.PeerListenAddress, node.PeerAddress)} {
 		for range descriptorLimit {
 			idle, err := net.Dial("tcp", address)

@@ -9,17 +9,24 @@ import (
 )
 
 const (
-	// MaxPendingHandshakes bounds the connections of one HandshakeQuota outside the reserve.
+	// MaxPendingHandshakes bounds the connections of a zero HandshakeQuota outside the reserve.
 	// So does the size of the reserve, which leaves most descriptors to authenticated clients.
 	MaxPendingHandshakes = 4096
 	// Unauthenticated peers may use 1/handshakeShareDivisor of the reserve.
 	handshakeShareDivisor = 4
+	// maxClientHandshakes exceeds the largest mass reconnect.
+	maxClientHandshakes = 65536
 )
+
+// ClientHandshakes is the quota of all client, HTTP and probe addresses, which share the process's descriptors.
+// It allows half of them, up to maxClientHandshakes.
+var ClientHandshakes = &HandshakeQuota{isForClients: true}
 
 // HandshakeQuota bounds the connections that are not yet authenticated, and lets peers connect
 // while clients have every other descriptor. The zero value is ready for concurrent use.
 type HandshakeQuota struct {
-	mutex sync.Mutex
+	isForClients bool
+	mutex        sync.Mutex
 	// reserved has the connections whose descriptors are in the reserve.
 	reserved, unreserved handshakeQueue
 }
@@ -27,10 +34,12 @@ type HandshakeQuota struct {
 // AddConnection counts a TCP connection. Beyond the quota it closes the oldest one from
 // the address that has the most, so that idle connections cannot exclude a peer or a client.
 func (q *HandshakeQuota) AddConnection(conn net.Conn) {
-	_, reserveSize, _ := getReserve() // After an error, the quota is 1.
+	firstReserved, reserveSize, _ := getReserve() // After an error, the quota is 1.
 	queue, limit := &q.unreserved, min(MaxPendingHandshakes, int(reserveSize))
 	if checkConnection(conn) != nil {
 		queue, limit = &q.reserved, int(reserveSize/handshakeShareDivisor)
+	} else if q.isForClients {
+		limit = int(min(maxClientHandshakes, (firstReserved+reserveSize)/2))
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

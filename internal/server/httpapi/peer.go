@@ -82,8 +82,8 @@ func (s *Server) handleConnectionState(conn net.Conn, state http.ConnState) {
 	case !exists:
 	case state == http.StateNew:
 		socket := found.(*peer).getSocket()
-		s.handshakes.AddConnection(socket)
-		found.(*peer).endHandshake = sync.OnceFunc(func() { s.handshakes.RemoveConnection(socket) })
+		netio.ClientHandshakes.AddConnection(socket)
+		found.(*peer).endHandshake = sync.OnceFunc(func() { netio.ClientHandshakes.RemoveConnection(socket) })
 	case state == http.StateActive: // It follows the TLS handshake, and precedes the first handler.
 		found.(*peer).endHandshake()
 		found.(*peer).watchCertificate(s.options.Credentials)

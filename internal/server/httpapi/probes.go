@@ -24,13 +24,13 @@ func StartProbes(address string, takeSample metrics.Sampler, logger *slog.Logger
 		Handler: routes, ReadTimeout: transferTimeout, WriteTimeout: transferTimeout, MaxHeaderBytes: maxHeaderSize,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
-	var quota netio.HandshakeQuota // No connection to this address is ever authenticated.
+	// No connection to this address is ever authenticated.
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:
-			quota.AddConnection(conn)
+			netio.ClientHandshakes.AddConnection(conn)
 		case http.StateClosed:
-			quota.RemoveConnection(conn)
+			netio.ClientHandshakes.RemoveConnection(conn)
 		default:
 		}
 	}

@@ -65,7 +65,6 @@ type Server struct {
 	routesByIdentity sync.Map
 	// peers maps each open net.Conn to its *peer.
 	peers          sync.Map
-	handshakes     netio.HandshakeQuota
 	cancelRequests context.CancelCauseFunc
 	errorWriter    *connect.ErrorWriter
 }
