@@ -13,7 +13,7 @@
 | The voters restarted with the current file | A leader whose file lists a recorded node repeats the round | `rollout-beside-unlisted-replica` |
 
 With the current file, the restored replicas and their replacements can both lead the group. Neither accounts for the other, so nothing serves.
-`status` advised an upgrade, and now advises stopping and attesting the removed ones: `TestGlobalRecoveryNamesGroupWithDisjointLeaders`.
+`status` advised an upgrade, and now [names the side to stop](advice-for-two-leaders.md): `TestGlobalRecoveryNamesGroupWithDisjointLeaders`.
 
 **Failed attempt.** The leader also took observations from its own report, so the wait never ended.
 
@@ -21,5 +21,3 @@ With the current file, the restored replicas and their replacements can both lea
 
 **Open.** The record needs global format version 4, because release 0.5.0 stops at an unknown command. Until the upgrade has finished, a restart still loses
 the evidence, and a leader of that release ignores it. No test covers that.
-
-In two runs with two leaders, the group granted nothing for 60 s after one attestation of the removed replica. The cause is unknown.

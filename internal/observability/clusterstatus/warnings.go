@@ -98,7 +98,12 @@ func (b *builder) checkRecovery() {
 			}
 			if index := slices.IndexFunc(awaitedGroups, b.hasDisjointLeader); index >= 0 {
 				severity = SeverityCritical
-				action = "group " + awaitedGroups[index] + " has two leaders with different members: stop the replicas that were removed from it, and attest them"
+				action = "group " + awaitedGroups[index] + " has two leaders with different members: stop the replicas that joined it after the restored disks were copied, and attest them"
+			}
+		}
+		for _, group := range awaitedGroups {
+			if advice := b.adviseRecordedMembers(group); advice != "" {
+				severity, action = SeverityCritical, advice
 			}
 		}
 	} else if nodes := strings.Join(b.getGlobalLeaderStatus().GetUnlistedNodes(), ", "); nodes != "" {
@@ -118,6 +123,26 @@ func (b *builder) hasDisjointLeader(group string) bool {
 		}
 	}
 	return false
+}
+
+// adviseRecordedMembers returns "" unless group has a leader none of whose voters the
+// global log has recorded. Such a leader sends no recovery report.
+func (b *builder) adviseRecordedMembers(group string) string {
+	recorded := directory.FindGroup(b.directory, group).GetMembers().GetNodes()
+	var unrecorded []string
+	for target, status := range b.statuses {
+		voters := status.GetConsensus().GetVoters()
+		if target.group == group && status.GetConsensus().GetState() == "leader" &&
+			!slices.ContainsFunc(voters, func(node string) bool { return slices.Contains(recorded, node) }) {
+			unrecorded = append(unrecorded, voters...)
+		}
+	}
+	if len(recorded) == 0 || len(unrecorded) == 0 {
+		return ""
+	}
+	slices.Sort(unrecorded)
+	return fmt.Sprintf("group %s has a leader whose members the global log has not recorded: if that persists, stop %[2]s, run %[3]s, and then attest %[2]s as stopped",
+		group, strings.Join(slices.Compact(unrecorded), ", "), strings.Join(recorded, ", "))
 }
 
 func (b *builder) checkLinks() {
