@@ -16,6 +16,7 @@ kubectl_with_timeout=("${kubectl[@]}" --request-timeout 3s)
 [[ -z ${KUBERNETES_SERVICE_HOST-} ]] || kubectl_with_timeout=(timeout 5 "${kubectl[@]}")
 server_selector="app.kubernetes.io/name=meridian,app.kubernetes.io/instance=$release,app.kubernetes.io/component=server"
 last_message=
+has_printed_advice=
 
 print_progress() {
 	[[ $1 == "$last_message" ]] || echo "$1"
@@ -76,11 +77,14 @@ while true; do
 	read -r readiness pod uid pod_state <<<"$outdated_pods"
 	remove_pod=evict_pod
 	# The budget rejects the eviction of a server that keeps exiting if another is down. That server may
-	# recover, so it is deleted only for a revision that is known to start, or as the first pod to try the revision.
+	# recover, so it is deleted only for a revision that is known to start, or if every server keeps exiting.
 	if crashing_pods=$(grep ' CrashLoopBackOff,$' <<<"$outdated_pods"); then
-		if (($(grep -c ',$' <<<"$outdated_pods") == replica_count)) || probe_revision "$revision"; then
+		if (($(wc -l <<<"$crashing_pods") == replica_count)) || probe_revision "$revision"; then
 			read -r readiness pod uid pod_state <<<"$crashing_pods"
 			remove_pod=delete_pod
+		elif [[ -z $has_printed_advice ]]; then
+			has_printed_advice=1
+			echo "an outdated server keeps exiting; if the rollout stays blocked and that server cannot recover, delete its pod"
 		fi
 	fi
 

@@ -99,15 +99,15 @@ func TestHelmRolloutReplacesSeveralPodsThatCannotStart(t *testing.T) {
 		r.setPodStatus(server, crashLoopStatus)
 	}
 	startProcess(t, r.newCommand("bash rollout.sh meridian us-east"))
-	r.requireTerminatingPods("us-east-3")
+	r.requireTerminatingPods() // No pod has the new revision.
 
-	r.unreachableAddresses.Store("192.0.2.3:7403", true)
-	r.runCommand("kubectl delete pod --force us-east-3")
-	r.setReadiness(r.waitForPods("component=server", serverCount)[2], "False")
+	r.unreachableAddresses.Store("192.0.2.1:7403", true)
+	r.runCommand("kubectl delete pod --force us-east-1")
+	r.setReadiness(r.waitForPods("component=server", serverCount)[0], "False")
 	time.Sleep(controllerDelay) // The first probe times out.
 	r.requireTerminatingPods()
 	r.unreachableAddresses.Clear()
-	r.requireTerminatingPods("us-east-4", "us-east-5")
+	r.requireTerminatingPods("us-east-3", "us-east-4", "us-east-5")
 }
 
 func TestHelmRolloutReplacesOnePodIfNoneCanStart(t *testing.T) {
