@@ -6,17 +6,25 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// maxUnqueuedSize keeps ordinary calls from waiting behind their identity's large messages.
-const maxUnqueuedSize = 2 << 10
+const (
+	// A message up to maxUnqueuedSize costs less to decode than the rest of its call.
+	maxUnqueuedSize = 256
+	// maxMediumSize keeps ordinary calls from waiting behind their identity's large messages.
+	maxMediumSize = 2 << 10
+)
 
-// decodingQueue decodes one identity's large messages one at a time. Each call has a goroutine,
+// decodingQueue decodes one identity's messages of each size class one at a time. Each call has a goroutine,
 // and hundreds that compute at once would delay the node's renewals and heartbeats.
-type decodingQueue struct{ mutex sync.Mutex }
+type decodingQueue struct{ mediumMutex, largeMutex sync.Mutex }
 
 func (q *decodingQueue) decodeMessage(unmarshal func([]byte, proto.Message) error, data []byte, message any) error {
 	if len(data) > maxUnqueuedSize {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
+		mutex := &q.mediumMutex
+		if len(data) > maxMediumSize {
+			mutex = &q.largeMutex
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
 	}
 	return unmarshal(data, message.(proto.Message))
 }
