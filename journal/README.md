@@ -122,6 +122,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 
 - [Restarts elsewhere stopped a healthy region](acceptors-after-restarts.md)
 - [A namespace was deleted without a `requested` audit line](action-audited-as-prepared.md)
+- [The advice for a group with two leaders did not end the outage](advice-for-two-leaders.md)
 - [One process's listings cost its neighbor behind the agent its locks](agent-neighbor-delayed-renewals.md)
 - [A rejected attestation advised a useless repetition](attestation-during-an-upgrade.md)
 - [An attestation expired between two rounds](attestation-expired-between-rounds.md)
