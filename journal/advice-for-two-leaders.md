@@ -15,4 +15,4 @@ so the advice stopped the only replica that could end the recovery.
 **Test.** `TestGlobalRecoveryAdvisesKeepingTheRecordedMembers` checks the advice, also after the recorded member has been stopped.
 
 **Open.** No way back is confirmed once the restored replica has been stopped and attested. In one run it was started again after the replacement had stopped. It then
-could not vote without the replacement (`recovery_blocked`), and `status` named no node to attest. Neither attesting the replacement then nor deleting its table was tried. No test covers that outage.
+could not vote without the replacement (`recovery_blocked`), and `status` named no node to attest. Neither attesting the replacement then nor deleting its table was tried. `TestRecoveryEndsWithOnlyTheReplacementsOfAGroup` is the expected failure.

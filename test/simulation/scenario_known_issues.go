@@ -18,7 +18,7 @@ var (
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
 		LongStopDuringSplit, RebootedPeersWithVoters,
-		TakeoverBesideStalledGroup,
+		TakeoverBesideStalledGroup, RecoveryWithOnlyReplacements,
 	}
 )
 
