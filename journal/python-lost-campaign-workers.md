@@ -12,8 +12,8 @@ The table gives the overlap with the successor, on real processes. A blank was n
 
 | The campaign | 0.5.0 | Present rule | Marking | Sampling |
 |---|---|---|---|---|
-| Reads the loss from `stop_cause`, flushes, and stops its worker | Its cleanup | Its cleanup; **no end** beyond that time | Its cleanup | Its cleanup |
-| Catches `CancelledError`, flushes for 3 s, and stops its worker | Its cleanup | **No end** | Its cleanup | Its cleanup |
+| Reads the loss from `stop_cause`, flushes, and stops its worker | Its cleanup | Its cleanup in `finally` or `__aexit__`; elsewhere, **no end** beyond that time | Its cleanup | Its cleanup |
+| Catches `CancelledError`, flushes for 3 s, and stops its worker | Its cleanup | Its cleanup in `finally`, `except` or `__aexit__`; elsewhere, **no end** | Its cleanup | Its cleanup |
 | Works inside `except OSError`, where aiohttp discards the cancellation | **No end** | **20 s** | 2 s | 0.2 s |
 | Posts once per second, and aiohttp discards the cancellation | **No end** | 1 s | | **4 to 11 s** |
 | Discards the cancellation, and has a `CancelledError` in a variable | **No end** | None | **18 s** | **No end** |
@@ -24,7 +24,14 @@ The table gives the overlap with the successor, on real processes. A blank was n
 | Opens a shared connection pool on first use | None | None | **Breaks the pool** | None |
 | Is a blocking one, and threads inherit contexts | | None | **Fails other calls** | None |
 
-The second and fifth rows look the same from outside the task, and need opposite treatment. So the present rule stays, although its first two rows are worse than 0.5.0.
+The first two rows at first had no end in `finally` too, because a task enters it there without an exception. The elector now recognizes such a block from its bytecode
+(`cleanup_blocks.py`; tested on Python 3.11, 3.12 and 3.14). It follows each step of the task from the loss, and exempts it only while it has awaited nothing else and no
+library has withdrawn its cancellation, so a retry loop with a `finally` gains nothing. No other row changed. The cost: a worker that such a cleanup would stop, as in an
+enclosing `TaskGroup`, runs until the cleanup ends, as it does if the cancellation comes first.
+
+Outside those blocks, the second and fifth rows look the same, and need opposite treatment, so the first two stay worse than in 0.5.0. So does a child task that reads the loss,
+whose cleanup gets the first cancellation: sparing it would spare its working siblings too. Canceling the campaign's remaining tasks after an aborted cleanup was rejected without a run:
+a `TaskGroup` around the manual's loop also ends by the delayed cancellation, so a shared pool would break again.
 
 Tests: `clients/python/tests/test_lost_terms.py`, whose `KNOWN_FAILURES` are strict expected failures, as are `test_handover_cleanup_stops_at_a_loss` and
 `test_discarded_cancellation_is_repeated_promptly`.

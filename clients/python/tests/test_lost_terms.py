@@ -85,6 +85,63 @@ class Term:
             await asyncio.sleep(0)
         await self.stop_worker(0.05)
 
+    async def poll_stop_cause(self):
+        while not self.campaign.stop_cause:  # noqa: ASYNC110
+            await asyncio.sleep(0)
+
+    async def lead_with_finally_after_a_read_of_the_loss(self, step_count=30):
+        try:
+            await self.poll_stop_cause()
+        finally:
+            for _ in range(step_count):
+                await asyncio.sleep(0.1)
+            self.worker.cancel()
+
+    async def lead_with_aexit_after_a_read_of_the_loss(self):
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(self.stop_worker, 3)
+            await self.poll_stop_cause()
+
+    async def lead_with_finally_after_a_caught_cancellation(self):
+        try:
+            await wait_forever()
+        except asyncio.CancelledError:
+            pass
+        finally:
+            await self.stop_worker(3)
+
+    async def lead_with_finally_in_a_child(self):
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.lead_with_finally_after_a_caught_cancellation())
+
+    async def lead_with_a_child_that_reads_the_loss(self):
+        await asyncio.gather(self.lead_with_finally_after_a_read_of_the_loss(step_count=10))
+
+    async def lead_with_a_task_group_after_finally(self):
+        async with contextlib.AsyncExitStack() as stack:
+            self.worker = (await stack.enter_async_context(asyncio.TaskGroup())).create_task(wait_forever())
+            try:
+                await self.poll_stop_cause()
+            finally:
+                await asyncio.sleep(0.5)
+
+    async def lead_with_finally_in_a_retry_loop(self):
+        self.worker = self.task
+        with contextlib.suppress(asyncio.CancelledError):
+            await wait_forever()
+        while True:
+            try:
+                await asyncio.sleep(0)
+            finally:
+                await asyncio.sleep(0.7)
+
+    async def lead_with_await_in_a_loop_condition(self):
+        self.worker = self.task
+        with contextlib.suppress(asyncio.CancelledError):
+            await wait_forever()
+        while await asyncio.sleep(0.1, result=True):  # CPython compiles this await twice, too.
+            pass
+
     async def lead_with_cleanup_under_anext(self):
         async def read_orders():
             try:
@@ -132,6 +189,7 @@ KNOWN_FAILURES = {
     "lead_in_an_error_handler": "the handling of any exception counts as cleanup",
     "lead_with_a_discarding_worker": "it is canceled again only after shutdown_timeout, if at all",
     "lead_with_cleanup_after_an_error": "the first cancellation aborts the cleanup",
+    "lead_with_a_child_that_reads_the_loss": "the first cancellation aborts the cleanup",
     "lead_while_valid": "the first cancellation aborts the cleanup",
     "lead_with_cleanup_outside_a_handler": "the second cancellation aborts the cleanup",
     "lead_with_cleanup_after_a_caught_cancellation": "the second cancellation aborts the cleanup",

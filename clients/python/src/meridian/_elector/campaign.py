@@ -7,7 +7,13 @@ from typing import Any, Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
-from meridian._elector.cancellation import cancel_task, list_canceled_tasks, repeat_cancellation
+from meridian._elector.cancellation import (
+    cancel_task,
+    is_running_cleanup,
+    list_canceled_tasks,
+    repeat_cancellation,
+    track_cleanup,
+)
 from meridian._fork import ForkDetector, create_fork_error
 from meridian._log import log_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
@@ -42,6 +48,7 @@ class CampaignState:
         self._acquisition: asyncio.Task[None] | None = None
         self._fork_detector = ForkDetector()
         self._has_callback_read_loss = False
+        self._is_cancellation_delayed = False
 
     def read_stop_cause(self) -> MeridianError | None:
         """Reads the clock. Any thread may call it. The loss of the grant replaces an earlier cause."""
@@ -70,11 +77,11 @@ class CampaignState:
     def request_stop(self, cause: MeridianError) -> None:
         if self.stop_cause:
             return
-        self.stop_cause = cause
+        self.stop_cause, self._is_cancellation_delayed = cause, self._has_callback_read_loss
         for task in (self._acquisition, self.callback_task):
-            if task and self._has_callback_read_loss:
+            if task and self._is_cancellation_delayed:
                 delay = min(CLEANUP_TTL_SHARE * self._owner.get_ttl(), CANCELLATION_INTERVAL / 2)
-                task.get_loop().call_later(delay, cancel_task, task)
+                task.get_loop().call_later(delay, _cancel_after_cleanup, task)
             elif task:
                 cancel_task(task)
 
@@ -131,6 +138,7 @@ class CampaignState:
 
         self.request_stop(cause)
         if self.callback_task and not self.callback_task.done():
+            track_cleanup(self.callback_task, has_read_loss=self._is_cancellation_delayed)
             # A child of gather that discards its cancellation can outlast the callback.
             for task in {self.callback_task, *list_canceled_tasks(self.callback_task)}:
                 schedule_check(task, 0, CANCELLATION_INTERVAL)
@@ -186,6 +194,13 @@ class Campaign:
     async def wait_for_leadership(self) -> Leadership:
         """Declares this instance ready, and waits until it leads. A standby may wait indefinitely."""
         return Leadership(self._state, await self._state.wait_for_grant())
+
+
+def _cancel_after_cleanup(task: asyncio.Task[None]) -> None:
+    if is_running_cleanup(task):
+        task.get_loop().call_later(CLEANUP_POLL_INTERVAL, _cancel_after_cleanup, task)
+    else:
+        cancel_task(task)
 
 
 def _create_revocation_error() -> LockLostError:

@@ -8,15 +8,20 @@ import asyncio
 import gc
 import inspect
 import sys
-from types import AsyncGeneratorType, CoroutineType, GeneratorType
+from collections.abc import Callable
+from types import AsyncGeneratorType, CoroutineType, FrameType, GeneratorType
 from typing import Any
 from weakref import WeakSet
+
+from meridian._elector.cleanup_blocks import is_in_cleanup_block
 
 CAN_DISCARD_CANCELLATIONS = sys.version_info < (3, 12)
 FRAME_OWNER_TYPES = (CoroutineType, AsyncGeneratorType, GeneratorType)
 
 _followed_tasks: WeakSet[asyncio.Task[Any]] = WeakSet()
 _tasks_with_scheduled_check: WeakSet[asyncio.Task[Any]] = WeakSet()
+_stopping_tasks: WeakSet[asyncio.Task[Any]] = WeakSet()
+"""Tasks that were told of a loss, and have awaited nothing but cleanup since."""
 
 
 def cancel_task(task: asyncio.Task[Any]) -> None:
@@ -28,16 +33,41 @@ def cancel_task(task: asyncio.Task[Any]) -> None:
 def repeat_cancellation(task: asyncio.Task[Any], *, abort_cleanup: bool) -> bool:
     """Cancels task and the canceled tasks that it awaits, and returns whether it has canceled any.
 
-    Unless abort_cleanup is set, it skips a task that is handling an exception or awaits one that is.
+    Unless abort_cleanup is set, it skips a task that may be cleaning up or awaits one that may be.
     """
     targets = [
         target
         for target in {task, *list_canceled_tasks(task)}
-        if abort_cleanup or not any(map(_is_handling_exception, _list_task_tree(target)))
+        if abort_cleanup or not any(map(_may_be_cleaning_up, _list_task_tree(target)))
     ]
     for target in targets:
         cancel_task(target)
     return bool(targets)
+
+
+def track_cleanup(root: asyncio.Task[Any], *, has_read_loss: bool) -> None:
+    """Follows each task in the tree of root from a loss until it awaits anything but cleanup.
+
+    A task that continues its work also passes through finally blocks, so a single sample would not suffice.
+    """
+
+    def record_task(task: asyncio.Task[Any]) -> None:
+        if task.cancelling() or (has_read_loss and task is root):
+            _stopping_tasks.add(task)
+        _call_after_step(task, check_task)
+
+    def check_task(task: asyncio.Task[Any]) -> None:
+        _stopping_tasks.discard(task)
+        if not task.done() and (_is_handling_exception(task) or is_in_cleanup_block(_list_frames(task))):
+            record_task(task)
+
+    for task in _list_task_tree(root):
+        record_task(task)
+
+
+def is_running_cleanup(task: asyncio.Task[Any]) -> bool:
+    """Returns whether task is in a finally or __aexit__, and has resumed no work since track_cleanup."""
+    return task in _stopping_tasks and is_in_cleanup_block(_list_frames(task))
 
 
 def list_canceled_tasks(root: asyncio.Task[Any]) -> set[asyncio.Task[Any]]:
@@ -69,6 +99,19 @@ def _list_awaited_futures(task: asyncio.Task[Any]) -> list[object]:
     group_tasks = getattr(_read_local(task, asyncio.TaskGroup.__aexit__, "self"), "_tasks", ())
     waited_tasks = _read_local(task, asyncio.wait, "fs") or ()
     return [getattr(task, "_fut_waiter", None), _read_local(task, asyncio.wait_for, "fut"), *group_tasks, *waited_tasks]
+
+
+def _may_be_cleaning_up(task: asyncio.Task[Any]) -> bool:
+    return _is_handling_exception(task) or is_running_cleanup(task)
+
+
+def _list_frames(task: asyncio.Task[Any]) -> list[FrameType]:
+    frames: list[FrameType | None] = []
+    awaitable: object = task.get_coro()
+    while awaitable is not None:
+        frames.append(getattr(awaitable, "cr_frame", None) or getattr(awaitable, "ag_frame", None))
+        awaitable = _get_awaited(awaitable)
+    return [frame for frame in frames if frame]
 
 
 def _is_handling_exception(task: asyncio.Task[Any]) -> bool:
@@ -104,13 +147,17 @@ def _follow_task(task: asyncio.Task[Any]) -> None:
     """Runs after each step of a canceled task, in which it may have canceled the tasks that it now awaits."""
     if task.done():
         return
-    waiter = getattr(task, "_fut_waiter", None)
     for child in _list_awaited_futures(task):
         _track_cancellation(child)
+    _call_after_step(task, _follow_task)
+
+
+def _call_after_step(task: asyncio.Task[Any], callback: Callable[[asyncio.Task[Any]], None]) -> None:
+    waiter = getattr(task, "_fut_waiter", None)
     if waiter is None:
-        task.get_loop().call_soon(_follow_task, task)
+        task.get_loop().call_soon(callback, task)
     else:
-        waiter.add_done_callback(lambda _: _follow_task(task))
+        waiter.add_done_callback(lambda _: callback(task))
 
 
 def _repeat_if_discarded(task: asyncio.Task[Any], previous_inner: asyncio.Future[Any] | None) -> None:
