@@ -4,6 +4,7 @@ import subprocess
 import sys
 from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -62,3 +63,27 @@ def test_forked_child_is_told_to_stop(client, path):
 def test_exit_of_a_forked_asyncio_child_keeps_the_locks(server, path):
     script = Path(__file__).with_name("forking_leader.py")
     subprocess.run([sys.executable, script, server.config.endpoints[0], path], check=True, timeout=TIMEOUT)
+
+
+@pytest.mark.parametrize("interrupted_method", ["_wait_for_item", "remove_waiter"])
+@pytest.mark.parametrize("kind", ["watch", "watch_prefix"])
+def test_interrupted_read_loses_no_item(client, kind, interrupted_method):
+    path = f"test/interrupted/{kind}/{interrupted_method}"
+    watch = getattr(client, kind)(path)
+    watch.read_next(timeout=TIMEOUT)
+    grant = client.create_session().acquire(path)
+    target = client._thread if interrupted_method == "_wait_for_item" else client._thread._callers
+    original = getattr(target, interrupted_method)
+
+    def call_and_interrupt(queue):
+        original(queue)
+        raise KeyboardInterrupt
+
+    with mock.patch.object(target, interrupted_method, call_and_interrupt), pytest.raises(KeyboardInterrupt):
+        watch.read_next(timeout=TIMEOUT)
+    item = watch.read_next(timeout=0)
+    assert [state.token for state in getattr(item, "locks", [item])] == [grant.token]
+    grant.release()
+    while not (states := getattr(item := watch.read_next(timeout=TIMEOUT), "locks", [item])):
+        pass
+    assert not states[0].held

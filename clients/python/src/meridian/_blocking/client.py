@@ -41,8 +41,9 @@ class Watch(Generic[Item]):
         self.close()
 
     def read_next(self, *, timeout: float | None = None) -> Item | None:
-        """Returns the next item, or None once the watch is closed. A timeout loses no item."""
-        return self._thread.run_coroutine(lambda: self._watch.read_next(timeout=timeout))
+        """Returns the next item, or None once the watch is closed. A timeout or KeyboardInterrupt loses no item."""
+        read = partial(self._watch.read_next, timeout=timeout)
+        return self._thread.run_coroutine(read, discard=self._watch._call.restore_item)
 
     def close(self) -> None:
         with contextlib.suppress(ClosedError):

@@ -71,15 +71,18 @@ class LoopThread:
                 discard(task.result())
 
         try:
-            self._schedule_callback(start_task)
-            outcome = self._wait_for_item(finished)
+            try:
+                self._schedule_callback(start_task)
+                outcome = self._wait_for_item(finished)
+            finally:
+                self._callers.remove_waiter(finished)
+            if not outcome.cancelled() and not outcome.exception():
+                return outcome.result()  # Inside try, because a signal handler can raise after any of these calls.
         except BaseException:
             with contextlib.suppress(ClosedError):
                 # The task takes its first step before the cancellation, so that a release or a close still starts.
                 self._schedule_callback(lambda: self._loop.call_soon(cancel_task))
             raise
-        finally:
-            self._callers.remove_waiter(finished)
         if outcome.cancelled():
             raise ClosedError("the client is closed")
         return outcome.result()

@@ -115,6 +115,12 @@ class WatchCall(Call, Generic[Item]):
                 return item
             raise
 
+    def restore_item(self, item: Item | None) -> None:
+        """Undoes the read of an item that has not reached the application, unless a later one replaces it."""
+        if item and self._repetition and self._repetition.revision == item.revision:
+            self._pending, self._repetition = self._pending or item, None
+            self._changed.set()
+
     def _take_stored_item(self, *, check_age: bool) -> Item | None:
         item, self._pending = self._pending, None
         if check_age and read_clock() >= self._pending_stale_at:
