@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"cmp"
+	"errors"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -41,7 +42,11 @@ func (a *Acquisition) Release(successor string, done Handler) {
 	switch a.phase {
 	case phaseHeld:
 		if successor != "" {
-			if err := protocol.ValidateLabel(successor); err != nil {
+			err := protocol.ValidateLabel(successor)
+			if len(a.AdditionalNames) > 0 {
+				err = errors.New("a grant of several locks cannot have a successor")
+			}
+			if err != nil {
 				a.core.QueueCompletion(done, wrapInvalidArgument(err))
 				return
 			}

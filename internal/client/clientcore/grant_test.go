@@ -59,6 +59,19 @@ func TestMissingSuccessorFallsBackToRelease(t *testing.T) {
 	h.ErrorIs(done.err, ErrFailedPrecondition)
 }
 
+func TestSuccessorOfSeveralLocksIsRejectedBeforeTheGrantEnds(t *testing.T) {
+	h := newHarness(t)
+	grant, done := h.acquireGrant(), newResult()
+	grant.AdditionalNames = []string{"ledger"}
+	grant.Release("standby", done)
+	h.NotZero(grant.Deadline())
+	grant.Release("", nil)
+	request := h.expectRequest(operationRelease)
+	h.Empty(request.Successor)
+	h.answerRequest(request, statusOK)
+	h.ErrorIs(done.err, ErrInvalidArgument)
+}
+
 func TestProclamationsAreSentInOrder(t *testing.T) {
 	h := newHarness(t)
 	expectValue := func(expected string) *meridianv1.Request {
