@@ -36,6 +36,8 @@ A crash or restart of the agent releases no lock. It logs JSON lines to standard
 }
 
 func runAgent(command *cobra.Command, socketPath, socketGroup string) error {
+	// SIGHUP reloads a server. An agent has nothing to reload, and its exit would stop its clients' renewals.
+	signal.Ignore(syscall.SIGHUP)
 	ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	config, err := loadClientConfig(command)

@@ -127,6 +127,7 @@ func TestAgent(t *testing.T) {
 		"StaleWatches":        testFrozenAgentMakesWatchesStale,
 		"PauseThenKill":       testAgentPauseThenKill,
 		"PausedHolderExpires": testAgentPausedHolderExpires,
+		"Hangup":              testAgentIgnoresHangup,
 		"Restart":             testAgentRestart,
 		"ExitWhileDown":       testAgentExitWhileDown,
 		"FallbackToGateway":   testAgentFallbackToGateway,
@@ -197,6 +198,16 @@ func testAgentPausedHolderExpires(t *testing.T, c *testCluster) {
 	require.Greater(t, c.acquireLock(usEast, a.lockPath).Token(), token)
 	holder.sendSignal(syscall.SIGCONT)
 	holder.requireExit(exitLockLost)
+}
+
+func testAgentIgnoresHangup(t *testing.T, c *testCluster) {
+	a := c.startAgent()
+	holder, token := a.startHolder(a.cli, agentTTL)
+	successor := a.startSuccessor()
+	a.sendSignal(syscall.SIGHUP)
+	requireNoRelease(t, successor)
+	killProcess(holder)
+	requireRelease(t, successor, token)
 }
 
 func testAgentRestart(t *testing.T, c *testCluster) {
