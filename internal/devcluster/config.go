@@ -92,7 +92,7 @@ func (c *Cluster) routeRemoteNodes(ctx context.Context, cfg config.Config, site 
 			if err != nil {
 				return nil, err
 			}
-			route := wanproxy.Route{From: site, To: c.getSite(node.NodeSpec), ListenAddress: address, TargetAddress: node.PeerAddress, HasDatagrams: true}
+			route := wanproxy.Route{From: site, To: c.getSite(node.NodeSpec), ListenAddress: address, TargetAddress: node.PeerAddress, HasDatagrams: !c.options.BlockDatagrams}
 			if node.proxyAddresses[site], err = c.network.AddRoute(route); err != nil {
 				return nil, err
 			}

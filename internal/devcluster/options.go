@@ -45,6 +45,8 @@ type Options struct {
 	// SeparateSites maps nodes to their regions. Each forms a site with its own name, so that
 	// network faults can hit one machine.
 	SeparateSites map[string]string
+	// BlockDatagrams makes the WAN emulator forward no UDP.
+	BlockDatagrams bool
 	// Timing takes its zero fields from config.DefaultTiming.
 	Timing config.Timing
 	// ConfigureProcess, if set, is called before each start of a node's server.
