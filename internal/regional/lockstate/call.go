@@ -62,6 +62,10 @@ func (t *Table) applyRequest(c *call) {
 		}
 	default:
 		t.applySessionCommand(c)
+		for _, event := range t.retentionEvents {
+			t.startPlaceholderExpiry(event.lock, event.formerHolder, c.Context)
+		}
+		t.retentionEvents = t.retentionEvents[:0]
 	}
 }
 

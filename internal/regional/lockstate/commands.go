@@ -86,6 +86,7 @@ func (t *rules) executeCommand(c *command, index sessionSlot) {
 	case meridianv1.Operation_OPERATION_PROCLAIM:
 		t.replaceValue(c, index)
 	case meridianv1.Operation_OPERATION_CLOSE_SESSION:
+		t.retainRevokedGrants(index)
 		t.closeSession(index)
 	}
 	t.grantNextWaiters()
@@ -250,7 +251,7 @@ func (t *rules) releaseLocks(c *command, sessionIndex sessionSlot) {
 		if c.request.Successor != "" && !t.admitHandover(c, index) {
 			return
 		}
-		t.releaseLock(index)
+		t.releaseOwnGrant(index)
 	}
 }
 
@@ -281,7 +282,7 @@ func (t *rules) cancelAcquisition(c *command, sessionIndex sessionSlot) {
 		key := waiterKey{sessionIndex, t.findLock(name), c.getAcquireID()}
 		if t.isGrantedTo(key) {
 			t.recordMissedTurn(c, key)
-			t.releaseLock(key.lock)
+			t.releaseOwnGrant(key.lock)
 		} else if index := t.findWaiter(key); index != 0 {
 			t.dropAcquisition(index)
 		}
@@ -338,7 +339,7 @@ func (t *rules) markDisconnected(index sessionSlot) {
 // it, so the lock stays held until the session expires.
 func (t *rules) revokeHolder(c *command) (isHeld bool) {
 	index := t.findHeldLock(c.request.Name, c.getToken())
-	if index == 0 || t.isTentative(index) {
+	if index == 0 || t.isTentative(index) || t.isRetained(index) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return false
 	}

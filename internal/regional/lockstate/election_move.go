@@ -27,7 +27,7 @@ func (t *Table) moveElection(c *call) {
 	move := c.request.ElectionMove
 	index := t.findHeldLock(protocol.JoinElectionName(c.request.Name, move.GetElection()), c.getToken())
 	switch {
-	case index == 0 || t.isTentative(index):
+	case index == 0 || t.isTentative(index) || t.isRetained(index) && !move.GetRevoke():
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !move.GetRevoke():
 		t.rejectMoveOnError(c, c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request))
@@ -73,6 +73,7 @@ type revokedGrant struct {
 func (t *Table) revokeGrant(index lockSlot, appliedAt clock.Instant) {
 	t.pruneRevokedGrants()
 	t.editLock(index).isRevoked = true
+	t.revokedLockCount++
 	t.revokedGrants = append(t.revokedGrants, revokedGrant{name: string(t.getLockName(index)), token: t.locks.get(index).token, appliedAt: appliedAt})
 }
 
@@ -83,14 +84,18 @@ func (t *Table) pruneRevokedGrants() {
 	})
 }
 
+// getValidityEnd follows, on a leader, every validity that was given for the revoked grant of holder.
+func (t *Table) getValidityEnd(revoked revokedGrant, holder sessionSlot, drift clock.Drift) clock.Instant {
+	return cmp.Or(revoked.notBefore, min(t.liveness[holder].validatedAt, revoked.appliedAt).Add(drift.Stretch(t.getTTL(holder))))
+}
+
 func (v plannerView) ListRevocations() (revocations []electionset.Revocation) {
 	t := v.table
 	t.pruneRevokedGrants()
 	for i := range t.revokedGrants {
 		revoked := &t.revokedGrants[i]
 		holder := t.locks.get(t.findLock(revoked.name)).holder
-		validatedAt := min(t.liveness[holder].validatedAt, revoked.appliedAt)
-		revoked.notBefore = cmp.Or(revoked.notBefore, validatedAt.Add(v.context.Drift.Stretch(t.getTTL(holder))))
+		revoked.notBefore = t.getValidityEnd(*revoked, holder, v.context.Drift)
 		revocations = append(revocations, electionset.Revocation{SessionID: t.sessions.get(holder).id, Token: int64(revoked.token), NotBefore: revoked.notBefore})
 	}
 	return revocations

@@ -57,6 +57,8 @@ func TestRevocationOutlastsEveryValidation(t *testing.T) {
 		require.Equal(t, []int64{token}, f.pollFor(2*time.Second))
 
 		f.releaseHolder("set/a")
+		f.answerProbe(1)
+		f.apply(f.advanceClock(0)...)
 		require.NotZero(t, f.validateElection(f.acquire(1, "set/a").Token))
 		require.Equal(t, meridianv1.Status_STATUS_NOT_HELD, f.revokeElection(token, ""))
 	}

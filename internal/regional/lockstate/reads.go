@@ -39,7 +39,7 @@ func (t *Table) answerRead(c *call) {
 
 func (t *Table) validateToken(c *call) {
 	index := t.findHeldLock(c.request.Name, c.getToken())
-	if index == 0 || c.getToken() == 0 || t.isTentative(index) {
+	if index == 0 || c.getToken() == 0 || t.isTentative(index) || t.isRetained(index) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
 	}
@@ -63,7 +63,7 @@ func (t *Table) describeSlot(index lockSlot, name, region string) *meridianv1.Lo
 	if state.WaiterCount = record.waiterCount; t.isTentative(index) {
 		state.WaiterCount++
 	}
-	if record.holder == 0 || t.sessions.get(record.holder).hasEnded || t.isTentative(index) {
+	if record.holder == 0 || t.sessions.get(record.holder).hasEnded || t.isTentative(index) || t.isRetained(index) {
 		return state
 	}
 	holder := t.sessions.get(record.holder)

@@ -28,6 +28,7 @@ type rules struct {
 	pendingLocks      []lockSlot
 	grantEvents       []grantEvent
 	reservationEvents []waiterKey
+	retentionEvents   []retentionEvent
 
 	onSessionEnd func(sessionSlot)
 }

@@ -91,6 +91,8 @@ type store struct {
 	waiterIndex  hashIndex[waiter]
 	// requestName is the lock name of the request in progress.
 	requestName hashedName
+	// revokedLockCount counts the locks with isRevoked.
+	revokedLockCount int
 
 	// size is the sum of sizesByIdentity and the tombstones, and is included in capacity.size.
 	size            int
@@ -223,7 +225,22 @@ func (t *store) clearHolder(index lockSlot) {
 	t.addSize(record.holder, -t.getGrantSize(record))
 	freeBytes(&t.cells, record.value)
 	record.holder, record.acquireID, record.token, record.value, record.valueSequence, record.isUrgent = 0, 0, 0, 0, 0, false
+	if record.isRevoked {
+		t.revokedLockCount--
+	}
 	record.isRevoked, record.rejectedReleaseSequence = false, 0
+	t.onLockChange(index)
+}
+
+// replaceHolder moves a grant to another session of the same identity.
+func (t *store) replaceHolder(index lockSlot, sessionIndex sessionSlot) {
+	record := t.editLock(index)
+	previous, next := t.sessions.edit(record.holder), t.sessions.edit(sessionIndex)
+	t.holderList.remove(previous.getLockList(record.isUrgent), index)
+	t.holderList.pushBack(next.getLockList(record.isUrgent), index)
+	previous.lockCount--
+	next.lockCount++
+	record.holder = sessionIndex
 	t.onLockChange(index)
 }
 
