@@ -14,15 +14,19 @@ import (
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
-// openHTTPSession returns a session in usEast that has the longest TTL and is never renewed.
-func (c *testCluster) openHTTPSession() (service meridianv1connect.LockServiceClient, session string) {
-	settings, err := c.GetClientSettings(usEast)
+func (c *testCluster) newHTTPService(target string) meridianv1connect.LockServiceClient {
+	settings, err := c.GetClientSettings(target)
 	require.NoError(c.t, err)
 	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
 	require.NoError(c.t, err)
 	transport := &http.Transport{TLSClientConfig: tlsConfig}
 	c.t.Cleanup(transport.CloseIdleConnections)
-	service = meridianv1connect.NewLockServiceClient(&http.Client{Transport: transport}, settings.HTTPURL, connect.WithProtoJSON())
+	return meridianv1connect.NewLockServiceClient(&http.Client{Transport: transport}, settings.HTTPURL, connect.WithProtoJSON())
+}
+
+// openHTTPSession returns a session in usEast that has the longest TTL and is never renewed.
+func (c *testCluster) openHTTPSession() (service meridianv1connect.LockServiceClient, session string) {
+	service = c.newHTTPService(usEast)
 	opened, err := service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
 	require.NoError(c.t, err)
 	return service, opened.Session

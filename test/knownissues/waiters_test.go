@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -38,15 +37,19 @@ func (c *testCluster) startWaiter(path string) (isGranted func() bool) {
 	}
 }
 
-func TestAbandonedHTTPWaiterIsSkipped(t *testing.T) {
+func TestHTTPWaiterOfACrashedGatewayIsSkipped(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	const crashedGateway = "us-east-gateway-2"
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, SeparateGateways: 2})
 	grant := c.acquireLock("us-east/a")
 	c.acquireLock("us-east/b")
-	service, session := c.openHTTPSession()
-	_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/a", AcquireId: 1, WaitMs: 100})
-	require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(err), err)
+	_, session := c.openHTTPSession()
+	service, crashedService := c.newHTTPService("us-east-gateway-1"), c.newHTTPService(crashedGateway)
+	go func() {
+		_, _ = crashedService.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/a", AcquireId: 1, WaitMs: 30000})
+	}()
 	c.waitForWaiterCount("us-east/a", 1)
+	require.NoError(t, c.Kill(crashedGateway))
 	isGranted := c.startWaiter("us-east/a")
 	c.waitForWaiterCount("us-east/a", 2)
 	go func() {

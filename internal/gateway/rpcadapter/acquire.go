@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -46,7 +47,13 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	}
 	defer caller.acquisitions.removeAcquisition(started)
 	// A failed call cancels nothing: the caller may have repeated it elsewhere and be using the grant.
-	grant, err := s.awaitGrant(ctx, &waiter{connection: caller.sessions, poller: caller.poller, request: request, changed: started.changed, rerouted: started.rerouted}, wait)
+	grant, err := s.awaitGrant(ctx, &waiter{
+		connection: caller.sessions, poller: caller.poller, request: request, changed: started.changed, rerouted: started.rerouted, isQueued: &started.isQueued,
+	}, wait)
+	mayBeQueued := started.isQueued.Load() || request.Wait && request.Id != 0 && ctx.Err() != nil
+	if err != nil && mayBeQueued && !errors.Is(err, errAcquisitionEnded) && !isSessionLoss(err) {
+		go caller.reportAbandonment(request)
+	}
 	if errors.Is(err, errWaitElapsed) {
 		return nil, newStatusError(meridianv1.Status_STATUS_QUEUED,
 			"acquire_id %d is still queued after wait_ms (%d); repeat the call or call Cancel", call.AcquireId, call.WaitMs)
@@ -61,6 +68,7 @@ type waiter struct {
 	request    *meridianv1.Request
 	changed    <-chan struct{}
 	rerouted   <-chan struct{}
+	isQueued   *atomic.Bool
 	// isPollUrgent is set from a signal on rerouted until the next poll is joined.
 	isPollUrgent bool
 	// timeout is nil until the acquisition has been queued.
@@ -93,6 +101,7 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 		case w.timeout == nil:
 			w.timeout = time.After(wait - clock.Now().Sub(receivedAt))
 			w.request.ExistingOnly = true
+			w.isQueued.Store(true)
 		}
 		if err := w.waitForChange(ctx, err != nil); err != nil {
 			return nil, err

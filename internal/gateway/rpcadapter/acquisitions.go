@@ -3,6 +3,7 @@ package rpcadapter
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
@@ -22,6 +23,8 @@ type acquisition struct {
 	changed chan struct{}
 	// rerouted holds an element after a change of owner or leader.
 	rerouted chan struct{}
+	// isQueued is set once the owner has answered the call with QUEUED.
+	isQueued atomic.Bool
 }
 
 // acquisitionTable holds the acquisitions of one identity.
@@ -38,7 +41,10 @@ func newAcquisitionTable() *acquisitionTable {
 // addAcquisition registers request until removeAcquisition. It interrupts an
 // earlier call with the same key, so that one call receives the notifications.
 func (t *acquisitionTable) addAcquisition(request *meridianv1.Request, interrupt context.CancelCauseFunc) (*acquisition, error) {
-	added := &acquisition{acquisitionKey{request.SessionId, request.AcquireId}, request.Namespace, interrupt, make(chan struct{}, 1), make(chan struct{}, 1)}
+	added := &acquisition{
+		key: acquisitionKey{request.SessionId, request.AcquireId}, namespace: request.Namespace, interrupt: interrupt,
+		changed: make(chan struct{}, 1), rerouted: make(chan struct{}, 1),
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.countsByNamespace[added.namespace] >= maxAcquisitionsPerNamespace {
@@ -63,6 +69,13 @@ func (t *acquisitionTable) removeAcquisition(removed *acquisition) {
 	if t.countsByNamespace[removed.namespace]--; t.countsByNamespace[removed.namespace] == 0 {
 		delete(t.countsByNamespace, removed.namespace)
 	}
+}
+
+func (t *acquisitionTable) hasQueuedCall(key acquisitionKey) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	open := t.byKey[key]
+	return open != nil && open.isQueued.Load()
 }
 
 // notifyChange makes a waiting call ask the owner for its outcome. The zero key is that of

@@ -70,6 +70,10 @@ func (t *Table) applyRequest(c *call) {
 }
 
 func (t *Table) applySessionCommand(c *call) {
+	if c.isAbandonment() {
+		t.markAbandoned(&c.command)
+		return
+	}
 	index, isNew := t.admitCommand(&c.command, c.route.Connection)
 	if index == 0 {
 		return

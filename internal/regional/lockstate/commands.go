@@ -65,6 +65,7 @@ func (t *rules) admitCommand(c *command, connection protocol.ConnectionID) (inde
 	isNew, owner.lastRequestID = owner.lastRequestID == 0, request.Id
 	owner.connection, owner.isDisconnected, owner.isUnresponsive = connection, false, false
 	if owner.isStale {
+		t.withdrawAbandonedGrants(index, request.AcquireId)
 		t.finalizeTentativeGrants(index)
 	}
 	if request.Incarnation == 0 {
@@ -76,7 +77,9 @@ func (t *rules) admitCommand(c *command, connection protocol.ConnectionID) (inde
 func (t *rules) executeCommand(c *command, index sessionSlot) {
 	switch c.request.Operation {
 	case meridianv1.Operation_OPERATION_ACQUIRE:
-		t.acquireLocks(c, index)
+		if t.acquireLocks(c, index); c.response.Status == meridianv1.Status_STATUS_QUEUED {
+			t.recordOpenCall(c, index)
+		}
 	case meridianv1.Operation_OPERATION_RELEASE:
 		t.releaseLocks(c, index)
 		c.response.Redundant = len(t.pendingLocks) == 0

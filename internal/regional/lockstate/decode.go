@@ -95,6 +95,9 @@ func (t *Table) loadRecords(data []byte, version uint32) error {
 		if record.Lock != nil {
 			dropLaterLockFields(record.Lock, version)
 		}
+		if version < abandonedWaiterVersion && record.Waiter != nil {
+			record.Waiter.LastRequestId, record.Waiter.Abandoned = 0, false
+		}
 		if version < tombstoneVersion && record.TableEnd != nil {
 			record.TableEnd.FirstTombstoneIndex, record.TableEnd.Tombstones = 0, nil
 		}
@@ -132,6 +135,9 @@ func dropLaterLockFields(encoded *statepb.Lock, version uint32) {
 	}
 	if version < rejectedReleaseVersion {
 		encoded.RejectedReleaseSequence = 0
+	}
+	if version < abandonedWaiterVersion {
+		encoded.Abandoned = false
 	}
 }
 
@@ -190,6 +196,7 @@ func (t *Table) loadLock(encoded *statepb.Lock) error {
 		t.setHolder(waiterKey{holder, index, encoded.AcquireId}, protocol.Token(encoded.Token), storeBytes(&t.cells, encoded.Value))
 		record := t.editLock(index)
 		record.valueSequence, record.rejectedReleaseSequence = encoded.ValueSequence, encoded.RejectedReleaseSequence
+		record.isAbandoned = encoded.Abandoned
 		if encoded.Revoked {
 			t.revokeGrant(index, clock.Never)
 		}
@@ -215,6 +222,9 @@ func (t *Table) loadWaiter(encoded *statepb.Waiter) error {
 		}
 	}
 	t.createWaiter(key, protocol.Token(encoded.Revision), encoded.Value, string(encoded.AllNames))
+	if encoded.LastRequestId != 0 {
+		t.waiters.edit(t.findWaiter(key)).callState = callState{encoded.LastRequestId, encoded.Abandoned}
+	}
 	return nil
 }
 

@@ -50,7 +50,7 @@ func (t *rules) recordMissedTurn(c *command, key waiterKey) {
 // recordSkippedTurn precedes the removal of a waiter, or of a tentative grant, whose turn has come.
 func (t *rules) recordSkippedTurn(key waiterKey) {
 	switch {
-	case !t.sessions.get(key.session).isDisconnected || !t.mayKeepTurn(key):
+	case !t.sessions.get(key.session).isDisconnected && !t.isAbandoned(key) || !t.mayKeepTurn(key):
 	case *t.version >= skippedTurnListVersion:
 		t.addSkippedTurn(key)
 	case *t.version >= skippedTurnVersion:

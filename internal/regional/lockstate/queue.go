@@ -85,7 +85,8 @@ func (t *rules) grantNextWaiters() {
 }
 
 func (t *rules) isEligible(waiterIndex waiterSlot) bool {
-	return t.sessions.get(t.waiters.get(waiterIndex).session).isEligible()
+	record := t.waiters.get(waiterIndex)
+	return t.sessions.get(record.session).isEligible() && !t.isSkippedAsAbandoned(record)
 }
 
 func (s *session) isEligible() bool { return !s.hasEnded && !s.isRevoked && !s.isDisconnected }
@@ -105,7 +106,7 @@ func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
 	var key waiterKey
 	for _, sibling := range siblings {
 		record := t.waiters.edit(sibling)
-		value, revision := record.value, record.revision
+		value, revision, isAbandoned := record.value, record.revision, record.isAbandoned
 		key, record.value = record.waiterKey, 0
 		t.addSize(key.session, -countBytes(t.cells.pages, value))
 		t.deleteWaiter(sibling)
@@ -113,6 +114,7 @@ func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
 			t.addTentativeWaiter(&waiter{waiterKey: key, revision: revision})
 		}
 		t.grantLock(key, value)
+		t.locks.edit(key.lock).isAbandoned = isAbandoned
 	}
 	owner := t.sessions.edit(key.session)
 	owner.notificationCount++
@@ -143,5 +145,5 @@ func (t *rules) findNamedSuccessor(lockIndex lockSlot, label string) waiterSlot 
 
 func (t *rules) isNamedSuccessor(record *waiter, label string) bool {
 	owner := t.sessions.get(record.session)
-	return record.allNames == 0 && owner.isEligible() && equalsBytes(t.cells.pages, owner.label, label)
+	return record.allNames == 0 && owner.isEligible() && !t.isSkippedAsAbandoned(record) && equalsBytes(t.cells.pages, owner.label, label)
 }

@@ -59,6 +59,8 @@ type lock struct {
 	isUrgent bool
 	// isRevoked is set once an operator has revoked the current grant alone (election_move.go).
 	isRevoked bool
+	// isAbandoned is set while an abandoned waiter has a tentative grant (abandoned_waiters.go).
+	isAbandoned bool
 	// remoteTurnCount missed turns may be taken by acquisitions from other regions (missedturn.go).
 	remoteTurnCount uint8
 }
@@ -71,6 +73,14 @@ type waiter struct {
 	value                    cellSlot
 	// allNames is 0 unless the acquisition has several locks.
 	allNames cellSlot
+	callState
+}
+
+// callState is zero unless the acquisition is single-use (abandoned_waiters.go).
+type callState struct {
+	// lastRequestID is that of the acquisition's last ACQUIRE.
+	lastRequestID uint64
+	isAbandoned   bool
 }
 
 type waiterKey struct {
@@ -229,6 +239,7 @@ func (t *store) clearHolder(index lockSlot) {
 		t.revokedLockCount--
 	}
 	record.isRevoked, record.rejectedReleaseSequence = false, 0
+	record.isAbandoned = false
 	t.onLockChange(index)
 }
 

@@ -116,7 +116,7 @@ func (e *TableEncoder) writeLock(writer *recordWriter, index int) {
 		Name: record.name.appendTo(e.lock.Name[:0], c.cells), SessionId: c.sessions.getOrZero(record.holder).id,
 		AcquireId: record.acquireID, Token: int64(record.token), ValueSequence: record.valueSequence,
 		Value: appendBytes(e.lock.Value[:0], c.cells, record.value), Urgent: record.isUrgent, Revoked: record.isRevoked,
-		RemoteTurnCount: uint32(record.remoteTurnCount), RejectedReleaseSequence: record.rejectedReleaseSequence,
+		RemoteTurnCount: uint32(record.remoteTurnCount), RejectedReleaseSequence: record.rejectedReleaseSequence, Abandoned: record.isAbandoned,
 	}
 	e.record = statepb.Record{Lock: &e.lock}
 	writer.writeRecord(&e.record)
@@ -125,8 +125,9 @@ func (e *TableEncoder) writeLock(writer *recordWriter, index int) {
 		e.waiter = statepb.Waiter{
 			Name: e.lock.Name, SessionId: c.sessions.get(queued.session).id,
 			AcquireId: queued.acquireID, Revision: int64(queued.revision),
-			Value:    appendBytes(e.waiter.Value[:0], c.cells, queued.value),
-			AllNames: appendBytes(e.waiter.AllNames[:0], c.cells, queued.allNames),
+			Value:         appendBytes(e.waiter.Value[:0], c.cells, queued.value),
+			AllNames:      appendBytes(e.waiter.AllNames[:0], c.cells, queued.allNames),
+			LastRequestId: queued.lastRequestID, Abandoned: queued.isAbandoned,
 		}
 		e.record = statepb.Record{Waiter: &e.waiter}
 		writer.writeRecord(&e.record)

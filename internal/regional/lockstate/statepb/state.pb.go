@@ -1092,8 +1092,10 @@ type Lock struct {
 	RemoteTurnCount uint32 `protobuf:"varint,100,opt,name=remote_turn_count,json=remoteTurnCount,proto3" json:"remote_turn_count,omitempty"`
 	// The highest Request.value_sequence of the grant's rejected releases. From version 5.
 	RejectedReleaseSequence uint32 `protobuf:"varint,110,opt,name=rejected_release_sequence,json=rejectedReleaseSequence,proto3" json:"rejected_release_sequence,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The grant is tentative, and its waiter was abandoned. From version 5.
+	Abandoned     bool `protobuf:"varint,111,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
@@ -1196,6 +1198,13 @@ func (x *Lock) GetRejectedReleaseSequence() uint32 {
 	return 0
 }
 
+func (x *Lock) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 type Waiter struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1204,7 +1213,11 @@ type Waiter struct {
 	Revision  int64                  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	Value     []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// Every name of a multi-lock acquisition, separated by zero bytes.
-	AllNames      []byte `protobuf:"bytes,6,opt,name=all_names,json=allNames,proto3" json:"all_names,omitempty"`
+	AllNames []byte `protobuf:"bytes,6,opt,name=all_names,json=allNames,proto3" json:"all_names,omitempty"`
+	// The ID of the last ACQUIRE, if that had single_use. From version 5.
+	LastRequestId uint64 `protobuf:"varint,7,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
+	// The acquisition's gRPC or HTTP call has ended, and was not repeated. From version 5.
+	Abandoned     bool `protobuf:"varint,8,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1292,20 @@ func (x *Waiter) GetAllNames() []byte {
 		return x.AllNames
 	}
 	return nil
+}
+
+func (x *Waiter) GetLastRequestId() uint64 {
+	if x != nil {
+		return x.LastRequestId
+	}
+	return 0
+}
+
+func (x *Waiter) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
 }
 
 type TableEnd struct {
@@ -1453,7 +1480,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x14missed_lock_checksum\x18> \x01(\aR\x12missedLockChecksum\x12.\n" +
 	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\x12\"\n" +
 	"\funresponsive\x18@ \x01(\bR\funresponsive\x12#\n" +
-	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\"\xc5\x02\n" +
+	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\"\xe3\x02\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1466,7 +1493,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x0evalue_sequence\x18\x14 \x01(\x04R\rvalueSequence\x12\x18\n" +
 	"\arevoked\x18Z \x01(\bR\arevoked\x12*\n" +
 	"\x11remote_turn_count\x18d \x01(\rR\x0fremoteTurnCount\x12:\n" +
-	"\x19rejected_release_sequence\x18n \x01(\rR\x17rejectedReleaseSequence\"\xa9\x01\n" +
+	"\x19rejected_release_sequence\x18n \x01(\rR\x17rejectedReleaseSequence\x12\x1c\n" +
+	"\tabandoned\x18o \x01(\bR\tabandoned\"\xef\x01\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1475,7 +1503,9 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"acquire_id\x18\x03 \x01(\x04R\tacquireId\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1b\n" +
-	"\tall_names\x18\x06 \x01(\fR\ballNames\"\xdc\x01\n" +
+	"\tall_names\x18\x06 \x01(\fR\ballNames\x12&\n" +
+	"\x0flast_request_id\x18\a \x01(\x04R\rlastRequestId\x12\x1c\n" +
+	"\tabandoned\x18\b \x01(\bR\tabandoned\"\xdc\x01\n" +
 	"\bTableEnd\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
 	"\x12urgent_session_ids\x18\x02 \x03(\x06R\x10urgentSessionIds\x122\n" +

@@ -427,6 +427,7 @@ func (m *Lock) CloneVT() *Lock {
 	r.Revoked = m.Revoked
 	r.RemoteTurnCount = m.RemoteTurnCount
 	r.RejectedReleaseSequence = m.RejectedReleaseSequence
+	r.Abandoned = m.Abandoned
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -456,6 +457,8 @@ func (m *Waiter) CloneVT() *Waiter {
 	r.SessionId = m.SessionId
 	r.AcquireId = m.AcquireId
 	r.Revision = m.Revision
+	r.LastRequestId = m.LastRequestId
+	r.Abandoned = m.Abandoned
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1237,6 +1240,9 @@ func (this *Lock) EqualVT(that *Lock) bool {
 	if this.RejectedReleaseSequence != that.RejectedReleaseSequence {
 		return false
 	}
+	if this.Abandoned != that.Abandoned {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1269,6 +1275,12 @@ func (this *Waiter) EqualVT(that *Waiter) bool {
 		return false
 	}
 	if string(this.AllNames) != string(that.AllNames) {
+		return false
+	}
+	if this.LastRequestId != that.LastRequestId {
+		return false
+	}
+	if this.Abandoned != that.Abandoned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2419,6 +2431,18 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Abandoned {
+		i--
+		if m.Abandoned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.RejectedReleaseSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectedReleaseSequence))
 		i--
@@ -2524,6 +2548,21 @@ func (m *Waiter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Abandoned {
+		i--
+		if m.Abandoned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LastRequestId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRequestId))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.AllNames) > 0 {
 		i -= len(m.AllNames)
@@ -3156,6 +3195,9 @@ func (m *Lock) SizeVT() (n int) {
 	if m.RejectedReleaseSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RejectedReleaseSequence))
 	}
+	if m.Abandoned {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3186,6 +3228,12 @@ func (m *Waiter) SizeVT() (n int) {
 	l = len(m.AllNames)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastRequestId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRequestId))
+	}
+	if m.Abandoned {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5702,6 +5750,26 @@ func (m *Lock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abandoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abandoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5903,6 +5971,45 @@ func (m *Waiter) UnmarshalVT(dAtA []byte) error {
 				m.AllNames = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRequestId", wireType)
+			}
+			m.LastRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abandoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abandoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8660,6 +8767,26 @@ func (m *Lock) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abandoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abandoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8852,6 +8979,45 @@ func (m *Waiter) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AllNames = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRequestId", wireType)
+			}
+			m.LastRequestId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRequestId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abandoned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abandoned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,109 @@
+package lockstate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// sendCall sends a single-use ACQUIRE of session 2, and returns the report of its abandonment.
+func (f *fixture) sendCall(acquireID uint64, names ...string) (report *meridianv1.Request) {
+	request := buildAcquire(2, true, names...)
+	request.AcquireId, request.SingleUse = acquireID, true
+	f.write(request)
+	table := f.getTable()
+	request.Attach, request.Incarnation = nil, table.sessions.get(table.findSession(2)).incarnation
+	request.ExistingOnly, request.ValueSequence, request.Id = true, request.Id, 0
+	return request
+}
+
+func TestAbandonedWaiterIsSkippedUnlessItsCallIsRepeated(t *testing.T) {
+	for name, test := range map[string]struct {
+		run            func(f *fixture, report *meridianv1.Request)
+		expectedHolder uint64
+	}{
+		"abandoned":                  {func(f *fixture, report *meridianv1.Request) { f.write(report) }, 3},
+		"repeated after the report":  {func(f *fixture, report *meridianv1.Request) { f.write(report); f.sendCall(1, "a") }, 2},
+		"repeated before the report": {func(f *fixture, report *meridianv1.Request) { f.sendCall(1, "a"); f.write(report) }, 2},
+		"another identity's report":  {func(f *fixture, report *meridianv1.Request) { f.identity++; f.write(report); f.identity-- }, 2},
+		"previous version":           {func(f *fixture, report *meridianv1.Request) { f.state.version--; f.write(report) }, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.acquire(1, "a", "b")
+			report := f.sendCall(1, "a")
+			f.acquire(3, "a")
+			test.run(f, report)
+			f.sendCall(2, "b")
+			restored := f.newFollower()
+			restored.lastRequestID = f.lastRequestID
+			for _, replica := range []*fixture{f, restored} {
+				replica.releaseHolder("a")
+				require.Equal(t, test.expectedHolder, replica.getLock("a").SessionId)
+			}
+		})
+	}
+}
+
+func TestAbandonmentEndsNoGrant(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "a")
+	report := f.sendCall(1, "a")
+	f.acquire(3, "a")
+	f.releaseHolder("a")
+	require.Zero(t, f.write(report).ValidityMs)
+	f.answerProbe(2)
+	require.EqualValues(t, 2, f.getLock("a").SessionId)
+}
+
+func TestAbandonedReservationBlocksNobody(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "held")
+	report := f.sendCall(1, "held", "a")
+	require.Equal(t, statusQueued, f.acquire(3, "a").Status)
+	f.write(report)
+	require.EqualValues(t, 3, f.getLock("a").SessionId)
+}
+
+func TestOnlyItsOwnCallClaimsAnAbandonedGrant(t *testing.T) {
+	for _, isClaimed := range []bool{false, true} {
+		leader := newFixture(t)
+		leader.acquire(1, "a")
+		leader.write(leader.sendCall(1, "a"))
+		leader.advanceClock(staleTimeout + scanInterval)
+		leader.acquire(3, "a")
+		leader.acquire(4, "a")
+		leader.releaseHolder("a")
+		restored := leader.newFollower()
+		restored.lastRequestID = leader.lastRequestID
+		for _, f := range []*fixture{leader, restored} {
+			if isClaimed {
+				f.sendCall(1, "a")
+				f.getTable().sessions.edit(f.getTable().findSession(2)).isStale = true
+			}
+			if f.answerProbe(2); !isClaimed {
+				require.EqualValues(t, 3, f.getLock("a").SessionId)
+				f.sendCall(2, "a") // The session has kept its turn.
+				f.releaseHolder("a")
+			}
+			require.EqualValues(t, 2, f.getLock("a").SessionId)
+		}
+	}
+}
+
+func TestMoveCarriesAnAbandonmentOnlyToItsVersion(t *testing.T) {
+	for _, version := range []uint32{abandonedWaiterVersion - 1, abandonedWaiterVersion} {
+		f, imported := newFixture(t), newTable()
+		f.acquire(1, "a")
+		report := f.sendCall(1, "a")
+		base := f.getTable().Capture()
+		f.write(report)
+		require.NoError(t, imported.loadRecords(encodeChanges(t, base, &TableCapture{}), version))
+		require.NoError(t, imported.loadRecords(encodeChanges(t, f.getTable().Capture(), base), version))
+		state := imported.waiters.get(imported.locks.get(imported.findLock("a")).waiters).callState
+		require.Equal(t, version == abandonedWaiterVersion, state.isAbandoned)
+		require.Equal(t, state.isAbandoned, state.lastRequestID != 0)
+	}
+}

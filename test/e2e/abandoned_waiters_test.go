@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/api/meridian/v1/meridianv1connect"
+	"github.com/cinderholt/meridian/internal/devcluster"
+)
+
+func TestAbandonedHTTPWaiterIsSkipped(t *testing.T) {
+	// handoverTimeout is ten times the promised delay for skipping a waiter, and a third of the session's TTL.
+	const handoverTimeout = 5 * time.Second
+	const timedOutPath, canceledPath, repeatedPath = "us-east/timed-out", "us-east/canceled", "us-east/repeated"
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	timedOutGrant, canceledGrant, repeatedGrant := c.acquireLock(usEast, timedOutPath), c.acquireLock(usEast, canceledPath), c.acquireLock(usEast, repeatedPath)
+	newService := func(node string) meridianv1connect.LockServiceClient {
+		return meridianv1connect.NewLockServiceClient(c.newAPIClient(node), c.getSettings(node).HTTPURL, connect.WithProtoJSON())
+	}
+	first, second := newService("us-east-1"), newService("us-east-2")
+	opened, err := first.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
+	require.NoError(t, err)
+	startCall := func(ctx context.Context, service meridianv1connect.LockServiceClient, path string, acquireID uint64, waitMs uint32) <-chan error {
+		result := make(chan error, 1)
+		go func() {
+			_, err := service.Acquire(ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: path, AcquireId: acquireID, WaitMs: waitMs})
+			result <- err
+		}()
+		return result
+	}
+
+	require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(<-startCall(c.ctx, first, timedOutPath, 1, 100)))
+	callContext, cancelCall := context.WithCancel(c.ctx)
+	startCall(callContext, first, canceledPath, 2, 30000)
+	c.waitForWaiterCount(canceledPath, 1)
+	cancelCall()
+	require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(<-startCall(c.ctx, first, repeatedPath, 3, 100)))
+	repeatedCall := startCall(c.ctx, second, repeatedPath, 3, 60000)
+	liveWaiter := c.startAcquire(c.newSession(usEast), timedOutPath, canceledPath)
+	c.waitForWaiterCount(timedOutPath, 2)
+	time.Sleep(4 * time.Second)
+
+	require.NoError(t, timedOutGrant.Release(c.ctx))
+	require.NoError(t, canceledGrant.Release(c.ctx))
+	releasedAt := time.Now()
+	receiveValue(t, liveWaiter).requireGrant(t)
+	require.Less(t, time.Since(releasedAt), handoverTimeout)
+	require.NoError(t, repeatedGrant.Release(c.ctx))
+	require.NoError(t, receiveValue(t, repeatedCall), "a call that was repeated at another gateway keeps its position")
+}
