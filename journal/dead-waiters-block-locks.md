@@ -6,10 +6,14 @@ Independent model-run tests of a regional group and of recorded client histories
 |---|---|---|---|
 | A frozen or killed multi-lock waiter kept a free lock from a live waiter for 11 s | Its eligibility was checked only when it reserved the lock, and nothing probed it | The leader probes a reservation that blocks another waiter. From regional format version 5, that reservation ends with its session's eligibility | `TestUnresponsiveMultiLockWaiterBlocksAFreeLockForOneProbe`, `TestIneligibleWaiterKeepsOnlyAReservationThatBlocksNobody` |
 | Twenty HTTP waiters without an open call delayed a handover by 20 s | `RenewSessions` answered their probes, so they timed out one after another | Only the renewals of a waiting call answer a probe | `TestRenewalsWithoutAnOpenCallAnswerNoProbe` |
-| An HTTP waiter without an open call gets the lock if its session has a call open for another lock | Probes and tentative grants belong to a session, not to an acquisition | **None** | `TestAbandonedHTTPWaiterIsSkipped`, an expected failure |
+| An HTTP waiter without an open call gets the lock if its session has a call open for another lock | Probes and tentative grants belong to a session, not to an acquisition | The gateway reports a call that was not repeated within 440 ms. From regional format version 5, its waiter is skipped at its turn | `TestAbandonedHTTPWaiterIsSkipped`, `TestAbandonedWaiterIsSkippedUnlessItsCallIsRepeated` |
 
 In the third case the gateway cannot cancel the acquisition, because the caller may have repeated it at another one. Disconnecting the whole session would skip its open calls too.
-A caller that gives up must call `Cancel`.
+So the report only marks a queued waiter, and only if no later `ACQUIRE` has arrived. Any repetition removes the mark. The only waiter of a stale session still gets a tentative grant,
+but another command of the session now withdraws it (`TestOnlyItsOwnCallClaimsAnAbandonedGrant`).
+
+**Open.** A gateway that stops or crashes reports nothing (`TestHTTPWaiterOfACrashedGatewayIsSkipped`, an expected failure). Covering that would need a log entry for every open call at regular intervals,
+or the attempt below.
 
 **Failed attempt.** Each grant from a queue to a gRPC or HTTP session stayed tentative until its own `ACQUIRE`, and was withdrawn after 1.32 s.
 A session that had missed a turn got a TTL for the next, so that a slow link starved nobody. That skipped the abandoned waiter. But a tentative grant blocks gets and
@@ -23,3 +27,4 @@ A wrong answer to other callers is worse than a grant to a session that asked fo
 Another attempt must publish the release at once, answer gets meanwhile, and probe the acquisitions of a queue together.
 
 **Cost.** A live multi-lock waiter that blocks a free lock loses its position if it misses that probe, or does not reconnect within 440 ms.
+Each call that is not repeated at the same gateway costs one more write. A waiter whose session has other waiters no longer has 440 ms after its turn.

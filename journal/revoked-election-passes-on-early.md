@@ -5,8 +5,12 @@ An independent model-run test of the API found two cases. In both, `Lead` had re
 **Slow commits: fixed.** With syncs of 100 ms, the planner chose the successor before the revocation was committed, and a pass asked for an ordinary handover meanwhile.
 The planner now only validates the request before the commit. `TestUncommittedRevocationStartsNoHandover` shows it. It costs nothing.
 
-**A handover that has already begun: open.** If `Lead` is already stopping, as after a move, the elector releases as soon as it returns. That release ends the validity early, as it does without
-a revocation. `TestRevocationDuringAHandoverOutlastsAValidation` is the expected failure. Two fixes are possible, and neither has been tried:
+**A handover that has already begun: fixed.** If `Lead` was already stopping, as after a move, the elector released as soon as it returned, and the table freed the lock.
+From regional format version 5, a release, cancellation or close moves a revoked grant to a placeholder session. The last validation counts as its last renewal, so the ordinary
+expiry frees the lock, also after a leader change or a move. No client changes, and the release is still answered at once. Rejecting the release instead would have needed a new log entry,
+and a close that outlasts its timeout.
 
-- The table rejects the release, cancellation and close of a revoked grant until the leader has logged that its deadline has passed. That needs a new log entry, and clients that retry all three.
-- The elector learns of the revocation at once, with its deadline. That changes four clients, and still races with a release in flight.
+**Cost.** Every revoked election passes on two commits later, and watches show that vacancy. A `Lead` that returns early leaves the election without a leader for up to one TTL,
+which a move starts again. Listings show the placeholder as a revoked session, and its expiry is counted.
+
+**Tests.** `TestRevocationDuringAHandoverOutlastsAValidation`, `TestReleaseOfARevokedGrantOutlastsItsValidity` and `TestNewLeaderExpiresARetainedGrantAfterItsValidity`.

@@ -54,6 +54,7 @@ revocation REVOCATION_WAITS             3
 revocation REVOCATION_ENDS_VALIDITY     3
 revocation REVOCATION_OUTLASTS_VALIDITY 3
 revocation REVOCATION_INHERITS_VALIDITY 3
+revocation REVOCATION_RETAINS_GRANT     3
 history 0                     7 3 2 0
 history 0                     1 2 2 2
 history MARKER_TERM           7 4 2 0

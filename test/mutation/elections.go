@@ -16,6 +16,11 @@ func init() {
 		{"revocation-delays-handover", "regional/electionset/assignment.go", " || isDelayed", ""},
 		{"revocation-plans-after-commit", "regional/lockstate/election_move.go", "electionSets.ValidateMove", "electionSets.MoveElection"},
 		{"REVOCATION_INHERITS_VALIDITY", "regional/lockstate/renewals.go", "known.validatedAt = now", ""},
+		{"REVOCATION_RETAINS_GRANT", "regional/lockstate/commands.go", "t.releaseOwnGrant(index)", "t.releaseLock(index)"},
+		{"cancel-retains-revoked-grant", "regional/lockstate/commands.go", "t.releaseOwnGrant(key.lock)", "t.releaseLock(key.lock)"},
+		{"close-retains-revoked-grants", "regional/lockstate/commands.go", "t.retainRevokedGrants(index)", ""},
+		{"placeholder-outlasts-validity", "regional/lockstate/retained_grants.go", "= validatedAt, validatedAt", "= 0, validatedAt"},
+		{"placeholder-is-recorded", "regional/lockstate/retained_grants.go", "min(revoked.appliedAt, context.Now)", "0"},
 		{"core-close-spares-electors", "client/clientcore/close.go", "return a.session == e.session", "return false"},
 	}...)
 }

@@ -37,3 +37,12 @@ func init() {
 		{"skipped-turn-once", "regional/lockstate/missedturn.go", " && !t.hasUsedSkippedTurn(key)", ""},
 	}...)
 }
+
+// Without these, a gRPC or HTTP session would lose the position of an open call, or keep a lock that no call awaits.
+func init() {
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"abandonment-after-repetition", "regional/lockstate/abandoned_waiters.go", " || t.waiters.get(index).lastRequestID > c.request.ValueSequence", ""},
+		{"abandonment-of-own-session", "regional/lockstate/abandoned_waiters.go", " || t.sessions.get(sessionIndex).identity != c.identity", ""},
+		{"abandoned-grant-is-withdrawn", "regional/lockstate/commands.go", "t.withdrawAbandonedGrants(index, request.AcquireId)", ""},
+	}...)
+}
