@@ -3,6 +3,7 @@
 #
 # Replaces the release's outdated server pods, one at a time. It evicts them, so the disruption
 # budget rejects a step while another server is down. It can be interrupted and run again.
+# It fails if a pod stays Terminating for TERMINATION_TIMEOUT_SECONDS (default 300).
 set -euo pipefail
 
 if (($# < 2)); then
@@ -15,6 +16,13 @@ kubectl=(kubectl --namespace "$namespace" "${@:3}")
 kubectl_with_timeout=("${kubectl[@]}" --request-timeout 3s)
 [[ -z ${KUBERNETES_SERVICE_HOST-} ]] || kubectl_with_timeout=(timeout 5 "${kubectl[@]}")
 server_selector="app.kubernetes.io/name=meridian,app.kubernetes.io/instance=$release,app.kubernetes.io/component=server"
+termination_timeout=${TERMINATION_TIMEOUT_SECONDS:-300}
+if [[ ! $termination_timeout =~ ^[1-9][0-9]*$ ]]; then
+	echo "TERMINATION_TIMEOUT_SECONDS ($termination_timeout) must be a positive integer" >&2
+	exit 64
+fi
+terminating_pod=
+terminating_since=0
 last_message=
 has_printed_advice=
 
@@ -69,7 +77,24 @@ delete_pod() {
 		"${kubectl[@]}" delete --filename - --raw "/api/v1/namespaces/$namespace/pods/$1" >/dev/null
 }
 
+# Exits once a server of any revision has been terminating for termination_timeout. Only its kubelet
+# completes a deletion, so the pod of a failed machine would block the rollout indefinitely.
+check_terminating_pods() {
+	local pods name node
+	pods=$("${kubectl[@]}" get pods --selector "$server_selector" \
+		--output 'jsonpath={range .items[?(@.metadata.deletionTimestamp)]}{.metadata.name} {.metadata.uid} {.spec.nodeName}{"\n"}{end}')
+	if [[ -z $terminating_pod || $pods != *"$terminating_pod"* ]]; then
+		terminating_pod=${pods%%$'\n'*} terminating_since=$SECONDS
+	elif ((SECONDS - terminating_since >= termination_timeout)); then
+		read -r name _ node <<<"$terminating_pod"
+		echo "$name has not terminated within $termination_timeout s, so its node $node may be down. Start that machine, or power it off" \
+			"and run 'kubectl --namespace $namespace delete pod --force $name'. Then run this script again." >&2
+		exit 1
+	fi
+}
+
 while true; do
+	check_terminating_pods
 	state=$("${kubectl[@]}" get statefulset "$release" \
 		--output 'jsonpath={.metadata.generation},{.status.observedGeneration},{.spec.replicas},{.status.availableReplicas},{.status.updateRevision}')
 	IFS=, read -r generation observed_generation replica_count available_count revision <<<"$state"

@@ -56,12 +56,7 @@ func TestHelmRolloutStopsNoServerWhileAnotherIsDown(t *testing.T) {
 		r.waitForTerminatingPods(r.pods[index].Metadata.Name)
 		r.replacePod(index)
 	}
-	select {
-	case <-rollout.exited:
-		require.True(t, rollout.ProcessState.Success())
-	case <-time.After(stepTimeout):
-		t.Fatalf("rollout.sh did not exit within %s", stepTimeout)
-	}
+	require.Zero(t, rollout.waitForExitCode(t))
 	require.Equal(t, serverCount, strings.Count(r.runCommand("kubectl get pods --output jsonpath={.items[*].spec.containers[0].image}"), "meridian:next"))
 
 	r.checkNodeAdditionKeepsTemplate()
@@ -118,6 +113,23 @@ func TestHelmRolloutReplacesOnePodIfNoneCanStart(t *testing.T) {
 	}
 	startProcess(t, r.newCommand("bash rollout.sh meridian us-east"))
 	r.requireTerminatingPods("us-east-1")
+}
+
+// No kubelet completes the deletions, as on a failed machine.
+func TestHelmRolloutFailsIfAPodStaysTerminating(t *testing.T) {
+	t.Parallel()
+	r := createOutdatedPods(t, "True")
+	requireFailure := func() {
+		rollout := startProcess(t, r.newCommand("env TERMINATION_TIMEOUT_SECONDS=2 bash rollout.sh meridian us-east"))
+		require.Equal(t, 1, rollout.waitForExitCode(t))
+		require.Regexp(t, `us-east-1 has not terminated within 2 s, so its node \S+ may be down`, readFile(t, rollout.logPath))
+		require.Equal(t, []string{"us-east-1"}, r.listTerminatingPods(t))
+	}
+	requireFailure()
+
+	r.replacePod(0)
+	r.runCommand("kubectl delete pod --wait=false us-east-1") // It has the new revision.
+	requireFailure()
 }
 
 func TestHelmRolloutRunsInAPodWithAServiceAccount(t *testing.T) {
@@ -189,6 +201,14 @@ func (r *release) replacePod(index int) {
 	r.runCommand("kubectl delete pod --force " + r.pods[index].Metadata.Name)
 	r.pods = r.waitForPods("component=server", serverCount)
 	r.setReadiness(r.pods[index], "True")
+}
+
+func (r *release) waitForHealthyCount(expectedCount int) {
+	waitUntil(r.t, func(t *assert.CollectT) {
+		var budget struct{ Status struct{ CurrentHealthy int } }
+		r.getObject(t, "poddisruptionbudget/us-east", &budget)
+		require.Equal(t, expectedCount, budget.Status.CurrentHealthy)
+	})
 }
 
 func (r *release) listTerminatingPods(t require.TestingT) (names []string) {

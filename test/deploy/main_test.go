@@ -120,12 +120,17 @@ func startProcess(t *testing.T, command *exec.Cmd) *process {
 func (p *process) terminate(t *testing.T) {
 	t.Helper()
 	require.NoError(t, p.Process.Signal(syscall.SIGTERM))
+	require.Zero(t, p.waitForExitCode(t), "the exit code of %s", p)
+}
+
+func (p *process) waitForExitCode(t *testing.T) int {
+	t.Helper()
 	select {
 	case <-p.exited:
-		require.True(t, p.ProcessState.Success(), "%s ended with %s", p, p.ProcessState)
 	case <-time.After(stepTimeout):
 		t.Fatalf("%s did not exit within %s", p, stepTimeout)
 	}
+	return p.ProcessState.ExitCode()
 }
 
 // waitUntil is like the function of that name, but fails as soon as the process exits.
