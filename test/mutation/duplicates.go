@@ -26,10 +26,12 @@ func init() {
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"catch-up-before-registration", "regional/acceptor.go", "r.getHistoryAge(now) > 0", "false"},
+		{"unlisted-node-added-round", "global/leader.go", "l.repeatRoundForAddedNodes()", ""},
 		{"catch-up-from-marker", "consensus/replication/open.go", "m.resumeCatchUp()", ""},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"VERIFIED_STORES", "consensus/recovery/attestation.go", "len(m.ListUnverifiedNodes(local, now)) == 0", "true"},
+		{"unlisted-node-added-finish", "global/unlisted.go", " && !l.hasAddedNodes()", ""},
 		{"recorded-voter-removal", "global/admin.go", "state.CheckRemovalsRecorded(v.member.Membership()), ", ""},
 		{"attestation-of-reporting-node", "global/admin.go", "call.Request.GetAttestDestroyed(), now)", "nil, now)"},
 		{"attestation-of-changed-region", "global/delegation/attestation.go", `recorded != "" &&`, "false &&"},
