@@ -11,7 +11,7 @@ import (
 // RandomDuplicates splits the cluster for longer than a recovery takes. One side keeps running. The other gets second
 // machines for some of those nodes, and some of its own reboot or return to an image, with that image's configuration file.
 //
-// Only safety is checked, because the second machines' disks can amount to a lost majority.
+// Each run ends with a grant, after a restore if the second machines' disks amount to a lost majority.
 var RandomDuplicates = Scenario{"random-duplicates", (*simulation).runRandomDuplicates}
 
 func (s *simulation) runRandomDuplicates() {
@@ -29,13 +29,13 @@ func (s *simulation) runRandomDuplicates() {
 		s.removeMembers(g, g.nodes[:1])
 	}
 	s.runFor(s.random.drawDuration(0, 2*scriptDuration))
-	s.holdLock("a", scriptDuration)
+	held := s.holdLock("a", scriptDuration)
 
 	machines := slices.Clone(s.nodes)
 	runningSide := newNodeSet(slices.Concat(s.listGateways("a"), s.drawMajority(g), drawSubset(s.random, machines, drawItem(s.random, 0, 0.3, 0.6)))...).
 		without(newNodeSet(s.listGateways("b")...))
 	s.isolateNodes(runningSide)
-	s.addWaiter("b")
+	waiter := s.addWaiter("b")
 	duplicateRate, restartRate := drawItem(s.random, 0.5, 1), drawItem(s.random, 0, 0.5, 1)
 	maxInterval := drawItem(s.random, exchangeTime, 2*scriptDuration)
 	for _, index := range s.random.Perm(len(machines)) {
@@ -57,8 +57,59 @@ func (s *simulation) runRandomDuplicates() {
 		s.runFor(s.random.drawDuration(0, maxInterval))
 	}
 	s.runFor(maxAbsence)
+	if waiter.grant != nil {
+		s.countEvent("grants on the second machines' side")
+	}
+	if held.Deadline() != 0 {
+		s.countEvent("locks kept on the running side")
+	}
 	s.healNetwork()
 	s.addRemoteContendersFor(2 * scriptDuration)
+
+	for _, c := range s.clients {
+		c.runStep(func() { c.core.Close(nil) })
+	}
+	s.requireGrantAfterDuplicates()
+}
+
+// requireGrantAfterDuplicates compares a new token with those of both sides. The operator intervenes only until there
+// is one: by stopping the first machines and attesting what status names, and then by a restore.
+func (s *simulation) requireGrantAfterDuplicates() {
+	isGranted := func(timeout time.Duration, event string) bool {
+		contender := s.addContender("b")
+		for deadline := s.now + timeout; contender.grant == nil && s.now < deadline; {
+			s.runFor(time.Second)
+		}
+		if contender.grant != nil {
+			s.countEvent(event)
+		}
+		return contender.grant != nil
+	}
+	if isGranted(maxAbsence, "grants while nodes run twice") {
+		return
+	}
+	for _, n := range s.nodes {
+		if n.predecessor != nil {
+			n.predecessor.destroy()
+			n.predecessor, n.predecessorPeers = nil, 0
+			n.recordDiscardedHistory() // The remaining disk lacks what the first machine has written since the copy.
+		}
+	}
+	reloadConfig(s.nodes, s.config)
+	s.pollUntil(repairInterval, func() bool {
+		s.attestAwaitedNodes()
+		return false
+	})
+	if isGranted(s.getRecoveryTime(), "grants after the first machines have stopped") {
+		return
+	}
+	if !slices.ContainsFunc(s.groups, lacksLog) && !slices.ContainsFunc(s.groups, s.hasLostMajority) {
+		s.failCheck(checkLiveness, "no lock is granted, although each group has a majority of its disks: %v", s.checkMembersVote())
+	}
+	s.restoreCluster(restorePlan{})
+	if !isGranted(2*s.getRecoveryTime(), "grants only after a restore") {
+		s.failCheck(checkLiveness, "the restored cluster grants nothing")
+	}
 }
 
 // assignHardwareIDs restarts one node at a time, so that its store records the new ID.

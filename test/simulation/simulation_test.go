@@ -73,7 +73,8 @@ func TestRandomRollbacks(t *testing.T) {
 
 func TestRandomDuplicates(t *testing.T) {
 	t.Parallel()
-	requireEvents(t, runSeeds(t, RandomDuplicates, 16), "second machines")
+	requireEvents(t, runSeeds(t, RandomDuplicates, 16), "second machines",
+		"grants on the second machines' side", "locks kept on the running side", "grants while nodes run twice")
 }
 
 func TestRandomOutages(t *testing.T) {
