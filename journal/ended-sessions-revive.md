@@ -15,7 +15,8 @@ tombstone. All four clients now cancel an acquisition on such a session before t
 **Options not taken.** A fixed number of tombstones lasts only seconds in a mass expiry. An `attach` that names a recent revision costs each new session a round trip.
 
 **Costs and limits.** A tombstone takes 8 bytes in a snapshot or a move, and about 30 in memory, for one to two minutes. It counts as 16 against the group's
-capacity. Above 35,000 ended sessions per second in one namespace, tombstones last less than a minute. A takeover starts with none.
+capacity. Above 35,000 ended sessions per second in one namespace, tombstones last less than a minute. A takeover starts with none, so a copy
+that outlasts one holds its lock until it expires: `TestDelayedAcquireRevivesNoClosedSessionAfterATakeover` is the expected failure.
 
 **Tests.** `TestDelayedAttachDoesNotReviveAnEndedSession`, `TestTombstonesAreDroppedOnlyAfterTheirRetention`, `TestWritesFromBeforeALongPauseAreNotForwarded`,
 and the vector "A grant whose validity has elapsed on arrival is not delivered".

@@ -13,9 +13,13 @@
 | Tolerated faults hit only leaders, all at once, for 16 s | `--tolerated-faults` continues with random targets, starts and lengths until `--duration` | |
 | No random scenario ran a node twice, or restored a configuration file | `random-duplicates` does both. It found no violation in 400 seeds. The durability check had read the second machine's disk for a leader that uses the first, and now reads the latter | A build without `VERIFIED_STORES`: 2 of 32 seeds |
 | The simulated operator corrected the wall clocks in every global recovery | Only with a voter that is missing or has an implausible clock, as the runbook says | |
-| Without git history, the rehearsal's upgrade passed as a rolling restart | That step is reported as skipped | |
+| Without git history, the rehearsal's upgrade passed as a rolling restart | The previous release's sources are a fixture of 0.9 MB, so every checkout tests the upgrade | |
 | `TestNoisyNeighbor` raised its priority | Not in CI | |
 | A forced release had 440 ms to end a reservation | It has none | |
+| `random-duplicates` required no grant after its split, and 15 of its 16 seeds had none after the heal | Every run ends with one. Some seed must also grant on each side | |
+| No upgrade scenario had a cluster of one node | `upgrade-of-one-node` and `undone-migration-of-one-node`. Its lost locks are an expected failure | |
+| One mutation removed both uses of `hasAddedNodes` | Each use has its own too | `unlisted-node-added-finish`, `unlisted-node-added-round` |
+| The test of a rollout with several crashing pods deleted the first pod itself | The rollout without that step is an expected failure | |
 
 **Unchanged.**
 

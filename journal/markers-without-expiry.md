@@ -17,8 +17,10 @@ A later independent model-run test found two gaps, each with two holders or a lo
 The age of the log's files was rejected as evidence of a short stop: it comes from the wall clock, and an idle group writes nothing.
 
 Cost: a sole replica loses its locks in the upgrade if it has no global majority, or if the global log recovers then. So a cluster of one node always does: its two cases have the same disk and marker.
+`TestLockSurvivesTheUpgradeOfAOneNodeCluster` is the expected failure.
 
 If a majority of a group starts 0.5.0 again on the first machines, those processes resume the old history among themselves. Others cannot tell them from processes that never stopped, which a rolling upgrade must trust.
+If all nodes do so, no code of this release runs or has written their disks, so it can have no fix. `TestUndoneMigrationToThePreviousReleaseGivesOneHolder` is the expected failure.
 
-Tests: the scenarios `undone-upgrade-migration`, `undone-migration-of-sole-replica`, `undone-group-migration-of-sole-replica`, `upgrade-of-sole-replica` and `upgrade-of-sole-voter`;
+Tests: the scenarios `undone-upgrade-migration`, `undone-migration-of-sole-replica`, `undone-group-migration-of-sole-replica`, `undone-migration-of-one-node`, `upgrade-of-sole-replica`, `upgrade-of-sole-voter` and `upgrade-of-one-node`;
 `TestMarkersWithoutExpiryDoNotConfirmEachOther`, `TestSoleVoterWithMarkerOfUnknownAgeIsUnproven` and `TestStartingPeerOfThePreviousReleaseConfirmsNoMarkerOfUnknownAge`.

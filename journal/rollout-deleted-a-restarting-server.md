@@ -6,6 +6,7 @@ An independent model-run test of `rollout.sh` upgraded three servers to an image
 It now bypasses the budget only if the new revision has pods and all of their servers answer, as after a rollback. If every pod is in `CrashLoopBackOff`, it deletes one, to try the revision.
 
 Cost: if several pods keep exiting, but not all, and none has the new revision, an operator must delete the first. The script says so.
+`TestHelmRolloutReplacesCrashingPodsWithoutAnOperator` is the expected failure.
 
 Failed: deleting that first pod automatically. In another independent test, with a machine down and an image that could not be pulled, the region stayed down again.
 

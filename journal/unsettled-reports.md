@@ -7,10 +7,10 @@ Independent model-run readings and tests left these unsettled. The runs used 4 c
 | One acquisition gets a second grant | None in six recorded runs with 74,000 acquisitions, after the fixes for [revived sessions](ended-sessions-revive.md) |
 | Waiters are granted out of order | All faults together gave 22 cases. In 7 an outage ended the waiter's session or the table. In 8 its region was cut off, stopped or paused at its turn, and in 7 its link had spikes, a known issue. Node faults gave 11 and moves 2 at load averages near 200, probably from missed probes. Their repetitions near 60 gave none |
 | A dead holder expires late | Seen in two runs, for over 40 s. Each move, policy change or restart of a majority gives it a full TTL again, as documented |
-| A session that is skipped on two locks loses both turns | Reproduced, and a known issue. A session records one turn; a fix needs replicated state for each acquisition |
+| A session that is skipped on two locks loses both turns | [Reproduced and fixed](session-skipped-on-several-locks.md) |
 | A session exhausts its request IDs | [Reproduced and fixed](request-id-blocks.md) |
 | The duration falls below an elector's TTL | Reproduced, and a known issue. After its next loss it ends with a clear error. Without the change it leads again |
-| A restart with large logs outlasts the TTL | No lock was lost. A million small locks served after 0.9 s, 0.7 GB after 2.2 to 3.9 s, and three such groups after 6.6 s, with cached files. After a stop of 12 s, one marker on each node expired while the earlier groups loaded: a known issue. Opening groups concurrently was not tried |
+| A restart with large logs outlasts the TTL | No lock was lost. A million small locks served after 0.9 s, 0.7 GB after 2.2 to 3.9 s, and three such groups after 6.6 s, with cached files. After a stop of 12 s, one marker on each node expired while the earlier groups loaded, which is [fixed](serial-store-loads.md) |
 | Rollback seeds 1110023 and 2200060 | [Diagnosed](mixed-image-seeds.md). Both causes are fixed |
 | Redirects lose locks with little CPU | [The servers starved the emulated links](starved-link-emulator.md) |
 | Recovery from a power failure exceeds 30 s with little CPU | CPU was not the cause. With seed 506, the voters' timeout for missing members, their election and two rounds of reports took 6.3 s after the attestation, and the 24.4 s wait followed. That timeout now includes the time before the attestation. The seed's two recoveries then took 28.7 and 29.3 s |

@@ -57,7 +57,7 @@ func (r *rehearsal) bindTest(t *testing.T) *rehearsal {
 	return &rehearsal{t, r.cluster, r.directory, r.currentBinary}
 }
 
-// installCluster starts the previous release, or else this one, with the full wait of init. Of the
+// installCluster starts the previous release with the full wait of init. Of the
 // example's settings, only the addresses, the paths and failback_hold_down differ.
 func installCluster(t *testing.T) *rehearsal {
 	example, err := config.Load(filepath.Join(repositoryRoot, "deploy", "meridian.toml"))
@@ -67,12 +67,9 @@ func installCluster(t *testing.T) *rehearsal {
 	r := &rehearsal{t: t}
 	r.currentBinary, err = devcluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	firstBinary := r.currentBinary
-	if clustertest.HasPreviousRelease(r.t) {
-		firstBinary = clustertest.BuildPreviousRelease(r.t)
-	}
+	previousBinary := clustertest.BuildPreviousRelease(t, t.TempDir())
 	r.directory = clustertest.CreateDataDirectory(t)
-	require.NoError(t, installBinary(firstBinary, r.getInstalledBinary()))
+	require.NoError(t, installBinary(previousBinary, r.getInstalledBinary()))
 	r.cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Binary: r.getInstalledBinary(), DataDirectory: filepath.Join(r.directory, "cluster"),
 		Regions: regions, ReplicaCount: 5, VotersPerRegion: 3, Timing: example.Timing, SkipReadyWait: true, ConfigureProcess: reserveEmulatorCPU,

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 	"github.com/cinderholt/meridian/test/faults/workload"
 	"github.com/cinderholt/meridian/test/history"
 )
@@ -84,9 +83,6 @@ func (r *rehearsal) upgradeNodes() {
 	}
 	r.waitForLatestFormat()
 	r.waitUntilHealthy()
-	if !clustertest.HasPreviousRelease(r.t) {
-		r.t.Skipf("the checkout lacks the commit %s, so this step tested a rolling restart and no upgrade", clustertest.PreviousRelease)
-	}
 }
 
 func (r *rehearsal) drainRegion() {

@@ -1,4 +1,4 @@
-// Package knownissues has one expected failure for each row of "Known issues" in the README.
+// Package knownissues has the expected failures of "Known issues" in the README.
 // A test sets up its scenario with ordinary assertions, and ends with one call of expectFailure.
 package knownissues
 
@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 // meridianBinary is built once for all tests.
@@ -36,15 +37,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// expectFailure is an assertion of the correct behavior that a known issue violates. It fails t if
-// isCorrect. It covers this one condition, so every other failure of t is reported as usual.
 func expectFailure(t *testing.T, isCorrect bool, format string, values ...any) {
 	t.Helper()
-	description := fmt.Sprintf(format, values...)
-	if isCorrect {
-		t.Fatalf("unexpected pass: %s. If the issue is fixed, make this an ordinary test and delete its row in README.md", description)
-	}
-	t.Log("expected failure:", description)
+	knownissuetest.ExpectFailure(t, isCorrect, format, values...)
 }
 
 func TestReadmeListsEveryExpectedFailure(t *testing.T) {
@@ -57,10 +52,10 @@ func TestReadmeListsEveryExpectedFailure(t *testing.T) {
 	paths, err := filepath.Glob("*_test.go")
 	require.NoError(t, err)
 	var expectedNames []string
-	for _, path := range paths {
+	for _, path := range append(paths, "../deploy/known_issues_test.go") {
 		for function := range strings.SplitSeq(readText(path), "\nfunc ") {
 			if path != "main_test.go" && strings.HasPrefix(function, "Test") {
-				require.Regexp(t, `\n\texpect(Simulated)?Failure\(`, function)
+				require.Regexp(t, `\n\t(expect|expectSimulated|knownissuetest\.Expect)Failure\(`, function)
 				expectedNames = append(expectedNames, testName.FindString(function))
 			}
 		}

@@ -15,11 +15,14 @@ import (
 )
 
 func (c *testCluster) newHTTPService(target string) meridianv1connect.LockServiceClient {
+	return c.newHTTPServiceWithTransport(target, &http.Transport{})
+}
+
+func (c *testCluster) newHTTPServiceWithTransport(target string, transport *http.Transport) meridianv1connect.LockServiceClient {
 	settings, err := c.GetClientSettings(target)
 	require.NoError(c.t, err)
-	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
+	transport.TLSClientConfig, err = client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
 	require.NoError(c.t, err)
-	transport := &http.Transport{TLSClientConfig: tlsConfig}
 	c.t.Cleanup(transport.CloseIdleConnections)
 	return meridianv1connect.NewLockServiceClient(&http.Client{Transport: transport}, settings.HTTPURL, connect.WithProtoJSON())
 }

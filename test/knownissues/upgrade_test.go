@@ -1,6 +1,8 @@
 package knownissues
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,13 +11,62 @@ import (
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/testutil/clustertest"
+	"github.com/cinderholt/meridian/test/simulation"
 )
 
-func TestRestartedTryProlongsNoLostLockOnThePreviousRelease(t *testing.T) {
-	if !clustertest.HasPreviousRelease(t) {
-		t.Skipf("the checkout lacks the commit %s", clustertest.PreviousRelease)
+var previousReleaseBinary string
+
+// buildPreviousRelease builds it once for all tests. The call precedes t.Parallel, so that the build starves no cluster.
+func buildPreviousRelease(t *testing.T) (binary string) {
+	if previousReleaseBinary == "" {
+		previousReleaseBinary = clustertest.BuildPreviousRelease(t, filepath.Dir(meridianBinary))
 	}
-	binary := clustertest.BuildPreviousRelease(t) // Before t.Parallel, so that the build starves no cluster.
+	return previousReleaseBinary
+}
+
+func TestLockSurvivesTheUpgradeOfAOneNodeCluster(t *testing.T) {
+	expectSimulatedFailure(t, simulation.UpgradeOfOneNodeWithALock)
+}
+
+func TestUndoneMigrationToThePreviousReleaseGivesOneHolder(t *testing.T) {
+	const path, nodes = "us-east/book", "us-east-1,us-east-2,us-east-3"
+	previousBinary := buildPreviousRelease(t)
+	t.Parallel()
+	installedBinary, firstMarkers, firstDisks := filepath.Join(t.TempDir(), "meridian"), t.TempDir(), t.TempDir()
+	var environment []string
+	selectMachines := func(binary, markerDirectory string) {
+		require.NoError(t, os.RemoveAll(installedBinary))
+		require.NoError(t, os.Symlink(binary, installedBinary))
+		environment = []string{"RUNTIME_DIRECTORY=" + markerDirectory}
+	}
+	selectMachines(previousBinary, firstMarkers)
+	c := startCluster(t, devcluster.Options{
+		Regions: oneRegion, VotersPerRegion: 3, Binary: installedBinary,
+		ConfigureProcess: func(devcluster.NodeSpec) devcluster.ProcessOptions {
+			return devcluster.ProcessOptions{Environment: environment}
+		},
+	})
+	require.NoError(t, c.Kill(usEast))
+	require.NoError(t, c.SaveDisk(usEast, firstDisks))
+
+	selectMachines(meridianBinary, t.TempDir())
+	require.NoError(t, c.StartNodes(c.ctx, usEast))
+	require.True(t, isMetWithin(stepTimeout, func() bool { return c.newCommand("attest", "stopped", nodes, "--confirm", nodes).Run() == nil }))
+	time.Sleep(time.Minute) // The attestation covers this time.
+	first := c.acquireLock(path)
+	require.NoError(t, c.Kill(usEast))
+
+	selectMachines(previousBinary, firstMarkers)
+	require.NoError(t, c.RestoreDisk(usEast, firstDisks))
+	require.NoError(t, c.StartNodes(c.ctx, usEast))
+	second := c.acquireLock(path)
+	isFirstValid := first.Valid()
+	expectFailure(t, !isFirstValid && second.Token() > first.Token(),
+		"the first grant has ended (valid: %t), and the token %d exceeds its %d", isFirstValid, second.Token(), first.Token())
+}
+
+func TestRestartedTryProlongsNoLostLockOnThePreviousRelease(t *testing.T) {
+	binary := buildPreviousRelease(t)
 	t.Parallel()
 	expectFailure(t, passesEveryAttempt(func() bool { return isLostLockFreedOnTime(t, binary) }), "the lock passes on within a TTL of its loss")
 }

@@ -25,6 +25,8 @@ var directedDuplicates = []Scenario{
 	{"undone-group-migration-of-sole-replica", runUndoneGroupMigrationOfSoleReplica},
 	{"upgrade-of-sole-replica", func(s *simulation) { s.runRollingUpgrade(1, 1, 1) }},
 	{"upgrade-of-sole-voter", func(s *simulation) { s.runRollingUpgrade(3) }},
+	{"upgrade-of-one-node", runUpgradeOfOneNode},
+	{"undone-migration-of-one-node", runUndoneMigrationOfOneNode},
 	{"images-before-replacement", runImagesBeforeReplacement},
 	{"restore-beside-unlisted-replica", runRestoreBesideUnlistedReplica},
 	{"unlisted-replica-reaches-followers", runUnlistedReplicaReachesFollowers},
@@ -201,6 +203,11 @@ func runUndoneGroupMigrationOfSoleReplica(s *simulation) {
 // Expected: the holder keeps the lock.
 func (s *simulation) runRollingUpgrade(groupSizes ...int) {
 	s.configureScript(groupSizes...)
+	s.requireHeld(s.upgradeEachNode())
+}
+
+// upgradeEachNode starts the script, and returns a grant from before the restarts.
+func (s *simulation) upgradeEachNode() *grant {
 	s.timing.DelegationDuration = probeTTL
 	s.startScript()
 	held := s.holdLock("a", probeTTL)
@@ -209,7 +216,34 @@ func (s *simulation) runRollingUpgrade(groupSizes ...int) {
 		s.removeMarkerExpiry(n)
 		s.runFor(probeTTL)
 	}
-	s.requireHeld(held)
+	return held
+}
+
+// configureOneNode makes one process the only replica, voter and gateway.
+func (s *simulation) configureOneNode() {
+	s.configureScript(1)
+	s.witnessCount, s.hasSeparateVoters, s.hasSeparateGateways, s.needsWallClocks = 0, false, false, true
+}
+
+// runUpgradeOfOneNode is runRollingUpgrade for a cluster of one node. UpgradeOfOneNodeWithALock covers the holder.
+//
+// Expected: without an operator, the next grant starts after the first has ended, and has a higher token.
+func runUpgradeOfOneNode(s *simulation) {
+	s.configureOneNode()
+	s.releaseLock(s.upgradeEachNode())
+	s.expectCondition(len(s.nodes) == 1, "the cluster has one node, not %d", len(s.nodes))
+	s.holdLock("a", probeTTL)
+}
+
+// runUndoneMigrationOfOneNode is runUndoneUpgradeMigration for a cluster of one node.
+//
+// Expected: the same.
+func runUndoneMigrationOfOneNode(s *simulation) {
+	s.configureOneNode()
+	s.startScript()
+	s.undoMigration(s.nodes)
+	s.removeMarkerExpiry(s.nodes...)
+	s.holdLock("a", scriptDuration)
 }
 
 func (s *simulation) startPinnedScript(groupSizes ...int) {

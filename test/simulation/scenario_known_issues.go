@@ -17,6 +17,7 @@ var (
 
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
+		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, UpgradeOfOneNodeWithALock,
 		LongStopDuringSplit, RebootedPeersWithVoters,
 		TakeoverBesideStalledGroup, RecoveryWithOnlyReplacements,
 	}

@@ -10,6 +10,7 @@ var (
 	MachinesWithOneHardwareID    = Scenario{"machines-with-one-hardware-id", runMachinesWithOneHardwareID}
 	TakeoverDuringRollingRestart = Scenario{"takeover-during-rolling-restart", runTakeoverDuringRollingRestart}
 	VerySlowSyncs                = Scenario{"very-slow-syncs", runVerySlowSyncs}
+	UpgradeOfOneNodeWithALock    = Scenario{"upgrade-of-one-node-with-a-lock", runUpgradeOfOneNodeWithALock}
 )
 
 // runMachinesWithOneHardwareID starts copies of two disks on machines with the hardware IDs of
@@ -61,4 +62,14 @@ func runVerySlowSyncs(s *simulation) {
 	s.addRemoteContendersFor(6 * probeTTL)
 	s.diskDelay = normalDelay
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the slow syncs", held)
+}
+
+// runUpgradeOfOneNodeWithALock restarts a cluster's only node with the markers of release 0.5.0.
+//
+// Expected: the holder keeps the lock.
+func runUpgradeOfOneNodeWithALock(s *simulation) {
+	s.configureOneNode()
+	held := s.upgradeEachNode()
+	s.runFor(probeTTL)
+	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the upgrade", held)
 }

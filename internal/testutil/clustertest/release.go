@@ -2,30 +2,26 @@ package clustertest
 
 import (
 	"bytes"
+	_ "embed"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// PreviousRelease is the commit from which a rolling upgrade must work.
-const PreviousRelease = "27d6037"
+// previousReleaseSources is the release from which a rolling upgrade must work. It is
+// a fixture, because a shallow clone or a source archive lacks that commit.
+//
+//go:generate git -C ../../.. archive -9 --output internal/testutil/clustertest/testdata/previous-release.tar.gz 27d6037 go.mod go.sum api client cmd/meridian internal :!*_test.go :!*/testdata/* :!*.pgo
+//go:embed testdata/previous-release.tar.gz
+var previousReleaseSources []byte
 
-// HasPreviousRelease is false in a shallow clone or a source archive.
-func HasPreviousRelease(t *testing.T) bool {
-	return exec.CommandContext(t.Context(), "git", "cat-file", "-e", PreviousRelease).Run() == nil
-}
-
-// BuildPreviousRelease returns the path of that release's meridian command.
-func BuildPreviousRelease(t *testing.T) string {
-	root, err := exec.CommandContext(t.Context(), "git", "rev-parse", "--show-toplevel").Output()
-	require.NoError(t, err)
-	archive, err := exec.CommandContext(t.Context(), "git", "-C", strings.TrimSpace(string(root)), "archive", PreviousRelease).Output()
-	require.NoError(t, err)
-	build := exec.CommandContext(t.Context(), "sh", "-c", "tar -x && go build -o meridian ./cmd/meridian")
-	build.Dir, build.Stdin, build.Stderr = t.TempDir(), bytes.NewReader(archive), t.Output()
+// BuildPreviousRelease compiles that release's meridian command into outputDirectory, which must be absolute, and returns its path.
+func BuildPreviousRelease(t *testing.T, outputDirectory string) string {
+	binary := filepath.Join(outputDirectory, "meridian-previous")
+	build := exec.CommandContext(t.Context(), "sh", "-c", `tar -xzf - && go build -o "$0" ./cmd/meridian`, binary)
+	build.Dir, build.Stdin, build.Stderr = t.TempDir(), bytes.NewReader(previousReleaseSources), t.Output()
 	require.NoError(t, build.Run())
-	return filepath.Join(build.Dir, "meridian")
+	return binary
 }
