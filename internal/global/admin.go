@@ -19,8 +19,7 @@ func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
 		return
 	}
 	if removal := call.Request.GetRemoveMember(); removal != nil && v.leader != nil {
-		state := v.promises.State()
-		if rejection := cmp.Or(state.CheckRemovalsRecorded(v.member.Membership()), state.CheckVoterRemoval(removal.Node)); rejection != nil {
+		if rejection := v.checkVoterRemoval(removal.Node); rejection != nil {
 			v.replyToAdminCall(call, rejection)
 			return
 		}
@@ -39,6 +38,15 @@ func (v *Voter) handleAdminCall(call *peerpb.AdminCall) {
 	default:
 		v.leader.proposeAdminCall(call)
 	}
+}
+
+func (v *Voter) checkVoterRemoval(node string) *delegation.Rejection {
+	state := v.promises.State()
+	rejection := cmp.Or(state.CheckRemovalsRecorded(v.member.Membership()), state.CheckVoterRemoval(node))
+	if rejection != nil && state.HasUnrecordedVoterChange(v.environment.Config(), v.member.Membership()) {
+		rejection.RetryAfter = delegation.ReportInterval
+	}
+	return rejection
 }
 
 // newLoggedCall identifies call by its ticket, which its copies share across gateways. With hasDigest, a digest

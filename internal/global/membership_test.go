@@ -65,3 +65,24 @@ func TestRegionIsNotAttestedWhileTheFileHasMovedOneOfItsNodes(t *testing.T) {
 	}
 	require.Equal(t, meridianv1.Status_STATUS_OK, c.attestDestroyed(&meridianv1.AttestDestroyed{Voter: "witness-2"}).Status)
 }
+
+func TestRemovalOfTheLastFullVoterIsRetriedUntilItsSuccessorIsRecorded(t *testing.T) {
+	c := startCluster(t)
+	leader := c.findLeader()
+	for _, voter := range leader.voter.Directory().Voters {
+		if !voter.Witness && voter.Node != leader.name {
+			c.requireAdminSuccess(newVoterRemoval(voter.Node))
+			c.runFor(time.Second)
+		}
+	}
+	rejection := c.callAdmin(newVoterRemoval(leader.name))
+	require.Contains(t, rejection.Message, "at least one voter")
+	require.Zero(t, rejection.RetryAfterMs)
+
+	c.addVoterNode("voter-a2", "a")
+	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: "voter-a2"}}})
+	c.runUntil(time.Minute, func() bool { return slices.Contains(leader.voter.member.ListVoters(), "voter-a2") })
+	require.Positive(t, leader.voter.checkVoterRemoval(leader.name).RetryAfter)
+	c.runFor(time.Second)
+	c.requireAdminSuccess(newVoterRemoval(leader.name))
+}

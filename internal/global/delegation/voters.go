@@ -41,6 +41,12 @@ func (s *State) listVotingMembers(cfg *config.Config, membership *peerpb.Members
 	return voters, changed || len(voters) != len(s.Directory.Voters)
 }
 
+// HasUnrecordedVoterChange reports whether the leader will change the directory's voters to match membership.
+func (s *State) HasUnrecordedVoterChange(cfg *config.Config, membership *peerpb.Membership) bool {
+	_, changed := s.listVotingMembers(cfg, membership)
+	return changed
+}
+
 func (t *transition) setVoters(voters []*meridianv1.Voter) *Rejection {
 	var next []*meridianv1.Voter
 	for _, voter := range voters {
