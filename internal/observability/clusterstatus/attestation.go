@@ -53,13 +53,16 @@ func planAttestation(ctx context.Context, source Source, nodes []string) (reques
 		}
 	}
 	for _, target := range targets {
-		if o.statuses[target].GetConsensus() != nil {
+		switch status := o.statuses[target]; {
+		case status.GetConsensus() == nil:
+		case o.gateway.GetTopologyHash() != 0 && status.TopologyHash == 0: // A release before 0.6.0 neither accepts nor awaits it.
+		default:
 			action := &meridianv1.AdminRequest_AttestStopped{AttestStopped: &meridianv1.AttestStopped{Nodes: nodes}}
 			requests = append(requests, &meridianv1.AdminRequest{Node: target.node, Role: target.role, Group: target.group, Action: action})
 		}
 	}
 	if len(requests) == 0 {
-		return nil, fmt.Errorf("nothing was attested: %w: no replica or voter answers this gateway", clientcore.ErrUnavailable)
+		return nil, fmt.Errorf("nothing was attested: %w: no replica or voter of release 0.6.0 or later answers this gateway", clientcore.ErrUnavailable)
 	}
 	return requests, nil
 }

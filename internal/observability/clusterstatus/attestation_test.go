@@ -29,3 +29,31 @@ func TestRejectedAttestationAdvisesAnUpgrade(t *testing.T) {
 	}
 	require.ErrorContains(t, AttestStopped(t.Context(), cluster, []string{"a1"}), "upgrade it first")
 }
+
+// mixedReleaseCluster records the recipients of AttestStopped.
+type mixedReleaseCluster struct {
+	*fakeCluster
+	recipients chan string
+}
+
+func (c mixedReleaseCluster) Admin(ctx context.Context, request *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
+	if request.GetAttestStopped() == nil {
+		return c.fakeCluster.Admin(ctx, request)
+	}
+	if c.statuses[nodeRole{request.Node, request.Role, request.Group}].TopologyHash == 0 {
+		return nil, clientcore.ErrFailedPrecondition
+	}
+	c.recipients <- request.Node
+	return &meridianv1.AdminResponse{}, nil
+}
+
+func TestAttestationSkipsMembersOfThePreviousRelease(t *testing.T) {
+	cluster := mixedReleaseCluster{newFakeCluster(), make(chan string, 1)}
+	cluster.statuses[nodeRole{"a1", roleGateway, ""}].TopologyHash = 1
+	cluster.getReplica("b2").Consensus.UnverifiedNodes = []string{"b2"}
+	require.ErrorIs(t, AttestStopped(t.Context(), cluster, []string{"b2"}), clientcore.ErrUnavailable)
+
+	cluster.getReplica("b2").TopologyHash = 1
+	require.NoError(t, AttestStopped(t.Context(), cluster, []string{"b2"}))
+	require.Equal(t, "b2", <-cluster.recipients)
+}
