@@ -19,5 +19,4 @@ With the current file, the restored replicas and their replacements can both lea
 
 **Cost.** Once a recovery has recorded an unlisted node, each global election restarts its wait.
 
-**Open.** The record needs global format version 4, because release 0.5.0 stops at an unknown command. Until the upgrade has finished, a restart still loses
-the evidence, and a leader of that release ignores it. No test covers that.
+The record needs global format version 4. [Another mechanism](unlisted-nodes-during-an-upgrade.md) covers an upgrade.

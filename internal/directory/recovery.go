@@ -10,6 +10,13 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
+// PlaceholderGroup is not a valid name of a group. A round awaits it while
+// nodes that the configuration file omits may have unexpired grants.
+const PlaceholderGroup = "(unlisted nodes)"
+
+// IsPlaceholderGroup reports whether group is the entry of PlaceholderGroup.
+func IsPlaceholderGroup(group *meridianv1.RecoveryGroup) bool { return group.Name == PlaceholderGroup }
+
 // FindRecoveryGroup returns the entry of the group called name, or nil.
 func FindRecoveryGroup(recovery *meridianv1.Recovery, name string) *meridianv1.RecoveryGroup {
 	return findFirst(recovery.GetGroups(), func(group *meridianv1.RecoveryGroup) bool { return group.Name == name })

@@ -40,6 +40,8 @@ type leader struct {
 
 	unfencedByGroup         map[string]unfencedReplicas
 	hasAdoptedUnlistedNodes bool
+	// hasStartedRound is set once this term has started a verifying round.
+	hasStartedRound bool
 }
 
 func newLeader(voter *Voter) *leader {
@@ -63,6 +65,7 @@ func (l *leader) proposeDueCommands() (needsFlush bool) {
 	l.proposeTermStart()
 	l.syncUnlistedNodes(now)
 	l.repeatRoundForAddedNodes()
+	l.syncPlaceholder(now)
 	commands := l.coordinator.Plan(l.promises.State(), l.environment.Config(), l.member.Membership(), now)
 	wallClock := l.getWallClock()
 	if l.promises.State().HasShortTokenRange(wallClock) {
@@ -85,7 +88,7 @@ func (l *leader) handOverIfWitness(now clock.Instant) (started bool) {
 	}
 	started = l.member.TransferLeadership(func(node string) bool {
 		voter := directory.FindVoter(l.Directory(), node)
-		return voter != nil && !voter.Witness && !voter.Destroyed
+		return voter != nil && !voter.Witness && !voter.Destroyed && (!l.needsPlaceholder(now) || l.upgrade.voters.IncludesAll([]string{node}, now))
 	})
 	if started {
 		l.nextHandoverAt = now.Add(4 * l.environment.Config().Timing.GlobalElectionTimeout)
@@ -108,7 +111,8 @@ func (l *leader) receiveNamespaceReport(report *peerpb.NamespaceReport) {
 
 func (l *leader) proposeLogRegistration(registration *peerpb.LogRegistration) {
 	state := l.promises.State()
-	if l.coordinator.IsReplacedHistoryRunning(state, registration, l.environment.Config().Timing.MaxClockDrift, l.environment.Now()) {
+	if l.coordinator.IsReplacedHistoryRunning(state, registration, l.environment.Config().Timing.MaxClockDrift, l.environment.Now()) ||
+		l.mayHaveTransferredHolders(registration.Group) {
 		return
 	}
 	// A frozen log would reject the command, and its repetition would then wait for proposalRetryInterval.

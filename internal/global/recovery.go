@@ -43,6 +43,9 @@ func (l *leader) newTermStart(isUnproven bool) *delegation.Command {
 			}
 		}
 	}
+	if l.needsPlaceholder(l.environment.Now()) {
+		start.ConfiguredGroups = append(start.ConfiguredGroups, newPlaceholderGroup())
+	}
 	for _, record := range l.promises.State().UnlistedNodes {
 		if l.isListed(decodeUnlistedSender(record.Node)) {
 			start.ListedNodes = append(start.ListedNodes, record.Node)

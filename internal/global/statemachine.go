@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/cinderholt/meridian/internal/global/delegation"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // stateMachine implements replication.StateMachine, and keeps those methods out
@@ -25,6 +26,9 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	}
 	previous, now := s.Directory(), s.environment.Now()
 	result := s.promises.Apply(index, command, now)
+	for _, destination := range result.TransferredTo {
+		s.transfers.byDestination[destination.Group] = now
+	}
 	s.raiseWallClockBaseline(command.WallClock, now)
 	if result.Rejection == nil {
 		s.recordFencingQuorum(command)
@@ -47,6 +51,7 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	s.leader.nextPlanAt = 0
 	if command.GetStartTerm().GetBranchId() == s.leader.branchID {
 		s.member.MarkHistoryHandled()
+		s.leader.hasStartedRound = s.leader.hasStartedRound || command.GetStartTerm().Unproven
 	}
 	if admin := command.GetAdmin(); admin != nil {
 		s.answerLoggedCall(admin.Call, result.Rejection)
@@ -79,6 +84,7 @@ func (s stateMachine) replaceState(data []byte) error {
 	}
 	s.promises.RequireCatchUp() // After a rollback of the majority, the snapshot may lack applied entries.
 	clear(s.fencedByAttestation)
+	s.transfers = transferTimes{map[string]clock.Instant{}, s.environment.Now()}
 	s.promises.InstallSnapshot(state, s.environment.Now())
 	return nil
 }

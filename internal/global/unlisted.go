@@ -12,6 +12,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/global/delegation"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -113,6 +114,9 @@ func (l *leader) syncUnlistedNodes(now clock.Instant) {
 		for _, record := range state.UnlistedNodes {
 			l.observeSender(decodeUnlistedSender(record.Node))
 		}
+		if l.hasPlaceholder() {
+			l.unlistedUntil[unlistedSender{node: directory.PlaceholderGroup}] = now
+		}
 	}
 	for _, node := range l.describeUnlistedNodes(now) {
 		if !l.isListed(decodeUnlistedSender(node)) && state.CheckUnlistedNode(node) == nil {
@@ -126,7 +130,6 @@ func (l *leader) mayFinishRecovery(now clock.Instant) bool {
 }
 
 // hasSeenUnlistedNodes reports whether a group may have registered beside such a node.
-// A log of format version 3 has no records, so only hasRepeatedRound covers it.
 func (v *Voter) hasSeenUnlistedNodes() bool {
-	return v.hasRepeatedRound || slices.ContainsFunc(v.promises.State().UnlistedNodes, (*delegation.UnlistedNodeRecord).GetCovered)
+	return v.hasRepeatedRound || v.isPlaceholderAwaited() || slices.ContainsFunc(v.promises.State().UnlistedNodes, (*delegation.UnlistedNodeRecord).GetCovered)
 }

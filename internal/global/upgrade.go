@@ -22,6 +22,7 @@ const (
 type upgradeState struct {
 	voters, groups             replication.VersionReports
 	nextCheckAt, nextWarningAt clock.Instant
+	leadershipRequest          leadershipRequest
 	// wasLost is set if a replica has a directory from after the upgrade. Such groups
 	// send no reports, and none is needed, because the verifying round awaits every group.
 	wasLost bool
@@ -35,6 +36,7 @@ func (v *Voter) tickUpgrade() {
 		return
 	}
 	v.upgrade.nextCheckAt = now.Add(delegation.ReportInterval)
+	v.replaceOutdatedLeader(now)
 	if v.leader == nil {
 		v.member.SendVersionReport(directory.LatestVersion)
 		return

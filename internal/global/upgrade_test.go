@@ -52,12 +52,17 @@ func (c *testCluster) returnToVersion1(groups ...string) {
 			lease.Terms.Regions, lease.Terms.Voters = nil, append([]string{"voter-a", "voter-b", "voter-c", "voter-d", "voter-e"}, lease.Terms.Voters...)
 		}
 	}
-	snapshot, err := delegation.EncodeState(state)
-	require.NoError(c.t, err)
-	clear(c.inFlight)
 	for _, name := range groups {
 		c.nodes[name].follower = directory.NewFollower(c.nodes[name])
 	}
+	c.initializeVoters(state)
+}
+
+// initializeVoters gives every voter a new log that starts from state.
+func (c *testCluster) initializeVoters(state *delegation.State) {
+	snapshot, err := delegation.EncodeState(state)
+	require.NoError(c.t, err)
+	clear(c.inFlight)
 	for _, name := range c.config.ListVoters() {
 		fs, identity := vfs.NewMemory(), storage.Identity{Cluster: c.config.Cluster, Group: groupName, Node: name}
 		require.NoError(c.t, replication.Initialize(fs, "/data/"+groupName, identity, c.config.ListVoters(), snapshot))

@@ -64,6 +64,7 @@ var Directed = []Scenario{
 	{"frozen-waiters", runFrozenWaiters},
 	{"frozen-waiters-after-move", runFrozenWaitersAfterMove},
 	{"forced-release-after-move", runForcedReleaseAfterMove},
+	{"rebooted-destination", runRebootedDestination},
 	{"skipped-waiter", runSkippedWaiter},
 	{"elector-rules", runElectorRules},
 	{"bad-electors", runBadElectors},

@@ -224,3 +224,28 @@ func runForcedReleaseAfterMove(s *simulation) {
 		s.failCheck(checkFinalAnswer, "the forced release of %s returned: %v", held, outcome)
 	}
 }
+
+// runRebootedDestination reboots a destination that has acknowledged the frozen table. The source gets that acknowledgement
+// late, and renews its holder meanwhile. In half of the seeds, a new global leader follows the transfer.
+//
+// Expected: the destination's new history grants the lock only after the holder has lost it.
+func runRebootedDestination(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.policies, s.hasSeparateVoters, s.timing.MaxClockDrift = []string{"pinned"}, true, 0.001
+	s.timing.DelegationDuration = probeTTL
+	s.startScript()
+	held := s.holdLock("a", probeTTL)
+	s.moveUntilFreeze("b")
+	replies := s.holdMessages(allNodes, allNodes, kindImportReply)
+	s.runFor(2 * exchangeTime)
+	s.rebootNodes(s.groups[1].nodes...)
+	s.runFor(1800 * time.Millisecond) // The source would unfreeze after 2 s.
+	s.removeRules(replies)
+	s.waitForOwner("b")
+	if s.seed%2 == 0 {
+		s.global.findLeader().node.kill(s.now)
+	}
+	s.holdLock("b", scriptDuration)
+	s.expectLost(held)
+	s.finishScript()
+}

@@ -12,10 +12,13 @@ import (
 // unlistedNodeVersion is the first format version that has State.UnlistedNodes.
 const unlistedNodeVersion = 4
 
+// CanRecordUnlistedNodes reports whether the log's format version has State.UnlistedNodes.
+func (s *State) CanRecordUnlistedNodes() bool { return s.GetVersion() >= unlistedNodeVersion }
+
 // CheckUnlistedNode rejects a record of node that is repeated, or outside a recovery.
 func (s *State) CheckUnlistedNode(node *peerpb.UnlistedNode) *Rejection {
 	switch {
-	case s.Version < unlistedNodeVersion:
+	case !s.CanRecordUnlistedNodes():
 		return rejectPrecondition("format version %d records no unlisted nodes", s.Version)
 	case s.Directory.Recovery == nil:
 		return rejectPrecondition("no recovery is in progress")

@@ -51,14 +51,14 @@ func (s *State) findMovingTable(step *statepb.MoveStep) *Table {
 	return nil
 }
 
-func (s *State) freezeTable(step *statepb.MoveStep) {
+func (s *State) freezeTable(step *statepb.MoveStep, now clock.Instant) {
 	// Guard FREEZE_ONCE: the destination keeps the first frozen table of a move.
 	if table := s.findMovingTable(step); table != nil && !table.IsFrozen() && !table.HasAbandonedMove() {
 		if s.version >= conditionalDeletionVersion && table.namespace.Move.RequiresNoLocks && table.LockCount() > 0 {
 			table.abandonedMoveID = protocol.MoveID(table.namespace.Move.Id)
 			return
 		}
-		table.frozenMoveID = protocol.MoveID(step.MoveId)
+		table.frozenMoveID, table.frozenAt = protocol.MoveID(step.MoveId), now
 		table.mayUnfreeze = s.version >= unfreezeVersion && table.namespace.Move.DestinationGroup != ""
 	}
 }
@@ -80,7 +80,7 @@ func (s *State) unfreezeTable(step *statepb.MoveStep, now clock.Instant) {
 
 // endFreeze gives every session a full TTL, since its renewals may have been rejected meanwhile.
 func (t *Table) endFreeze(now clock.Instant) {
-	t.freezeState, t.releaseProposedAt, t.firstRetryAt = freezeState{}, 0, 0
+	t.freezeState, t.releaseProposedAt, t.firstRetryAt, t.frozenAt = freezeState{}, 0, 0, 0
 	t.renewAllLiveness(now)
 }
 

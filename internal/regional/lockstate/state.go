@@ -128,7 +128,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 	case *statepb.Command_TrimTombstones:
 		s.trimTombstones(kind.TrimTombstones)
 	case *statepb.Command_Freeze:
-		s.freezeTable(kind.Freeze)
+		s.freezeTable(kind.Freeze, context.Now)
 	case *statepb.Command_OwnershipRelease:
 		s.releaseTableOwnership(kind.OwnershipRelease, context.SharedAt)
 	case *statepb.Command_Unfreeze:

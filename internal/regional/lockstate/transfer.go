@@ -8,9 +8,12 @@ package lockstate
 //     beyond max(TTL, minTransferTTL) after its proposal, nor beyond the delegation duration, which is
 //     what the voters promise at the transfer. Guard RENEWAL_SCOPE.
 //   - The next owner expires no session within minTransferTTL. Guard IMPORT_FULL_TTL.
+//   - A destination may lose its history once it has the frozen table. Before transferWaitVersion, the global leader
+//     drops the table one delegation duration after that, so no deadline is later than that long after the freeze.
 
 import (
 	"cmp"
+	"math"
 	"strings"
 	"time"
 
@@ -21,6 +24,8 @@ import (
 const (
 	// transferTTLVersion is the first format version at which every replica of a group observes minTransferTTL.
 	transferTTLVersion = 5
+	// transferWaitVersion is the first global format version at which every leader registers no history soon after a transfer to it.
+	transferWaitVersion = 4
 	// minTransferTTL covers a global commit, the delivery of its directory and a renewal at the next owner, with one latency spike.
 	minTransferTTL = 3 * time.Second
 	// maxRetryDuration is how long the requests for a table that changes owner get STATUS_RETRY. It equals the timeout of a move.
@@ -29,6 +34,8 @@ const (
 
 // transferTimes is a replica's local knowledge about a table's changes of owner.
 type transferTimes struct {
+	// frozenAt is when this replica applied the freeze, or 0.
+	frozenAt clock.Instant
 	// releaseProposedAt is 0 unless this replica proposed the ownership release of the frozen table.
 	releaseProposedAt clock.Instant
 	// destinationVersion is the format version of the next owner's log. It is valid while releaseProposedAt is set.
@@ -66,7 +73,7 @@ func (t *Table) delayForcedRelease(c *call) {
 func (s *State) answerDuringTransfer(table *Table, c *call) {
 	c.response, c.isDeferred = meridianv1.Response{Id: c.request.Id}, false
 	if table != nil && c.request.Operation == meridianv1.Operation_OPERATION_RENEW {
-		if c.leaseMilliseconds = s.getFrozenValidity(table, c); c.leaseMilliseconds > 0 {
+		if c.leaseMilliseconds = min(s.getFrozenValidity(table, c), s.getFreezeRemainder(table, c)); c.leaseMilliseconds > 0 {
 			table.renewSessions(c)
 			return
 		}
@@ -121,4 +128,15 @@ func (s *State) getFrozenValidity(table *Table, c *call) uint32 {
 	}
 	remainder := c.Drift.Shrink(max(table.releaseProposedAt.Add(duration).Sub(c.Now), 0))
 	return min(clock.ToMilliseconds(remainder), c.getLeaseMilliseconds(table))
+}
+
+// getFreezeRemainder returns the milliseconds for which no new history of the destination can replace the frozen table.
+func (s *State) getFreezeRemainder(table *Table, c *call) uint32 {
+	switch {
+	case s.view.Version >= transferWaitVersion:
+		return math.MaxUint32
+	case table.frozenAt == 0:
+		return 0
+	}
+	return clock.ToMilliseconds(c.Drift.Shrink(max(table.frozenAt.Add(clock.FromMilliseconds(s.view.DurationMs)).Sub(c.Now), 0)))
 }

@@ -44,11 +44,25 @@ func TestFrozenTableRenewsUnlessItIsBeingDeleted(t *testing.T) {
 		f := newFixture(t)
 		renew := f.holdWithTTL(testTTL)
 		f.freezeForMove(destinationGroup)
+		f.state.view.Version = transferWaitVersion
 		f.advanceClock(2 * testTTL)
 		require.Equal(t, expectedStatus, renew().Status)
 		f.setLease(0)
 		require.Equal(t, statusRetry, renew().Status)
 	}
+}
+
+func TestFrozenTableRenewsForOneDelegationDurationUnderAnEarlierGlobalVersion(t *testing.T) {
+	f := newFixture(t)
+	renew := f.holdWithTTL(testTTL)
+	f.freezeForMove("remote")
+	f.state.view.Version = transferWaitVersion - 1
+	f.advanceClock(clock.FromMilliseconds(f.state.view.DurationMs) - 100*time.Millisecond)
+	response := renew()
+	require.Equal(t, statusOK, response.Status)
+	require.LessOrEqual(t, response.ValidityMs, uint32(100))
+	f.advanceClock(100 * time.Millisecond)
+	require.Equal(t, statusRetry, renew().Status)
 }
 
 func TestNextOwnerOutlastsRenewalsAfterTheOwnershipRelease(t *testing.T) {
