@@ -12,7 +12,4 @@ so the advice stopped the only replica that could end the recovery.
 
 **Cost.** The outage still needs an operator, and the group returns to its earlier members, without locks.
 
-**Test.** `TestGlobalRecoveryAdvisesKeepingTheRecordedMembers` checks the advice, also after the recorded member has been stopped.
-
-**Open.** No way back is confirmed once the restored replica has been stopped and attested. In one run it was started again after the replacement had stopped. It then
-could not vote without the replacement (`recovery_blocked`), and `status` named no node to attest. Neither attesting the replacement then nor deleting its table was tried. `TestRecoveryEndsWithOnlyTheReplacementsOfAGroup` is the expected failure.
+**Test.** `TestGlobalRecoveryAdvisesKeepingTheRecordedMembersUnlessTheyAreStopped`. Stopping the restored replicas [now ends the outage too](recovery-with-only-replacements.md).

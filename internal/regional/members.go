@@ -76,9 +76,24 @@ func (r *Replica) hasRecordedMajority() bool {
 		2*countRest(func(node string) bool { return slices.Contains(fenced, node) }) < len(recorded)
 }
 
-// mayReportRecovery reports whether no other replicas can be serving as this group, which
-// a report to a round of global recovery asserts.
+// mayReportRecovery reports whether, without any attestation, no other replicas can be
+// serving as this group, which a report to a round of global recovery asserts.
 func (r *Replica) mayReportRecovery() bool { return r.hasRecordedVoters || r.hasRecordedMajority() }
+
+// listBlockingVoters returns nil if the group may answer a round of global recovery, and otherwise the recorded voters
+// that prevent it. Stopped ones count here, but toward no wait: a group without tables registers without one.
+func (r *Replica) listBlockingVoters() []string {
+	if r.mayReportRecovery() {
+		return nil
+	}
+	now, recorded := r.environment.Now(), r.state.Group().Members.Nodes
+	fenced := r.listFencedNodes(now)
+	blocking := slices.DeleteFunc(slices.Clone(recorded), func(node string) bool { return slices.Contains(fenced, node) || r.member.IsStopped(node, now) })
+	if 2*len(blocking) < len(recorded) {
+		return nil
+	}
+	return blocking
+}
 
 // yieldToRecordedVoters dissolves a history with other voters than the record, if one of those leads another.
 func (r *Replica) yieldToRecordedVoters() {

@@ -75,6 +75,9 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 	}
 	if r.leadership != nil {
 		r.leadership.load.addToStatus(status, r.state.Tables())
+		if r.isAwaitedByRecovery() {
+			status.UnfencedNodes = r.listBlockingVoters()
+		}
 	}
 	return status
 }

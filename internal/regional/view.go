@@ -66,11 +66,15 @@ func (r *Replica) contradictsDirectory(current *meridianv1.Directory) bool {
 	return hasServedAnotherLog && group.GetLogId() != 0 && !group.Destroyed
 }
 
+func (r *Replica) isAwaitedByRecovery() bool {
+	awaited := directory.FindRecoveryGroup(r.state.View().Recovery, r.group)
+	return awaited != nil && !awaited.Reported
+}
+
 // reportRecovery tells the global leader that the group has applied a round of recovery.
 func (r *Replica) reportRecovery() {
-	recovery := r.state.View().Recovery
-	if awaited := directory.FindRecoveryGroup(recovery, r.group); awaited != nil && !awaited.Reported && r.mayReportRecovery() {
-		recovery = recovery.CloneVT()
+	if r.isAwaitedByRecovery() && len(r.listBlockingVoters()) == 0 {
+		recovery := r.state.View().Recovery.CloneVT()
 		recovery.TokenFloor = max(recovery.TokenFloor, r.member.TokenLimit()) // The store that knew of those tokens may be gone.
 		r.sendRecoveryReport(&peerpb.RecoveryReport{Recovery: recovery})
 	}
@@ -82,7 +86,7 @@ func (r *Replica) sendRecoveryReport(report *peerpb.RecoveryReport) {
 		return
 	}
 	view.reportedAt, report.FencedNodes, report.Challenge = now, r.listFencedNodes(now), r.acceptor.reportChallenge
-	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered()}
+	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered() && (report.Contradicted != nil || r.mayReportRecovery())}
 	for _, lease := range r.state.Group().GetLeases() {
 		if r.getLeaseRemainder(lease.Policy, now) > 0 {
 			report.Group.RunningPolicies = append(report.Group.RunningPolicies, lease.Policy)

@@ -19,11 +19,8 @@ import (
 // Only us-east-3 is upgraded, and it starts after the others have elected a leader.
 func TestLeaderOfThePreviousReleaseEndsNoRecoveryBesideAnUnlistedNode(t *testing.T) {
 	const path, upgradedNode, unlistedNode = "us-east/lock", "us-east-3", "us-east-4"
-	if !clustertest.HasPreviousRelease(t) {
-		t.Skipf("the checkout lacks the commit %s", clustertest.PreviousRelease)
-	}
 	installedBinary := filepath.Join(t.TempDir(), "meridian")
-	require.NoError(t, os.Symlink(clustertest.BuildPreviousRelease(t), installedBinary)) // Before t.Parallel, so that the build starves no cluster.
+	require.NoError(t, os.Symlink(clustertest.BuildPreviousRelease(t, t.TempDir()), installedBinary)) // Before t.Parallel, so that the build starves no cluster.
 	t.Parallel()
 	acquireNodeCapacity(t, len(oneRegion))
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: installedBinary, DataDirectory: createDataDirectory(t), Regions: oneRegion, VotersPerRegion: 3})

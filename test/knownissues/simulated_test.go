@@ -51,7 +51,3 @@ func TestRegionServesAfterALongStopOfItsPeerDuringASplit(t *testing.T) {
 func TestLockSurvivesRebootsOfAllOtherRegionsWithTheirVoters(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RebootedPeersWithVoters)
 }
-
-func TestRecoveryEndsWithOnlyTheReplacementsOfAGroup(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RecoveryWithOnlyReplacements)
-}

@@ -32,6 +32,7 @@ var directedDuplicates = []Scenario{
 	{"unlisted-replica-reaches-followers", runUnlistedReplicaReachesFollowers},
 	{"restart-beside-unlisted-replica", runRestartBesideUnlistedReplica},
 	{"rollout-beside-unlisted-replica", runRolloutBesideUnlistedReplica},
+	{"recovery-with-only-replacements", runRecoveryWithOnlyReplacements},
 }
 
 // replaceMachine starts another machine with disk at the address of old, which keeps running.
@@ -421,4 +422,20 @@ func runRolloutBesideUnlistedReplica(s *simulation) {
 	s.moveOperator("b")
 	s.attestStopped(successor)
 	s.waitForGrant(waiter)
+}
+
+// runRecoveryWithOnlyReplacements restores images from before a replica's replacement. The operator
+// installs the current configuration, and stops and attests the restored replica.
+//
+// Expected: the recovery ends with the replacement.
+func runRecoveryWithOnlyReplacements(s *simulation) {
+	waiter, _, _ := s.delayRecoveryByUnlistedReplica()
+	reloadConfig(s.nodes, s.config)
+	s.runFor(scriptDuration)
+	restored := s.groups[0].nodes[0]
+	restored.kill(never)
+	s.moveOperator("b")
+	s.attestStopped(restored)
+	s.runFor(s.getRecoveryTime())
+	s.expectCondition(waiter.grant != nil, "there was no grant within %s of the attestation", s.getRecoveryTime())
 }

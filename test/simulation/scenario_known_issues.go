@@ -19,7 +19,7 @@ var (
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
 		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, UpgradeOfOneNodeWithALock,
 		LongStopDuringSplit, RebootedPeersWithVoters,
-		TakeoverBesideStalledGroup, RecoveryWithOnlyReplacements,
+		TakeoverBesideStalledGroup,
 	}
 )
 

@@ -40,22 +40,3 @@ func runRebootedPeersWithVoters(s *simulation) {
 	s.runFor(2 * s.timing.DelegationDuration)
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the reboots", held)
 }
-
-// RecoveryWithOnlyReplacements is one of KnownIssues.
-var RecoveryWithOnlyReplacements = Scenario{"recovery-with-only-replacements", runRecoveryWithOnlyReplacements}
-
-// runRecoveryWithOnlyReplacements restores images from before a replica's replacement. The operator
-// installs the current configuration, and stops and attests the restored replica.
-//
-// Expected: the recovery ends with the replacement.
-func runRecoveryWithOnlyReplacements(s *simulation) {
-	waiter, _, _ := s.delayRecoveryByUnlistedReplica()
-	reloadConfig(s.nodes, s.config)
-	s.runFor(scriptDuration)
-	restored := s.groups[0].nodes[0]
-	restored.kill(never)
-	s.moveOperator("b")
-	s.attestStopped(restored)
-	s.runFor(s.getRecoveryTime())
-	s.finishKnownIssue(waiter.grant != nil, "there was no grant within %s of the attestation", s.getRecoveryTime())
-}

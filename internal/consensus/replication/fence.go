@@ -29,6 +29,8 @@ type fenceState struct {
 	timeline  uint64
 	intervals map[string]fencedInterval
 	queriedAt clock.Instant
+	// unansweredSince has the instant of the first query after each node's last reply.
+	unansweredSince map[string]clock.Instant
 }
 
 // fencedInterval is a time on this member's clock throughout which a node was fenced. It runs
@@ -43,10 +45,14 @@ func (m *Member) QueryFences(now clock.Instant) {
 	if now.Sub(m.fences.queriedAt) < fenceQueryInterval {
 		return
 	}
+	if m.fences.unansweredSince == nil || now.Sub(m.fences.queriedAt) > MaxFenceAge {
+		m.fences.unansweredSince = map[string]clock.Instant{}
+	}
 	m.fences.queriedAt = now
 	query := &peerpb.FenceQuery{BootId: m.recovery.BootID(), SentAt: int64(now)}
 	for _, node := range m.listConfiguredNodes() {
 		if node != m.environment.Node().Name {
+			m.fences.unansweredSince[node] = cmp.Or(m.fences.unansweredSince[node], now)
 			m.sendMessage(node, peerpb.Lane_LANE_CONTROL, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_FenceQuery{FenceQuery: query}})
 		}
 	}
@@ -73,6 +79,7 @@ func (m *Member) receiveFenceReply(from string, reply *peerpb.FenceReply) {
 		return
 	}
 	m.RaiseTokenLimit(reply.TokenLimit)
+	delete(m.fences.unansweredSince, from)
 	intervals, sentAt := m.getFencedIntervals(), clock.Instant(reply.Query.GetSentAt())
 	isInTimeline := raftlog.Term(reply.SyncedTerm).Timeline() == m.fences.timeline && cmp.Or(reply.Lineage, m.Membership().Lineage) == m.Membership().Lineage
 	switch interval, isKnown := intervals[from]; {
@@ -100,4 +107,10 @@ func (m *Member) ListFencedNodes(now clock.Instant) (fenced []string) {
 		}
 	}
 	return append(fenced, m.environment.Node().Name)
+}
+
+// IsStopped reports whether node is attested and answers no QueryFences. An attestation says nothing about a process that answers.
+func (m *Member) IsStopped(node string, now clock.Instant) bool {
+	since, isUnanswered := m.fences.unansweredSince[node]
+	return m.IsAttested(node) && (isUnanswered && now.Sub(since) >= MaxFenceAge || !slices.Contains(m.listConfiguredNodes(), node))
 }

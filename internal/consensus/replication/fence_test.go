@@ -59,3 +59,17 @@ func TestNodeWithAMarkerOfAnotherTimelineIsNotFenced(t *testing.T) {
 	require.Len(t, fenced, 2)
 	require.NotContains(t, fenced, absent.name)
 }
+
+func TestNodeIsStoppedOnlyIfItIsAttestedAndUnresponsive(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	attested, unattested := followers[0], followers[1]
+	leader.member.recovery.AttestStopped([]string{attested.name}, g.now)
+	for _, unresponsive := range []*testNode{unattested, attested} {
+		for range MaxFenceAge / (2 * fenceQueryInterval) {
+			require.False(t, leader.member.IsStopped(attested.name, g.now))
+			leader.queryFences(unresponsive)
+		}
+		require.False(t, leader.member.IsStopped(unattested.name, g.now))
+	}
+	require.True(t, leader.member.IsStopped(attested.name, g.now))
+}

@@ -140,20 +140,21 @@ func TestGlobalRecoveryNamesGroupWithDisjointLeaders(t *testing.T) {
 	require.Contains(t, warning.Action, "group b has two leaders")
 }
 
-// Only the members that the global log has recorded can report, even if they were replaced later.
-func TestGlobalRecoveryAdvisesKeepingTheRecordedMembers(t *testing.T) {
-	for name, stoppedNodes := range map[string][]string{"two leaders": {"b3"}, "recorded member stopped": {"b1", "b3"}} {
-		t.Run(name, func(t *testing.T) {
-			cluster := newFakeCluster()
-			cluster.directory.Recovery = &meridianv1.Recovery{Id: 7, Groups: []*meridianv1.RecoveryGroup{{Name: "b"}}}
-			index := slices.IndexFunc(cluster.directory.Groups, func(group *meridianv1.Group) bool { return group.Name == "b" })
-			cluster.directory.Groups[index].Members = &meridianv1.GroupMembers{Nodes: []string{"b1"}}
-			for _, node := range []string{"b1", "b2"} {
-				cluster.getReplica(node).Consensus = &meridianv1.ConsensusStatus{State: "leader", Leader: node, Voters: []string{node}}
-			}
-			warnings := cluster.buildReport(t, stoppedNodes...).Warnings
-			warning := warnings[slices.IndexFunc(warnings, func(warning Warning) bool { return warning.Code == "global_recovery" })]
-			require.Contains(t, warning.Action, "stop b2, run b1, and then attest b2 as stopped")
-		})
+func TestGlobalRecoveryAdvisesKeepingTheRecordedMembersUnlessTheyAreStopped(t *testing.T) {
+	for expected, stoppedNodes := range map[string][]string{
+		"stop b2, run b1, and then attest b2 as stopped": {"b3"},
+		"`meridian attest stopped b1 --confirm b1`":      {"b1", "b3"},
+	} {
+		cluster := newFakeCluster()
+		cluster.directory.Recovery = &meridianv1.Recovery{Id: 7, Groups: []*meridianv1.RecoveryGroup{{Name: "b"}}}
+		index := slices.IndexFunc(cluster.directory.Groups, func(group *meridianv1.Group) bool { return group.Name == "b" })
+		cluster.directory.Groups[index].Members = &meridianv1.GroupMembers{Nodes: []string{"b1"}}
+		for _, node := range []string{"b1", "b2"} {
+			cluster.getReplica(node).Consensus = &meridianv1.ConsensusStatus{State: "leader", Leader: node, Voters: []string{node}}
+		}
+		cluster.getReplica("b2").UnfencedNodes = []string{"b1"}
+		warnings := cluster.buildReport(t, stoppedNodes...).Warnings
+		warning := warnings[slices.IndexFunc(warnings, func(warning Warning) bool { return warning.Code == "global_recovery" })]
+		require.Contains(t, warning.Action, expected)
 	}
 }

@@ -77,16 +77,23 @@ func (b *builder) checkRecovery() {
 		severity, cause = SeverityWarning, "the cluster is newly initialized"
 	}
 	var awaitedGroups []string
+	progress, action := "it waits for any earlier grants to expire", "wait; if it takes more than 2 min, check the voters' wall clocks"
 	for _, group := range directory.ListAwaitedGroups(b.directory.Recovery) {
+		if directory.IsPlaceholderGroup(group) {
+			action = "wait; if it takes more than 2 min, check that a running voter has release 0.6.0 or later"
+			continue
+		}
 		awaitedGroups = append(awaitedGroups, group.Name)
 		if b.leaders[group.Name] == nil {
 			severity = SeverityCritical
 		}
 	}
-	progress, action := "it waits for any earlier grants to expire", "wait; if it takes more than 2 min, check the voters' wall clocks"
 	if len(awaitedGroups) > 0 {
 		progress = "it waits for a report from these groups: " + strings.Join(awaitedGroups, ", ")
 		action = "start or reconnect those groups; if one is destroyed, " + attestationAdvice
+		if nodes := b.getGlobalLeaderStatus().GetUnlistedNodes(); len(nodes) > 0 {
+			action = "if the configuration file wrongly omits " + strings.Join(nodes, ", ") + ", install the current one and reload; otherwise " + action
+		}
 		if replicas := b.getGlobalLeaderStatus().GetUnfencedNodes(); len(replicas) > 0 {
 			action = "start or reconnect " + strings.Join(replicas, ", ")
 			if b.needsAttestation(replicas) {
@@ -125,24 +132,33 @@ func (b *builder) hasDisjointLeader(group string) bool {
 	return false
 }
 
-// adviseRecordedMembers returns "" unless group has a leader none of whose voters the
-// global log has recorded. Such a leader sends no recovery report.
+// adviseRecordedMembers returns "" unless a leader of group sends no recovery report
+// for the sake of the members that the global log has recorded.
 func (b *builder) adviseRecordedMembers(group string) string {
 	recorded := directory.FindGroup(b.directory, group).GetMembers().GetNodes()
-	var unrecorded []string
+	var unrecorded, blocking []string
+	hasRecordedLeader := false
 	for target, status := range b.statuses {
-		voters := status.GetConsensus().GetVoters()
-		if target.group == group && status.GetConsensus().GetState() == "leader" &&
-			!slices.ContainsFunc(voters, func(node string) bool { return slices.Contains(recorded, node) }) {
+		if target.group != group || status.GetConsensus().GetState() != "leader" {
+			continue
+		}
+		blocking = append(blocking, status.UnfencedNodes...)
+		if voters := status.Consensus.Voters; slices.ContainsFunc(voters, func(node string) bool { return slices.Contains(recorded, node) }) {
+			hasRecordedLeader = true
+		} else {
 			unrecorded = append(unrecorded, voters...)
 		}
 	}
-	if len(recorded) == 0 || len(unrecorded) == 0 {
-		return ""
-	}
 	slices.Sort(unrecorded)
-	return fmt.Sprintf("group %s has a leader whose members the global log has not recorded: if that persists, stop %[2]s, run %[3]s, and then attest %[2]s as stopped",
-		group, strings.Join(slices.Compact(unrecorded), ", "), strings.Join(recorded, ", "))
+	slices.Sort(blocking)
+	switch {
+	case hasRecordedLeader && len(unrecorded) > 0:
+		return fmt.Sprintf("group %s has a leader whose members the global log has not recorded: if that persists, stop %[2]s, run %[3]s, and then attest %[2]s as stopped",
+			group, strings.Join(slices.Compact(unrecorded), ", "), strings.Join(recorded, ", "))
+	case b.needsAttestation(blocking):
+		return fmt.Sprintf("group %s lacks its recorded members %s: start or reconnect them; or %s", group, strings.Join(slices.Compact(blocking), ", "), b.adviseAttestation())
+	}
+	return ""
 }
 
 func (b *builder) checkLinks() {
