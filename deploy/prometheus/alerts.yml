@@ -92,6 +92,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} sends its clients to the other gateways. `meridian status` gives the cause."
 
+      - alert: MeridianAuditLogFailing
+        expr: meridian_audit_log_failing == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log, and rejects operator actions. `meridian status` gives the cause."
+
       - alert: MeridianElectionsLeaderless
         expr: max by (namespace, set) (meridian_election_set_leaderless_elections) > 0
         for: 30s

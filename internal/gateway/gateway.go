@@ -177,6 +177,9 @@ func (g *Gateway) acceptConnections() {
 
 func (g *Gateway) completeStatus(query *meridianv1.GetNodeStatus, status *meridianv1.NodeStatus) {
 	g.addCounters(status.Counters)
+	if err := g.auditLog.GetFailure(); err != nil {
+		status.AuditFailure = err.Error()
+	}
 	if id := query.GetIdentityId(); id != 0 {
 		status.IdentityName = g.access.FindName(protocol.IdentityID(id))
 	}

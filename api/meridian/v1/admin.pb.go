@@ -1411,7 +1411,9 @@ type NodeStatus struct {
 	// Set by a regional leader: a namespace that saturates the group alone, so that no move can help.
 	DominantNamespace string `protobuf:"bytes,111,opt,name=dominant_namespace,json=dominantNamespace,proto3" json:"dominant_namespace,omitempty"`
 	// Set by a gateway.
-	Steering      *SteeringStatus `protobuf:"bytes,80,opt,name=steering,proto3" json:"steering,omitempty"`
+	Steering *SteeringStatus `protobuf:"bytes,80,opt,name=steering,proto3" json:"steering,omitempty"`
+	// Set by a gateway while it cannot write its audit log, and so rejects operator actions: the cause.
+	AuditFailure  string `protobuf:"bytes,190,opt,name=audit_failure,json=auditFailure,proto3" json:"audit_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1607,13 @@ func (x *NodeStatus) GetSteering() *SteeringStatus {
 		return x.Steering
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetAuditFailure() string {
+	if x != nil {
+		return x.AuditFailure
+	}
+	return ""
 }
 
 // SteeringStatus is what a gateway knows about its own speed.
@@ -2302,7 +2311,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x13compressed_response\x18\xab\x01 \x01(\fR\x12compressedResponse\x12\x17\n" +
 	"\x06ticket\x18\x82\x01 \x01(\x06R\x06ticket\x12&\n" +
 	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\x12'\n" +
-	"\x0fmax_clock_drift\x18\xbe\x01 \x01(\x01R\rmaxClockDrift\"\xcb\b\n" +
+	"\x0fmax_clock_drift\x18\xbe\x01 \x01(\x01R\rmaxClockDrift\"\xf1\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2331,7 +2340,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\ridentity_name\x18\x8e\x01 \x01(\tR\fidentityName\x12!\n" +
 	"\fbusy_percent\x18n \x01(\rR\vbusyPercent\x12-\n" +
 	"\x12dominant_namespace\x18o \x01(\tR\x11dominantNamespace\x127\n" +
-	"\bsteering\x18P \x01(\v2\x1b.meridian.v1.SteeringStatusR\bsteering\x1a;\n" +
+	"\bsteering\x18P \x01(\v2\x1b.meridian.v1.SteeringStatusR\bsteering\x12$\n" +
+	"\raudit_failure\x18\xbe\x01 \x01(\tR\fauditFailure\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +

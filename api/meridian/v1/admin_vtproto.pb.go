@@ -535,6 +535,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.BusyPercent = m.BusyPercent
 	r.DominantNamespace = m.DominantNamespace
 	r.Steering = m.Steering.CloneVT()
+	r.AuditFailure = m.AuditFailure
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*LeaseStatus, len(rhs))
 		for k, v := range rhs {
@@ -1790,6 +1791,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		}
 	}
 	if this.TokensAheadOfClock != that.TokensAheadOfClock {
+		return false
+	}
+	if this.AuditFailure != that.AuditFailure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3436,6 +3440,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AuditFailure) > 0 {
+		i -= len(m.AuditFailure)
+		copy(dAtA[i:], m.AuditFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AuditFailure)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.TokensAheadOfClock {
 		i--
 		if m.TokensAheadOfClock {
@@ -4867,6 +4880,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.TokensAheadOfClock {
 		n += 3
+	}
+	l = len(m.AuditFailure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8558,6 +8575,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TokensAheadOfClock = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuditFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13616,6 +13665,42 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TokensAheadOfClock = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AuditFailure = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

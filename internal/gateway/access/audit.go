@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -79,6 +78,9 @@ type AuditLog struct {
 	droppedCount      int
 	denialCount       int
 	denialWindowStart time.Time
+	// lastErr is the result of the write or check that ended at checkedAt.
+	lastErr   error
+	checkedAt time.Time
 }
 
 // OpenAuditLog creates the audit log in directory if it does not exist.
@@ -96,6 +98,7 @@ func OpenAuditLog(directory string, logger *slog.Logger) (*AuditLog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the audit log in data_directory %q: %w", directory, err)
 	}
+	log.recordResult(checkFreeSpace(log.path))
 	go log.writeQueuedLines()
 	return log, nil
 }
@@ -163,7 +166,7 @@ func (l *AuditLog) admitDenial(now time.Time) bool {
 func (l *AuditLog) writeQueuedLines() {
 	defer close(l.done)
 	failedCount := 0
-	for first := range l.queue {
+	for first, isOpen := l.waitForLine(); isOpen; first, isOpen = l.waitForLine() {
 		lines := []auditLine{first}
 		for range len(l.queue) {
 			lines = append(lines, <-l.queue)
@@ -171,7 +174,7 @@ func (l *AuditLog) writeQueuedLines() {
 		lines[0].DroppedCount += failedCount
 		failedCount = 0
 		err := l.appendLines(lines)
-		if err != nil {
+		if l.recordResult(err); err != nil {
 			l.logger.Error("cannot write the audit log", "record_count", len(lines), "error", err)
 		}
 		for _, line := range lines {
@@ -191,7 +194,7 @@ func (l *AuditLog) appendLines(lines []auditLine) error {
 		return err
 	}
 	defer file.Close()
-	if err := checkFreeSpace(file); err != nil && len(lines) > 0 {
+	if err := checkFreeSpace(l.path); err != nil && len(lines) > 0 {
 		return err
 	}
 	if err := prepareAppend(file); err != nil {
@@ -227,16 +230,6 @@ func prepareAppend(file *os.File) error {
 	var last [1]byte
 	if _, err = file.ReadAt(last[:], info.Size()-1); err == nil && last[0] != '\n' {
 		_, err = file.WriteString("\n")
-	}
-	return err
-}
-
-// checkFreeSpace keeps file from filling its volume, which would stop the node's replicas. A volume may report no size.
-func checkFreeSpace(file *os.File) error {
-	var volume syscall.Statfs_t
-	info, err := file.Stat()
-	if err == nil && syscall.Statfs(file.Name(), &volume) == nil && volume.Blocks > 0 && uint64(info.Size()) > volume.Bavail*uint64(volume.Bsize) {
-		return fmt.Errorf("the size of %s (%d bytes) exceeds the free space of its volume; move it to another volume", file.Name(), info.Size())
 	}
 	return err
 }

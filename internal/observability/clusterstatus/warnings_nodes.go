@@ -95,6 +95,10 @@ func (b *builder) reportUnresponsiveNode(node, region, action string) {
 func (b *builder) checkGateways() {
 	for _, node := range b.gateway.GetTopology() {
 		status := b.getGatewayStatus(node.Node)
+		if cause := status.GetAuditFailure(); cause != "" {
+			b.addWarning(SeverityWarning, "audit_log_failing", node.Node,
+				fmt.Sprintf("gateway %s cannot write its audit log, and rejects operator actions: %s", node.Node, cause), "check its data volume, and use another gateway meanwhile")
+		}
 		if cause := status.GetSteering().GetDegradation(); cause != "" {
 			b.addWarning(SeverityWarning, "gateway_degraded", node.Node,
 				fmt.Sprintf("gateway %s sends its clients to the other gateways: %s", node.Node, cause), "check its machine's load and network")

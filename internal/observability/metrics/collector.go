@@ -57,6 +57,7 @@ func (o output) addSample(sample *Sample) {
 		if status.Role == meridianv1.Role_ROLE_GATEWAY {
 			o.addRoutes(status)
 			o.addSteering(status.Steering)
+			o.addFlag("audit_log_failing", "Whether the gateway rejects operator actions because it cannot write its audit log.", nil, status.AuditFailure != "")
 			o.addLatencies(sample.Latencies, status.Region)
 		}
 	}

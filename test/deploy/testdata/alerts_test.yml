@@ -81,6 +81,7 @@ tests:
       - {series: 'meridian_lease_duration_seconds{group="a"}', values: 15x60}
       - {series: 'meridian_takeovers_total', values: 0+0x50 1x10}
       - {series: 'meridian_route_reachable{group="b"}', values: 0+0x60}
+      - {series: 'meridian_audit_log_failing', values: 1x60}
       - {series: 'meridian_gateway_degraded', values: 1x60}
       - {series: 'meridian_route_relayed{to_region="c"}', values: 1x60}
       - {series: 'meridian_election_set_leaderless_elections{set="books"}', values: 2x60}
@@ -109,6 +110,7 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing", severity="warning"})
         eval_time: 10m
         exp_samples:
+          - {labels: '{alertname="MeridianAuditLogFailing"}', value: 1}
           - {labels: '{alertname="MeridianCertificateExpiring"}', value: 1}
           - {labels: '{alertname="MeridianDiskRolledBack"}', value: 1}
           - {labels: '{alertname="MeridianDuplicateNodeName"}', value: 1}

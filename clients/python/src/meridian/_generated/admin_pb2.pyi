@@ -208,7 +208,7 @@ class AdminResponse(_message.Message):
     def __init__(self, directory: _Optional[_Union[_directory_pb2.Directory, _Mapping]] = ..., node_status: _Optional[_Union[NodeStatus, _Mapping]] = ..., cluster: _Optional[str] = ..., compressed_response: _Optional[bytes] = ..., ticket: _Optional[int] = ..., ticket_expired: bool = ..., max_clock_drift: _Optional[float] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "unlisted_nodes", "topology_hash", "identity_name", "busy_percent", "dominant_namespace", "steering")
+    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "unlisted_nodes", "topology_hash", "identity_name", "busy_percent", "dominant_namespace", "steering", "audit_failure")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -239,6 +239,7 @@ class NodeStatus(_message.Message):
     BUSY_PERCENT_FIELD_NUMBER: _ClassVar[int]
     DOMINANT_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     STEERING_FIELD_NUMBER: _ClassVar[int]
+    AUDIT_FAILURE_FIELD_NUMBER: _ClassVar[int]
     node: str
     region: str
     role: Role
@@ -262,7 +263,8 @@ class NodeStatus(_message.Message):
     busy_percent: int
     dominant_namespace: str
     steering: SteeringStatus
-    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., tokens_ahead_of_clock: bool = ..., unfenced_nodes: _Optional[_Iterable[str]] = ..., unlisted_nodes: _Optional[_Iterable[str]] = ..., topology_hash: _Optional[int] = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ...) -> None: ...
+    audit_failure: str
+    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., tokens_ahead_of_clock: bool = ..., unfenced_nodes: _Optional[_Iterable[str]] = ..., unlisted_nodes: _Optional[_Iterable[str]] = ..., topology_hash: _Optional[int] = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ..., audit_failure: _Optional[str] = ...) -> None: ...
 
 class SteeringStatus(_message.Message):
     __slots__ = ("degradation", "round_trip_us", "load")

@@ -1,0 +1,63 @@
+package access
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+)
+
+const (
+	auditCheckInterval = time.Second
+	// The audit log leaves a quarter of its volume free, up to maxReservedSpace, wherever its rotated files are.
+	maxReservedSpace = 2 << 30
+	// A new file may still reach minAuditSize, so that operators can act on a node whose volume is nearly full.
+	minAuditSize = 1 << 20
+)
+
+// GetFailure returns the reason why SyncRecord would fail, or nil. It does not access the disk.
+func (l *AuditLog) GetFailure() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.checkedAt) > auditCheckInterval+AuditTimeout {
+		return fmt.Errorf("an access to %s has taken more than %s", l.path, AuditTimeout)
+	}
+	return l.lastErr
+}
+
+func (l *AuditLog) recordResult(err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastErr, l.checkedAt = err, time.Now()
+}
+
+// waitForLine keeps the result of GetFailure current while the queue is empty.
+func (l *AuditLog) waitForLine() (line auditLine, isOpen bool) {
+	for {
+		select {
+		case line, isOpen = <-l.queue:
+			return line, isOpen
+		case <-time.After(auditCheckInterval):
+		}
+		err := checkFreeSpace(l.path)
+		if err == nil && l.GetFailure() != nil {
+			err = l.appendLines(nil)
+		}
+		l.recordResult(err)
+	}
+}
+
+// checkFreeSpace keeps the file at path from filling its volume, which would stop the node's replicas. A volume may report no size.
+func checkFreeSpace(path string) error {
+	var volume syscall.Statfs_t
+	if info, err := os.Stat(path); err == nil && syscall.Statfs(path, &volume) == nil && volume.Blocks > 0 {
+		if limit := getAuditSizeLimit(volume.Blocks*uint64(volume.Bsize), volume.Bavail*uint64(volume.Bsize)); limit == 0 || uint64(info.Size()) > limit {
+			return fmt.Errorf("the size of %s (%d bytes) exceeds the free space that it may use (%d bytes); move it and its rotated files to another volume", path, info.Size(), limit)
+		}
+	}
+	return nil
+}
+
+func getAuditSizeLimit(volumeSize, freeSize uint64) uint64 {
+	return max(freeSize-min(freeSize, volumeSize/4, maxReservedSpace), min(freeSize/4, minAuditSize))
+}
