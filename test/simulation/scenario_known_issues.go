@@ -19,6 +19,7 @@ var (
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
 		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, UpgradeOfOneNodeWithALock,
 		LongStopDuringSplit, RebootedPeersWithVoters,
+		RebootBesideDeadReplica, PowerFailureWithoutIDs, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,
 	}
 )

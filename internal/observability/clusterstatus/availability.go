@@ -46,11 +46,12 @@ func (a availability) canAcknowledge(id quorum.AcceptorID) bool {
 }
 
 // canConfirmExpiry counts an attestation as a confirmation, as the global leader does.
-func (a availability) canConfirmExpiry(id quorum.AcceptorID) bool {
+func (a availability) canConfirmExpiry(lease *meridianv1.Lease, id quorum.AcceptorID) bool {
 	if id.Group == globalLog {
 		return a.canAcknowledge(id) && !slices.Contains(a.nodesToAttest, id.Node) || directory.FindVoter(a.directory, id.Node).GetDestroyed()
 	}
-	return a.canAcknowledge(id) || directory.FindGroup(a.directory, id.Group).GetDestroyed()
+	group := directory.FindGroup(a.directory, id.Group)
+	return a.canAcknowledge(id) && !quorum.NamesPredecessor(group, lease.Terms, lease.PreviousTerms) || group.GetDestroyed()
 }
 
 // canServe reports whether group can commit, and renew its lease for policy.
@@ -81,7 +82,7 @@ func (a availability) findBlocker(namespace *meridianv1.Namespace) Blocker {
 		return BlockerNoCandidate
 	case len(directory.ListAwaitedGroups(a.directory.Recovery)) > 0:
 		return BlockerGlobalRecovery
-	case lease != nil && !quorum.IntersectsBothTerms(lease, a.canConfirmExpiry):
+	case lease != nil && !quorum.IntersectsBothTerms(lease, func(id quorum.AcceptorID) bool { return a.canConfirmExpiry(lease, id) }):
 		return BlockerNoConfirmation
 	}
 	return ""

@@ -64,6 +64,15 @@ func TestTakeoverNamesItsBlocker(t *testing.T) {
 	}
 }
 
+func TestRebuiltGroupConfirmsNoExpiryForItsPredecessor(t *testing.T) {
+	cluster := newFakeCluster()
+	cluster.directory.Groups[2].StartIndex = 9
+	report := cluster.buildReport(t)
+	require.Equal(t, HealthDegraded, report.Health)
+	require.Contains(t, report.Warnings[0].Message, "group c was rebuilt")
+	require.Equal(t, &Takeover{Blocker: BlockerNoConfirmation, MissingRegions: []string{"b", "c"}}, cluster.buildReport(t, "b").Namespaces[1].Takeover)
+}
+
 func TestTakeoverCountsDownToTheLastNeededPromise(t *testing.T) {
 	cluster := newFakeCluster()
 	// Two of the three replicas of region d must confirm.

@@ -74,7 +74,7 @@ func (b *builder) predictTakeover(namespace *meridianv1.Namespace) *Takeover {
 
 func (b *builder) listUnconfirmingRegions(lease *meridianv1.Lease) (regions []string) {
 	for _, set := range slices.Concat(quorum.ListSets(lease.Terms), quorum.ListSets(lease.PreviousTerms)) {
-		if len(set) == 0 || set.IntersectsEveryMajority(b.current.canConfirmExpiry) {
+		if len(set) == 0 || set.IntersectsEveryMajority(func(id quorum.AcceptorID) bool { return b.current.canConfirmExpiry(lease, id) }) {
 			continue
 		}
 		if group := directory.FindGroup(b.directory, set[0].Group); group != nil {
@@ -98,7 +98,7 @@ func (b *builder) getTimeToExpiry(id directory.LeaseID) (remainingMs uint32) {
 	slices.Sort(deadlines)
 	for _, deadline := range deadlines {
 		if quorum.IntersectsBothTerms(lease, func(acceptor quorum.AcceptorID) bool {
-			return b.current.canConfirmExpiry(acceptor) && remainders[acceptor] <= deadline
+			return b.current.canConfirmExpiry(lease, acceptor) && remainders[acceptor] <= deadline
 		}) {
 			return b.ageCountdown(deadline)
 		}

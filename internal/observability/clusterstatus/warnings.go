@@ -45,6 +45,7 @@ func (b *builder) addWarnings() {
 	b.checkConfigurations()
 	b.checkRecordedRegions()
 	b.checkRemovedAcceptors()
+	b.checkRebuiltGroups()
 	b.checkLinks()
 	for _, namespace := range b.report.Namespaces {
 		b.checkNamespace(namespace)

@@ -55,6 +55,19 @@ func (b *builder) checkRemovedAcceptors() {
 	}
 }
 
+// checkRebuiltGroups finds groups that cannot confirm the expiry of a lease, because its terms name their predecessors.
+func (b *builder) checkRebuiltGroups() {
+	for _, namespace := range b.listDistinctNamespaces() {
+		lease := directory.FindLease(directory.FindGroup(b.directory, namespace.Group), namespace.Policy)
+		for _, group := range b.directory.Groups {
+			if !group.Destroyed && quorum.NamesPredecessor(group, lease.GetTerms(), lease.GetPreviousTerms()) {
+				b.addWarning(SeverityWarning, "removal_incomplete", group.Name, fmt.Sprintf("group %s was rebuilt, but the leases still count its former replicas as failed acceptors", group.Name),
+					"stop no other region; if all of them run, this ends within about two delegation durations")
+			}
+		}
+	}
+}
+
 func (b *builder) getGlobalLeaderStatus() *meridianv1.NodeStatus {
 	return b.statuses[nodeRole{node: b.report.Global.Leader, role: meridianv1.Role_ROLE_VOTER}]
 }

@@ -1,0 +1,23 @@
+package knownissues
+
+import (
+	"testing"
+
+	"github.com/cinderholt/meridian/test/simulation"
+)
+
+func TestGroupServesAfterARebootWithOneReplicaDown(t *testing.T) {
+	expectSimulatedFailure(t, simulation.RebootBesideDeadReplica)
+}
+
+func TestClusterWithoutHardwareIDsServesAfterAPowerFailure(t *testing.T) {
+	expectSimulatedFailure(t, simulation.PowerFailureWithoutIDs)
+}
+
+func TestEmptiedWitnessBlocksNoTakeover(t *testing.T) {
+	expectSimulatedFailure(t, simulation.TakeoverAfterWitnessErasure)
+}
+
+func TestRebuiltGroupBlocksNoTakeover(t *testing.T) {
+	expectSimulatedFailure(t, simulation.TakeoverAfterGroupRebuild)
+}
