@@ -4,3 +4,13 @@ An independent model-run test of certificate files saved a chain with a byte ord
 took the intermediate for the leaf, and every identity of that issuer was rejected.
 
 Go's readers now remove byte order marks, and reject a file with a skipped certificate. `TestNoCertificateOfAChainIsSkipped` and `TestCredentialsMayHaveByteOrderMarks` show it.
+
+## The other clients, and revocation lists
+
+A search for the same mistake found more of it:
+
+- The Python and TypeScript clients skipped an authority whose first line was damaged, and replaced their working credentials with the rest. All clients now reject such a file.
+- The Java client could not use certificates with byte order marks. It now removes them.
+- In a concatenation of revocation lists, Go and Python took a line with a byte order mark for invalid, so a running client accepted that certificate. They now remove every mark.
+
+The conformance scenarios `ByteOrderMarksAreIgnored` and `DamagedAuthorityKeepsCredentials` show these.

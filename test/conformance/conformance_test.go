@@ -28,6 +28,8 @@ var scenarios = map[string]func(*fixture){
 	"RevocationOutlastsItsFile":        checkRevocationOutlastsItsFile,
 	"RevokedGatewayEndsWaits":          checkRevokedGatewayEndsWaits,
 	"PartialRotationKeepsCredentials":  checkPartialRotationKeepsCredentials,
+	"ByteOrderMarksAreIgnored":         checkByteOrderMarksAreIgnored,
+	"DamagedAuthorityKeepsCredentials": checkDamagedAuthorityKeepsCredentials,
 	"RejectedAgentEndsWaits":           checkRejectedAgentEndsWaits,
 	"AgentReleasesOnExit":              checkAgentReleasesOnExit,
 	"RejectedCertificateEndsConnect":   checkRejectedCertificateEndsConnect,

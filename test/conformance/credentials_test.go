@@ -73,3 +73,48 @@ func checkPartialRotationKeepsCredentials(f *fixture) {
 		require.NoError(f.t, os.WriteFile(path, original, 0o600))
 	}
 }
+
+// A concatenation of files can have a byte order mark before any block or line.
+func checkByteOrderMarksAreIgnored(f *fixture) {
+	const mark = "\uFEFF"
+	directory, settings := f.connectWithCopiedFiles()
+	f.prependToFile(settings.CAFile, f.createOtherAuthority()+mark)
+	for _, path := range []string{settings.CAFile, settings.CertFile, settings.KeyFile} {
+		f.prependToFile(path, mark)
+	}
+	f.driver = startDriver(f.t, f.driverArguments, settings.FormatEnvironment())
+	f.completeRoundTrip()
+
+	serial, err := pki.ReadSerial(directory, region+"-1")
+	require.NoError(f.t, err)
+	require.NoError(f.t, os.WriteFile(pki.GetRevocationPath(directory), []byte(mark+"01\r\n"+mark+serial+"\r\n"), 0o600))
+	f.dropConnections()
+	f.sendQuery(command.Get, f.path).requireError("UNAVAILABLE")
+}
+
+// A PEM decoder skips a block whose first line is damaged, after which only the other authority would be trusted.
+func checkDamagedAuthorityKeepsCredentials(f *fixture) {
+	_, settings := f.connectWithCopiedFiles()
+	authority, other := f.readFile(settings.CAFile), f.createOtherAuthority()
+	for _, damaged := range []string{" " + authority, authority[1:], authority[:40] + "?" + authority[41:]} {
+		require.NoError(f.t, os.WriteFile(settings.CAFile, []byte(other+damaged+"\n"+other), 0o600))
+		f.dropConnections()
+		f.completeRoundTrip()
+	}
+}
+
+func (f *fixture) createOtherAuthority() (certificate string) {
+	directory := f.t.TempDir()
+	issueCertificate(f.t, directory, "other", true, nil)
+	return f.readFile(pki.GetCertificatePath(directory, "other"))
+}
+
+func (f *fixture) readFile(path string) string {
+	content, err := os.ReadFile(path)
+	require.NoError(f.t, err)
+	return string(content)
+}
+
+func (f *fixture) prependToFile(path, prefix string) {
+	require.NoError(f.t, os.WriteFile(path, []byte(prefix+f.readFile(path)), 0o600))
+}

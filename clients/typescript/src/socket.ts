@@ -8,6 +8,7 @@ import { findRevokedSerial, readRevocations } from "./revocations.js";
 
 const NODE_ORGANIZATIONAL_UNIT = "meridian-node";
 const SERVER_AUTHENTICATION_OID = "1.3.6.1.5.5.7.3.1";
+const CERTIFICATE_BLOCK = /^-----BEGIN CERTIFICATE-----\s[\sA-Za-z0-9+/=]+-----END/gm;
 
 /** Returns the stream to use on a TCP socket to host. */
 export type SocketWrapper = (socket: Socket, host: string) => Socket;
@@ -42,10 +43,11 @@ export function loadSocketWrapper(files: TlsFiles | undefined): SocketWrapper {
   return (socket, host) => tls.connect({ socket, host, secureContext, checkServerIdentity, rejectUnauthorized: true });
 }
 
-/** Rejects an empty or truncated file, which Node would accept. */
+/** Rejects an empty, truncated or damaged file, which Node would accept. */
 function readCertificates(file: string): string {
-  const text = readFileSync(file, "utf8");
-  if (text.lastIndexOf("-----END") <= text.lastIndexOf("-----BEGIN"))
+  const text = readFileSync(file, "utf8").replaceAll("\uFEFF", "");
+  const hasDamagedBlock = text.replace(CERTIFICATE_BLOCK, "").includes("\n-----END CERTIFICATE-----");
+  if (hasDamagedBlock || text.lastIndexOf("-----END") <= text.lastIndexOf("-----BEGIN"))
     throw new Error(`${file} must contain complete PEM certificates`);
   return text;
 }

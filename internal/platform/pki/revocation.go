@@ -72,7 +72,7 @@ func readRevocationFile(path string) (string, error) {
 // parseRevocations returns the valid lines of text, and an error for the first invalid one.
 func parseRevocations(path, text string) (serials map[string]bool, firstErr error) {
 	serials = map[string]bool{}
-	for index, line := range strings.Split(strings.TrimPrefix(text, "\uFEFF"), "\n") {
+	for index, line := range strings.Split(strings.ReplaceAll(text, "\uFEFF", ""), "\n") {
 		field, comment, _ := strings.Cut(line, "#")
 		if field = strings.TrimSpace(field); field == "" {
 			continue

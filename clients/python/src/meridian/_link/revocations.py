@@ -17,7 +17,7 @@ def read_revocations(path: Path, revocations: set[Revocation]) -> None:
     It adds every valid line to revocations, even if it raises OSError for another.
     """
     try:
-        lines = path.read_text(encoding="utf-8-sig", errors="replace").splitlines()
+        lines = path.read_text(encoding="utf-8", errors="replace").replace("\ufeff", "").splitlines()
     except FileNotFoundError:
         return
     invalid_line_numbers = []

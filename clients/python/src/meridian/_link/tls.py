@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import ssl
 from collections import defaultdict
 from functools import partial
@@ -16,6 +17,8 @@ NODE_ORGANIZATIONAL_UNIT = "meridian-node"
 MAX_RECORD_SIZE = 1 << 14
 RELOAD_TIMEOUT = 1.0
 """Bounds the wait for files whose previous content can be used instead."""
+CERTIFICATE_START = re.compile(r"(?:^|\A\ufeff|-\n\ufeff)-----BEGIN CERTIFICATE-----\s", re.MULTILINE)
+"""OpenSSL accepts a byte order mark only at the start of a file, or directly after another block."""
 
 _revoked_serials_by_path: defaultdict[Path, set[Revocation]] = defaultdict(set)
 """Every serial number that each revocation list has had since the process started."""
@@ -32,6 +35,8 @@ class Credentials:
         self.context.minimum_version = ssl.TLSVersion.TLSv1_3
         self.context.check_hostname = False  # check_certificate replaces that check.
         try:
+            _check_certificate_blocks(Path(files.ca_file))
+            _check_certificate_blocks(Path(files.cert_file))
             self.context.load_verify_locations(files.ca_file)
             self.context.load_cert_chain(files.cert_file, files.key_file, password="")
         except OSError as error:
@@ -44,6 +49,13 @@ class Credentials:
         if not any(("organizationalUnitName", NODE_ORGANIZATIONAL_UNIT) in name for name in certificate["subject"]):
             raise ssl.SSLCertVerificationError(1, f"certificate {serial} is not a node certificate")
         check_chain(connection, self._revoked_serials)
+
+
+def _check_certificate_blocks(path: Path) -> None:
+    """Rejects a certificate whose first line is damaged, which OpenSSL would skip."""
+    text = path.read_text(encoding="utf-8", errors="replace")
+    if len(CERTIFICATE_START.findall(text)) < text.count("\n-----END CERTIFICATE-----"):
+        raise OSError(f"{path} must contain complete PEM certificates")
 
 
 class CredentialsLoader:

@@ -2,6 +2,7 @@ package io.github.cinderholt.meridian.internal.link;
 
 import io.github.cinderholt.meridian.ClientConfig;
 import io.github.cinderholt.meridian.internal.core.Digests;
+import java.io.ByteArrayInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -189,12 +190,21 @@ final class Credentials {
   private static Certificate[] readCertificates(Path file)
       throws IOException, CertificateException {
     try (InputStream input = new FileInputStream(file.toFile())) {
+      byte[] content = input.readAllBytes();
+      String text = new String(content, StandardCharsets.UTF_8).replaceAll("\\x{FEFF}", "");
+      int blockCount = text.split("\n-----END CERTIFICATE-----", -1).length - 1;
+      if (blockCount > 0) { // Otherwise the file may be in DER.
+        content = text.getBytes(StandardCharsets.UTF_8);
+      }
       Certificate[] certificates =
           CertificateFactory.getInstance("X.509")
-              .generateCertificates(input)
+              .generateCertificates(new ByteArrayInputStream(content))
               .toArray(Certificate[]::new);
       if (certificates.length == 0) {
         throw new IOException(file + " has no certificate");
+      }
+      if (certificates.length < blockCount) { // The factory skips a damaged first line.
+        throw new IOException(file + " must contain complete PEM certificates");
       }
       return certificates;
     }
