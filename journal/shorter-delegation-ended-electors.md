@@ -7,8 +7,8 @@ In all four clients, a session whose TTL the cluster has accepted before now res
 Its next namespace session tries the full TTL again. The clients recognize the rejection by its message, which every release has, so no logged rule changes.
 
 Accepting any TTL at the server was rejected, because a wrong TTL would no longer be reported. So a session that has never sent an acquisition is still rejected.
-That ends an idle elector when it is first needed (`TestIdleElectorCampaignsAfterTheDurationFallsBelowItsTTL`, an expected failure). A poll carries no TTL, so
-the client cannot tell a lowered duration from a wrong TTL without a protocol change.
+A second independent test showed that this ended a spare elector when it was first needed. So an elector that has had an assignment without campaigns reduces its TTL too.
+The cost: a poll carries no TTL, so a spare whose TTL was always too long no longer reports that. An instance that campaigns at once still does.
 
-Tests: `TestElectorCampaignsAgainAfterTheDurationFallsBelowItsTTL`, the conformance scenario `ShorterDurationReducesTTL`, which gives
+Tests: `TestIdleElectorCampaignsAfterTheDurationFallsBelowItsTTL`, `TestElectorCampaignsAgainAfterTheDurationFallsBelowItsTTL`, the conformance scenario `ShorterDurationReducesTTL`, which gives
 every client the real server's message, and `test/conformance/vectors/reduced_duration.yaml`.

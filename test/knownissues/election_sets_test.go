@@ -2,7 +2,6 @@ package knownissues
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -39,46 +38,6 @@ func (c *testCluster) startElector(connection *client.Client, label string) <-ch
 func (c *testCluster) waitForTerm(tokens <-chan int64) int64 {
 	require.True(c.t, isMetWithin(stepTimeout, func() bool { return len(tokens) > 0 }))
 	return <-tokens
-}
-
-func TestIdleElectorCampaignsAfterTheDurationFallsBelowItsTTL(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	connection, outcomes := c.newClient(), make(chan error, 2)
-	othersContext, stopOthers := context.WithCancel(c.ctx)
-	defer stopOthers()
-	config := client.ElectorConfig{Set: setPath, Elections: []string{"book"}, Lead: func(ctx context.Context, _ string, _ *client.Leadership) { <-ctx.Done() }}
-	for _, config.Label = range []string{"first", "second"} {
-		_, err := connection.StartElector(othersContext, config)
-		require.NoError(t, err)
-	}
-	require.True(t, isMetWithin(stepTimeout, func() bool {
-		state, err := connection.Get(c.ctx, electionPath)
-		return err == nil && state.WaiterCount == 1
-	}))
-	config.Label, config.Lead = "idle", func(context.Context, string, *client.Leadership) {
-		outcomes <- nil
-		<-c.ctx.Done()
-	}
-	go func() { outcomes <- connection.RunElector(c.ctx, config) }()
-	require.True(t, isMetWithin(stepTimeout, func() bool {
-		status, err := connection.GetElectionSet(c.ctx, setPath)
-		return err == nil && len(status.Members) == 3
-	}))
-
-	c.runCommand("delegation", "set-duration", "8s")
-	require.True(t, isMetWithin(stepTimeout, func() bool {
-		session, err := connection.NewSession()
-		require.NoError(t, err)
-		_, err = session.TryAcquire(c.ctx, "us-east/probe")
-		return errors.Is(err, client.ErrInvalidArgument)
-	}))
-	stopOthers()
-	err := <-outcomes
-	if err != nil {
-		require.ErrorContains(t, err, "exceeds the delegation duration")
-	}
-	expectFailure(t, err == nil, "the idle elector leads; it returned: %v", err)
 }
 
 func TestRevocationEndsATermOnTimeDespiteMoves(t *testing.T) {

@@ -4,6 +4,7 @@ import type { Channel } from "./channel.js";
 import { readClock } from "./clock.js";
 import { createResponseError, type MeridianError } from "./errors.js";
 import type { ElectionAssignment, ElectionSetPoll } from "./generated/api/meridian/v1/election_pb.js";
+import { isForeignSession } from "./namespace-session.js";
 import type { LockNames } from "./validate.js";
 import { Event, Operation, type RequestFields, type Response, Status } from "./wire.js";
 
@@ -150,6 +151,8 @@ export class ElectorPoll {
     this.#omitsDeclined = status === Status.INVALID_ARGUMENT && Boolean(this.#sent?.declinedIndexes.length);
     if (this.#omitsDeclined) {
       this.#scheduleNext(0);
+    } else if (isForeignSession(response)) {
+      this.#scheduleNext(REJECTED_POLL_DELAY_MS); // The namespace session ends at its next renewal.
     } else if (status === Status.FAILED_PRECONDITION && this.#hasJoined) {
       // The planner is at a limit. The elector's grants do not depend on it, so they continue.
       this.#settleDeclarations(createResponseError(response));

@@ -87,6 +87,7 @@ export class Elector {
         for (const [election, campaign] of this.#campaigns) if (!listed.has(election)) campaign.stop();
       },
       handleAnswer: (assignment, hasSentLeaving) => {
+        if (assignment?.campaignIndexes.length === 0) Session.allowTtlReduction(this.session);
         if (hasSentLeaving && this.#countTerms() === 0) this.#stop();
         else if (assignment) this.#applyAssignment(assignment);
       },

@@ -16,6 +16,11 @@ const MIN_RENEWAL_INTERVAL_MS = 50;
 const RENEWAL_PHASE = Math.random();
 const STATUSES_WITH_VALIDITY = [Status.OK, Status.QUEUED, Status.LOCKED, Status.NOT_HELD];
 
+/** Returns whether the connection's identity has changed since the namespace session was opened. */
+export function isForeignSession({ status, message }: Response): boolean {
+  return status === Status.PERMISSION_DENIED && message.includes("was opened by another identity");
+}
+
 /** A grant or an unfinished command. */
 export interface Dependent {
   handleNamespaceSessionEnd(cause: MeridianError): void;
@@ -188,7 +193,8 @@ export class NamespaceSession {
   }
 
   #applyResponse(response: Response, sentAt: number): void {
-    if (response.status === Status.SESSION_EXPIRED) this.#expire("the session has expired or was revoked");
+    if (response.status === Status.SESSION_EXPIRED || isForeignSession(response))
+      this.#expire("the session has expired or was revoked");
     const hasValidity = STATUSES_WITH_VALIDITY.includes(response.status);
     const isConfirmation = this.incarnation === 0n;
     if (isConfirmation) {

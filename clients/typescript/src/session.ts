@@ -31,8 +31,8 @@ export interface SessionOptions {
 export class Session {
   readonly #options: Required<SessionOptions>;
   readonly #sessionsByNamespace = new Map<string, NamespaceSession>();
-  /** Whether the cluster has accepted the session's TTL. */
-  #wasConfirmed = false;
+  /** Whether the cluster has accepted the session's TTL, or the session's elector has been a spare. */
+  #mayReduceTtl = false;
   #closeCause: MeridianError | undefined;
   #closure: Promise<unknown> | undefined;
 
@@ -48,6 +48,10 @@ export class Session {
   /** Returns 0 if session has no namespace session for namespace. */
   static getNamespaceSessionId(session: Session, namespace: string): bigint {
     return session.#sessionsByNamespace.get(namespace)?.id ?? 0n;
+  }
+
+  static allowTtlReduction(session: Session): void {
+    session.#mayReduceTtl = true;
   }
 
   /** Leaves session to expire. Its grants end, because any command of theirs would extend it. */
@@ -111,9 +115,9 @@ export class Session {
     });
   }
 
-  /** If the cluster once accepted the session's TTL, restarts the acquisitions with four fifths of this one. */
+  /** If mayReduceTtl, restarts the acquisitions with four fifths of the rejected TTL. */
   #reduceTtl(rejected: NamespaceSession): void {
-    if (!this.#wasConfirmed || rejected.options.ttlMs <= MIN_TTL_MS) return;
+    if (!this.#mayReduceTtl || rejected.options.ttlMs <= MIN_TTL_MS) return;
     const { ttlMs } = this.#options;
     this.#options.ttlMs = Math.max(Math.floor((rejected.options.ttlMs * 4) / 5), MIN_TTL_MS);
     rejected.end(new MeridianError("LOCK_LOST", "the session's TTL was rejected"));
@@ -131,7 +135,7 @@ export class Session {
     const namespaceSession: NamespaceSession = new NamespaceSession(channel, {
       ...this.#options,
       namespace,
-      onConfirmation: () => (this.#wasConfirmed = true),
+      onConfirmation: () => (this.#mayReduceTtl = true),
       onTtlRejection: () => this.#reduceTtl(namespaceSession),
       onRenewalDue: () => {
         if (!this.#closeCause) renewer.enqueueRenewal(namespaceSession);

@@ -130,6 +130,8 @@ func (p *electorPoll) handleResponse(response *meridianv1.Response) {
 	switch {
 	case p.omitsDeclined:
 		p.scheduleNext(0)
+	case isForeignSession(response): // The namespace session ends at its next renewal.
+		p.scheduleNext(rejectedPollDelay)
 	case err != nil && (!p.hasJoined || !errors.Is(err, ErrFailedPrecondition)):
 		p.finish(err)
 	case p.hasSentLeaving && e.workCount == 0:
@@ -163,6 +165,7 @@ func (p *electorPoll) applyReply(reply *meridianv1.ElectionSetReply) {
 	p.assignment = cmp.Or(reply.GetAssignment(), p.assignment)
 	p.scheduleNext(clock.FromMilliseconds(reply.GetPollAfterMs()))
 	if p.assignment != nil { // A new list has none until the planner's next pass, and its campaigns continue.
+		e.session.mayReduceTTL = e.session.mayReduceTTL || len(p.assignment.CampaignIndexes) == 0
 		e.applyAssignment(p.assignment)
 	}
 }

@@ -102,7 +102,7 @@ func (c *Core) addressRequest(request *meridianv1.Request, a *namespaceSession) 
 // It returns false if it has disposed of call, by a retry or by ending the namespace session.
 func (c *Core) updateNamespaceSession(call *call, response *meridianv1.Response) bool {
 	a := call.namespaceSession
-	isExpired := response.Status == meridianv1.Status_STATUS_SESSION_EXPIRED
+	isExpired := response.Status == meridianv1.Status_STATUS_SESSION_EXPIRED || isForeignSession(response)
 	switch {
 	case call.id <= a.lastUnconfirmedID && (isExpired || response.Incarnation != 0 && response.Incarnation < a.incarnation):
 		// The request named no incarnation, so the response may be about an earlier one.
@@ -120,7 +120,7 @@ func (c *Core) updateNamespaceSession(call *call, response *meridianv1.Response)
 	case response.Incarnation == 0:
 		c.endNamespaceSession(a, errIncarnationChanged)
 	default:
-		a.session.wasConfirmed = true
+		a.session.mayReduceTTL = true
 		// The provisional deadline ignored the delegation lease, so it is dropped.
 		a.incarnation, a.attach, a.deadline, a.lastUnconfirmedID = response.Incarnation, nil, 0, c.lastRequestID
 		c.extendDeadline(a, call.sentAt, response.ValidityMs)
@@ -129,10 +129,15 @@ func (c *Core) updateNamespaceSession(call *call, response *meridianv1.Response)
 	return !a.isEnded
 }
 
-// canReduceTTL reports that the delegation duration has fallen below a TTL that the cluster once accepted.
+// isForeignSession reports that the connection's identity has changed since the namespace session was opened.
+func isForeignSession(response *meridianv1.Response) bool {
+	return response.Status == meridianv1.Status_STATUS_PERMISSION_DENIED && strings.Contains(response.Message, "was opened by another identity")
+}
+
+// canReduceTTL reports that the delegation duration may have fallen below the TTL of a running session.
 func (a *namespaceSession) canReduceTTL(response *meridianv1.Response) bool {
 	return response.Status == meridianv1.Status_STATUS_INVALID_ARGUMENT && strings.Contains(response.Message, "exceeds the delegation duration") &&
-		a.session.wasConfirmed && !a.isConfirmed() && a.ttl > protocol.MinSessionTTL
+		a.session.mayReduceTTL && !a.isConfirmed() && a.ttl > protocol.MinSessionTTL
 }
 
 // reduceTTL restarts a's acquisitions on a namespace session with four fifths of its TTL.

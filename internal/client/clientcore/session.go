@@ -22,8 +22,9 @@ type Session struct {
 	// namespaceSessions is sorted by namespace. None has ended.
 	namespaceSessions []*namespaceSession
 	isClosed          bool
-	// wasConfirmed says that the cluster has accepted ttl. reducedTTL replaces ttl during reduceTTL.
-	wasConfirmed bool
+	// mayReduceTTL says that the cluster has accepted ttl, or that the session's elector has been a spare.
+	// reducedTTL replaces ttl during reduceTTL.
+	mayReduceTTL bool
 	reducedTTL   time.Duration
 }
 

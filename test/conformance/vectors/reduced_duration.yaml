@@ -33,3 +33,14 @@ vectors:
       - {respond: {status: STATUS_INVALID_ARGUMENT, message: another cause}}
       - *rejected
       - *canceled
+  - name: An elector that has been a spare restarts with a shorter TTL
+    steps:
+      - &start_elector {call: {operation: startElector, paths: ["${ns}/set", a], text: worker, durationMs: 3600000}, as: elector}
+      - &poll {request: {operation: OPERATION_POLL_ELECTION_SET}}
+      - {respond: {election_set: {assignment: {version: 1}, poll_after_ms: 1}}}
+      - {result: {}}
+      - *poll
+      - &assign {respond: {election_set: {assignment: {version: 2, campaign_indexes: [0]}, poll_after_ms: 600000}}}
+      - *full_ttl
+      - *reject
+      - {request: {operation: OPERATION_ACQUIRE, attach: {ttl_ms: 2880000}}}

@@ -21,6 +21,11 @@ TTL_REJECTION_TEXT = "exceeds the delegation duration"
 _STATUSES_WITH_VALIDITY = (wire.STATUS_OK, wire.STATUS_QUEUED, wire.STATUS_LOCKED, wire.STATUS_NOT_HELD)
 
 
+def is_foreign_session(response: wire.Response) -> bool:
+    """Returns whether the connection's identity has changed since the namespace session was opened."""
+    return response.status == wire.STATUS_PERMISSION_DENIED and "was opened by another identity" in response.message
+
+
 @dataclass(frozen=True)
 class SessionSettings:
     ttl_ms: int
@@ -44,7 +49,7 @@ class Waiter(Protocol):
 
 
 class NamespaceSessionOwner(Protocol):
-    def handle_confirmation(self) -> None: ...
+    def allow_ttl_reduction(self) -> None: ...
     def handle_ttl_rejection(self, namespace_session: "NamespaceSession") -> None: ...
     def handle_renewal_due(self, namespace_session: "NamespaceSession") -> None: ...
     def remove_namespace_session(self, namespace_session: "NamespaceSession") -> None: ...
@@ -161,7 +166,7 @@ class NamespaceSession:
 
     def apply_response(self, response: wire.Response, sent_at: float) -> None:
         """Applies the response to a session command."""
-        if response.status == wire.STATUS_SESSION_EXPIRED:
+        if response.status == wire.STATUS_SESSION_EXPIRED or is_foreign_session(response):
             self.end(LockLostError("the session has expired or was revoked"))
         has_validity = response.status in _STATUSES_WITH_VALIDITY
         is_confirmation = self.incarnation == 0
@@ -170,7 +175,7 @@ class NamespaceSession:
                 self._owner.handle_ttl_rejection(self)
             if not has_validity:
                 return
-            self._owner.handle_confirmation()
+            self._owner.allow_ttl_reduction()
             self.incarnation = response.incarnation
         if self._check_incarnation(response) and has_validity:
             self._extend_deadline(sent_at, response.validity_ms)

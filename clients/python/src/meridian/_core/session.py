@@ -52,7 +52,7 @@ class Session:
         self._client = client
         self._settings = SessionSettings(round(ttl * 1000), check_text("label", label, MAX_LABEL_SIZE), release_on_exit)
         self._namespace_sessions: dict[str, NamespaceSession] = {}
-        self._was_confirmed = False
+        self._may_reduce_ttl = False
         self._closure: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
@@ -98,15 +98,16 @@ class Session:
     def find_namespace_session(self, namespace: str) -> NamespaceSession | None:
         return self._namespace_sessions.get(namespace)
 
-    def handle_confirmation(self) -> None:
-        self._was_confirmed = True
+    def allow_ttl_reduction(self) -> None:
+        """Records that the cluster has accepted the TTL, or that the session's elector has been a spare."""
+        self._may_reduce_ttl = True
 
     def get_ttl(self) -> float:
         return self._settings.ttl_ms / 1000
 
     def handle_ttl_rejection(self, namespace_session: NamespaceSession) -> None:
-        """If the cluster once accepted the session's TTL, restarts the acquisitions with four fifths of this one."""
-        if self._was_confirmed and namespace_session.ttl > MIN_TTL:
+        """After allow_ttl_reduction, restarts the acquisitions with four fifths of the rejected TTL."""
+        if self._may_reduce_ttl and namespace_session.ttl > MIN_TTL:
             settings = self._settings
             self._settings = replace(settings, ttl_ms=round(max(namespace_session.ttl * 4 / 5, MIN_TTL) * 1000))
             namespace_session.end(LockLostError("the session's TTL was rejected"))

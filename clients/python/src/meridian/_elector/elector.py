@@ -103,6 +103,8 @@ class ElectorState:
         if has_sent_leaving and not any(campaign.grant for campaign in self._campaigns.values()):
             self.stop(None)
         elif assignment:
+            if not assignment.campaign_indexes:
+                self.session.allow_ttl_reduction()
             self._apply_assignment(assignment)
 
     def get_ttl(self) -> float:

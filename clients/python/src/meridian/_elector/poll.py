@@ -8,6 +8,7 @@ from typing import Protocol
 from meridian._clock import system_random
 from meridian._core.call import Call, settle_future
 from meridian._core.channel import Channel
+from meridian._core.namespace_session import is_foreign_session
 from meridian._generated import wire_pb2 as wire
 from meridian._generated.election_pb2 import ElectionAssignment, ElectionSetPoll
 from meridian._wire import LockNames, create_response_error
@@ -93,6 +94,9 @@ class Poll(Call):
         self._omits_declined = response.status == wire.STATUS_INVALID_ARGUMENT and bool(self._sent.declined_indexes)
         if self._omits_declined:
             self.transmit()
+            return
+        if is_foreign_session(response):  # The namespace session ends at its next renewal.
+            self._schedule_poll(REJECTED_POLL_DELAY)
             return
         if response.status == wire.STATUS_FAILED_PRECONDITION and self._has_joined:
             self._settle_changes(create_response_error(response))

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.stream.Stream;
 import meridian.v1.Wire.Request;
 import meridian.v1.Wire.Response;
+import meridian.v1.Wire.Status;
 
 /** The retry state of one operation. Only the response to its latest transmission is used. */
 public abstract class Call {
@@ -50,6 +51,12 @@ public abstract class Call {
             .orElse(Code.UNKNOWN);
     return new MeridianException(
         code, response.getMessage(), Duration.ofMillis(getRetryAfterMs(response)));
+  }
+
+  /** Returns whether the connection's identity has changed since the namespace session opened. */
+  protected static boolean isForeignSession(Response response) {
+    return response.getStatus() == Status.STATUS_PERMISSION_DENIED
+        && response.getMessage().contains("was opened by another identity");
   }
 
   private static long getRetryAfterMs(Response response) {

@@ -21,8 +21,8 @@ import meridian.v1.Wire.Request;
 public final class ClientSession implements Session {
   private static final long MIN_TTL_MS = 1000;
 
-  /** Whether the cluster has accepted the session's TTL. */
-  boolean wasConfirmed;
+  /** Whether the cluster has accepted the session's TTL, or its elector has been a spare. */
+  private boolean mayReduceTtl;
 
   private final ClientState client;
   private final Scheduler scheduler;
@@ -131,9 +131,13 @@ public final class ClientSession implements Session {
     return namespaceSessions.computeIfAbsent(namespace, this::createNamespaceSession);
   }
 
-  /** If {@code wasConfirmed}, restarts the acquisitions with four fifths of the rejected TTL. */
+  public void allowTtlReduction() {
+    mayReduceTtl = true;
+  }
+
+  /** If {@code mayReduceTtl}, restarts the acquisitions with four fifths of the rejected TTL. */
   void reduceTtl(NamespaceSession rejected) {
-    if (wasConfirmed && rejected.ttlMs > MIN_TTL_MS) {
+    if (mayReduceTtl && rejected.ttlMs > MIN_TTL_MS) {
       SessionOptions original = sessionOptions;
       sessionOptions =
           original.withTtl(Duration.ofMillis(Math.max(rejected.ttlMs * 4 / 5, MIN_TTL_MS)));

@@ -211,7 +211,7 @@ final class NamespaceSession {
 
   /** Applies the response to a session command. */
   void applyResponse(Response response, long sentAt) {
-    if (response.getStatus() == Status.STATUS_SESSION_EXPIRED) {
+    if (response.getStatus() == Status.STATUS_SESSION_EXPIRED || Call.isForeignSession(response)) {
       expire("the session has expired or was revoked");
     }
     boolean hasValidity = STATUSES_WITH_VALIDITY.contains(response.getStatus());
@@ -224,7 +224,7 @@ final class NamespaceSession {
       if (!hasValidity) {
         return;
       }
-      session.wasConfirmed = true;
+      session.allowTtlReduction();
       incarnation = response.getIncarnation();
       endsAt = 0; // The provisional deadline ignored the delegation lease.
     }

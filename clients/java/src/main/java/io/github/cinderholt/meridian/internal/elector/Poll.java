@@ -143,6 +143,10 @@ final class Poll extends Call implements Channel.Listener {
       transmit();
       return;
     }
+    if (isForeignSession(response)) {
+      schedulePoll(REJECTED_POLL_DELAY_MS); // The namespace session ends at its next renewal.
+      return;
+    }
     if (status == Status.STATUS_OK) {
       handleReply(response.getElectionSet());
     } else if (status == Status.STATUS_FAILED_PRECONDITION && hasJoined) {

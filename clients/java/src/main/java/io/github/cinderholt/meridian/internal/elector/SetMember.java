@@ -159,6 +159,9 @@ public final class SetMember implements Elector {
     if (hasSentLeaving && campaigns.values().stream().noneMatch(RunningCampaign::hasStartedWork)) {
       stop(null);
     } else if (assignment != null) {
+      if (assignment.getCampaignIndexesCount() == 0) {
+        session.allowTtlReduction();
+      }
       applyAssignment(assignment);
     }
   }
