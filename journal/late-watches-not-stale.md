@@ -12,6 +12,8 @@ The third case is not fixed for a caller that ignores the new field. Its message
 they were read: TCP acknowledges on receipt, and HTTP/2 libraries return flow control credit in large steps. Ending each stream after a few messages would
 bound the lag, but would break every caller that expects a watch to continue.
 No server can fix it: until the next read, a slow caller and a prompt one have sent the same bytes, so both get the same message, and the prompt one needs it without `stale`.
+Nor can a server take a message back at a cost in availability. In a trial with Go's HTTP/1.1 and HTTP/2 clients, a server aborted the stream, or reset the TCP connection,
+before the caller's read. In all four cases the caller read the message first, and the error afterwards.
 
 The second case also existed for gRPC and HTTP. At 128 kbit/s, states waited in the gateway's socket and arrived up to 40 s late. A connection with a watch now has `TCP_NOTSENT_LOWAT`,
 and the same run gave 4 s, half of it in the link's queue (`TestWatchSkipsStatesThatItsSocketCannotSend`). As a cost, a message that takes that link over 10 s ends its stream.

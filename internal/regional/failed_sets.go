@@ -3,14 +3,15 @@ package regional
 // Any group can become a namespace's owner by a move or a takeover, so a leader announces its failed election sets to all of them.
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
-	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
 
 const (
@@ -20,14 +21,18 @@ const (
 )
 
 type failedSetAnnouncer struct {
-	nextCheckAt, nextRepeatAt clock.Instant
-	sets                      []*peerpb.FailedElectionSet
+	nextCheckAt, nextRepeatAt, nextQueryAt clock.Instant
+	sets                                   []*peerpb.FailedElectionSet
 }
 
 func (r *Replica) announceFailedSets(now clock.Instant) {
 	announcer := &r.leadership.failedSets
 	if now < announcer.nextCheckAt {
 		return
+	}
+	if now >= announcer.nextQueryAt {
+		announcer.nextQueryAt = now.Add(failedSetRepeatInterval)
+		r.queryUnconfirmedSets(now)
 	}
 	sets, previous := r.state.ElectionSets().ExportFailedSets(now), announcer.sets
 	announcer.nextCheckAt, announcer.sets = now.Add(failedSetCheckInterval), sets
@@ -37,10 +42,66 @@ func (r *Replica) announceFailedSets(now clock.Instant) {
 		return
 	}
 	announcer.nextRepeatAt = now.Add(failedSetRepeatInterval)
-	body := &peerpb.Envelope_FailedSetAnnouncement{FailedSetAnnouncement: &peerpb.FailedSetAnnouncement{Sets: sets}}
+	r.broadcastFailedSets(sets)
+}
+
+func (r *Replica) broadcastFailedSets(sets []*peerpb.FailedElectionSet) {
 	for _, node := range r.environment.Config().Nodes {
-		if node.Group != "" {
-			r.environment.Send(&peerpb.Envelope{To: node.Name, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: actor.AllGroups, Lane: peerpb.Lane_LANE_BULK, Body: body})
+		if node.Group != "" && len(sets) > 0 {
+			r.sendFailedSets(node.Name, actor.AllGroups, &peerpb.FailedSetAnnouncement{Sets: sets})
+		}
+	}
+}
+
+func (r *Replica) sendFailedSets(node, group string, announcement *peerpb.FailedSetAnnouncement) {
+	r.environment.Send(&peerpb.Envelope{
+		To: node, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: group, Lane: peerpb.Lane_LANE_BULK,
+		Body: &peerpb.Envelope_FailedSetAnnouncement{FailedSetAnnouncement: announcement},
+	})
+}
+
+func (r *Replica) receiveFailedSets(announcement *peerpb.FailedSetAnnouncement) {
+	now := r.environment.Now()
+	if r.state.RecordForeignElectionSets(announcement, now); r.leadership != nil && len(announcement.UnconfirmedSets) > 0 {
+		isUnknown := func(set *peerpb.FailedElectionSet) bool { return !r.state.KnowsElectionSets(set.Namespace, now) }
+		r.broadcastFailedSets(r.listRetractions(slices.DeleteFunc(slices.Clone(announcement.UnconfirmedSets), isUnknown), r.state.ElectionSets().ExportFailedSets(now)))
+	}
+}
+
+// shareLedSets lets a follower report a set that crashes shortly before this leader.
+func (r *Replica) shareLedSets(follower string) {
+	if sets := r.state.ElectionSets().ExportLedSets(func(string) bool { return true }); len(sets) > 0 {
+		r.sendFailedSets(follower, r.group, &peerpb.FailedSetAnnouncement{Sets: sets})
+	}
+}
+
+// announceMovingSets follows the freeze of namespace, after which none of its sessions ends here.
+func (r *Replica) announceMovingSets(namespace, destinationGroup string, now clock.Instant) {
+	registry := r.state.ElectionSets()
+	sets := slices.DeleteFunc(registry.ExportFailedSets(now), func(set *peerpb.FailedElectionSet) bool { return set.Namespace != namespace })
+	sets = append(sets, registry.ExportLedSets(func(other string) bool { return other == namespace })...)
+	for _, node := range r.environment.Config().ListReplicas(destinationGroup) {
+		r.sendFailedSets(node, destinationGroup, &peerpb.FailedSetAnnouncement{Sets: sets, MovingNamespace: namespace})
+	}
+}
+
+// queryUnconfirmedSets repairs lost retractions. It retracts the sets of deleted namespaces itself.
+func (r *Replica) queryUnconfirmedSets(now clock.Instant) {
+	setsByOwner := map[string][]*peerpb.FailedElectionSet{}
+	for _, set := range r.state.ElectionSets().ExportUnconfirmedSets(now) {
+		owner := directory.FindNamespace(r.directory.Current(), set.Namespace).GetGroup()
+		setsByOwner[owner] = append(setsByOwner[owner], set)
+	}
+	for _, set := range setsByOwner[""] {
+		set.RemainingMs = 0
+	}
+	for _, owner := range slices.Sorted(maps.Keys(setsByOwner)) {
+		announcement := &peerpb.FailedSetAnnouncement{UnconfirmedSets: setsByOwner[owner]}
+		if owner == "" {
+			owner, announcement = r.group, &peerpb.FailedSetAnnouncement{Sets: setsByOwner[owner]}
+		}
+		for _, node := range r.environment.Config().ListReplicas(owner) {
+			r.sendFailedSets(node, owner, announcement)
 		}
 	}
 }
@@ -51,8 +112,7 @@ func (r *Replica) listRetractions(previous, current []*peerpb.FailedElectionSet)
 		isSame := func(other *peerpb.FailedElectionSet) bool {
 			return other.Name == set.Name && other.Namespace == set.Namespace
 		}
-		hasSet := func(table *lockstate.Table) bool { return table.Namespace().Name == set.Namespace }
-		if !slices.ContainsFunc(current, isSame) && slices.ContainsFunc(r.state.Tables(), hasSet) {
+		if !slices.ContainsFunc(current, isSame) && r.state.HasTable(set.Namespace) {
 			retractions = append(retractions, &peerpb.FailedElectionSet{Namespace: set.Namespace, Name: set.Name})
 		}
 	}

@@ -174,6 +174,7 @@ func (r *Replica) queueOutcome(outgoing *outgoingMove, hasTimedOut bool, now clo
 			version = outgoing.stream.destinationVersion
 		}
 		outgoing.table.SetDestinationVersion(version)
+		r.announceMovingSets(outgoing.key.namespace, outgoing.move.DestinationGroup, now)
 		r.queueCommand(&statepb.Command{Kind: &statepb.Command_OwnershipRelease{OwnershipRelease: outgoing.newStep()}})
 	case hasTimedOut:
 		outgoing.isOutcomeQueued = true

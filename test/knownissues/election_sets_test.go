@@ -2,7 +2,8 @@ package knownissues
 
 import (
 	"context"
-	"strings"
+	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
 const (
@@ -76,29 +78,42 @@ func hasSuccessorDespiteMoves(t *testing.T, timeout time.Duration) bool {
 	return isOnTime
 }
 
-func TestElectionSetThatCrashesJustBeforeAMoveIsReported(t *testing.T) {
+func TestEveryCrashedSetIsCountedAfterALeaderChange(t *testing.T) {
 	t.Parallel()
-	expectFailure(t, passesEveryAttempt(func() bool { return isCrashedSetListedAfterMove(t) }), "status lists the crashed set")
+	const setCount, copyDelay, reportTimeout = 520, 5 * time.Second, 5 * time.Second
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	connection, proxy := c.newProxiedClient()
+	for index := range setCount {
+		_, err := connection.StartElector(c.ctx, client.ElectorConfig{
+			Set: fmt.Sprint(setPath, index), Label: "matcher", Elections: []string{"book"},
+			Lead: func(ctx context.Context, _ string, _ *client.Leadership) { <-ctx.Done() },
+		})
+		require.NoError(t, err)
+	}
+	hasCounts := func(expectedMemberCount, expectedLeaderlessCount int) func() bool {
+		return func() bool {
+			var report clusterstatus.Report
+			output, _ := c.newCommand("status", "--json").Output() // A warning changes the exit code.
+			require.NoError(t, json.Unmarshal(output, &report))
+			memberCount, leaderlessCount := 0, 0
+			for _, set := range report.ElectionSets {
+				memberCount, leaderlessCount = memberCount+int(set.MemberCount), leaderlessCount+int(set.LeaderlessCount)
+			}
+			return memberCount == expectedMemberCount && leaderlessCount == expectedLeaderlessCount
+		}
+	}
+	require.True(t, isMetWithin(stepTimeout, hasCounts(setCount, 0)))
+	proxy.CutLinks()
+	isCounted := isMetWithin(stepTimeout, hasCounts(0, setCount)) // On a busy machine, the leader can change earlier.
+	time.Sleep(copyDelay)
+
+	c.changeLeader()
+	expectFailure(t, isCounted && isMetWithin(reportTimeout, hasCounts(0, setCount)), "status counts %d leaderless elections; before the leader change: %t", setCount, isCounted)
 }
 
-func isCrashedSetListedAfterMove(t *testing.T) bool {
-	const reportTimeout = 10 * time.Second
-	c := startCluster(t, devcluster.Options{Regions: oneRegion, GroupsPerRegion: 2})
-	connection, proxy := c.newProxiedClient()
-	c.waitForTerm(c.startElector(connection, "matcher"))
-	isListed := func() bool {
-		output, _ := c.newCommand("status", "--json").Output() // A warning changes the exit code.
-		require.Contains(t, string(output), secondGroup)
-		return strings.Contains(string(output), "books")
+// changeLeader replaces the leader of usEast, whichever replica that is.
+func (c *testCluster) changeLeader() {
+	for _, replica := range c.Config().ListReplicas(usEast)[:2] {
+		c.runCommand("member", "transfer-leadership", "--group", usEast, replica)
 	}
-	require.True(t, isMetWithin(stepTimeout, isListed))
-
-	proxy.CutLinks()
-	c.runCommand("namespace", "move", usEast, "--to-group", secondGroup)
-	observer := c.newClient()
-	require.True(t, isMetWithin(stepTimeout, func() bool {
-		state, err := observer.Get(c.ctx, electionPath)
-		return err == nil && !state.Held
-	}))
-	return isMetWithin(reportTimeout, isListed)
 }

@@ -1804,9 +1804,11 @@ type FailedElectionSet struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	ElectionCount uint32                 `protobuf:"varint,3,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
 	// For how much longer it is listed.
-	RemainingMs   uint32 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemainingMs uint32 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	// If not 0, the set has not failed yet. It fails if this session ends with a lock, and no member polls.
+	HolderSessionId uint64 `protobuf:"fixed64,5,opt,name=holder_session_id,json=holderSessionId,proto3" json:"holder_session_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FailedElectionSet) Reset() {
@@ -1867,12 +1869,23 @@ func (x *FailedElectionSet) GetRemainingMs() uint32 {
 	return 0
 }
 
+func (x *FailedElectionSet) GetHolderSessionId() uint64 {
+	if x != nil {
+		return x.HolderSessionId
+	}
+	return 0
+}
+
 // FailedSetAnnouncement goes from a regional leader to the replicas of every group.
 type FailedSetAnnouncement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sets          []*FailedElectionSet   `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sets  []*FailedElectionSet   `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
+	// If set, this namespace is about to move, and sets replaces the earlier announcements for it.
+	MovingNamespace string `protobuf:"bytes,2,opt,name=moving_namespace,json=movingNamespace,proto3" json:"moving_namespace,omitempty"`
+	// Sets that the sender has not heard of lately. Their owner retracts those that it does not list.
+	UnconfirmedSets []*FailedElectionSet `protobuf:"bytes,3,rep,name=unconfirmed_sets,json=unconfirmedSets,proto3" json:"unconfirmed_sets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FailedSetAnnouncement) Reset() {
@@ -1908,6 +1921,20 @@ func (*FailedSetAnnouncement) Descriptor() ([]byte, []int) {
 func (x *FailedSetAnnouncement) GetSets() []*FailedElectionSet {
 	if x != nil {
 		return x.Sets
+	}
+	return nil
+}
+
+func (x *FailedSetAnnouncement) GetMovingNamespace() string {
+	if x != nil {
+		return x.MovingNamespace
+	}
+	return ""
+}
+
+func (x *FailedSetAnnouncement) GetUnconfirmedSets() []*FailedElectionSet {
+	if x != nil {
+		return x.UnconfirmedSets
 	}
 	return nil
 }
@@ -2973,14 +3000,17 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0fdirectory_index\x18\x05 \x01(\x04R\x0edirectoryIndex\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12#\n" +
 	"\rfrom_acceptor\x18\x15 \x01(\bR\ffromAcceptor\x12S\n" +
-	"\x14failed_election_sets\x18\xb4\x01 \x03(\v2 .meridian.peer.FailedElectionSetR\x12failedElectionSetsJ\x04\b\x03\x10\x04\"\x8f\x01\n" +
+	"\x14failed_election_sets\x18\xb4\x01 \x03(\v2 .meridian.peer.FailedElectionSetR\x12failedElectionSetsJ\x04\b\x03\x10\x04\"\xbb\x01\n" +
 	"\x11FailedElectionSet\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
 	"\x0eelection_count\x18\x03 \x01(\rR\relectionCount\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"M\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\x12*\n" +
+	"\x11holder_session_id\x18\x05 \x01(\x06R\x0fholderSessionId\"\xc5\x01\n" +
 	"\x15FailedSetAnnouncement\x124\n" +
-	"\x04sets\x18\x01 \x03(\v2 .meridian.peer.FailedElectionSetR\x04sets\"p\n" +
+	"\x04sets\x18\x01 \x03(\v2 .meridian.peer.FailedElectionSetR\x04sets\x12)\n" +
+	"\x10moving_namespace\x18\x02 \x01(\tR\x0fmovingNamespace\x12K\n" +
+	"\x10unconfirmed_sets\x18\x03 \x03(\v2 .meridian.peer.FailedElectionSetR\x0funconfirmedSets\"p\n" +
 	"\n" +
 	"LeaseGrant\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
@@ -3195,22 +3225,23 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	19, // 42: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
 	17, // 43: meridian.peer.LeaseReply.failed_election_sets:type_name -> meridian.peer.FailedElectionSet
 	17, // 44: meridian.peer.FailedSetAnnouncement.sets:type_name -> meridian.peer.FailedElectionSet
-	45, // 45: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	22, // 46: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	46, // 47: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	21, // 48: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	47, // 49: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	45, // 50: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	24, // 51: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 52: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	48, // 53: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	49, // 54: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	50, // 55: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	17, // 45: meridian.peer.FailedSetAnnouncement.unconfirmed_sets:type_name -> meridian.peer.FailedElectionSet
+	45, // 46: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	22, // 47: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	46, // 48: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	21, // 49: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	47, // 50: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	45, // 51: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	24, // 52: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 53: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	48, // 54: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	49, // 55: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	50, // 56: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }

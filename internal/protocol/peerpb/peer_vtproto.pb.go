@@ -652,6 +652,7 @@ func (m *FailedElectionSet) CloneVT() *FailedElectionSet {
 	r.Name = m.Name
 	r.ElectionCount = m.ElectionCount
 	r.RemainingMs = m.RemainingMs
+	r.HolderSessionId = m.HolderSessionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -668,12 +669,20 @@ func (m *FailedSetAnnouncement) CloneVT() *FailedSetAnnouncement {
 		return (*FailedSetAnnouncement)(nil)
 	}
 	r := new(FailedSetAnnouncement)
+	r.MovingNamespace = m.MovingNamespace
 	if rhs := m.Sets; rhs != nil {
 		tmpContainer := make([]*FailedElectionSet, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Sets = tmpContainer
+	}
+	if rhs := m.UnconfirmedSets; rhs != nil {
+		tmpContainer := make([]*FailedElectionSet, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnconfirmedSets = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2269,6 +2278,9 @@ func (this *FailedElectionSet) EqualVT(that *FailedElectionSet) bool {
 	if this.RemainingMs != that.RemainingMs {
 		return false
 	}
+	if this.HolderSessionId != that.HolderSessionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2290,6 +2302,26 @@ func (this *FailedSetAnnouncement) EqualVT(that *FailedSetAnnouncement) bool {
 	}
 	for i, vx := range this.Sets {
 		vy := that.Sets[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FailedElectionSet{}
+			}
+			if q == nil {
+				q = &FailedElectionSet{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.MovingNamespace != that.MovingNamespace {
+		return false
+	}
+	if len(this.UnconfirmedSets) != len(that.UnconfirmedSets) {
+		return false
+	}
+	for i, vx := range this.UnconfirmedSets {
+		vy := that.UnconfirmedSets[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &FailedElectionSet{}
@@ -4537,6 +4569,12 @@ func (m *FailedElectionSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HolderSessionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HolderSessionId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.RemainingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingMs))
 		i--
@@ -4593,6 +4631,25 @@ func (m *FailedSetAnnouncement) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnconfirmedSets) > 0 {
+		for iNdEx := len(m.UnconfirmedSets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnconfirmedSets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if len(m.MovingNamespace) > 0 {
+		i -= len(m.MovingNamespace)
+		copy(dAtA[i:], m.MovingNamespace)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MovingNamespace)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Sets) > 0 {
 		for iNdEx := len(m.Sets) - 1; iNdEx >= 0; iNdEx-- {
@@ -6299,6 +6356,9 @@ func (m *FailedElectionSet) SizeVT() (n int) {
 	if m.RemainingMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingMs))
 	}
+	if m.HolderSessionId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6311,6 +6371,16 @@ func (m *FailedSetAnnouncement) SizeVT() (n int) {
 	_ = l
 	if len(m.Sets) > 0 {
 		for _, e := range m.Sets {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.MovingNamespace)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UnconfirmedSets) > 0 {
+		for _, e := range m.UnconfirmedSets {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -10196,6 +10266,16 @@ func (m *FailedElectionSet) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderSessionId", wireType)
+			}
+			m.HolderSessionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HolderSessionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10278,6 +10358,72 @@ func (m *FailedSetAnnouncement) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Sets = append(m.Sets, &FailedElectionSet{})
 			if err := m.Sets[len(m.Sets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovingNamespace", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MovingNamespace = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedSets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedSets = append(m.UnconfirmedSets, &FailedElectionSet{})
+			if err := m.UnconfirmedSets[len(m.UnconfirmedSets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -15840,6 +15986,16 @@ func (m *FailedElectionSet) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderSessionId", wireType)
+			}
+			m.HolderSessionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HolderSessionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15922,6 +16078,76 @@ func (m *FailedSetAnnouncement) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Sets = append(m.Sets, &FailedElectionSet{})
 			if err := m.Sets[len(m.Sets)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovingNamespace", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.MovingNamespace = stringValue
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedSets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedSets = append(m.UnconfirmedSets, &FailedElectionSet{})
+			if err := m.UnconfirmedSets[len(m.UnconfirmedSets)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -69,9 +69,7 @@ func (r *Registry) compactFailedSets(now clock.Instant, isSelected func(*set) bo
 func (r *Registry) ExportFailedSets(now clock.Instant) (exported []*peerpb.FailedElectionSet) {
 	for _, f := range r.listFailedSets() {
 		if now < f.retainedUntil {
-			exported = append(exported, &peerpb.FailedElectionSet{
-				Namespace: f.key.namespace, Name: f.key.name, ElectionCount: f.electionCount, RemainingMs: clock.ToMilliseconds(f.retainedUntil.Sub(now)),
-			})
+			exported = append(exported, f.encode(now))
 		}
 	}
 	return exported
@@ -85,33 +83,85 @@ func (r *Registry) ImportFailedSets(now clock.Instant, exported []*peerpb.Failed
 	}
 }
 
+func (f failedSet) encode(now clock.Instant) *peerpb.FailedElectionSet {
+	return &peerpb.FailedElectionSet{
+		Namespace: f.key.namespace, Name: f.key.name, ElectionCount: f.electionCount, RemainingMs: clock.ToMilliseconds(f.retainedUntil.Sub(now)),
+	}
+}
+
 func decodeFailedSet(f *peerpb.FailedElectionSet, now clock.Instant) failedSet {
 	return failedSet{setKey{strings.Clone(f.Namespace), strings.Clone(f.Name)}, f.ElectionCount, now.Add(clock.FromMilliseconds(f.RemainingMs))}
 }
 
-// foreignSetRetention runs from a set's last announcement, and covers a takeover.
-const foreignSetRetention = 2 * time.Minute
+// confirmationTimeout is how long a foreign set may be without an announcement before its owner is asked about it.
+const confirmationTimeout = 12 * time.Second
 
 type foreignSet struct {
 	failedSet
 	announcedAt clock.Instant
 }
 
-// RecordForeignSets takes the result of another group's ExportFailedSets.
+// ExportLedSets returns the selected namespaces' sets that have a leader. That leader may have crashed just now,
+// which only the group's next leader or the namespace's next owner would learn.
+func (r *Registry) ExportLedSets(isSelected func(namespace string) bool) (exported []*peerpb.FailedElectionSet) {
+	for _, s := range r.sets {
+		if !isSelected(s.key.namespace) {
+			continue
+		}
+		if index := slices.IndexFunc(s.members, func(m *member) bool { return m.heldCount > 0 && m.sessionID != 0 && !m.hasEnded && !m.isLeaving }); index >= 0 {
+			led := failedSet{s.key, uint32(len(s.elections)), clock.Instant(failedSetRetention)}.encode(0)
+			led.HolderSessionId, exported = s.members[index].sessionID, append(exported, led)
+		}
+	}
+	exported, _ = splitAtLimit(exported, maxListedSets, (*peerpb.FailedElectionSet).GetNamespace)
+	return exported
+}
+
+// RecordForeignSets takes the results of another replica's ExportFailedSets and ExportLedSets.
 func (r *Registry) RecordForeignSets(now clock.Instant, exported []*peerpb.FailedElectionSet) {
 	if r.expireForeignSets(now); r.foreignSets == nil {
-		r.foreignSets = map[setKey]foreignSet{}
+		r.foreignSets, r.ledSets = map[setKey]foreignSet{}, map[sessionKey]failedSet{}
 	}
 	for _, f := range exported {
-		decoded := decodeFailedSet(f, now)
-		r.foreignSets[decoded.key] = foreignSet{decoded, now}
+		if decoded := decodeFailedSet(f, now); f.HolderSessionId != 0 {
+			r.ledSets[sessionKey{decoded.key.namespace, f.HolderSessionId}] = decoded
+		} else {
+			r.foreignSets[decoded.key] = foreignSet{decoded, now}
+		}
 	}
 }
 
+// ResolveLedSet follows the end of a session. An elector that stops cleanly has no lock by then.
+func (r *Registry) ResolveLedSet(now clock.Instant, namespace string, sessionID uint64, hadLocks bool) {
+	if led, exists := r.ledSets[sessionKey{namespace, sessionID}]; exists && hadLocks && r.setsByKey[led.key] == nil {
+		r.foreignSets[led.key] = foreignSet{led, now}
+	}
+	delete(r.ledSets, sessionKey{namespace, sessionID})
+}
+
+// DropForeignSets forgets the failed sets that were announced for the selected namespaces.
+func (r *Registry) DropForeignSets(isSelected func(namespace string) bool) {
+	maps.DeleteFunc(r.foreignSets, func(key setKey, _ foreignSet) bool { return isSelected(key.namespace) })
+}
+
+// ExportUnconfirmedSets returns the foreign sets whose retraction may have been lost, sorted by namespace.
+func (r *Registry) ExportUnconfirmedSets(now clock.Instant) (exported []*peerpb.FailedElectionSet) {
+	r.expireForeignSets(now)
+	for _, key := range slices.SortedFunc(maps.Keys(r.foreignSets), compareSetKeys) {
+		if f := r.foreignSets[key]; now.Sub(f.announcedAt) > confirmationTimeout {
+			exported = append(exported, f.encode(now))
+		}
+	}
+	return exported
+}
+
+func compareSetKeys(a, b setKey) int {
+	return cmp.Or(cmp.Compare(a.namespace, b.namespace), cmp.Compare(a.name, b.name))
+}
+
 func (r *Registry) expireForeignSets(now clock.Instant) {
-	maps.DeleteFunc(r.foreignSets, func(_ setKey, f foreignSet) bool {
-		return now >= min(f.retainedUntil, f.announcedAt.Add(foreignSetRetention))
-	})
+	maps.DeleteFunc(r.foreignSets, func(_ setKey, f foreignSet) bool { return now >= f.retainedUntil })
+	maps.DeleteFunc(r.ledSets, func(_ sessionKey, f failedSet) bool { return now >= f.retainedUntil })
 }
 
 // inheritForeignSets takes over the sets of the namespaces that have arrived, unless a member has polled.
@@ -127,8 +177,6 @@ func (r *Registry) inheritForeignSets(now clock.Instant, findTable func(namespac
 			r.inheritedSets = append(r.inheritedSets, f.failedSet)
 		}
 	}
-	slices.SortFunc(r.inheritedSets[previousCount:], func(a, b failedSet) int {
-		return cmp.Or(cmp.Compare(a.key.namespace, b.key.namespace), cmp.Compare(a.key.name, b.key.name))
-	})
+	slices.SortFunc(r.inheritedSets[previousCount:], func(a, b failedSet) int { return compareSetKeys(a.key, b.key) })
 	r.inheritedSets = limitFailedSets(r.inheritedSets)
 }

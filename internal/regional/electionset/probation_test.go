@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/stretchr/testify/require"
 )
 
@@ -203,7 +202,7 @@ func TestNextOwnerInheritsARecentlyAnnouncedSetUnlessItHasMembers(t *testing.T) 
 	source.removeInstance(source.instances[0])
 	source.runFor(time.Second)
 	announced := source.registry.ExportFailedSets(source.now)
-	for age, expectedCount := range map[time.Duration]uint32{time.Minute: 10, foreignSetRetention: 0} {
+	for age, expectedCount := range map[time.Duration]uint32{time.Minute: 10, failedSetRetention - time.Minute: 10, failedSetRetention + time.Minute: 0} {
 		f := newFleet(t)
 		f.registry.RecordForeignSets(f.now, announced)
 		f.now = f.now.Add(age)
@@ -230,13 +229,4 @@ func TestProcessesWithOneLabelThatEndTogetherCountOnce(t *testing.T) {
 	}
 	f.runFor(time.Second)
 	require.EqualValues(t, 1, f.getStatus().Members[0].FailureCount)
-}
-
-func TestNextOwnerInheritsNoRetractedSet(t *testing.T) {
-	f := newFleet(t)
-	for _, remainingMs := range []uint32{60_000, 0} {
-		f.registry.RecordForeignSets(f.now, []*peerpb.FailedElectionSet{{Namespace: "orders", Name: "set", ElectionCount: 3, RemainingMs: remainingMs}})
-	}
-	f.runFor(fleetTick)
-	require.Empty(t, f.registry.SummarizeSets()["orders"])
 }

@@ -99,11 +99,13 @@ type Registry struct {
 	inheritedSets []failedSet
 	// foreignSets failed in other groups.
 	foreignSets map[setKey]foreignSet
+	// ledSets were reported by other planners, each under the session of one of its leaders.
+	ledSets map[sessionKey]failedSet
 }
 
 // DropSets is for a replica that no longer leads. Members declare themselves to the next leader.
 func (r *Registry) DropSets() {
-	*r = Registry{handovers: r.handovers, inheritedSets: r.listFailedSets(), foreignSets: r.foreignSets}
+	*r = Registry{handovers: r.handovers, inheritedSets: r.listFailedSets(), foreignSets: r.foreignSets, ledSets: r.ledSets}
 }
 
 // AnswerPoll answers a valid POLL_ELECTION_SET request, which it does not retain. It
@@ -192,6 +194,7 @@ func (r *Registry) addSize(identity protocol.IdentityID, size int) {
 func (r *Registry) indexSession(m *member, sessionID uint64) {
 	if sessionID != 0 {
 		r.membersBySession[sessionKey{m.set.key.namespace, sessionID}] = m
+		delete(r.ledSets, sessionKey{m.set.key.namespace, sessionID})
 	}
 }
 

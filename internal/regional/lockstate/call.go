@@ -91,9 +91,11 @@ func (t *Table) applySessionCommand(c *call) {
 	}
 	c.response.ValidityMs = min(t.sessions.get(index).ttlMilliseconds, c.leaseMilliseconds)
 	isRenewed := t.renewLiveness(index, c)
+	hadLocks := t.sessions.get(index).lockCount > 0
 	// isRenewed is local knowledge, so it replaces only the response.
 	t.executeCommand(&c.command, index)
 	if c.request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION {
+		c.electionSets.ResolveLedSet(c.Now, t.namespace.Name, c.request.SessionId, hadLocks)
 		c.electionSets.RecordSessionEnd(c.Now, t.namespace.Name, c.request.SessionId)
 	} else if c.request.Successor != "" && c.response.Status == meridianv1.Status_STATUS_OK && !c.response.Redundant {
 		c.electionSets.RecordHandover(c.Now, t.namespace.Name, c.request.Name)

@@ -18,10 +18,26 @@ func (s *State) ElectionSets() *electionset.Registry { return &s.electionSets }
 // DropElectionSets is for a replica that no longer leads.
 func (s *State) DropElectionSets() { s.electionSets.DropSets() }
 
-// RecordForeignElectionSets takes the failed sets of an announcement, except those of this group's namespaces.
-func (s *State) RecordForeignElectionSets(announced []*peerpb.FailedElectionSet, now clock.Instant) {
-	isOwned := func(set *peerpb.FailedElectionSet) bool { return s.tablesByName[set.Namespace] != nil }
-	s.electionSets.RecordForeignSets(now, slices.DeleteFunc(slices.Clone(announced), isOwned))
+// RecordForeignElectionSets ignores the regular announcements of this group's own failed sets.
+func (s *State) RecordForeignElectionSets(announcement *peerpb.FailedSetAnnouncement, now clock.Instant) {
+	s.electionSets.DropForeignSets(func(namespace string) bool { return namespace == announcement.MovingNamespace })
+	s.electionSets.RecordForeignSets(now, slices.DeleteFunc(slices.Clone(announcement.Sets), func(set *peerpb.FailedElectionSet) bool {
+		return s.HasTable(set.Namespace) && announcement.MovingNamespace == "" && set.HolderSessionId == 0
+	}))
+}
+
+// ImportFailedElectionSets takes the list of this follower's leader, which is complete for the group's namespaces.
+func (s *State) ImportFailedElectionSets(sets []*peerpb.FailedElectionSet, now clock.Instant) {
+	s.electionSets.DropForeignSets(s.HasTable)
+	s.electionSets.ImportFailedSets(now, sets)
+}
+
+// HasTable reports whether the group has the namespace's table.
+func (s *State) HasTable(namespace string) bool { return s.tablesByName[namespace] != nil }
+
+// KnowsElectionSets reports whether this leader has had the namespace for long enough to have inherited its failed sets.
+func (s *State) KnowsElectionSets(namespace string, now clock.Instant) bool {
+	return s.HasTable(namespace) && !s.electionSets.MayLackMembers(s.tablesByName[namespace].arrivedAt, now)
 }
 
 func (t *Table) pollElectionSet(c *call) {

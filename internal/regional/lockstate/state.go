@@ -116,6 +116,7 @@ func (s *State) applyCommand(context *Context, command *statepb.Command) error {
 		s.applyToSessions(kind.Expire, func(table *Table, index sessionSlot) {
 			s.counters.ExpiredSessions++
 			s.mayNeedReclaim = true
+			s.electionSets.ResolveLedSet(context.Now, table.namespace.Name, table.sessions.get(index).id, table.sessions.get(index).lockCount > 0)
 			table.endSession(index)
 			s.electionSets.RecordSessionEnd(context.Now, table.namespace.Name, table.sessions.get(index).id)
 		}, (*Table).cancelExpiry)
