@@ -13,6 +13,8 @@ import (
 )
 
 func TestCrashedElectionSetIsReportedAfterAMoveAndATakeover(t *testing.T) {
+	// Within reportDelay, the previous owner drops the set and the next one must report it.
+	const reportDelay = 5 * time.Second
 	c := startCluster(t, devcluster.Options{Regions: threeRegions})
 	agent, cli, leading := c.startAgent(), c.newCLI(usEast), make(chan struct{}, 1)
 	_, err := agent.connectClient().StartElector(c.ctx, client.ElectorConfig{
@@ -30,10 +32,11 @@ func TestCrashedElectionSetIsReportedAfterAMoveAndATakeover(t *testing.T) {
 	cli.waitForWarning("elections_leaderless")
 
 	cli.runCommand("namespace", "move", usEast, "--to", euCentral)
-	time.Sleep(5 * time.Second) // The previous owner drops the set.
-	cli.waitForWarning("elections_leaderless")
+	time.Sleep(reportDelay)
+	require.Contains(t, cli.listWarningCodes(), "elections_leaderless")
 
 	require.NoError(t, c.Kill(euCentral))
 	c.acquireLock(usEast, "us-east/after-takeover")
-	cli.waitForWarning("elections_leaderless")
+	time.Sleep(reportDelay)
+	require.Contains(t, cli.listWarningCodes(), "elections_leaderless")
 }

@@ -34,13 +34,14 @@ func (r commandRunner) waitUntilHealthy() {
 
 func (r commandRunner) waitForWarning(expectedCode string) {
 	r.t.Helper()
-	waitUntil(r.t, func(t *assert.CollectT) {
-		var codes []string
-		for _, warning := range r.getStatus().Warnings {
-			codes = append(codes, warning.Code)
-		}
-		require.Contains(t, codes, expectedCode)
-	})
+	waitUntil(r.t, func(t *assert.CollectT) { require.Contains(t, r.listWarningCodes(), expectedCode) })
+}
+
+func (r commandRunner) listWarningCodes() (codes []string) {
+	for _, warning := range r.getStatus().Warnings {
+		codes = append(codes, warning.Code)
+	}
+	return codes
 }
 
 func (r commandRunner) waitForOwner(name, expectedGroup string) {

@@ -20,8 +20,8 @@ import (
 
 const floodDuration = time.Second
 
+// This test forbids elections. It is not parallel, because a leader that other clusters starve is replaced correctly.
 func TestNoisyNeighbor(t *testing.T) {
-	reserveMachine(t)
 	c := startReservedCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: func(cfg *config.Config) {
 		cfg.Limits = []config.IdentityLimits{{Identity: "limited", MaxRequestsPerSecond: 100}}
 		for _, identity := range []string{"flooder", "limited"} {
