@@ -15,7 +15,7 @@ The servers' timers still ran every 100 ms, while links without any injected fau
 **Fix.** Fault runs and the rehearsal keep the servers off one CPU. A lower priority was rejected, because every other program on the machine would then starve them.
 No limit, workload or seed has changed. On two cores, the planned upgrade of seed 508 then lost no lock.
 
-**Two cores are still too few for `TestToleratedFaultsLoseNoLock`.** Its servers use 1 to 1.3 cores, the emulator 0.55, and the holders' supervisors 0.55. Such an overload can end a lock, so the test reports a skip below four CPUs.
+**Two cores are still too few for five regions in `TestToleratedFaultsLoseNoLock`.** Its servers use 1 to 1.3 cores, the emulator 0.55, and the holders' supervisors 0.55. Such an overload can end a lock, so outside CI the test has three regions below four CPUs.
 
 **Failed attempt.** The rehearsal of all five regions still does not fit two cores. Its 27 servers saturate one: every step passed, but 8 of 50 locks were lost as the load started, before any restart, and one later.
 It keeps three regions below four CPUs.

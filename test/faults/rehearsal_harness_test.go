@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -90,7 +89,7 @@ func installCluster(t *testing.T) *rehearsal {
 
 // selectRegions deletes two regions from example on a machine that all five would saturate.
 func selectRegions(example *config.Config) []string {
-	if runtime.GOMAXPROCS(0) >= cpusPerCluster {
+	if usesFiveRegions() {
 		return devcluster.ListDefaultRegions()
 	}
 	regions := []string{operatorRegion, drainedRegion, lostRegion}

@@ -29,6 +29,7 @@ type localRun struct {
 	workload           *workload.Config
 	duration           time.Duration
 	delegationDuration time.Duration
+	regionCount        int
 	replicaCount       int
 	voterCount         int
 	groupCount         int
@@ -52,6 +53,7 @@ func newRunCommand() *cobra.Command {
 	run, flags := &localRun{workload: bindWorkloadFlags(command)}, command.Flags()
 	flags.DurationVar(&run.duration, "duration", 3*time.Minute, "time during which faults start")
 	flags.DurationVar(&run.delegationDuration, "delegation-duration", 5*time.Second, "the cluster's delegation duration, which scales TTLs and outages")
+	flags.IntVar(&run.regionCount, "regions", 5, "the number of regions: 3 to 5")
 	flags.IntVar(&run.replicaCount, "replicas", 3, "replicas in each region: 3 or 5")
 	flags.IntVar(&run.voterCount, "voters", 1, "voters in each region: 1 separate process, or 3 inside its replicas")
 	flags.IntVar(&run.groupCount, "groups", 1, "groups in each region, which share its servers")
@@ -74,6 +76,9 @@ func newRunCommand() *cobra.Command {
 	}
 	keepsFiles := flags.Bool("keep-files", false, "keep the history, logs and disks of a run that passes")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if run.regionCount < 3 || run.regionCount > 5 {
+			return fmt.Errorf("--regions (%d) must be from 3 to 5", run.regionCount)
+		}
 		if run.directory, err = os.MkdirTemp("", "meridian-faults-"); err != nil {
 			return err
 		}
@@ -109,7 +114,7 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
 			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "" && !r.isOfflineUpgrade,
 			HasFullRestart: r.isOfflineUpgrade, HasReboots: r.hasReboots, StartsWithReboots: r.startsWithReboots, HasClusterRollback: r.hasClusterRollback,
-			HasCoverage: func() bool { return hasCoverage(writer) },
+			NeedsExtension: func() bool { return needsExtension(writer) },
 		})
 	})
 	if err == nil {
@@ -122,14 +127,18 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, defaultMinGrantCount, history.Options{MinCounts: minCounts}, historyPath))
 }
 
-func hasCoverage(writer *history.Writer) bool {
+// needsExtension reports whether the faults have prevented some kind of operation. Too few grants are a failure instead.
+func needsExtension(writer *history.Writer) bool {
 	counts, callerKinds := writer.CountRecords()
+	if counts[history.FormatCountName(history.Acquire, history.OK)] < defaultMinGrantCount {
+		return false
+	}
 	for name, minCount := range workload.GetMinLoadCounts(defaultMinGrantCount, callerKinds) {
 		if counts[name] < minCount {
-			return false
+			return true
 		}
 	}
-	return counts[history.FormatCountName(workload.RevokedElectionScenario, history.OK)] > 0
+	return counts[history.FormatCountName(workload.RevokedElectionScenario, history.OK)] == 0
 }
 
 // selectSchedule returns the run's faults, and the counts that show that they happened.
@@ -161,6 +170,7 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
 		Binary:           linkPath,
 		DataDirectory:    filepath.Join(r.directory, "cluster"),
+		Regions:          devcluster.ListDefaultRegions()[:r.regionCount],
 		ReplicaCount:     r.replicaCount,
 		VotersPerRegion:  r.voterCount,
 		GroupsPerNode:    r.groupCount,

@@ -9,12 +9,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/internal/testutil/skiptest"
 	"github.com/cinderholt/meridian/test/conformance/drivertest"
 )
 
 // cpusPerCluster suffices for five regions and their load.
 const cpusPerCluster = 4
+
+// usesFiveRegions is false where they would overload the CPUs, which can end a lock. It is always true in CI.
+func usesFiveRegions() bool {
+	return runtime.GOMAXPROCS(0) >= cpusPerCluster || os.Getenv("CI") == "true"
+}
 
 // TestMain lets the workload start the test binary as its holder process.
 func TestMain(m *testing.M) {
@@ -35,10 +39,11 @@ func TestPromisesHoldUnderRebootsAndRestores(t *testing.T) {
 }
 
 func TestToleratedFaultsLoseNoLock(t *testing.T) {
-	if cpuCount := runtime.GOMAXPROCS(0); cpuCount < cpusPerCluster {
-		skiptest.SkipUnlessCI(t, "the servers, links and holders need %d CPUs, and would overload these %d, which can end a lock", cpusPerCluster, cpuCount)
+	flags := []string{"--tolerated-faults", "--duration=0", "--workers=1"}
+	if !usesFiveRegions() {
+		flags = append(flags, "--regions=3")
 	}
-	runFaults(t, "--tolerated-faults", "--duration=0", "--workers=1")
+	runFaults(t, flags...)
 }
 
 func runFaults(t *testing.T, flags ...string) {

@@ -48,11 +48,11 @@ type Config struct {
 	Seed         uint64
 	// Duration is how long new faults start.
 	Duration time.Duration
-	// HasCoverage reports whether the load has done enough. Until then, faults also start
+	// NeedsExtension reports whether the load lacks some kind of operation. Meanwhile, faults also start
 	// after Duration, for up to maxExtension.
-	HasCoverage func() bool
-	Clock       history.Clock
-	WriteRecord func(*history.Record)
+	NeedsExtension func() bool
+	Clock          history.Clock
+	WriteRecord    func(*history.Record)
 	// HasRollingRestart makes a rolling restart precede the process faults. It
 	// overlaps the other sequences, and completes even after Duration.
 	HasRollingRestart bool
@@ -142,7 +142,7 @@ func (c Config) runSequences(ctx context.Context, random *rand.Rand, deadline ti
 const maxExtension = 3 * time.Minute
 
 func (c Config) getRemainingTime(deadline time.Time) time.Duration {
-	if c.HasCoverage() {
+	if !c.NeedsExtension() {
 		return time.Until(deadline)
 	}
 	return time.Until(deadline.Add(maxExtension))
