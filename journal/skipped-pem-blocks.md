@@ -14,3 +14,5 @@ A search for the same mistake found more of it:
 - In a concatenation of revocation lists, Go and Python took a line with a byte order mark for invalid, so a running client accepted that certificate. They now remove every mark.
 
 The conformance scenarios `ByteOrderMarksAreIgnored` and `DamagedAuthorityKeepsCredentials` show these.
+
+A second independent model-run test got the same effect with a leaf that was indented, on one line, or after its issuer. `certs revoke NAME` now rejects a first certificate that is an authority with another name.

@@ -9,6 +9,7 @@ import (
 	"encoding/pem"
 	"math/big"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -102,6 +103,14 @@ func TestNoCertificateOfAChainIsSkipped(t *testing.T) {
 	chain := writeChain(t, directory, "reports", 2, time.Hour, writeChain(t, directory, AuthorityName, 1, time.Hour, nil))
 	path := GetCertificatePath(directory, "reports")
 	text := string(readFile(t, path))
+	issuer := string(readFile(t, GetCertificatePath(directory, AuthorityName)))
+	leaf := strings.TrimSuffix(text, issuer)
+	for _, damaged := range []string{issuer + leaf, strings.ReplaceAll(leaf, "\n", " ") + "\n" + issuer} {
+		require.NoError(t, os.WriteFile(path, []byte(damaged), 0o600))
+		_, err := ReadSerial(directory, "reports")
+		require.ErrorContains(t, err, `is the authority "ca"`)
+	}
+
 	require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+text), 0o600))
 	serial, err := ReadSerial(directory, "reports")
 	require.NoError(t, err)

@@ -55,6 +55,10 @@ func ReadSerial(directory, name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if first := chain[0]; first.IsCA && first.Subject.CommonName != name {
+		return "", fmt.Errorf("the first readable certificate in %s is the authority %q: put the certificate of %q first, or pass --serial %s to revoke that authority",
+			GetCertificatePath(directory, name), first.Subject.CommonName, name, formatUniqueSerial(first))
+	}
 	return formatUniqueSerial(chain[0]), nil
 }
 
