@@ -89,6 +89,35 @@ func TestUnauthenticatedConnectionsExcludeNoClient(t *testing.T) {
 	}
 }
 
+func TestIdleConnectionsExcludeNoClientOfABusyGateway(t *testing.T) {
+	const name, descriptorLimit = "us-east-3", 256
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	require.NoError(t, unix.Prlimit(c.getNode(name).PID, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}, nil))
+	address, settings := c.Config().FindNode(name).ClientAddress, c.getSettings(name)
+	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
+	require.NoError(t, err)
+	connectClient := func() bool {
+		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", address, tlsConfig)
+		if err != nil {
+			return false
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		return protocol.WritePreface(conn, protocol.ClientMagic) == nil && isPingAnswered(conn)
+	}
+	for range descriptorLimit * 2 / 5 {
+		require.True(t, connectClient())
+	}
+	for range descriptorLimit {
+		idle, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = idle.Close() })
+	}
+	time.Sleep(time.Second) // The node accepts them meanwhile.
+	if !connectClient() {
+		require.True(t, connectClient(), "only the connection that finds no descriptor is closed")
+	}
+}
+
 func isPingAnswered(conn net.Conn) bool {
 	ping := protocol.AppendItem(nil, &meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_PING})
 	_, writeErr := conn.Write(protocol.AppendFrame(nil, ping))

@@ -69,6 +69,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			return conn, nil
 		}
 		_ = conn.Close()
+		ClientHandshakes.freeDescriptors()
 		// Anyone who can reach the port can cause a rejection, so only powers of two are logged.
 		if count := l.rejectedCount.Add(1); count&(count-1) == 0 {
 			l.logger.Warn("cannot accept a client connection", "listen_address", l.Addr(), "rejected_count", count, "error", err)

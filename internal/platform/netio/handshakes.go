@@ -44,11 +44,20 @@ func (q *HandshakeQuota) AddConnection(conn net.Conn) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(*queue) >= max(1, limit) {
-		evicted := queue.selectEviction()
-		_ = evicted.Close()
-		queue.removeConnection(evicted)
+		queue.evictConnection()
 	}
 	queue.addConnection(conn)
+}
+
+// freeDescriptors evicts an eighth of the connections outside the reserve. Authenticated
+// clients can leave fewer descriptors than the quota allows.
+func (q *HandshakeQuota) freeDescriptors() {
+	const shareDivisor = 8
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for range len(q.unreserved) / shareDivisor {
+		q.unreserved.evictConnection()
+	}
 }
 
 // RemoveConnection must follow the end of the handshake on conn.
@@ -83,6 +92,12 @@ func (q *handshakeQueue) removeConnection(conn net.Conn) {
 		*(*q)[index].addressCount--
 		*q = slices.Delete(*q, index, index+1)
 	}
+}
+
+func (q *handshakeQueue) evictConnection() {
+	evicted := q.selectEviction()
+	_ = evicted.Close()
+	q.removeConnection(evicted)
 }
 
 func (q *handshakeQueue) selectEviction() net.Conn {
