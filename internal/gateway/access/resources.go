@@ -17,6 +17,8 @@ const (
 	MaxInputSize = 64 << 20
 	// MaxReportCount bounds the metrics and status pages in progress.
 	MaxReportCount = 4
+	// MaxYieldingCalls bounds the HTTP calls that advance by one step while the process's other runnable goroutines run once.
+	MaxYieldingCalls = 8
 	// An identity without rights can use only the health checks, so it needs few connections and HTTP calls.
 	MaxConnectionsWithoutRights = 256
 	MaxCallsWithoutRights       = 1024
@@ -32,9 +34,11 @@ const (
 
 // Resources counts what the connections of one identity occupy.
 type Resources struct {
-	InputBytes, Reports, CallsWithoutRights *semaphore.Weighted
+	InputBytes, Reports, CallsWithoutRights, YieldingCalls *semaphore.Weighted
 	// InputWaiterCount is the number of connections that wait for InputBytes, or exceed them.
 	InputWaiterCount *atomic.Int64
+	// CallCount is the number of HTTP calls in progress.
+	CallCount *atomic.Int64
 }
 
 func newResources() Resources {
@@ -42,7 +46,9 @@ func newResources() Resources {
 		InputBytes:         semaphore.NewWeighted(MaxInputSize),
 		Reports:            semaphore.NewWeighted(MaxReportCount),
 		CallsWithoutRights: semaphore.NewWeighted(MaxCallsWithoutRights),
+		YieldingCalls:      semaphore.NewWeighted(MaxYieldingCalls),
 		InputWaiterCount:   new(atomic.Int64),
+		CallCount:          new(atomic.Int64),
 	}
 }
 

@@ -50,13 +50,16 @@ func (s *Server) admitRequest(next http.Handler) http.Handler {
 			}
 			defer identity.CallsWithoutRights.Release(1)
 		}
+		sender.identity.CallCount.Add(1)
+		defer sender.identity.CallCount.Add(-1)
+		sender.yieldProcessor()
 		if request.ProtoMajor == 1 {
 			defer sender.watchSocket()()
 		}
 		charge := &inputCharge{peer: sender}
 		defer charge.releaseInput()
 		request = request.WithContext(context.WithValue(request.Context(), chargeKey{}, charge))
-		request.Body = chargedBody{request.Body, charge}
+		request.Body = chargedBody{yieldingBody{request.Body, sender}, charge}
 		decompressRequest(request, charge)
 		next.ServeHTTP(writer, request)
 	})

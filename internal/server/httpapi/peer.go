@@ -24,6 +24,8 @@ type peer struct {
 	cancelCalls context.CancelFunc
 	// endHandshake may be called repeatedly.
 	endHandshake func()
+	// yieldMutex gives the connection one position in the queue of identity.YieldingCalls.
+	yieldMutex sync.Mutex
 
 	mutex sync.Mutex
 	// identity counts the connection from its first admitted request, and then never changes.
