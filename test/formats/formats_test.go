@@ -2,7 +2,6 @@ package formats
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -15,7 +14,6 @@ import (
 	"github.com/cinderholt/meridian/internal/cli/backup"
 	"github.com/cinderholt/meridian/internal/global/delegation"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/regional/lockstate"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
@@ -49,33 +47,25 @@ func formatRecords(t *testing.T, snapshot []byte) (text string) {
 
 func TestRegionalEntriesGiveTheReleasedStates(t *testing.T) {
 	checkFixtures(t, "regional", func(t *testing.T, transition *Transition) {
-		var decoder lockstate.SnapshotDecoder
-		_, err := decoder.Write(transition.Before)
+		after, err := transition.ReplayRegional()
 		require.NoError(t, err)
-		state, err := decoder.FinishState(0)
-		require.NoError(t, err)
-		require.NoError(t, state.Apply(&lockstate.Context{GetGatewayID: func(string) lockstate.GatewayID { return 1 }}, transition.Entry))
-		var after bytes.Buffer
-		require.NoError(t, state.CaptureSnapshot()(&after))
-		if !bytes.Equal(transition.After, after.Bytes()) {
+		if !bytes.Equal(transition.After, after) {
 			entry := &statepb.Entry{}
 			require.NoError(t, entry.UnmarshalVT(transition.Entry))
-			require.Equal(t, formatRecords(t, transition.After), formatRecords(t, after.Bytes()), divergenceMessage, entry)
+			require.Equal(t, formatRecords(t, transition.After), formatRecords(t, after), divergenceMessage, entry)
 		}
-		require.Equal(t, transition.After, after.Bytes())
+		require.Equal(t, transition.After, after)
 	})
 }
 
 func TestGlobalEntriesGiveTheReleasedStates(t *testing.T) {
 	checkFixtures(t, "global", func(t *testing.T, transition *Transition) {
-		command, err := delegation.DecodeCommand(transition.Entry)
-		require.NoError(t, err)
-		index, _ := binary.Uvarint(transition.Index)
-		state := decodeGlobalState(t, transition.Before).Apply(index, command).State
-		after, err := delegation.EncodeState(state)
+		after, err := transition.ReplayGlobal()
 		require.NoError(t, err)
 		if !bytes.Equal(transition.After, after) {
-			require.Equal(t, prototext.Format(decodeGlobalState(t, transition.After)), prototext.Format(state), divergenceMessage, command)
+			command, err := delegation.DecodeCommand(transition.Entry)
+			require.NoError(t, err)
+			require.Equal(t, prototext.Format(decodeGlobalState(t, transition.After)), prototext.Format(decodeGlobalState(t, after)), divergenceMessage, command)
 		}
 		require.Equal(t, transition.After, after)
 	})

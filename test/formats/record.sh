@@ -21,6 +21,7 @@ install_hooks() {
 	local directory
 	directory=$(find_package "$1")
 	sed -i 's/^func (s \*State) Apply(/func (s *State) applyUnrecorded(/' "$directory/state.go"
+	perl -i -pe 's/(>=|<) ([a-z]\w*Version)\b(?!\()/$1 getRuleVersion("$ARGV:$.", $2)/g unless $ARGV =~ /(_test|\.pb)\.go$/; close ARGV if eof' "$directory"/*.go
 	for hook in "$@" recording; do
 		sed "s|HOOKED_PACKAGE|$1|; s|BACKUP_PACKAGE|$backup_package|; s|CLUSTER_ARGUMENT|$cluster_argument|" "$formats/testdata/hooks/$hook.go.txt" >"$directory/hook_$hook.go"
 	done
@@ -36,6 +37,22 @@ fi
 go test -count 1 -skip Alloc "$(find_package lockstate)" "$(find_package delegation)"
 go run ./test/simulation/cmd/simulate -count 60
 go run ./test/simulation/cmd/simulate -scenario directed
+
+# Usage: select_rules PACKAGE TIER
+select_rules() {
+	local recording=$RECORDING_DIRECTORY/$2 rule
+	{ grep -oh 'getRuleVersion("[^"]*' "$(find_package "$1")"/*.go || true; } | cut -d '"' -f 2 | uniq | while read -r rule; do
+		DISABLED_RULE=$rule ./diverge "$recording" >"$recording.rule"
+		[[ -s $recording.rule ]] || echo "no transition depends on the rule at $rule" >&2
+		cat "$recording.rule"
+	done >"$recording.rules"
+}
+touch "$RECORDING_DIRECTORY"/{regional,global}.rules
+if [[ -d test/formats/cmd/diverge ]]; then # From 0.6.0 on.
+	go build ./test/formats/cmd/diverge
+	select_rules lockstate regional
+	select_rules delegation global
+fi
 
 cd "$formats"
 go run ./cmd/select "$RECORDING_DIRECTORY" "testdata/releases/$version"

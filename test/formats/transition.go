@@ -4,11 +4,13 @@ package formats
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -58,17 +60,32 @@ func ReadFixture(path string) ([]*Transition, error) {
 	return DecodeTransitions(recording)
 }
 
-// WriteFixture writes transitions as a compressed recording.
-func WriteFixture(path string, transitions []*Transition) error {
-	var recording []byte
+// ReadRecording returns the transitions that the hooks of record.sh wrote to path, smallest first.
+func ReadRecording(path string) ([]*Transition, error) {
+	recording, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	transitions, err := DecodeTransitions(recording)
+	slices.SortStableFunc(transitions, func(a, b *Transition) int { return cmp.Compare(len(a.Entry)+len(a.After), len(b.Entry)+len(b.After)) })
+	return transitions, err
+}
+
+// EncodeTransitions is the inverse of DecodeTransitions.
+func EncodeTransitions(transitions ...*Transition) (recording []byte) {
 	for _, transition := range transitions {
 		for _, field := range transition.listFields() {
 			recording = protowire.AppendBytes(recording, *field)
 		}
 	}
+	return recording
+}
+
+// WriteFixture writes transitions as a compressed recording.
+func WriteFixture(path string, transitions []*Transition) error {
 	var compressed bytes.Buffer
 	writer := gzip.NewWriter(&compressed)
-	_, err := writer.Write(recording)
+	_, err := writer.Write(EncodeTransitions(transitions...))
 	if err := errors.Join(err, writer.Close()); err != nil {
 		return err
 	}

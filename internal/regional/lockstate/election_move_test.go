@@ -64,6 +64,15 @@ func TestRevocationOutlastsEveryValidation(t *testing.T) {
 	}
 }
 
+func TestRevocationEntryEndsTheValidityWithoutItsSuccessor(t *testing.T) {
+	f := newFixture(t)
+	token := f.acquire(1, "set/a").Token
+	f.pollFor(time.Second)
+	move := &meridianv1.ElectionMove{Election: "a", Successor: "absent", Revoke: true}
+	require.Equal(t, statusOK, f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_MOVE_ELECTION, Name: "set", Token: token, ElectionMove: move}).Status)
+	require.Zero(t, f.validateElection(token))
+}
+
 func TestLoggedRevocationIsNeverRejected(t *testing.T) {
 	f := newFixture(t)
 	token := f.acquire(1, "set/a").Token

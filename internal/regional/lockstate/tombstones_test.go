@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 // closeSessions closes and reclaims count sessions with IDs from firstID. Like a host agent, it names them by their attach.
@@ -76,4 +77,15 @@ func TestMoveCarriesTombstonesFromVersion5(t *testing.T) {
 			require.Equal(t, f.getTable().revision, destination.revision)
 		}
 	}
+}
+
+func TestTrimDropsOnlyTheTombstonesBelowItsIndex(t *testing.T) {
+	f := newFixture(t)
+	f.closeSessions(1, 1)
+	f.closeSessions(2, 1)
+	f.apply(&statepb.Command{Kind: &statepb.Command_TrimTombstones{TrimTombstones: &statepb.TombstoneTrim{Namespace: testNamespace, TableId: 1, FirstIndex: 1}}})
+	f.freezeForMove("remote")
+	destination := f.transferTable()
+	require.Equal(t, statusExpired, destination.acquire(2, "a").Status)
+	require.Equal(t, statusOK, destination.acquire(1, "a").Status)
 }

@@ -1,14 +1,12 @@
-// Command select reduces the recordings of record.sh to fixtures. It keeps the smallest
-// transition with each feature, and prints the stored fields that no transition sets.
+// Command select reduces the recordings of record.sh to fixtures. It keeps the output of cmd/diverge and
+// the smallest transition with each feature, and prints the stored fields that no transition sets.
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"log"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/cinderholt/meridian/test/formats"
 )
@@ -28,19 +26,15 @@ func main() {
 }
 
 func selectTransitions(recordingPath, fixturePath string, decode decoder) error {
-	recording, err := os.ReadFile(recordingPath)
+	transitions, err := formats.ReadRecording(recordingPath)
 	if err != nil {
 		return err
 	}
-	transitions, err := formats.DecodeTransitions(recording)
+	selected, err := formats.ReadRecording(recordingPath + ".rules")
 	if err != nil {
 		return err
 	}
-	slices.SortStableFunc(transitions, func(a, b *formats.Transition) int {
-		return cmp.Compare(len(a.Entry)+len(a.After), len(b.Entry)+len(b.After))
-	})
 	covered := newCoverage()
-	var selected []*formats.Transition
 	for _, transition := range transitions {
 		if covered.addTransition(decode(transition)) {
 			selected = append(selected, transition)
