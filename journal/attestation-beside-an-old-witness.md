@@ -6,6 +6,7 @@
 
 **Cause.** It sent the attestation to every member. A follower of 0.5.0 rejects the unknown action as one for the global leader.
 
-**Fix.** Through an upgraded gateway, the command skips members of 0.5.0, which never wait for it. It fails if no upgraded member answers. That costs nothing.
+**Fix.** Through an upgraded gateway, the command skips members of 0.5.0, which never wait for it. It fails if no upgraded member answers.
+Once any member has accepted it, a failure exits with 69, which means an unknown outcome. That costs nothing.
 
-**Test.** `TestAttestationSkipsMembersOfThePreviousRelease`.
+**Tests.** `TestAttestationSkipsMembersOfThePreviousRelease` and `TestPartlyAcceptedAttestationIsNoRejection`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,7 @@ func AttestStopped(ctx context.Context, source Source, nodes []string) error {
 		return err
 	}
 	var calls errgroup.Group
+	var isAccepted atomic.Bool
 	calls.SetLimit(maxConcurrentAttestations)
 	for _, request := range requests {
 		calls.Go(func() error {
@@ -31,10 +33,14 @@ func AttestStopped(ctx context.Context, source Source, nodes []string) error {
 			} else if err != nil {
 				return fmt.Errorf("the attestation may have reached other nodes, but not %s, so repeat it: %w", request.Node, err)
 			}
+			isAccepted.Store(true)
 			return nil
 		})
 	}
-	return calls.Wait()
+	if err = calls.Wait(); err != nil && isAccepted.Load() {
+		return fmt.Errorf("%w: %s", clientcore.ErrUnavailable, err.Error()) // The class of err would mean that nothing was attested.
+	}
+	return err
 }
 
 func planAttestation(ctx context.Context, source Source, nodes []string) (requests []*meridianv1.AdminRequest, err error) {

@@ -57,3 +57,11 @@ func TestAttestationSkipsMembersOfThePreviousRelease(t *testing.T) {
 	require.NoError(t, AttestStopped(t.Context(), cluster, []string{"b2"}))
 	require.Equal(t, "b2", <-cluster.recipients)
 }
+
+func TestPartlyAcceptedAttestationIsNoRejection(t *testing.T) {
+	cluster := mixedReleaseCluster{newFakeCluster(), make(chan string, 1)}
+	cluster.getReplica("b2").Consensus.UnverifiedNodes, cluster.getReplica("b2").TopologyHash = []string{"b2"}, 1
+	err := AttestStopped(t.Context(), cluster, []string{"b2"})
+	require.ErrorIs(t, err, clientcore.ErrUnavailable)
+	require.NotErrorIs(t, err, clientcore.ErrFailedPrecondition)
+}
