@@ -21,7 +21,9 @@ install_hooks() {
 	local directory
 	directory=$(find_package "$1")
 	sed -i 's/^func (s \*State) Apply(/func (s *State) applyUnrecorded(/' "$directory/state.go"
-	perl -i -pe 's/(>=|<) ([a-z]\w*Version)\b(?!\()/$1 getRuleVersion("$ARGV:$.", $2)/g unless $ARGV =~ /(_test|\.pb)\.go$/; close ARGV if eof' "$directory"/*.go
+	# The constants of the latest format version, as an alternation.
+	RULES=$(grep -ohE '\b[a-z]\w*Version += [0-9]+$' "$directory"/*.go | sort -k3nr | awk 'NR == 1 { latest = $3 } $3 == latest { print $1 }' | paste -sd '|') \
+		perl -i -pe 's/(>=|<) ($ENV{RULES})\b/$1 getRuleVersion("$ARGV:$.", $2)/g if $ENV{RULES} && $ARGV !~ /(_test|\.pb)\.go$/; close ARGV if eof' "$directory"/*.go
 	for hook in "$@" recording; do
 		sed "s|HOOKED_PACKAGE|$1|; s|BACKUP_PACKAGE|$backup_package|; s|CLUSTER_ARGUMENT|$cluster_argument|" "$formats/testdata/hooks/$hook.go.txt" >"$directory/hook_$hook.go"
 	done
