@@ -9,7 +9,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
-	"github.com/cinderholt/meridian/internal/directory"
 )
 
 // maxFleetBackoff covers the backoff that the failures of one run can cause.
@@ -25,6 +24,8 @@ type electionFleet struct {
 	region string
 	// warmUp is the duration of each preparation.
 	warmUp time.Duration
+	// movedLocks has the elections that an operator may have pinned to their leaders.
+	movedLocks []string
 
 	termCount int
 	// stoppedAt has the end of each election's last work.
@@ -54,6 +55,15 @@ func (s *simulation) runRandomElections() {
 	f.addMember("")
 	s.livenessTimeout += maxFleetBackoff
 	s.waitUntil(f.newStabilityCheck())
+	if f.movedLocks = nil; !f.areLeadersEven() {
+		// An operator's move lasts until the regional leader changes.
+		s.countEvent("imbalances from an operator's moves")
+		leader, _ := s.splitMembers(s.findGroup(s.getScriptNamespace().GetGroup()))
+		leader.kill(s.now + exchangeTime)
+		s.runFor(2 * time.Second)
+		f.addMember("")
+		s.waitUntil(f.newStabilityCheck())
+	}
 	s.livenessTimeout -= maxFleetBackoff
 	f.stopMembers()
 	s.checkRecovery()
@@ -128,6 +138,7 @@ func (f *electionFleet) moveElection(m *fleetMember) {
 		term := m.terms[move.Election]
 		g.isRevoked, term.hangsUntil = true, f.now+2*m.ttl
 	}
+	f.movedLocks = append(f.movedLocks, g.Name)
 	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_MOVE_ELECTION, Namespace: scriptNamespace, Name: fleetSetName, Token: g.token, ElectionMove: move}
 	operator.runStep(func() {
 		operator.validateToken(g)
@@ -205,6 +216,22 @@ func (f *electionFleet) stopMembers() {
 	}
 }
 
+// listActiveMembers returns those that run and can reach the set.
+func (f *electionFleet) listActiveMembers() []*fleetMember {
+	return slices.DeleteFunc(slices.Clone(f.members), func(m *fleetMember) bool {
+		return m.isStopped || f.getScriptNamespace() == nil || !slices.ContainsFunc(m.gateways, func(n *node) bool { return !n.isDestroyed })
+	})
+}
+
+// areLeadersEven is false if a member leads two elections more than another, unless all of its elections are in movedLocks.
+func (f *electionFleet) areLeadersEven() bool {
+	members := f.listActiveMembers()
+	return !slices.ContainsFunc(members, func(m *fleetMember) bool {
+		return slices.ContainsFunc(members, func(other *fleetMember) bool { return len(m.grants) > len(other.grants)+1 }) &&
+			slices.ContainsFunc(m.grants, func(g *grant) bool { return !slices.Contains(f.movedLocks, g.Name) })
+	})
+}
+
 // newStabilityCheck returns a check that passes once the leaders have been even for a
 // while, with no new term.
 func (f *electionFleet) newStabilityCheck() func() error {
@@ -213,18 +240,16 @@ func (f *electionFleet) newStabilityCheck() func() error {
 	return func() error {
 		var counts []int
 		total, maxToken := 0, int64(0)
-		for _, m := range f.members {
-			if !m.isStopped && slices.ContainsFunc(m.gateways, func(n *node) bool { return !n.isDestroyed }) {
-				counts, total = append(counts, len(m.grants)), total+len(m.grants)
-				for _, g := range m.grants {
-					maxToken = max(maxToken, g.token)
-				}
+		for _, m := range f.listActiveMembers() {
+			counts, total = append(counts, len(m.grants)), total+len(m.grants)
+			for _, g := range m.grants {
+				maxToken = max(maxToken, g.token)
 			}
 		}
-		if len(counts) == 0 || directory.FindNamespace(f.directory, scriptNamespace) == nil {
+		if len(counts) == 0 {
 			return nil
 		}
-		if total != len(f.elections) || slices.Max(counts) > slices.Min(counts)+1 || maxToken != lastToken {
+		if total != len(f.elections) || !f.areLeadersEven() || maxToken != lastToken {
 			stableSince, lastToken = f.now, maxToken
 		}
 		if f.now-stableSince < stablePeriod {
