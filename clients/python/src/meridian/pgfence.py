@@ -139,8 +139,7 @@ def _require_idle(connection: psycopg.BaseConnection[Any]) -> None:
 def _check_arguments(connection: psycopg.BaseConnection[Any], lock: str, token: int) -> None:
     _check_integer(token)
     check_range("token", token, 1, MAX_TOKEN)
-    if not lock:
-        raise InvalidArgumentError("lock must not be empty")
+    _check_lock_name(lock)
     status = connection.info.transaction_status
     if connection.autocommit and status in (TransactionStatus.IDLE, TransactionStatus.ACTIVE):
         raise InvalidArgumentError("a connection with autocommit must be inside connection.transaction()")
@@ -149,6 +148,12 @@ def _check_arguments(connection: psycopg.BaseConnection[Any], lock: str, token: 
     is_unconverted = not lock.isascii() and (client == "ascii" or server == "SQL_ASCII")
     if is_unconverted and (client not in ("ascii", "utf-8") or server not in ("SQL_ASCII", "UTF8")):
         raise InvalidArgumentError(f"client_encoding ({client}) must be UTF8 for {lock!r} in a {server} database")
+
+
+def _check_lock_name(lock: object) -> None:
+    """PostgreSQL would convert another type, such as bytes, to the name of another lock."""
+    if not isinstance(lock, str) or not lock:
+        raise InvalidArgumentError(f"lock ({lock!r}) must be a non-empty str")
 
 
 def _check_integer(token: object) -> None:
