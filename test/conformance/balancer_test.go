@@ -21,6 +21,8 @@ type balancer struct {
 	relaysAll atomic.Bool
 	// otherCluster, once set, answers the handshakes of later connections.
 	otherCluster atomic.Pointer[tls.Config]
+	// remainingRejections, if positive, is the number of handshakes after which otherCluster is cleared.
+	remainingRejections atomic.Int64
 }
 
 // balancedConnection forwards the client's bytes at once, and the gateway's on request.
@@ -59,6 +61,9 @@ func (b *balancer) addListener(address string) (string, error) {
 
 func (b *balancer) openConnection(clientSocket net.Conn, gatewayAddress string) {
 	if config := b.otherCluster.Load(); config != nil {
+		if b.remainingRejections.Add(-1) == 0 {
+			b.otherCluster.Store(nil)
+		}
 		_ = tls.Server(clientSocket, config).Handshake() // The client rejects it.
 		clientSocket.Close()
 		return

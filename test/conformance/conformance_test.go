@@ -63,6 +63,7 @@ var scenarios = map[string]func(*fixture){
 	"SlowGatewayIsKept":                checkSlowGatewayIsKept,
 	"ConnectWaitsWithBackoff":          checkConnectWaitsWithBackoff,
 	"OtherAuthorityEndsWatch":          checkOtherAuthorityEndsWatch,
+	"OneRejectedGatewayEndsNoWait":     checkOneRejectedGatewayEndsNoWait,
 	"OtherAuthorityEndsCalls":          checkOtherAuthorityEndsCalls,
 	"IdleNamespaceSessionIsNotRenewed": checkIdleNamespaceSessionIsNotRenewed,
 	"OutageIsReported":                 checkOutageIsReported,

@@ -140,6 +140,26 @@ func checkOtherAuthorityEndsWatch(f *fixture) {
 	read.requireError("UNAVAILABLE")
 }
 
+// One of the gateways behind a load balancer has an invalid certificate.
+func checkOneRejectedGatewayEndsNoWait(f *fixture) {
+	b := f.startBalancer(1)
+	connection := b.relayUntilDone(f.sendQuery(command.Get, f.path), nil)
+	holder, acquisition := f.queueBehindCompetitor(f.createSession(longTTL, ""))
+	for range 3 { // Each connection resets the client's count of rejections.
+		b.remainingRejections.Store(3)
+		b.switchAuthority()
+		connection.client.Close()
+		connection = b.waitForConnection()
+		connection.relayResponses()
+		if last := b.relayUntilDone(f.sendQuery(command.Get, f.path), nil); last != nil {
+			connection = last
+		}
+	}
+	b.relaysAll.Store(true)
+	f.releaseAsCompetitor(holder)
+	acquisition.requireSuccess()
+}
+
 // The driver connects with wait for availability, so it exits only if its client recognizes the rejection.
 func checkRejectedCertificateEndsConnect(f *fixture) {
 	directory := f.t.TempDir()

@@ -11,13 +11,15 @@ const DIAL_TIMEOUT_MS = 5000;
 /** How long an address may take to accept a connection, and then to send its first byte, before the next is tried. */
 const INITIAL_INACTIVITY_TIMEOUT_MS = 500;
 const FULL_BACKLOG_RETRY_DELAY_MS = 5;
+/** Only then is a rejection final: a load balancer may choose another gateway next time. */
+const MIN_FAILED_PASS_COUNT = 8;
 
 /** Matches the codes of OpenSSL's verification errors, of the alerts that it receives, and of a rejected host agent. */
 const AUTHENTICATION_FAILURE_CODE = /CERT|SIGNATURE|ALERT|^PERMISSION_DENIED$/;
 
 class UnresponsiveAddressError extends Error {}
 
-/** Authentication has failed at every address. That needs an operator, so no call waits for it to pass. */
+/** Authentication has failed repeatedly at every address. That needs an operator, so no call waits for it to pass. */
 export class CertificateRejectedError extends Error {}
 
 /**
@@ -27,6 +29,7 @@ export class CertificateRejectedError extends Error {}
 export class Dialer {
   readonly #resolver: AddressResolver;
   #wrapSocket: SocketWrapper | undefined;
+  #failedPassCount = 0;
 
   constructor(private readonly config: Config) {
     this.#resolver = new AddressResolver(config);
@@ -52,6 +55,7 @@ export class Dialer {
       if (signal.aborted || (failures.has(address) && (degraded || readClock() >= repeatUntil))) break;
       try {
         const connection = await retryFullBacklog(timeoutMs, () => dialAddress(address, wrapSocket, timeoutMs, signal));
+        this.#failedPassCount = 0;
         if (!connection.isDegraded) {
           degraded?.close();
           return connection;
@@ -65,13 +69,15 @@ export class Dialer {
       }
     }
     if (degraded && !degraded.isClosed) return degraded;
+    this.#failedPassCount++;
     const hint =
       this.config.tls || addresses.every((address) => "path" in address)
         ? ""
         : " (this client has no TLS configuration)";
     const causes = [...failures.values(), ...lookupFailures].join("; ");
     if (lookupFailures.length > 0 || rejectedCount < addresses.length) throw new Error(causes + hint);
-    throw new CertificateRejectedError(`TLS authentication failed at every address: ${causes}`);
+    const message = `TLS authentication failed at every address: ${causes}`;
+    throw this.#failedPassCount < MIN_FAILED_PASS_COUNT ? new Error(message) : new CertificateRejectedError(message);
   }
 
   /** While the TLS files are partly written or do not match, the previous ones stay in use. */

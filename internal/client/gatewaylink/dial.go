@@ -23,11 +23,15 @@ const initialInactivityTimeout = 500 * time.Millisecond
 
 const fullBacklogRetryDelay = 5 * time.Millisecond
 
+// minFailedPassCount precedes a final rejection, because a load balancer's next gateway may have a valid certificate.
+const minFailedPassCount = 8
+
 var (
 	errUnresponsiveAddress = errors.New("no response")
 	errAgentAuthentication = errors.New("authentication failure")
-	// ErrCertificateRejected needs an operator, so no call waits for it to pass.
-	ErrCertificateRejected = errors.New("TLS authentication failed at every address; the certificates may be expired, revoked or of another cluster")
+	errRejectedPass        = errors.New("TLS authentication failed at every address; the certificates may be expired, revoked or of another cluster")
+	// ErrCertificateRejected replaces it from the minFailedPassCount-th failure on. It needs an operator, so no call waits for it to pass.
+	ErrCertificateRejected = fmt.Errorf("%w", errRejectedPass)
 )
 
 // dialer opens a client's connections, one attempt at a time. Concurrent attempts
@@ -38,6 +42,8 @@ type dialer struct {
 	resolver addressResolver
 	// requiredCapability, unless it is empty, excludes the gateways that lack it.
 	requiredCapability string
+	// failedPassCount counts the passes since the last successful one.
+	failedPassCount int
 }
 
 // dialAnyAddress makes one pass over the configured addresses.
@@ -45,10 +51,16 @@ func (d *dialer) dialAnyAddress(ctx context.Context) (*connection, error) {
 	addresses, lookupErr := d.resolver.listAddresses(ctx)
 	connection, errs := d.dialAddresses(ctx, addresses)
 	if connection != nil {
+		d.failedPassCount = 0
 		return connection, nil
 	}
+	d.failedPassCount++
 	if lookupErr == nil && !slices.ContainsFunc(errs, func(err error) bool { return !isAuthenticationFailure(err) }) {
-		errs = append(errs, ErrCertificateRejected)
+		cause := errRejectedPass
+		if d.failedPassCount >= minFailedPassCount {
+			cause = ErrCertificateRejected
+		}
+		errs = append(errs, cause)
 	}
 	return nil, errors.Join(append(errs, lookupErr)...)
 }

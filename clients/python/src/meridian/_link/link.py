@@ -16,6 +16,8 @@ from meridian.config import Config
 
 MIN_REDIAL_DELAY = 0.02
 MAX_REDIAL_DELAY = 0.5
+MIN_FAILED_PASS_COUNT = 8
+"""Only then is a rejection final: a load balancer may choose another gateway next time."""
 NAMED_REDIRECT_TIMEOUT = 1.5
 """Ends the attempt before the gateway's next redirect, which names no address."""
 REDIRECT_CLOSE_DELAY = 1.0
@@ -35,13 +37,14 @@ class Link:
         self._connection: Connection | None = None
         self._redirected_connection: Connection | None = None
         self._dial_task: asyncio.Task[None] | None = None
+        self._failed_pass_count = 0
         fork_listeners.add(self)
 
     async def connect(self, wait_for_availability: bool) -> None:
         """Makes one pass over the addresses, or as many as it takes with wait_for_availability."""
         delay = MIN_REDIAL_DELAY
         while error := await self._dial_once():
-            if not wait_for_availability or isinstance(error, CertificateRejectedError):
+            if not wait_for_availability or self._is_permanent_failure(error):
                 raise self._channel.create_disconnected_error()
             delay = await _back_off(delay)
 
@@ -81,7 +84,7 @@ class Link:
     async def _replace_connection(self) -> None:
         delay = MIN_REDIAL_DELAY
         while error := await self._dial_once():
-            if isinstance(error, CertificateRejectedError) and not self._connection:
+            if self._is_permanent_failure(error) and not self._connection:
                 self._channel.fail_calls(self._channel.create_disconnected_error())
             delay = await _back_off(delay)
 
@@ -90,10 +93,15 @@ class Link:
             connection = await dial_any_address(self._resolver, self._config.endpoints, self._tls)
         except OSError as error:
             self._channel.disconnect_cause = str(error)
+            self._failed_pass_count += 1
             return error
+        self._failed_pass_count = 0
         if previous := self._adopt_connection(connection):
             previous.close()
         return None
+
+    def _is_permanent_failure(self, error: OSError) -> bool:
+        return isinstance(error, CertificateRejectedError) and self._failed_pass_count >= MIN_FAILED_PASS_COUNT
 
     async def _follow_redirect(self, gateway_address: str) -> None:
         endpoints = [gateway_address] if gateway_address else self._config.endpoints

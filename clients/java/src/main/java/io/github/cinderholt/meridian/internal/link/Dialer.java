@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Opens connections without the mutex, one attempt at a time. Concurrent attempts would multiply
@@ -25,15 +26,18 @@ final class Dialer {
    */
   private static final long INITIAL_INACTIVITY_TIMEOUT_MS = 500;
 
+  /** Only then is a rejection final: a load balancer may choose another gateway next time. */
+  private static final int MIN_FAILED_PASS_COUNT = 8;
+
   /**
-   * Authentication has failed at every address. That needs an operator, so no call waits for it to
-   * pass.
+   * Authentication has failed repeatedly at every address. That needs an operator, so no call waits
+   * for it to pass.
    */
   static final class CertificateRejectedException extends IOException {
     private static final long serialVersionUID = 1;
 
-    CertificateRejectedException(String causes) {
-      super("TLS authentication failed at every address: " + causes);
+    CertificateRejectedException(String message) {
+      super(message);
     }
   }
 
@@ -43,6 +47,7 @@ final class Dialer {
   private final ClientConfig.TlsFiles tlsFiles;
   private final AddressResolver resolver;
   private volatile Credentials lastCredentials;
+  private final AtomicInteger failedPassCount = new AtomicInteger();
 
   Dialer(Scheduler scheduler, ClientConfig config, String hostId) {
     this.scheduler = scheduler;
@@ -75,6 +80,7 @@ final class Dialer {
         try {
           Connection connection = new Connection(scheduler, attempt.address, credentials);
           connection.open(attempt.inactivityTimeoutMs);
+          failedPassCount.set(0);
           if (!connection.getFirstPong().getGatewayDegraded()) {
             return connection;
           }
@@ -87,6 +93,7 @@ final class Dialer {
         }
       }
       if (degraded.isEmpty()) {
+        failedPassCount.incrementAndGet();
         throw summarizeFailures(failures, lookupFailures);
       }
       return degraded.remove(0);
@@ -116,7 +123,10 @@ final class Dialer {
     String summary = String.join("; ", causes);
     if (lookupFailures.isEmpty()
         && failures.values().stream().allMatch(Credentials::isAuthenticationFailure)) {
-      return new CertificateRejectedException(summary);
+      String message = "TLS authentication failed at every address: " + summary;
+      return failedPassCount.get() < MIN_FAILED_PASS_COUNT
+          ? new IOException(message)
+          : new CertificateRejectedException(message);
     }
     boolean needsHint =
         tlsFiles == null
