@@ -69,6 +69,9 @@ class Term:
             await wait_forever()
         await self.stop_worker(3)
 
+    async def lead_with_cleanup_in_a_child(self):
+        await asyncio.gather(self.lead_with_cleanup_outside_a_handler())
+
     async def lead_while_valid(self):
         self.worker = self.other_task
         while self.leadership.is_valid():  # noqa: ASYNC110
@@ -168,6 +171,10 @@ class Term:
         finally:
             self.worker.cancel()
 
+    async def lead_with_a_discarding_child(self):
+        async with asyncio.TaskGroup() as group:
+            self.other_task = group.create_task(self.lead_in_an_error_handler())
+
     async def lead_with_a_discarding_worker(self):
         self.worker = asyncio.create_task(discard_first_cancellation())
         try:
@@ -187,10 +194,12 @@ ELECTIONS = [name for name in vars(Term) if name.startswith("lead_")]
 KNOWN_FAILURES = {
     "lead_with_handover_cleanup": "cleanup is not canceled before shutdown_timeout",
     "lead_in_an_error_handler": "the handling of any exception counts as cleanup",
+    "lead_with_a_discarding_child": "the handling of any exception counts as cleanup",
     "lead_with_a_discarding_worker": "it is canceled again only after shutdown_timeout, if at all",
     "lead_with_cleanup_after_an_error": "the first cancellation aborts the cleanup",
     "lead_with_a_child_that_reads_the_loss": "the first cancellation aborts the cleanup",
     "lead_while_valid": "the first cancellation aborts the cleanup",
+    "lead_with_cleanup_in_a_child": "the second cancellation aborts the cleanup",
     "lead_with_cleanup_outside_a_handler": "the second cancellation aborts the cleanup",
     "lead_with_cleanup_after_a_caught_cancellation": "the second cancellation aborts the cleanup",
 }
