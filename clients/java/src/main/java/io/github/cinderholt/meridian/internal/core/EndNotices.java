@@ -12,7 +12,7 @@ final class EndNotices {
   private static final double MAX_VALIDITY_FRACTION = 0.3;
   private static final AtomicLong PENDING_COUNT = new AtomicLong();
 
-  private EndNotices() {}
+  private long longestValidityMs;
 
   /** Counts {@code notice} until it completes, and returns a future with its result. */
   static <T> CompletableFuture<T> countNotice(CompletableFuture<T> notice) {
@@ -20,9 +20,13 @@ final class EndNotices {
     return notice.whenComplete((value, error) -> PENDING_COUNT.decrementAndGet());
   }
 
-  /** Returns how long before the end of {@code validityMs} the notices must start. */
-  static long getLeadTimeMs(long validityMs) {
+  /**
+   * Returns how long before the end of {@code validityMs} the notices of one namespace session must
+   * start. It does not fall with the validities of an isolated region.
+   */
+  long getLeadTimeMs(long validityMs) {
+    longestValidityMs = Math.max(longestValidityMs, validityMs);
     return (long)
-        Math.min(PENDING_COUNT.get() * THREAD_START_MS, validityMs * MAX_VALIDITY_FRACTION);
+        Math.min(PENDING_COUNT.get() * THREAD_START_MS, longestValidityMs * MAX_VALIDITY_FRACTION);
   }
 }
