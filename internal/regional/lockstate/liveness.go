@@ -56,6 +56,8 @@ type sessionLiveness struct {
 	// skipsMultiLockProbes lasts from a multi-lock acquisition's return after a missed probe until the session has no waiter.
 	// A multi-lock acquisition keeps no turn, so recurring delay spikes would starve it.
 	skipsMultiLockProbes bool
+	// awaitsMultiLockReturn lasts from a timeout of a session with a multi-lock waiter until it queues such an acquisition again.
+	awaitsMultiLockReturn bool
 }
 
 func (p *sessionLiveness) recordRenewal(now clock.Instant) {

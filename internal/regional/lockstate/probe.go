@@ -8,6 +8,7 @@ package lockstate
 //   - the waiters of a holder that is about to expire, since they often fail with it.
 
 import (
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -99,6 +100,9 @@ func (t *Table) disconnectUnresponsiveSession(index sessionSlot, context *Contex
 	if known := &t.liveness[index]; known.probeDeadline != 0 && !t.sessions.get(index).isDisconnected {
 		known.earliestStaleTime, known.retestDeadline = clock.Never, clock.Never
 	}
+	if slices.ContainsFunc(t.listSessionWaiters(index), func(queued waiterSlot) bool { return t.waiters.get(queued).allNames != 0 }) {
+		t.liveness[index].awaitsMultiLockReturn = true
+	}
 	t.markDisconnected(index)
 	t.markUnresponsive(index)
 	context.event = meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC}
@@ -111,8 +115,8 @@ func (t *Table) disconnectUnresponsiveSession(index sessionSlot, context *Contex
 // With such a round trip it would starve, so its session never becomes stale.
 func (t *Table) retestClient(index sessionSlot, c *call) {
 	known := &t.liveness[index]
-	if c.Now < known.retestDeadline && len(c.request.AdditionalNames) > 0 {
-		known.skipsMultiLockProbes = true
+	if (known.awaitsMultiLockReturn || c.Now < known.retestDeadline) && len(c.request.AdditionalNames) > 0 {
+		known.skipsMultiLockProbes, known.awaitsMultiLockReturn = true, false
 	}
 	switch {
 	case known.retestDeadline == clock.Never:

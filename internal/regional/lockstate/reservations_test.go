@@ -167,3 +167,33 @@ func TestMissedProbeForOneLockExemptsNoLaterReservation(t *testing.T) {
 	f.apply(f.advanceClock(2 * probeTimeout)...)
 	require.Equal(t, statusOK, f.write(buildAcquire(3, false, "a")).Status)
 }
+
+func TestExemptionCoversALateReturnAndANewLeader(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		f := newFixture(t)
+		f.acquire(1, "held")
+		f.acquire(2, "a", "held")
+		tryFreeLock := func() meridianv1.Status {
+			f.advanceClock(staleTimeout + scanInterval)
+			f.write(buildAcquire(3, false, "a"))
+			f.apply(f.advanceClock(2 * probeTimeout)...)
+			return f.write(buildAcquire(3, false, "a")).Status
+		}
+		require.Equal(t, statusOK, tryFreeLock())
+		f.releaseHolder("a")
+		for range 2 { // Another acquisition answers the probe of a returning client.
+			standby := buildAcquire(2, true, "held")
+			standby.AcquireId = 1
+			f.write(standby)
+		}
+		f.apply(f.advanceClock(2 * probeTimeout)...)
+		f.acquire(2, "a", "held")
+		if changesLeader {
+			follower := newFixture(t)
+			follower.catchUpWith(f)
+			f, follower.lastRequestID = follower, f.lastRequestID
+			f.state.StartLeading(f.context.Now)
+		}
+		require.Equal(t, statusLocked, tryFreeLock())
+	}
+}
