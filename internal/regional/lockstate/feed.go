@@ -25,6 +25,9 @@ type watchers struct {
 	// subscriptions is indexed by lock name.
 	subscriptions map[string][]subscription
 	prefixes      []*watchedPrefix
+	// If the table is still at observedRevision at stallTime, its commits have stalled. stallTime is clock.Never once that is handled.
+	observedRevision protocol.Token
+	stallTime        clock.Instant
 }
 
 type feedKey struct {
@@ -80,6 +83,7 @@ func (t *Table) createFeed(c *call, log *changeLog) *feed {
 
 func (t *Table) answerWatch(c *call) {
 	t.ensureWatchers()
+	t.publishStalledReleases(c.Context)
 	request := c.request
 	source := t.watchers.feeds[feedKey{c.route.Gateway, request.WatchId}]
 	if source == nil {
@@ -165,6 +169,32 @@ func (t *Table) publishChanges(context *Context) {
 		}
 	}
 	t.pushPrefixChanges(context)
+}
+
+// publishStalledReleases precedes the confirmation of a feed. A release is normally published by the commit that ends the
+// following tentative grant, or that reclaims the holder's session. Confirmations need no commit, so they must not wait for it.
+func (t *Table) publishStalledReleases(context *Context) {
+	w := t.watchers
+	if w.observedRevision != t.revision {
+		w.observedRevision, w.stallTime = t.revision, context.Now.Add(withdrawalTimeout)
+	}
+	if context.Now < w.stallTime || len(t.tentative.slotsByLock) == 0 && !t.hasEndedSessions() {
+		return
+	}
+	w.stallTime = clock.Never
+	var names []string
+	for name := range w.subscriptions {
+		if index := t.findLock(name); t.isTentative(index) || t.sessions.getOrZero(t.locks.getOrZero(index).holder).hasEnded {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		for _, subscription := range w.subscriptions[name] {
+			subscription.feed.log.addChange(name)
+			t.pushChanges(context, subscription.feed, nil)
+		}
+	}
 }
 
 // pushChanges sends the unsent changes of source that fit in its window. For a prefix, pages

@@ -88,3 +88,28 @@ func TestFeedsCreatedInOneInstantHaveDistinctIncarnations(t *testing.T) {
 	previousIncarnation := f.read(buildWatch("a")).Incarnation
 	require.NotEqual(t, previousIncarnation, f.read(restarted).Incarnation)
 }
+
+func TestConfirmationDuringAStallPublishesTheRelease(t *testing.T) {
+	for name, release := range map[string]func(*fixture){
+		"tentative grant": func(f *fixture) {
+			f.acquire(2, "a")
+			f.advanceClock(staleTimeout + scanInterval)
+			f.releaseHolder("a")
+		},
+		"closed session": func(f *fixture) {
+			f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, SessionId: 1})
+		},
+	} {
+		f := newFixture(t)
+		f.acquire(1, "a")
+		f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_WATCH, Name: "a"})
+		release(f)
+		for _, expectedCount := range []int{0, 1, 1} {
+			confirmation := f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_WATCH})
+			require.EqualValues(t, expectedCount, confirmation.NotificationCount, name)
+			require.Len(t, f.changes, expectedCount, name)
+			f.context.Now = f.context.Now.Add(withdrawalTimeout)
+		}
+		require.False(t, f.changes[0].Held, name)
+	}
+}
