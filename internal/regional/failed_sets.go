@@ -34,7 +34,7 @@ func (r *Replica) announceFailedSets(now clock.Instant) {
 		announcer.nextQueryAt = now.Add(failedSetRepeatInterval)
 		r.queryUnconfirmedSets(now)
 	}
-	sets, previous := r.state.ElectionSets().ExportFailedSets(now), announcer.sets
+	sets, previous := slices.DeleteFunc(r.state.ElectionSets().ExportFailedSets(now), r.isDeletedOrMoved), announcer.sets
 	announcer.nextCheckAt, announcer.sets = now.Add(failedSetCheckInterval), sets
 	if retractions := r.listRetractions(previous, sets); len(retractions) > 0 {
 		sets = slices.Concat(sets, retractions)
@@ -43,6 +43,17 @@ func (r *Replica) announceFailedSets(now clock.Instant) {
 	}
 	announcer.nextRepeatAt = now.Add(failedSetRepeatInterval)
 	r.broadcastFailedSets(sets)
+}
+
+func (r *Replica) isDeletedOrMoved(set *peerpb.FailedElectionSet) bool {
+	move := directory.FindNamespace(r.state.View(), set.Namespace).GetMove()
+	return !r.state.HasTable(set.Namespace) || move != nil && move.DestinationGroup == ""
+}
+
+// retractDeletedSets precedes the freeze of a namespace for its deletion, because its name can be reused at once.
+func (r *Replica) retractDeletedSets(now clock.Instant) {
+	r.leadership.failedSets.nextCheckAt = now
+	r.announceFailedSets(now)
 }
 
 func (r *Replica) broadcastFailedSets(sets []*peerpb.FailedElectionSet) {

@@ -116,3 +116,13 @@ func TestRecreatedNamespaceInheritsNoSet(t *testing.T) {
 	g.runFor(20 * time.Second)
 	require.Zero(t, g.countSetsAfterTransfer())
 }
+
+func TestDeletionRetractsItsSets(t *testing.T) {
+	g := startWithCrashedSet(t)
+	g.directoryIndex++
+	deleting := g.replicas["a"].directory.Current().CloneVT()
+	deleting.Index, deleting.Namespaces[0].Move = g.directoryIndex, &meridianv1.Move{Id: g.directoryIndex}
+	g.replicas["a"].directory.Accept(deleting)
+	g.runFor(5 * time.Second)
+	require.Zero(t, g.countSetsAfterTransfer())
+}

@@ -144,6 +144,9 @@ func (r *Replica) advanceMove(outgoing *outgoingMove, now clock.Instant) {
 		// destination is reachable.
 		if !outgoing.isFreezeQueued && r.state.MayFreeze(table) && (stream == nil || stream.isDelivered()) && r.isGlobalLeaderReachable(now) {
 			outgoing.isFreezeQueued = true
+			if outgoing.move.DestinationGroup == "" {
+				r.retractDeletedSets(now)
+			}
 			r.queueCommand(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: outgoing.newStep()}})
 		}
 		return
