@@ -58,7 +58,7 @@ func (*Service) RenewSessions(ctx context.Context, call *meridianv1.RenewSession
 	for i, renewal := range renewals {
 		renewal.ValidityMs = min(renewal.ValidityMs, response.ValidityMs)
 		if response.Renewals[i] == 0 {
-			renewal.ValidityMs, renewal.Expired = 0, true
+			renewal.ValidityMs, renewal.Expired = 0, !response.Stale
 		}
 	}
 	return &meridianv1.RenewSessionsResponse{Renewals: renewals}, nil

@@ -108,6 +108,11 @@ func (t *Table) applySessionCommand(c *call) {
 	}
 	t.finishEarlyProbe(index, c)
 	if !isRenewed {
-		c.rejectExpired()
+		c.rejectExpiring()
 	}
+}
+
+// rejectExpiring is not final, because a freeze or a leader change can still discard the proposed expiry.
+func (c *call) rejectExpiring() {
+	c.reject(meridianv1.Status_STATUS_RETRY, "a session is about to expire in namespace %s", c.request.Namespace)
 }

@@ -19,7 +19,8 @@ func TestExpiryWaitsForDriftAndStopsRenewals(t *testing.T) {
 
 	// The expiry is proposed but not yet applied.
 	require.Equal(t, []uint64{0}, f.read(buildRenewal(1, incarnation)).Renewals)
-	require.Equal(t, statusExpired, f.acquire(1, "b").Status)
+	require.Equal(t, statusRetry, f.acquire(1, "b").Status)
+	require.Zero(t, f.response.ValidityMs)
 
 	f.apply(expiry...)
 	require.Equal(t, statusOK, f.acquire(2, "a").Status, "the lock is free before it is reclaimed")
@@ -148,4 +149,24 @@ func BenchmarkRegrant(b *testing.B) {
 		f.reclaim(2 * lockCount)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*lockCount), "ns/lock")
+}
+
+func TestExpiryIsReportedOnlyOnceItIsApplied(t *testing.T) {
+	for _, isApplied := range []bool{false, true} {
+		f := newFixture(t)
+		incarnation := f.acquire(1, "a").Incarnation
+		expiry := f.advanceClock(2 * testTTL)
+		require.Equal(t, statusRetry, f.acquire(1, "b").Status)
+		renewal := buildRenewal(1, incarnation)
+		renewal.SingleUse = true
+		require.True(t, f.read(renewal).Stale)
+		if isApplied {
+			f.apply(expiry...)
+		} else {
+			f.state.StartLeading(f.context.Now)
+		}
+		require.Equal(t, isApplied, f.read(renewal).Renewals[0] == 0)
+		require.False(t, f.response.Stale)
+		require.Equal(t, !isApplied, f.getLock("a").Held)
+	}
 }

@@ -159,6 +159,8 @@ func (t *Table) renewSessions(c *call) {
 		if t.renewLiveness(index, c) {
 			c.response.Redundant = c.response.Redundant && wasRecent
 			c.response.Renewals[i] = t.sessions.get(index).notificationCount + 1
+		} else {
+			c.response.Stale = request.SingleUse // The expiry is only proposed. STATUS_RETRY would delay the request's other sessions.
 		}
 		if request.SingleUse { // The sender awaits none of the session's acquisitions.
 			known.probeDeadline = probeDeadline
