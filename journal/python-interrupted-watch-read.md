@@ -5,4 +5,6 @@ taken the update, so it was lost, and a table that was `complete` and not `stale
 
 An interrupted read now puts its item back. The handler that does so, and that releases the grant of an interrupted acquisition, also covers the last calls before the return.
 
-Test: `test_interrupted_read_loses_no_item`.
+An interrupted `start_elector` had the same mistake: its elector ran on, and nothing could close it. It is now stopped.
+
+Tests: `test_interrupted_read_loses_no_item` and `test_interrupted_start_stops_the_elector`.

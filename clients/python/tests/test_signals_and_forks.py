@@ -1,3 +1,4 @@
+import contextlib
 import itertools
 import os
 import subprocess
@@ -9,7 +10,7 @@ from unittest import mock
 import pytest
 
 import meridian
-from tests.polling import TIMEOUT
+from tests.polling import TIMEOUT, wait_until
 from tests.test_stop_notices import lead_election
 
 
@@ -65,6 +66,18 @@ def test_exit_of_a_forked_asyncio_child_keeps_the_locks(server, path):
     subprocess.run([sys.executable, script, server.config.endpoints[0], path], check=True, timeout=TIMEOUT)
 
 
+@contextlib.contextmanager
+def interrupt_after(target, method_name):
+    original = getattr(target, method_name)
+
+    def call_and_interrupt(queue):
+        original(queue)
+        raise KeyboardInterrupt
+
+    with mock.patch.object(target, method_name, call_and_interrupt), pytest.raises(KeyboardInterrupt):
+        yield
+
+
 @pytest.mark.parametrize("interrupted_method", ["_wait_for_item", "remove_waiter"])
 @pytest.mark.parametrize("kind", ["watch", "watch_prefix"])
 def test_interrupted_read_loses_no_item(client, kind, interrupted_method):
@@ -73,13 +86,7 @@ def test_interrupted_read_loses_no_item(client, kind, interrupted_method):
     watch.read_next(timeout=TIMEOUT)
     grant = client.create_session().acquire(path)
     target = client._thread if interrupted_method == "_wait_for_item" else client._thread._callers
-    original = getattr(target, interrupted_method)
-
-    def call_and_interrupt(queue):
-        original(queue)
-        raise KeyboardInterrupt
-
-    with mock.patch.object(target, interrupted_method, call_and_interrupt), pytest.raises(KeyboardInterrupt):
+    with interrupt_after(target, interrupted_method):
         watch.read_next(timeout=TIMEOUT)
     item = watch.read_next(timeout=0)
     assert [state.token for state in getattr(item, "locks", [item])] == [grant.token]
@@ -87,3 +94,14 @@ def test_interrupted_read_loses_no_item(client, kind, interrupted_method):
     while not (states := getattr(item := watch.read_next(timeout=TIMEOUT), "locks", [item])):
         pass
     assert not states[0].held
+
+
+def test_interrupted_start_stops_the_elector(client, path):
+    def run_campaign(campaign):
+        campaign.wait_for_leadership()
+        campaign.wait_for_stop()
+
+    with interrupt_after(client._thread, "_wait_for_item"):
+        client.start_elector(meridian.ElectorConfig(path, ["a"], label="interrupted"), run_campaign)
+    wait_until(lambda: not client._client._electors)
+    assert not client.get(f"{path}/a").held

@@ -126,7 +126,8 @@ class Client:
         A callback that returns or raises unasked resigns. Calls for one election never overlap.
         """
         callback = partial(run_on_thread, self._thread, asyncio.Semaphore(THREAD_STARTS_PER_ITERATION), run_campaign)
-        elector = self._thread.run_coroutine(lambda: self._client.start_elector(config, callback, timeout=timeout))
+        start = partial(self._client.start_elector, config, callback, timeout=timeout)
+        elector = self._thread.run_coroutine(start, discard=lambda started: started._state.stop(None))
         return Elector(self._thread, elector)
 
     def close(self) -> None:
