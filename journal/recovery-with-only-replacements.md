@@ -16,4 +16,7 @@ The recovery has taken the group's tables, so its history then registers without
 **Real processes.** With one and with three replicas, a lock was granted about 26 s after each of these: attesting the replacements; attesting the restored replicas, with or without their tables; and
 stopping both sides, starting the restored one and deleting the other's tables. `status` named each step. The attested side's return a minute later ended no lock.
 
+**Wrong advice.** Another such test restored only the voters. `status` advised stopping the replacements, although the recorded members were removed and could elect nobody.
+It now advises that only if they have a leader, and otherwise their attestation. That ended the recovery with two and with three replicas replaced.
+
 **Tests.** The scenario `recovery-with-only-replacements`, `TestNodeIsStoppedOnlyIfItIsAttestedAndUnresponsive` and `TestGlobalRecoveryAdvisesKeepingTheRecordedMembersUnlessTheyAreStopped`.

@@ -15,6 +15,9 @@ import (
 // maxAdminCallDelay is the longest wait for which a call is left unanswered, so that its gateway repeats it.
 const maxAdminCallDelay = protocol.AdminCallTimeout / 2
 
+// maxGrowingRangeDelay bounds that wait if the namespace's range grows meanwhile. It leaves time for the gateway's next repetition.
+const maxGrowingRangeDelay = protocol.AdminCallTimeout - wallClockQueryInterval
+
 // getTokenWait returns how long a move or creation of the namespace called name must wait.
 // A new leader waits for its first readings. Voters that have no plausible wall clocks stop no move.
 func (l *leader) getTokenWait(name string, wallClock int64) time.Duration {
@@ -37,8 +40,9 @@ func (l *leader) admitTokenRange(call *peerpb.AdminCall) bool {
 	if name == "" || isDuplicateName || state.Restoring {
 		return true
 	}
-	wait := l.getTokenWait(name, l.getWallClock())
-	if wait > maxAdminCallDelay {
+	wallClock := l.getWallClock()
+	wait := l.getTokenWait(name, wallClock)
+	if wait > maxAdminCallDelay || wait > 0 && wallClock != 0 && state.GetGrowingRangeWait(name, wallClock) > maxGrowingRangeDelay {
 		l.replyToAdminCall(call, &delegation.Rejection{
 			Status: meridianv1.Status_STATUS_FAILED_PRECONDITION, RetryAfter: time.Second,
 			Message: fmt.Sprintf("the tokens of namespace %q are ahead of the voters' wall clocks, so it can get a new range only in %s", name, wait.Round(time.Second)),

@@ -8,6 +8,8 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/global/delegation"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
@@ -63,6 +65,36 @@ func TestMovesDoNotOutrunTheWallClock(t *testing.T) {
 		require.GreaterOrEqual(t, namespace.TokenLimit-namespace.TokenFloor, int64(1<<31))
 		require.Less(t, c.getTokenLead(), 18*time.Second)
 		c.runFor(2 * time.Second)
+	}
+}
+
+// A minimal range grows during the wait, which prolongs it.
+func TestMoveOfAGrowingRangeIsAnsweredBeforeItsGatewayTimesOut(t *testing.T) {
+	const gatewayRetryInterval = 900 * time.Millisecond
+	for lead := 21 * time.Second; lead < 23*time.Second; lead += time.Second / 4 {
+		c := startClusterWithTokenLead(t, lead)
+		leader := c.findLeader().voter.leader
+		call := &peerpb.AdminCall{Gateway: "e", Request: &meridianv1.AdminRequest{
+			Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: &meridianv1.MoveNamespace{Name: "a", Region: "b"}},
+		}}
+		command, _ := leader.coordinator.NewAdminCommand(leader.promises.State(), c.config, call, c.now)
+		leader.proposeCommand(command)
+		c.runFor(time.Second)
+		require.True(t, c.completeMove())
+		c.runFor(time.Second / 2)
+
+		for answeredAt := c.now; !leader.admitTokenRange(call); {
+			sentAt := c.now
+			for range gatewayRetryInterval / planInterval {
+				clear(leader.proposedAt)
+				leader.proposeCommand(&delegation.Command{Action: &delegation.Command_GrowTokenRanges{GrowTokenRanges: true}}) // As for other namespaces.
+				c.runFor(planInterval)
+			}
+			if c.nodes["e"].adminReply != nil {
+				answeredAt, c.nodes["e"].adminReply = sentAt, nil
+			}
+			require.Less(t, c.now.Sub(answeredAt)-gatewayRetryInterval, protocol.AdminCallTimeout, "lead %s", lead)
+		}
 	}
 }
 

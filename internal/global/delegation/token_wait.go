@@ -31,6 +31,13 @@ func (s *State) GetTokenWait(name string, wallClock int64) time.Duration {
 	return max(wait, 0)
 }
 
+// GetGrowingRangeWait returns how long the growth of its range can keep GetTokenWait positive for the namespace
+// called name. A growing range takes half of the available tokens, so twice as many must become available.
+func (s *State) GetGrowingRangeWait(name string, wallClock int64) time.Duration {
+	floor := protocol.Token(directory.FindNamespace(s.Directory, name).GetTokenFloor())
+	return time.Duration(floor - s.getClockToken(wallClock) - (tokenLead - 2*firstRangeSize))
+}
+
 // AreTokensAheadOfClock reports whether a restore that knows only the plausible wallClock could repeat tokens.
 func (s *State) AreTokensAheadOfClock(wallClock int64) bool {
 	lead := time.Duration(protocol.Token(s.Directory.TokenLimit) - s.getClockToken(wallClock))
