@@ -1398,7 +1398,7 @@ type NodeStatus struct {
 	RecoveryRemainingMs uint32 `protobuf:"varint,141,opt,name=recovery_remaining_ms,json=recoveryRemainingMs,proto3" json:"recovery_remaining_ms,omitempty"`
 	// Set by the global leader while a restore could not exceed Directory.token_limit by the wall clock alone.
 	TokensAheadOfClock bool `protobuf:"varint,170,opt,name=tokens_ahead_of_clock,json=tokensAheadOfClock,proto3" json:"tokens_ahead_of_clock,omitempty"`
-	// Set by the global leader: the replicas that must answer their group, or be attested, for a recovery to continue.
+	// Set by a leader: the replicas that must answer their group, or be attested, for a recovery to continue.
 	UnfencedNodes []string `protobuf:"bytes,150,rep,name=unfenced_nodes,json=unfencedNodes,proto3" json:"unfenced_nodes,omitempty"`
 	// Set by the global leader: the running nodes that its configuration file omits, and that a recovery waits for.
 	UnlistedNodes []string `protobuf:"bytes,152,rep,name=unlisted_nodes,json=unlistedNodes,proto3" json:"unlisted_nodes,omitempty"`

@@ -720,7 +720,7 @@ export type NodeStatus = Message<"meridian.v1.NodeStatus"> & {
   tokensAheadOfClock: boolean;
 
   /**
-   * Set by the global leader: the replicas that must answer their group, or be attested, for a recovery to continue.
+   * Set by a leader: the replicas that must answer their group, or be attested, for a recovery to continue.
    *
    * @generated from field: repeated string unfenced_nodes = 150;
    */
