@@ -30,6 +30,9 @@ const (
 	MaxRequestID uint64 = 1<<63 - 1
 	// MaxFrameSize bounds the payload of a frame on a client connection.
 	MaxFrameSize = 1 << 20
+	// AnyIncarnation matches every incarnation in a CANCEL with existing_only. A group below
+	// format version 5, which would count that CANCEL as a renewal, rejects it.
+	AnyIncarnation = 1<<63 - 1
 	// MinSessionTTL is the shortest TTL. The longest is the delegation duration.
 	MinSessionTTL = time.Second
 	// RenewalsPerTTL is how often a client renews a session. Less frequent renewals cause log writes.

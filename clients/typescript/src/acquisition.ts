@@ -58,9 +58,7 @@ export class Acquisition implements Dependent, Waiter {
       return;
     }
     const isQueued = this.#wasQueued && this.#namespaceSession.incarnation !== 0n;
-    // A group below format version 5 would count the CANCEL as a renewal of the lost locks.
-    const omitsCancel = isQueued || (this.options.wait && this.#namespaceSession.hasLostLocks);
-    if (this.#namespaceSession.isPastDeadline && this.#call.sendCount > 0 && !omitsCancel)
+    if (this.#namespaceSession.isPastDeadline && this.#call.sendCount > 0 && !isQueued)
       this.#endedSession ??= this.#namespaceSession;
     try {
       this.#bindNamespaceSession();
@@ -106,7 +104,7 @@ export class Acquisition implements Dependent, Waiter {
       },
     };
     if (!this.#endedSession) return this.#namespaceSession.createCall(handlers);
-    return this.#endedSession.createCallAfterEnd({
+    return this.#endedSession.createCallAfterEnd(wait && this.#endedSession.hasLostLocks, {
       ...handlers,
       buildRequest: () => ({ operation: Operation.CANCEL, acquireId, existingOnly: true, ...names }),
       handleResponse: () => {

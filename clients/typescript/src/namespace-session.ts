@@ -14,6 +14,8 @@ const ALIGNED_TIMES_PER_INTERVAL = 20;
 const MIN_RENEWAL_INTERVAL_MS = 50;
 /** Shared by the process, so that namespace sessions with one TTL renew in one request. */
 const RENEWAL_PHASE = Math.random();
+/** Makes a group below format version 5 reject a CANCEL, which it would count as a renewal. */
+const ANY_INCARNATION = 2n ** 63n - 1n;
 const STATUSES_WITH_VALIDITY = [Status.OK, Status.QUEUED, Status.LOCKED, Status.NOT_HELD];
 
 /** Returns whether the connection's identity has changed since the namespace session was opened. */
@@ -121,8 +123,10 @@ export class NamespaceSession {
   }
 
   /** Returns an unsent command for a namespace session that has ended. Its response extends no deadline. */
-  createCallAfterEnd(handlers: CallHandlers): Call {
-    return new Call(this.channel, { ...handlers, buildRequest: () => this.#addressRequest(handlers.buildRequest()) });
+  createCallAfterEnd(usesAnyIncarnation: boolean, handlers: CallHandlers): Call {
+    const incarnation = usesAnyIncarnation ? ANY_INCARNATION : this.incarnation;
+    const buildRequest = () => ({ ...this.#addressRequest(handlers.buildRequest()), incarnation });
+    return new Call(this.channel, { ...handlers, buildRequest });
   }
 
   /** Applies this namespace session's element of Response.renewals. */

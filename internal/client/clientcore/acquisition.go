@@ -186,9 +186,8 @@ func (a *Acquisition) handleNamespaceSessionEnd(cause error) {
 	switch a.phase {
 	case phaseAcquiring:
 		// The ended namespace session may hold the lock, or get it from a delayed transmission. A queued waiter is skipped.
-		// A group below format version 5 would count the CANCEL as a renewal of the lost locks.
-		omitsCancel := a.wasQueued && a.namespaceSession.isConfirmed() || a.Wait && a.namespaceSession.hasLostLocks
-		if !omitsCancel && a.sendCount > 0 && errors.Is(cause, errDeadlinePassed) {
+		isQueued := a.wasQueued && a.namespaceSession.isConfirmed()
+		if !isQueued && a.sendCount > 0 && errors.Is(cause, errDeadlinePassed) {
 			a.endedSession = cmp.Or(a.endedSession, a.namespaceSession)
 		}
 		a.namespaceSession.session.bindCall(&a.call, a.Namespace)

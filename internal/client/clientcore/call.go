@@ -109,6 +109,9 @@ func (c *Core) transmit(call *call) {
 	request := call.operation.buildRequest()
 	if call.namespaceSession != nil {
 		c.addressRequest(request, cmp.Or(call.endedSession, call.namespaceSession))
+		if call.endedSession != nil && call.endedSession.hasLostLocks && call.operation.(*Acquisition).Wait {
+			request.Incarnation = protocol.AnyIncarnation
+		}
 	}
 	call.id, call.sentAt, call.sendCount = c.sendRequest(request), c.now, min(call.sendCount+1, 2)
 	c.callsByID[call.id] = call

@@ -110,6 +110,9 @@ func (t *rules) resolveSession(c *command) sessionSlot {
 	}
 	record := t.sessions.get(index)
 	isSameNamespaceSession := record.incarnation == request.Incarnation || isAttaching && record.nonce == request.Attach.Nonce
+	if request.Incarnation == protocol.AnyIncarnation && request.Operation == meridianv1.Operation_OPERATION_CANCEL && request.ExistingOnly {
+		isSameNamespaceSession = c.version >= anyIncarnationVersion
+	}
 	switch {
 	case record.identity != c.identity:
 		c.rejectForeignSession(request.SessionId)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func TestSupersededProclaimHasNoEffect(t *testing.T) {
@@ -102,4 +103,23 @@ func TestCancelForAnEndedClientSessionDoesNotRenew(t *testing.T) {
 	require.True(t, f.getLock("lost").Held)
 	f.apply(f.advanceClock(testTTL / 4)...)
 	require.False(t, f.getLock("lost").Held)
+}
+
+func TestCancelWithAnyIncarnationRenewsInNoVersion(t *testing.T) {
+	for _, isUpgraded := range []bool{false, true} {
+		f := newFixture(t)
+		if !isUpgraded {
+			f.state.version = 4
+		}
+		f.acquire(1, "lost")
+		acquireID := f.acquire(1, "awaited").Id
+		require.Empty(t, f.advanceClock(testTTL))
+		f.write(&meridianv1.Request{
+			Operation: meridianv1.Operation_OPERATION_CANCEL, SessionId: 1, Incarnation: protocol.AnyIncarnation,
+			Name: "awaited", AcquireId: acquireID, ExistingOnly: true,
+		})
+		require.Equal(t, !isUpgraded, f.getLock("awaited").Held)
+		f.apply(f.advanceClock(testTTL / 4)...)
+		require.False(t, f.getLock("lost").Held)
+	}
 }

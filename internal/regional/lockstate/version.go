@@ -32,6 +32,8 @@ const (
 	rejectedReleaseVersion = 5
 	// From cancelWithoutRenewalVersion on, no replica counts a CANCEL with existing_only as a renewal.
 	cancelWithoutRenewalVersion = 5
+	// anyIncarnationVersion adds protocol.AnyIncarnation.
+	anyIncarnationVersion = 5
 	// knownFieldsVersion is the first version whose gateways reject unknown request fields.
 	knownFieldsVersion = 3
 	// lastTermCountVersion is the last version that counts unstable terms.

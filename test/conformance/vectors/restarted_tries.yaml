@@ -22,7 +22,7 @@ vectors:
       - {request: {operation: OPERATION_ACQUIRE, session_id: "not ${first.session_id}", incarnation: null, existing_only: null}}
       - {respond: {token: 9, incarnation: 8, validity_ms: 60000}}
       - {result: {token: 9}}
-  - name: A waiting acquisition is not canceled on a namespace session that has lost other locks
+  - name: A waiting acquisition names no real incarnation to cancel on a namespace session that has lost other locks
     steps:
       - {call: {operation: createSession, durationMs: 3600000}, as: session}
       - {result: {}}
@@ -32,6 +32,13 @@ vectors:
       - {request: {operation: OPERATION_ACQUIRE, name: a}}
       - {respond: {token: 5, incarnation: 7, validity_ms: 4000}}
       - {result: {token: 5}}
+      - request:
+          operation: OPERATION_CANCEL
+          session_id: "${first.session_id}"
+          incarnation: 9223372036854775807
+          acquire_id: "${first.acquire_id}"
+          existing_only: true
+      - {respond: {status: STATUS_SESSION_EXPIRED}}
       - {request: {operation: OPERATION_ACQUIRE, name: b, session_id: "not ${first.session_id}"}}
       - {respond: {token: 9, incarnation: 8, validity_ms: 60000}}
       - {result: {token: 9}, of: waiter}

@@ -12,6 +12,9 @@ from meridian._generated import wire_pb2 as wire
 from meridian._wire import LockNames, create_response_error
 from meridian.errors import ClosedError, MeridianError, NotHeldError, ResourceExhaustedError, UnavailableError
 
+ANY_INCARNATION = 2**63 - 1
+"""Makes a group below format version 5 reject a CANCEL, which it would count as a renewal."""
+
 
 class Acquisition(Command):
     """One attempt to acquire locks. It restarts on a new namespace session if its namespace session ends."""
@@ -69,7 +72,10 @@ class Acquisition(Command):
             return super().build_request()
         request = self._create_request(wire.OPERATION_CANCEL)
         request.existing_only = True
-        return self._ended_session.address_request(request)
+        request = self._ended_session.address_request(request)
+        if self.request.wait and self._ended_session.has_lost_locks:
+            request.incarnation = ANY_INCARNATION
+        return request
 
     def handle_response(self, response: wire.Response, sent_at: float) -> None:
         if self._ended_session:
@@ -112,9 +118,7 @@ class Acquisition(Command):
     def handle_namespace_session_end(self, cause: MeridianError) -> None:
         is_past_deadline = self.namespace_session.deadline.get_remaining() == 0
         is_queued = self._was_queued and self.namespace_session.incarnation != 0
-        # A group below format version 5 would count the CANCEL as a renewal of the lost locks.
-        omits_cancel = is_queued or (self.request.wait and self.namespace_session.has_lost_locks)
-        if is_past_deadline and self.send_count > 0 and not omits_cancel:
+        if is_past_deadline and self.send_count > 0 and not is_queued:
             self._ended_session = self._ended_session or self.namespace_session
         if is_past_deadline and not self._may_restart_after_expiry():
             error = UnavailableError("the namespace's owner repeatedly did not answer within the session's TTL")

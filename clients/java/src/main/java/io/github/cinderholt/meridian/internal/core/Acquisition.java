@@ -13,6 +13,9 @@ import meridian.v1.Wire.Response;
  * ends.
  */
 final class Acquisition extends Command implements NamespaceSession.Dependent {
+  /** Makes a group below format version 5 reject a CANCEL, which it would count as a renewal. */
+  private static final long ANY_INCARNATION = Long.MAX_VALUE;
+
   private final Outcome<Grant> outcome = new Outcome<>(scheduler, this::withdraw);
   private final ClientSession session;
   private final LockNames names;
@@ -57,9 +60,14 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
 
   @Override
   protected Request.Builder buildRequest() {
-    return endedSession == null
-        ? super.buildRequest()
-        : endedSession.addressRequest(createCancellation().setExistingOnly(true));
+    if (endedSession == null) {
+      return super.buildRequest();
+    }
+    Request.Builder cancellation =
+        endedSession.addressRequest(createCancellation().setExistingOnly(true));
+    return request.getWait() && endedSession.hasLostLocks
+        ? cancellation.setIncarnation(ANY_INCARNATION)
+        : cancellation;
   }
 
   @Override
@@ -124,9 +132,7 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   public void handleNamespaceSessionEnd(MeridianException cause) {
     boolean isPastDeadline = namespaceSession.getRemainingMs() == 0;
     boolean isQueued = wasQueued && namespaceSession.getIncarnation() != 0;
-    // A group below format version 5 would count the CANCEL as a renewal of the lost locks.
-    boolean omitsCancel = isQueued || request.getWait() && namespaceSession.hasLostLocks;
-    if (isPastDeadline && sendCount > 0 && !omitsCancel && endedSession == null) {
+    if (isPastDeadline && sendCount > 0 && !isQueued && endedSession == null) {
       endedSession = namespaceSession;
     }
     if (isPastDeadline && !mayRestartAfterExpiry()) {
