@@ -39,3 +39,11 @@ func TestHelmRestoresTheMaximumNamespaceCount(t *testing.T) {
 	require.Contains(t, job.Spec.Containers[0].Args, "--from-backup=/etc/meridian/backup")
 	runCommand(t, r.newPodCommand(job, job.Spec.Containers[0].Args))
 }
+
+func TestHelmRejectsAnEmptyBackup(t *testing.T) {
+	t.Parallel()
+	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
+	r.prepareFiles()
+	writeFile(t, filepath.Join(r.directory, "empty.backup"), "")
+	r.requireRejection("backup is empty", installCommand+" --set-file backup=empty.backup")
+}

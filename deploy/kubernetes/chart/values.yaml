@@ -15,7 +15,7 @@ certificateSecret: ""
 #   group:   the nodes are a new regional group of a running cluster.
 initialize: ""
 # For a restore, with initialize=cluster: --set-file backup=directory.backup
-backup: ""
+# The value has no default, so that an empty file is rejected.
 # The values of init's --destroyed and --token-floor: --set 'destroyedNodes={a,b}' --set-string tokenFloor=TOKEN
 destroyedNodes: []
 tokenFloor: ""

@@ -1,4 +1,5 @@
 {{- if and .Values.backup (eq .Values.initialize "group") }}{{ fail "backup needs initialize=cluster" }}{{ end -}}
+{{- if and (eq .Values.initialize "cluster") (hasKey .Values "backup") (not .Values.backup) }}{{ fail "backup is empty: pass a complete backup file, or omit the value" }}{{ end -}}
 apiVersion: v1
 kind: ConfigMap
 metadata:

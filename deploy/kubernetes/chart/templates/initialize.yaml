@@ -9,7 +9,7 @@ runs init. A release either initializes or serves, and it initializes only volum
 {{- end }}
 {{- /* A ConfigMap holds at most 1 MiB, so the backup is split. */}}
 {{- $partSize := 1000000 }}
-{{- $partOffsets := untilStep 0 (len .Values.backup) $partSize }}
+{{- $partOffsets := untilStep 0 (.Values.backup | default "" | len) $partSize }}
 {{- range $index, $offset := $partOffsets }}
 ---
 apiVersion: v1
