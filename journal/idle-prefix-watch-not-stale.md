@@ -6,4 +6,7 @@ In Java and Python it got nothing, so its table named the former leader as curre
 No poll is in flight between an update and the next read, and only an unread update aged. Now a read that times out, 2 s or more after an update with no
 response since, returns an update with `stale`. Reads without a timeout, which are the only ones in Go and TypeScript, still wait for the response.
 
+Cost: an application that reads once per second with a timeout of 0 gets `stale` for 1 to 2 s after an update. The flag is true to its meaning, since no poll was in flight for 2 s.
+Polling ahead was rejected, because a slow reader would then always get an aged update.
+
 Tests: `test_idle_prefix_watch_is_stale_at_a_timeout` and `idlePrefixWatchIsStaleAtTimeout`.

@@ -36,5 +36,7 @@ a `TaskGroup` around the manual's loop also ends by the delayed cancellation, so
 Tests: `clients/python/tests/test_lost_terms.py`, whose `KNOWN_FAILURES` are strict expected failures, as are `test_handover_cleanup_stops_at_a_loss` and
 `test_discarded_cancellation_is_repeated_promptly`.
 
+A campaign that has discarded a handover's cancellation is canceled again only 2 s after a later loss. Doing so at once would abort cleanup outside a handler.
+
 The time after a read has a cost, which an independent model-run test found: after a pause the successor already leads, so the campaign's `TaskGroup` works beside it for that long.
 That is `test_workers_stop_promptly_after_a_read_of_the_loss`. Another thread's read also counted at first, because `current_task(loop)` ignores the calling thread.
