@@ -89,6 +89,46 @@ class StopNoticeTest extends ServerFixture {
     }
   }
 
+  /** An expected failure. If the issue is fixed, invert the assertion and update README.md. */
+  @Test
+  void slowReadsDelayNoOtherInterruptionAtThreadLimit() throws Exception {
+    // There are more reads than idle workers.
+    String[] elections = {"a", "b", "c", "d", "e", "f", "g", "h"};
+    BlockingQueue<SlowChannel> channels = new LinkedBlockingQueue<>();
+    CompletableFuture<Void> interrupted = new CompletableFuture<>();
+    Runnable readSlowly =
+        () -> {
+          SlowChannel channel = new SlowChannel();
+          channel.reading.thenRun(() -> channels.add(channel));
+          channel.read();
+        };
+    Runnable awaitInterruption =
+        () -> {
+          while (!Thread.interrupted()) {
+            LockSupport.park();
+          }
+          interrupted.complete(null);
+        };
+    client.close();
+    waitUntil(StopNoticeTest::stopIdleWorkers);
+    try (ThreadLimit limit = new ThreadLimit()) {
+      client = MeridianClient.connect(server.getConfig());
+      final Elector waiting = startElector(Duration.ofSeconds(10), awaitInterruption, "z");
+      leaders.take();
+      Elector reading = startElector(Duration.ofSeconds(10), readSlowly, elections);
+      waitUntil(() -> channels.size() == elections.length);
+      limit.setReached(true);
+      reading.setElections(List.of());
+      waitUntil(() -> leaders.stream().allMatch(campaign -> campaign.getStopCause().isPresent()));
+      waiting.setElections(List.of());
+      Thread.sleep(3000);
+      assertFalse(interrupted.isDone(), "unexpected pass: the other campaign is interrupted");
+    } finally {
+      channels.forEach(channel -> channel.unblocked.complete(null));
+    }
+    interrupted.get(20, TimeUnit.SECONDS);
+  }
+
   @Test
   void stackOverflowInValidityCheckEndsNoGrant() throws Exception {
     Grant grant = client.createSession().acquire(path);
@@ -148,11 +188,11 @@ class StopNoticeTest extends ServerFixture {
     return grant.isValid() && checkRecursively(grant);
   }
 
-  /** Returns whether no worker of the callback pool is left. */
+  /** Returns whether no worker of the callback pools is left. */
   private static boolean stopIdleWorkers() {
     List<Thread> workers =
         Thread.getAllStackTraces().keySet().stream()
-            .filter(thread -> thread.getName().equals("meridian-callback"))
+            .filter(thread -> thread.getName().matches("meridian-(callback|interrupter)"))
             .toList();
     workers.forEach(Thread::interrupt);
     return workers.isEmpty();
