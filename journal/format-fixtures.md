@@ -34,3 +34,8 @@ paths. `record-server.sh` therefore runs the binaries of fff85d1, 2c1a8f9 and 57
 - Starting a whole server on the fixture was rejected. Without a marker it counts as rebooted, so it would wait and then discard the locks that the test must compare.
 - Moves always abort at 578a659 after `init`, so that fixture has an aborted move, and the other two a completed one.
 - Listings are in storage order, which differs between a leader and a replica that loaded a snapshot. The test compares them as sets.
+
+## Rules without a transition
+
+A review found that the first fixtures of 0.6.0 lacked unlisted nodes, tombstone trimming and `ElectionMove.successor`. Disabling each version check in turn showed seven more rules that no fixture depended on.
+`record.sh` now does that itself, and keeps the smallest transition that changes. Unit tests supply the missing ones. The four checks that it still prints decide only proposals, responses or local timers.
