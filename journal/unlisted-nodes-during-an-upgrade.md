@@ -15,8 +15,12 @@ in a round of its own, once the node's grants have expired. `status` also names 
 
 **Failed attempt.** Followers requested the leadership as soon as a new leader had sent no version report. Upgraded voters then deposed each other forever.
 
+**Regression.** An independent model-run test found that rebooted voters acknowledged no lease while the placeholder kept the log frozen, so healthy groups lost their `majority` locks.
+An upgraded voter now catches up once every real group has reported: `TestRebootedVoterCatchesUpWhileOnlyThePlaceholderIsAwaited`.
+Unfreezing the log for the voters of 0.5.0 was rejected, because their leader could end the recovery in that interval.
+
 **Cost.** Only with an unlisted node, before version 4: the recovery ends about 52 s after it stops, instead of 27 s. Until then nothing is taken over, the format stays,
-and an intact group needs a fencing quorum too. An upgraded voter must run.
+and an intact group needs a fencing quorum too. An upgraded voter must run. Rebooted groups, and rebooted voters of 0.5.0, acknowledge no lease meanwhile, so a lease that needs them ends with its locks.
 
 **Limit.** If no running voter is upgraded when the wait ends, release 0.5.0 alone decides, and ignores the node.
 

@@ -112,9 +112,11 @@ func (l *leader) receiveNamespaceReport(report *peerpb.NamespaceReport) {
 func (l *leader) proposeLogRegistration(registration *peerpb.LogRegistration) {
 	state := l.promises.State()
 	if l.coordinator.IsReplacedHistoryRunning(state, registration, l.environment.Config().Timing.MaxClockDrift, l.environment.Now()) ||
-		l.mayHaveTransferredHolders(registration.Group) {
+		l.mayHaveTransferredHolders(registration.Group, registration.ExpiredTransfersIndex) {
 		return
 	}
+	registration = registration.CloneVT()
+	registration.ExpiredTransfersIndex = 0
 	// A frozen log would reject the command, and its repetition would then wait for proposalRetryInterval.
 	if !state.IsFrozen() && l.hasProposalCapacity() && state.CheckLogRegistration(registration) == nil && l.coordinator.IsGroupRecorded(state, registration.Group) {
 		l.proposeCommand(&delegation.Command{Action: &delegation.Command_RegisterLog{RegisterLog: registration}})

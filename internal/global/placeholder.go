@@ -4,7 +4,7 @@ package global
 // release keeps a log frozen while its round awaits a group. So a voter that knows of an unlisted node takes
 // the leadership, and starts a round that also awaits directory.PlaceholderGroup.
 //
-// Invariant: only the leader that has started a round reports the placeholder in it, after
+// Invariant: only the leader that has started a round reports the placeholder in its fencing round, after
 // every real group, and once the grants of the unlisted nodes have expired.
 
 import (
@@ -36,6 +36,11 @@ func (v *Voter) isPlaceholderAwaited() bool {
 	return slices.ContainsFunc(directory.ListAwaitedGroups(v.Directory().GetRecovery()), directory.IsPlaceholderGroup)
 }
 
+func (v *Voter) awaitsOnlyPlaceholder() bool {
+	recovery := v.Directory().GetRecovery()
+	return v.isPlaceholderAwaited() && len(directory.ListAwaitedGroups(recovery)) == 1
+}
+
 // hasPlaceholder reports whether this round or the next awaits the placeholder.
 func (v *Voter) hasPlaceholder() bool {
 	return v.isPlaceholderAwaited() || slices.ContainsFunc(v.promises.State().GetConfiguredGroups(), directory.IsPlaceholderGroup)
@@ -52,7 +57,7 @@ func (l *leader) syncPlaceholder(now clock.Instant) {
 	case !l.hasAdoptedUnlistedNodes || !l.needsPlaceholder(now):
 	case !l.hasPlaceholder() || !l.hasStartedRound: // An earlier leader's file may have omitted nodes that this one lists.
 		l.proposeCommand(l.newTermStart(true))
-	case l.isPlaceholderAwaited() && len(directory.ListAwaitedGroups(recovery)) == 1 && l.mayFinishRecovery(now):
+	case l.awaitsOnlyPlaceholder() && (recovery.Verifying || l.mayFinishRecovery(now)): // The fencing round awaits it again.
 		report := &peerpb.RecoveryReport{Group: newPlaceholderGroup(), Recovery: &meridianv1.Recovery{Id: recovery.Id}}
 		l.proposeCommand(&delegation.Command{Action: &delegation.Command_RecoveryReport{RecoveryReport: report}})
 	}

@@ -64,3 +64,13 @@ func TestVersion3LogNeedsNewFencingQuorumsAfterAnElection(t *testing.T) {
 	require.True(t, slices.ContainsFunc(awaited, directory.IsPlaceholderGroup), "a leader of release 0.5.0 could accept the other reports")
 	require.Len(t, awaited, len(leader.Directory().Groups)+1)
 }
+
+func TestRebootedVoterCatchesUpWhileOnlyThePlaceholderIsAwaited(t *testing.T) {
+	c := startVersion3Recovery(t)
+	c.nodes["witness-1"].rebootVoter()
+	c.runFor(5 * time.Second)
+	require.False(t, c.nodes["witness-1"].voter.acceptor.IsCaughtUp())
+	c.runRecoveryFor(8*time.Second, "unlisted")
+	require.True(t, c.nodes["witness-1"].voter.acceptor.IsCaughtUp())
+	require.True(t, c.findLeader().voter.promises.State().IsFrozen())
+}

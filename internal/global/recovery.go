@@ -21,7 +21,7 @@ func (v *Voter) hasStartedTerm() bool {
 
 // mayCatchUp is false while the log may lack a revocation that this voter has confirmed.
 func (v *Voter) mayCatchUp() bool {
-	return v.hasStartedTerm() && !v.promises.State().IsFrozen() // Guard FROZEN_UNRESPONSIVE.
+	return v.hasStartedTerm() && (!v.promises.State().IsFrozen() || v.awaitsOnlyPlaceholder() && !v.Directory().Recovery.Verifying) // Guard FROZEN_UNRESPONSIVE.
 }
 
 // proposeTermStart reports whether the leader's first command is in the log.

@@ -7,7 +7,6 @@ import (
 	"io"
 
 	"github.com/cinderholt/meridian/internal/global/delegation"
-	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // stateMachine implements replication.StateMachine, and keeps those methods out
@@ -27,7 +26,7 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	previous, now := s.Directory(), s.environment.Now()
 	result := s.promises.Apply(index, command, now)
 	for _, destination := range result.TransferredTo {
-		s.transfers.byDestination[destination.Group] = now
+		s.transfers.byDestination[destination.Group] = transfer{index, now}
 	}
 	s.raiseWallClockBaseline(command.WallClock, now)
 	if result.Rejection == nil {
@@ -84,7 +83,7 @@ func (s stateMachine) replaceState(data []byte) error {
 	}
 	s.promises.RequireCatchUp() // After a rollback of the majority, the snapshot may lack applied entries.
 	clear(s.fencedByAttestation)
-	s.transfers = transferTimes{map[string]clock.Instant{}, s.environment.Now()}
+	s.transfers = latestTransfers{map[string]transfer{}, transfer{state.Directory.Index, s.environment.Now()}}
 	s.promises.InstallSnapshot(state, s.environment.Now())
 	return nil
 }

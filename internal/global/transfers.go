@@ -5,24 +5,31 @@ package global
 // one delegation duration of the transfer, so the registration, which drops their table, waits for that too.
 
 import (
+	"cmp"
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
-// transferTimes has upper bounds for the instants at which transfers were committed.
-type transferTimes struct {
-	byDestination map[string]clock.Instant
-	// snapshotAt covers the transfers in the last snapshot.
-	snapshotAt clock.Instant
+// transfer has upper bounds for the directory index of a transfer, and for the instant of its commit.
+type transfer struct {
+	index     uint64
+	appliedAt clock.Instant
 }
 
-// mayHaveTransferredHolders reports whether an entry that is proposed now could
-// find group as the owner of holders whose deadlines are from another group.
-func (l *leader) mayHaveTransferredHolders(group string) bool {
+type latestTransfers struct {
+	byDestination map[string]transfer
+	// inSnapshot covers all transfers in the last snapshot.
+	inSnapshot transfer
+}
+
+// mayHaveTransferredHolders reports whether an entry that is proposed now could find group as the owner of holders whose deadlines
+// are from another group. The group has outwaited the transfers up to expiredIndex itself, so a voter's restart delays nothing.
+func (l *leader) mayHaveTransferredHolders(group string, expiredIndex uint64) bool {
 	wait := l.environment.Config().Timing.MaxClockDrift.Stretch(clock.FromMilliseconds(l.Directory().LongestDurationMs))
-	isRecent := l.environment.Now().Sub(max(l.transfers.byDestination[group], l.transfers.snapshotAt)) < wait
+	latest := cmp.Or(l.transfers.byDestination[group], l.transfers.inSnapshot)
+	isRecent := latest.index > expiredIndex && l.environment.Now().Sub(latest.appliedAt) < wait
 	return !l.hasStartedTerm() || slices.ContainsFunc(l.Directory().Namespaces, func(namespace *meridianv1.Namespace) bool {
 		if namespace.Group == group {
 			return namespace.Imported && isRecent

@@ -16,13 +16,14 @@ func TestHistoryWaitsForPendingAndRecentTransfers(t *testing.T) {
 	leader := c.findLeader().voter.leader
 	requireFullWait := func() {
 		c.runFor(c.config.Timing.MaxClockDrift.Stretch(c.config.Timing.DelegationDuration) - time.Second)
-		require.True(t, leader.mayHaveTransferredHolders("b"))
-		require.False(t, leader.mayHaveTransferredHolders("c"))
+		require.True(t, leader.mayHaveTransferredHolders("b", 0))
+		require.False(t, leader.mayHaveTransferredHolders("c", 0))
+		require.False(t, leader.mayHaveTransferredHolders("b", leader.Directory().Index), "the group has outwaited the transfer")
 		c.runFor(3 * time.Second)
-		require.False(t, leader.mayHaveTransferredHolders("b"))
+		require.False(t, leader.mayHaveTransferredHolders("b", 0))
 	}
 	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: &meridianv1.MoveNamespace{Name: "a", Group: "b"}}})
-	require.True(t, leader.mayHaveTransferredHolders("b"))
+	require.True(t, leader.mayHaveTransferredHolders("b", 0))
 
 	leader.receiveNamespaceReport(&peerpb.NamespaceReport{
 		Kind: peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RELEASED, Group: "a", Namespace: "a", MoveId: c.findNamespace("a", "a").Move.Id,

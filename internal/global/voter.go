@@ -60,7 +60,7 @@ type Voter struct {
 	hasFailed   bool
 	publication publicationState
 	replicaSet  replicaSet
-	transfers   transferTimes
+	transfers   latestTransfers
 	// unlistedUntil has the last instant at which each unlisted node may have run during the current recovery.
 	unlistedUntil map[unlistedSender]clock.Instant
 	// hasRepeatedRound is set if a group may have registered beside such a node, so that being intact proves nothing.

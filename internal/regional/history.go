@@ -18,6 +18,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
@@ -71,6 +72,9 @@ type fenceKey struct {
 type historyFence struct {
 	key   fenceKey
 	since clock.Instant
+	// importedAt has the instant at which this measurement first saw each imported table of the view at viewIndex.
+	importedAt map[moveKey]clock.Instant
+	viewIndex  uint64
 }
 
 // refreshHistoryFence restarts the measurement whenever another history may have served.
@@ -81,8 +85,27 @@ func (r *Replica) refreshHistoryFence(now clock.Instant) {
 	case !isReplacing || !r.member.IsHistoryProven() || !r.hasRecordedMajority(): // Guard RECORDED_MAJORITY
 		r.fence = historyFence{}
 	case key != r.fence.key:
-		r.fence = historyFence{key, now}
+		r.fence = historyFence{key: key, since: now}
 	}
+	if view := r.state.View(); r.fence.since != 0 && r.fence.viewIndex != view.Index {
+		importedAt := map[moveKey]clock.Instant{}
+		for _, namespace := range view.Namespaces {
+			if table := (moveKey{namespace.Name, protocol.MoveID(namespace.TableId)}); namespace.Imported && namespace.Group == r.group {
+				importedAt[table] = cmp.Or(r.fence.importedAt[table], now)
+			}
+		}
+		r.fence.importedAt, r.fence.viewIndex = importedAt, view.Index
+	}
+}
+
+// getExpiredTransfersIndex follows getHistoryAge. It returns 0 while a holder may have a deadline from a table's previous owner.
+func (r *Replica) getExpiredTransfersIndex(now clock.Instant) uint64 {
+	for _, importedAt := range r.fence.importedAt {
+		if r.toClientMilliseconds(now.Sub(importedAt)) <= r.state.View().LongestDurationMs {
+			return 0
+		}
+	}
+	return r.fence.viewIndex
 }
 
 // getHistoryAge returns the milliseconds that have passed on every client's clock since

@@ -65,6 +65,7 @@ var Directed = []Scenario{
 	{"frozen-waiters-after-move", runFrozenWaitersAfterMove},
 	{"forced-release-after-move", runForcedReleaseAfterMove},
 	{"rebooted-destination", runRebootedDestination},
+	{"reboot-beside-restarting-voters", runRebootBesideRestartingVoters},
 	{"skipped-waiter", runSkippedWaiter},
 	{"elector-rules", runElectorRules},
 	{"bad-electors", runBadElectors},

@@ -249,3 +249,24 @@ func runRebootedDestination(s *simulation) {
 	s.expectLost(held)
 	s.finishScript()
 }
+
+// runRebootBesideRestartingVoters reboots the owner of a moved namespace, while the voters restart more often than a grant expires.
+//
+// Expected: it grants again.
+func runRebootBesideRestartingVoters(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.policies, s.hasSeparateVoters, s.timing.DelegationDuration = []string{"pinned"}, true, probeTTL
+	s.startScript()
+	s.startMove("b")
+	s.waitForOwner("b")
+	s.rebootNodes(s.groups[1].nodes...)
+	waiter := s.addWaiter("a")
+	for range 4 {
+		for _, voter := range s.global.nodes {
+			voter.kill(s.now)
+		}
+		s.runFor(probeTTL / 2)
+	}
+	s.expectCondition(waiter.grant != nil, "the lock is granted")
+	s.finishScript()
+}

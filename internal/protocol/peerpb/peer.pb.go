@@ -2448,9 +2448,11 @@ type LogRegistration struct {
 	HistoryId         uint64                 `protobuf:"fixed64,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	ReplacedHistoryId uint64                 `protobuf:"fixed64,5,opt,name=replaced_history_id,json=replacedHistoryId,proto3" json:"replaced_history_id,omitempty"`
 	// At least this much time has passed on every client's clock since the log started history_id.
-	HistoryAgeMs  uint32 `protobuf:"varint,6,opt,name=history_age_ms,json=historyAgeMs,proto3" json:"history_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryAgeMs uint32 `protobuf:"varint,6,opt,name=history_age_ms,json=historyAgeMs,proto3" json:"history_age_ms,omitempty"`
+	// If not 0: every transfer to the group up to this directory index is older than any grant. The global log does not store it.
+	ExpiredTransfersIndex uint64 `protobuf:"varint,7,opt,name=expired_transfers_index,json=expiredTransfersIndex,proto3" json:"expired_transfers_index,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LogRegistration) Reset() {
@@ -2521,6 +2523,13 @@ func (x *LogRegistration) GetReplacedHistoryId() uint64 {
 func (x *LogRegistration) GetHistoryAgeMs() uint32 {
 	if x != nil {
 		return x.HistoryAgeMs
+	}
+	return 0
+}
+
+func (x *LogRegistration) GetExpiredTransfersIndex() uint64 {
+	if x != nil {
+		return x.ExpiredTransfersIndex
 	}
 	return 0
 }
@@ -3053,7 +3062,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\amove_id\x18\x05 \x01(\x04R\x06moveId\x124\n" +
-	"\bobstacle\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\bobstacle\"\xdb\x01\n" +
+	"\bobstacle\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\bobstacle\"\x93\x02\n" +
 	"\x0fLogRegistration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12&\n" +
@@ -3061,7 +3070,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x04 \x01(\x06R\thistoryId\x12.\n" +
 	"\x13replaced_history_id\x18\x05 \x01(\x06R\x11replacedHistoryId\x12$\n" +
-	"\x0ehistory_age_ms\x18\x06 \x01(\rR\fhistoryAgeMs\"\xeb\x01\n" +
+	"\x0ehistory_age_ms\x18\x06 \x01(\rR\fhistoryAgeMs\x126\n" +
+	"\x17expired_transfers_index\x18\a \x01(\x04R\x15expiredTransfersIndex\"\xeb\x01\n" +
 	"\vImportChunk\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +

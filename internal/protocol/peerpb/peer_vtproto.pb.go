@@ -871,6 +871,7 @@ func (m *LogRegistration) CloneVT() *LogRegistration {
 	r.HistoryId = m.HistoryId
 	r.ReplacedHistoryId = m.ReplacedHistoryId
 	r.HistoryAgeMs = m.HistoryAgeMs
+	r.ExpiredTransfersIndex = m.ExpiredTransfersIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2611,6 +2612,9 @@ func (this *LogRegistration) EqualVT(that *LogRegistration) bool {
 		return false
 	}
 	if this.HistoryAgeMs != that.HistoryAgeMs {
+		return false
+	}
+	if this.ExpiredTransfersIndex != that.ExpiredTransfersIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5165,6 +5169,11 @@ func (m *LogRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiredTransfersIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredTransfersIndex))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HistoryAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryAgeMs))
 		i--
@@ -6592,6 +6601,9 @@ func (m *LogRegistration) SizeVT() (n int) {
 	}
 	if m.HistoryAgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryAgeMs))
+	}
+	if m.ExpiredTransfersIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiredTransfersIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11621,6 +11633,25 @@ func (m *LogRegistration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredTransfersIndex", wireType)
+			}
+			m.ExpiredTransfersIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredTransfersIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17369,6 +17400,25 @@ func (m *LogRegistration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredTransfersIndex", wireType)
+			}
+			m.ExpiredTransfersIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiredTransfersIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
