@@ -37,8 +37,7 @@ func (v *Voter) isPlaceholderAwaited() bool {
 }
 
 func (v *Voter) awaitsOnlyPlaceholder() bool {
-	recovery := v.Directory().GetRecovery()
-	return v.isPlaceholderAwaited() && len(directory.ListAwaitedGroups(recovery)) == 1
+	return v.isPlaceholderAwaited() && len(directory.ListAwaitedGroups(v.Directory().Recovery)) == 1
 }
 
 // hasPlaceholder reports whether this round or the next awaits the placeholder.

@@ -21,3 +21,7 @@ func TestEmptiedWitnessBlocksNoTakeover(t *testing.T) {
 func TestRebuiltGroupBlocksNoTakeover(t *testing.T) {
 	expectSimulatedFailure(t, simulation.TakeoverAfterGroupRebuild)
 }
+
+func TestGatewaysLeaveAReplacedReplicaThatLeadsAgain(t *testing.T) {
+	expectSimulatedFailure(t, simulation.GatewayBesideReplacedLeader)
+}

@@ -41,7 +41,7 @@ func init() {
 		{"placeholder-added", "global/leader.go", "l.syncPlaceholder(now)", ""},
 		{"placeholder-adopted", "global/unlisted.go", "l.hasPlaceholder()", "false"},
 		{"placeholder-round", "global/placeholder.go", "!l.hasStartedRound", "false"},
-		{"placeholder-last", "global/placeholder.go", "len(directory.ListAwaitedGroups(recovery)) == 1", "true"},
+		{"placeholder-last", "global/placeholder.go", "len(directory.ListAwaitedGroups(v.Directory().Recovery)) == 1", "true"},
 		{"placeholder-quorum", "global/unlisted.go", "v.isPlaceholderAwaited()", "false"},
 		{"stopped-node-unresponsive", "consensus/replication/fence.go", "isUnanswered && now.Sub(since) >= MaxFenceAge", "isUnanswered || since == 0"},
 		{"recorded-voter-removal", "global/admin.go", "state.CheckRemovalsRecorded(v.member.Membership()), ", ""},

@@ -10,7 +10,7 @@ var restoreMutations = []mutation{
 	{"VERIFY_HISTORY", "global/delegation/recovery.go", "case command.Unproven, ", "case "},
 	{"KEEP_INTACT", "global/delegation/recovery.go", "return !group.Intact", "return false"},
 	{"KEEP_RUNNING", "global/delegation/recovery.go", "GetRunningPolicies(), namespace.Policy)", "GetRunningPolicies(), policyPinned)"},
-	{"FROZEN_UNRESPONSIVE", "global/recovery.go", "!v.promises.State().IsFrozen()", "true"},
+	{"FROZEN_UNRESPONSIVE", "global/recovery.go", "(!v.promises.State().IsFrozen()", "(true"},
 	{"CONFIRMED_SWITCH", "regional/view.go", "!r.directory.IsConfirmedSince(r.leadership.startedAt)", "false"},
 	{"APPLY_DESCENDANT", "regional/view.go", "return directory.Lacks(current, queued)", "return false"},
 	{"restore-frozen-log", "global/delegation/recovery.go", "if !s.IsFrozen() ||", "if true ||"},

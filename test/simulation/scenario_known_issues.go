@@ -18,7 +18,7 @@ var (
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
 		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, UpgradeOfOneNodeWithALock,
-		LongStopDuringSplit, RebootedPeersWithVoters,
+		LongStopDuringSplit, RebootedPeersWithVoters, GatewayBesideReplacedLeader,
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,
 	}

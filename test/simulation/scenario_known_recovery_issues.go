@@ -40,3 +40,31 @@ func runRebootedPeersWithVoters(s *simulation) {
 	s.runFor(2 * s.timing.DelegationDuration)
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the reboots", held)
 }
+
+// GatewayBesideReplacedLeader is one of KnownIssues.
+var GatewayBesideReplacedLeader = Scenario{"gateway-beside-replaced-leader", runGatewayBesideReplacedLeader}
+
+// runGatewayBesideReplacedLeader starts a replaced replica with its earlier disk and file, and then cuts off its successor briefly.
+//
+// Expected: the gateways return to the successor.
+func runGatewayBesideReplacedLeader(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.policies, s.hasSpares, s.hasSeparateVoters = []string{"pinned"}, true, true
+	s.startScript()
+	g, image := s.groups[0], s.saveClusterImage()
+	s.addSpare(g)
+	s.waitForCondition("the new member votes", func() bool { return g.isVoting(g.getSpare()) })
+	s.removeMembers(g, g.nodes[:1])
+	s.runFor(scriptDuration)
+	s.rollBackDisks(g.nodes[:1], image, true)
+	reloadConfig(g.nodes[:1], s.buildConfigWithout(g.getSpare().Name))
+	s.runFor(scriptDuration)
+	cuts := s.isolateNodes(newNodeSet(g.getSpare()))
+	s.runFor(scriptDuration / 2)
+	s.removeRules(cuts...)
+	waiter := s.addWaiter("b")
+	s.runFor(time.Minute)
+	isGranted := waiter.grant != nil
+	g.nodes[0].destroy()
+	s.finishKnownIssue(isGranted, "there was no grant within 1 min")
+}
