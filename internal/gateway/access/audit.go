@@ -40,6 +40,8 @@ const (
 	// AuditPrepared replaces AuditRequested if only a ticket for the action is requested.
 	AuditPrepared  AuditEvent = "prepared"
 	AuditCompleted AuditEvent = "completed"
+	// auditResumed has no request. It tests whether the file can be written again.
+	auditResumed AuditEvent = "resumed"
 )
 
 // AuditRecord is one event for the audit log.

@@ -40,8 +40,8 @@ func (l *AuditLog) waitForLine() (line auditLine, isOpen bool) {
 		case <-time.After(auditCheckInterval):
 		}
 		err := checkFreeSpace(l.path)
-		if err == nil && l.GetFailure() != nil {
-			err = l.appendLines(nil)
+		if err == nil && l.lastErr != nil { // Only this goroutine writes lastErr.
+			err = l.appendLines([]auditLine{{Time: time.Now().UTC(), AuditRecord: AuditRecord{Event: auditResumed}, EncodedRequest: []byte("{}")}})
 		}
 		l.recordResult(err)
 	}
