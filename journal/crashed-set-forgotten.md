@@ -7,7 +7,7 @@
 - **Rejected.** Copying every set would raise a critical alert for one that left cleanly during a leader change.
 - **Moves and takeovers** hid the set too. The leader now also announces the list to every group when it grows, and every 5 s. They keep each entry for the rest of its 15 minutes (`TestCrashedSetOutlastsALateTakeover`).
 - **Retraction.** An independent model-run test got a false alert for a set that recovered, left cleanly and moved. The leader now retracts a recovered set (`TestNextOwnerInheritsNoRetractedSet`; its first version passed without the fix). That message can be lost, so a group asks the owner about each entry that is not repeated for 12 s, and a move replaces the destination's entries (`TestLostRetractionIsRepaired`).
-- **A crash just before a move or a leader change** was in no list yet. The leader now sends its followers, and a move's destination, one leading session of each set. If that session ends with a lock before any member has polled, the set has crashed. A clean stop releases first, so it raises no alert. Tests: `TestElectionSetThatCrashesJustBeforeAMoveIsReported` and `TestElectionSetThatCrashesWithItsGroupsLeaderIsReported`.
+- **A crash just before a move or a leader change** was in no list yet. The leader now sends its followers, and a move's destination, one leading session of each set. If that session ends with a lock before any member has polled, the set has crashed. A clean stop releases first, so it raises no alert. An independent model-run test lost the set in a second change, so a leader also passes on the entries that it has received. Tests: `TestElectionSetThatCrashesJustBeforeAMoveIsReported` and `TestElectionSetThatCrashesWithItsGroupsLeaderIsReported`.
 - **Cost.** Each follower gets up to 256 such entries per second.
 - **Limits.** An inherited set shows counts but no names. Each list has at most 256 sets (`TestEveryCrashedSetIsCountedAfterALeaderChange`, an expected failure). A sum of the others could not be lowered when they recover, and complete lists would need paging. A takeover inherits only what the owner announced before it was cut off.
 - **Tests.** `TestCrashedElectionSetOutlastsItsGroupsLeader`, `TestCrashedElectionSetIsReportedAfterAMoveAndATakeover` and `TestFailedSetIsInheritedUntilItExpiresOrGetsAMember`.

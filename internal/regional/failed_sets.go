@@ -81,7 +81,7 @@ func (r *Replica) receiveFailedSets(announcement *peerpb.FailedSetAnnouncement) 
 
 // shareLedSets lets a follower report a set that crashes shortly before this leader.
 func (r *Replica) shareLedSets(follower string) {
-	if sets := r.state.ElectionSets().ExportLedSets(func(string) bool { return true }); len(sets) > 0 {
+	if sets := r.state.ElectionSets().ExportLedSets(r.environment.Now(), r.state.HasTable); len(sets) > 0 {
 		r.sendFailedSets(follower, r.group, &peerpb.FailedSetAnnouncement{Sets: sets})
 	}
 }
@@ -90,7 +90,7 @@ func (r *Replica) shareLedSets(follower string) {
 func (r *Replica) announceMovingSets(namespace, destinationGroup string, now clock.Instant) {
 	registry := r.state.ElectionSets()
 	sets := slices.DeleteFunc(registry.ExportFailedSets(now), func(set *peerpb.FailedElectionSet) bool { return set.Namespace != namespace })
-	sets = append(sets, registry.ExportLedSets(func(other string) bool { return other == namespace })...)
+	sets = append(sets, registry.ExportLedSets(now, func(other string) bool { return other == namespace })...)
 	for _, node := range r.environment.Config().ListReplicas(destinationGroup) {
 		r.sendFailedSets(node, destinationGroup, &peerpb.FailedSetAnnouncement{Sets: sets, MovingNamespace: namespace})
 	}

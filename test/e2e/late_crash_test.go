@@ -15,7 +15,12 @@ import (
 
 func TestElectionSetThatCrashesJustBeforeAMoveIsReported(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: oneRegion, GroupsPerRegion: 2})
-	c.requireCrashReportedAfter(func() { c.newCLI(usEast).runCommand("namespace", "move", usEast, "--to-group", "us-east-g2") })
+	c.requireCrashReportedAfter(func() {
+		for _, group := range []string{"us-east-g2", usEast} {
+			c.newCLI(usEast).runCommand("namespace", "move", usEast, "--to-group", group)
+			time.Sleep(time.Second) // The previous owner drops the set.
+		}
+	})
 }
 
 func TestElectionSetThatCrashesWithItsGroupsLeaderIsReported(t *testing.T) {

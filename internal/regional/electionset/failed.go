@@ -103,14 +103,24 @@ type foreignSet struct {
 
 // ExportLedSets returns the selected namespaces' sets that have a leader. That leader may have crashed just now,
 // which only the group's next leader or the namespace's next owner would learn.
-func (r *Registry) ExportLedSets(isSelected func(namespace string) bool) (exported []*peerpb.FailedElectionSet) {
-	for _, s := range r.sets {
-		if !isSelected(s.key.namespace) {
-			continue
+func (r *Registry) ExportLedSets(now clock.Instant, isSelected func(namespace string) bool) (exported []*peerpb.FailedElectionSet) {
+	addSet := func(led failedSet, sessionID uint64) {
+		if now < led.retainedUntil && isSelected(led.key.namespace) {
+			encoded := led.encode(now)
+			encoded.HolderSessionId, exported = sessionID, append(exported, encoded)
 		}
+	}
+	compareKeys := func(a, b sessionKey) int {
+		return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.namespace, b.namespace))
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(r.ledSets), compareKeys) {
+		if led := r.ledSets[key]; r.setsByKey[led.key] == nil { // No member has polled this leader.
+			addSet(led, key.id)
+		}
+	}
+	for _, s := range r.sets {
 		if index := slices.IndexFunc(s.members, func(m *member) bool { return m.heldCount > 0 && m.sessionID != 0 && !m.hasEnded && !m.isLeaving }); index >= 0 {
-			led := failedSet{s.key, uint32(len(s.elections)), clock.Instant(failedSetRetention)}.encode(0)
-			led.HolderSessionId, exported = s.members[index].sessionID, append(exported, led)
+			addSet(failedSet{s.key, uint32(len(s.elections)), now.Add(failedSetRetention)}, s.members[index].sessionID)
 		}
 	}
 	exported, _ = splitAtLimit(exported, maxListedSets, (*peerpb.FailedElectionSet).GetNamespace)
