@@ -12,7 +12,9 @@ In the third case the gateway cannot cancel the acquisition, because the caller 
 So the report only marks a queued waiter, and only if no later `ACQUIRE` has arrived. Any repetition removes the mark. The only waiter of a stale session still gets a tentative grant,
 but another command of the session now withdraws it (`TestOnlyItsOwnCallClaimsAnAbandonedGrant`).
 
-**Open.** A gateway that stops or crashes reports nothing (`TestHTTPWaiterOfACrashedGatewayIsSkipped`, an expected failure). Covering that would need a log entry for every open call at regular intervals,
+[Its first version skipped live waiters](abandonment-skipped-live-waiters.md).
+
+**Open.** A report takes about 1 s, so it misses an earlier turn. A gateway that stops or crashes reports nothing (`TestHTTPWaiterOfACrashedGatewayIsSkipped`, an expected failure). Covering that would need a log entry for every open call at regular intervals,
 or the attempt below.
 
 **Failed attempt.** Each grant from a queue to a gRPC or HTTP session stayed tentative until its own `ACQUIRE`, and was withdrawn after 1.32 s.
@@ -27,4 +29,4 @@ A wrong answer to other callers is worse than a grant to a session that asked fo
 Another attempt must publish the release at once, answer gets meanwhile, and probe the acquisitions of a queue together.
 
 **Cost.** A live multi-lock waiter that blocks a free lock loses its position if it misses that probe, or does not reconnect within 440 ms.
-Each call that is not repeated at the same gateway costs one more write. A waiter whose session has other waiters no longer has 440 ms after its turn.
+Each call that is not repeated at the same gateway costs up to two more writes. A waiter whose session has other waiters no longer has 440 ms after its turn.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -14,22 +15,53 @@ const (
 	maxReportAttempts = 6
 )
 
-// reportAbandonment makes the owner skip the acquisition of an ended call, unless its caller repeats
-// the call at any gateway. lastRequest is the call's last transmission.
+// reportAbandonment makes the owner skip the acquisition of an ended call, unless another call
+// for it is open at any gateway. lastRequest is the call's last transmission.
+//
+// The first request only makes such calls send their ACQUIRE again. A move or a delay spike
+// slows them as it slows that request, so they get its duration in addition to repetitionTimeout.
 func (i *identity) reportAbandonment(lastRequest *meridianv1.Request) {
-	report := lastRequest.CloneVT()
-	report.ExistingOnly, report.Wait, report.Value, report.ValueSequence = true, false, nil, lastRequest.Id
+	report := protocol.BuildAbandonmentReport(lastRequest)
 	for attemptIndex := range maxReportAttempts {
-		select {
-		case <-time.After(repetitionTimeout << attemptIndex):
-		case <-i.sessions.closed:
+		outcome, duration := i.sendReport(report, false, repetitionTimeout<<attemptIndex)
+		if outcome == reportAccepted {
+			outcome, _ = i.sendReport(report, true, repetitionTimeout+duration)
+		}
+		if outcome != reportPostponed {
 			return
 		}
-		if i.acquisitions.hasQueuedCall(acquisitionKey{report.SessionId, report.AcquireId}) {
-			return
-		}
-		if _, err := i.sessions.execute(context.Background(), report); !isTransient(err) || isSessionLoss(err) {
-			return
-		}
+	}
+}
+
+type reportOutcome int
+
+const (
+	reportAccepted reportOutcome = iota
+	reportPostponed
+	reportObsolete
+)
+
+// sendReport waits for delay first. duration is the time that the owner took to accept report.
+func (i *identity) sendReport(report *meridianv1.Request, isFinal bool, delay time.Duration) (outcome reportOutcome, duration time.Duration) {
+	select {
+	case <-time.After(delay):
+	case <-i.sessions.closed:
+		return reportObsolete, 0
+	}
+	if open := i.acquisitions.findAcquisition(acquisitionKey{report.SessionId, report.AcquireId}); open != nil && open.isQueued.Load() {
+		return reportObsolete, 0 // That call reports its own end.
+	} else if open != nil {
+		return reportPostponed, 0
+	}
+	report.Wait = isFinal
+	sentAt := time.Now()
+	// A retry of the final request could overtake a repeated call that the same move has delayed.
+	switch response, err := i.sessions.transmit(context.Background(), report); {
+	case err != nil, response.Status != meridianv1.Status_STATUS_OK && isTransient(convertRejection(response)) && !response.SessionsLost:
+		return reportPostponed, 0
+	case response.Status == meridianv1.Status_STATUS_OK:
+		return reportAccepted, time.Since(sentAt)
+	default:
+		return reportObsolete, 0
 	}
 }

@@ -71,11 +71,10 @@ func (t *acquisitionTable) removeAcquisition(removed *acquisition) {
 	}
 }
 
-func (t *acquisitionTable) hasQueuedCall(key acquisitionKey) bool {
+func (t *acquisitionTable) findAcquisition(key acquisitionKey) *acquisition {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	open := t.byKey[key]
-	return open != nil && open.isQueued.Load()
+	return t.byKey[key]
 }
 
 // notifyChange makes a waiting call ask the owner for its outcome. The zero key is that of

@@ -6,7 +6,7 @@ package lockstate
 
 import meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 
-// Before abandonedWaiterVersion, such a report is an ordinary repetition of the ACQUIRE.
+// Before abandonedWaiterVersion, such a report has no effect, because it names no existing incarnation.
 const abandonedWaiterVersion = 5
 
 // isAbandonment reports whether the request is such a report. Its ValueSequence is the ID of the call's last request.
@@ -18,14 +18,17 @@ func (c *command) isAbandonment() bool {
 
 // markAbandoned is no session command: it neither renews the session nor answers a probe.
 func (t *rules) markAbandoned(c *command) {
-	sessionIndex := t.findLiveSession(c.request.SessionId, c.request.Incarnation)
+	sessionIndex := t.findSession(c.request.SessionId)
 	index := t.findWaiter(waiterKey{sessionIndex, t.findLock(c.request.Name), c.getAcquireID()})
-	if index == 0 || t.sessions.get(sessionIndex).identity != c.identity || t.waiters.get(index).lastRequestID > c.request.ValueSequence {
+	if index == 0 || t.sessions.get(sessionIndex).hasEnded || t.sessions.get(sessionIndex).identity != c.identity || t.waiters.get(index).lastRequestID > c.request.ValueSequence {
+		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
 	}
-	t.setCallState(index, callState{c.request.ValueSequence, true})
 	t.sessions.edit(sessionIndex).notificationCount++ // An earlier call that is open at another gateway sends its ACQUIRE again.
-	t.skipReservations(sessionIndex)
+	if c.request.Wait {                               // The report is the second of two, and no such call has answered the first.
+		t.setCallState(index, callState{c.request.ValueSequence, true})
+		t.skipReservations(sessionIndex)
+	}
 }
 
 // recordOpenCall follows an ACQUIRE that is answered with QUEUED.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // sendCall sends a single-use ACQUIRE of session 2, and returns the report of its abandonment.
@@ -13,10 +14,7 @@ func (f *fixture) sendCall(acquireID uint64, names ...string) (report *meridianv
 	request := buildAcquire(2, true, names...)
 	request.AcquireId, request.SingleUse = acquireID, true
 	f.write(request)
-	table := f.getTable()
-	request.Attach, request.Incarnation = nil, table.sessions.get(table.findSession(2)).incarnation
-	request.ExistingOnly, request.ValueSequence, request.Id = true, request.Id, 0
-	return request
+	return protocol.BuildAbandonmentReport(request)
 }
 
 func TestAbandonedWaiterIsSkippedUnlessItsCallIsRepeated(t *testing.T) {
@@ -28,6 +26,7 @@ func TestAbandonedWaiterIsSkippedUnlessItsCallIsRepeated(t *testing.T) {
 		"repeated after the report":  {func(f *fixture, report *meridianv1.Request) { f.write(report); f.sendCall(1, "a") }, 2},
 		"repeated before the report": {func(f *fixture, report *meridianv1.Request) { f.sendCall(1, "a"); f.write(report) }, 2},
 		"another identity's report":  {func(f *fixture, report *meridianv1.Request) { f.identity++; f.write(report); f.identity-- }, 2},
+		"only the first report":      {func(f *fixture, report *meridianv1.Request) { report.Wait = false; f.write(report) }, 2},
 		"previous version":           {func(f *fixture, report *meridianv1.Request) { f.state.version--; f.write(report) }, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -106,4 +105,15 @@ func TestMoveCarriesAnAbandonmentOnlyToItsVersion(t *testing.T) {
 		require.Equal(t, version == abandonedWaiterVersion, state.isAbandoned)
 		require.Equal(t, state.isAbandoned, state.lastRequestID != 0)
 	}
+}
+
+func TestAbandonmentChangesNothingBeforeItsVersion(t *testing.T) {
+	f := newFixture(t)
+	f.state.version = abandonedWaiterVersion - 1
+	f.acquire(1, "a")
+	report := f.sendCall(1, "a")
+	f.advanceClock(staleTimeout + scanInterval)
+	expected := encodeSnapshot(t, f.state)
+	require.Zero(t, f.write(report).ValidityMs)
+	require.Equal(t, expected, encodeSnapshot(t, f.state))
 }
