@@ -27,6 +27,10 @@ func TestLockSurvivesVerySlowSyncs(t *testing.T) {
 	expectSimulatedFailure(t, simulation.VerySlowSyncs)
 }
 
+func TestNamespaceMovesAfterTheWallClocksStepBack(t *testing.T) {
+	expectSimulatedFailure(t, simulation.MoveAfterClockSetback)
+}
+
 func TestBusyGatewayHidesDelaySpikes(t *testing.T) {
 	const gateway, path = "us-east-gateway-1", "eu-central/lock"
 	const pauseDuration, maxLatency = 30 * time.Millisecond, time.Second

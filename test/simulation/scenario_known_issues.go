@@ -17,7 +17,7 @@ var (
 
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
-		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, UpgradeOfOneNodeWithALock,
+		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterClockSetback, UpgradeOfOneNodeWithALock,
 		LongStopDuringSplit, RebootedPeersWithVoters, GatewayBesideReplacedLeader,
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,

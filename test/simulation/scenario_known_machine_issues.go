@@ -10,6 +10,7 @@ var (
 	MachinesWithOneHardwareID    = Scenario{"machines-with-one-hardware-id", runMachinesWithOneHardwareID}
 	TakeoverDuringRollingRestart = Scenario{"takeover-during-rolling-restart", runTakeoverDuringRollingRestart}
 	VerySlowSyncs                = Scenario{"very-slow-syncs", runVerySlowSyncs}
+	MoveAfterClockSetback        = Scenario{"move-after-clock-setback", runMoveAfterClockSetback}
 	UpgradeOfOneNodeWithALock    = Scenario{"upgrade-of-one-node-with-a-lock", runUpgradeOfOneNodeWithALock}
 )
 
@@ -72,4 +73,21 @@ func runUpgradeOfOneNodeWithALock(s *simulation) {
 	held := s.upgradeEachNode()
 	s.runFor(probeTTL)
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the upgrade", held)
+}
+
+// runMoveAfterClockSetback sets the voters' wall clocks back by 90 s in a new cluster, and then requests a move repeatedly.
+//
+// Expected: the namespace moves within the liveness timeout.
+func runMoveAfterClockSetback(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.clusterAge, s.needsWallClocks = 0, true
+	s.startScript()
+	for _, n := range s.global.nodes {
+		n.wallClockError -= 90 * time.Second
+	}
+	hasMoved := func() bool { return s.getScriptNamespace().GetGroup() == "b" }
+	for deadline := s.now + s.livenessTimeout; s.now < deadline && !hasMoved(); s.startMove("b") {
+		s.runFor(scriptDuration)
+	}
+	s.finishKnownIssue(hasMoved(), "the namespace did not move within %s", s.livenessTimeout)
 }
