@@ -26,10 +26,13 @@ The table gives the overlap with the successor, on real processes. A blank was n
 
 The first two rows at first had no end in `finally` too, because a task enters it there without an exception. The elector now recognizes such a block from its bytecode
 (`cleanup_blocks.py`; tested on Python 3.11, 3.12 and 3.14). It follows each step of the task from the loss, and exempts it only while it has awaited nothing else and no
-library has withdrawn its cancellation, so a retry loop with a `finally` gains nothing. No other row changed. The cost: a worker that such a cleanup would stop, as in an
+library has withdrawn its cancellation. A further independent test found loops that check `is_valid()` and await only in such blocks, which then worked for 20 s. So without a cancellation, only
+a task that first read the loss from `stop_cause` is exempt, as it in effect was in 0.5.0, and only until it repeats that read. No other row changed.
+
+The costs: such a loop that also discards its cancellation works until `shutdown_timeout`. And a worker that such a cleanup would stop, as in an
 enclosing `TaskGroup`, runs until the cleanup ends, as it does if the cancellation comes first.
 
-Outside those blocks, the second and fifth rows look the same, and need opposite treatment, so the first two stay worse than in 0.5.0. So does a child task that reads the loss,
+Outside those blocks, the second and fifth rows look the same, and need opposite treatment, so the first two stay worse than in 0.5.0. So do a loop on `stop_cause` that first reads the loss from `is_valid()`, and a child task that reads the loss,
 whose cleanup gets the first cancellation: sparing it would spare its working siblings too. Canceling the campaign's remaining tasks after an aborted cleanup was rejected without a run:
 a `TaskGroup` around the manual's loop also ends by the delayed cancellation, so a shared pool would break again.
 

@@ -98,6 +98,7 @@ class Term:
         finally:
             for _ in range(step_count):
                 await asyncio.sleep(0.1)
+                assert self.campaign.stop_cause
             self.worker.cancel()
 
     async def lead_with_aexit_after_a_read_of_the_loss(self):
@@ -137,6 +138,22 @@ class Term:
                 await asyncio.sleep(0)
             finally:
                 await asyncio.sleep(0.7)
+
+    async def lead_with_finally_that_awaits_the_worker(self):
+        try:
+            while self.leadership.is_valid():  # noqa: ASYNC110
+                await asyncio.sleep(0)
+        finally:
+            assert self.campaign.stop_cause
+            await self.worker
+
+    async def lead_with_finally_in_a_loop_that_ignores_the_loss(self):
+        self.worker = self.task
+        while True:
+            try:
+                _ = self.campaign.stop_cause
+            finally:
+                await asyncio.sleep(0)
 
     async def lead_with_await_in_a_loop_condition(self):
         self.worker = self.task

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import copy
+import sys
+from types import CodeType, FrameType
 from typing import Any, Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
@@ -48,7 +50,8 @@ class CampaignState:
         self._acquisition: asyncio.Task[None] | None = None
         self._fork_detector = ForkDetector()
         self._has_callback_read_loss = False
-        self._is_cancellation_delayed = False
+        self._stopping_read: tuple[CodeType, int] | None = None
+        """The line at which the callback has learned of its loss from stop_cause, unless it continued."""
 
     def read_stop_cause(self) -> MeridianError | None:
         """Reads the clock. Any thread may call it. The loss of the grant replaces an earlier cause."""
@@ -59,10 +62,18 @@ class CampaignState:
             return _create_revocation_error()
         return end_cause if end_cause and not isinstance(end_cause, NotHeldError) else self.stop_cause
 
-    def record_loss_read(self) -> None:
-        """A callback that reads its loss from the clock starts its cleanup before it is canceled."""
+    def record_loss_read(self, stop_cause_reader: FrameType | None = None) -> None:
+        """A callback that reads its loss from the clock starts its cleanup before it is canceled.
+
+        One that reads is_valid may only guard a write, and one that repeats the same read is still in its loop.
+        """
+        read = (stop_cause_reader.f_code, stop_cause_reader.f_lineno) if stop_cause_reader else None
         with contextlib.suppress(RuntimeError):  # Another thread may have no event loop.
             if asyncio.current_task() is self.callback_task:
+                if not self._has_callback_read_loss and not self.stop_cause:
+                    self._stopping_read = read
+                elif read == self._stopping_read:
+                    self._stopping_read = None
                 self._has_callback_read_loss = True
 
     async def wait_for_grant(self) -> Grant:
@@ -77,9 +88,9 @@ class CampaignState:
     def request_stop(self, cause: MeridianError) -> None:
         if self.stop_cause:
             return
-        self.stop_cause, self._is_cancellation_delayed = cause, self._has_callback_read_loss
+        self.stop_cause = cause
         for task in (self._acquisition, self.callback_task):
-            if task and self._is_cancellation_delayed:
+            if task and self._has_callback_read_loss:
                 delay = min(CLEANUP_TTL_SHARE * self._owner.get_ttl(), CANCELLATION_INTERVAL / 2)
                 task.get_loop().call_later(delay, _cancel_after_cleanup, task)
             elif task:
@@ -138,7 +149,7 @@ class CampaignState:
 
         self.request_stop(cause)
         if self.callback_task and not self.callback_task.done():
-            track_cleanup(self.callback_task, has_read_loss=self._is_cancellation_delayed)
+            track_cleanup(self.callback_task, is_stopping_unasked=lambda: self._stopping_read is not None)
             # A child of gather that discards its cancellation can outlast the callback.
             for task in {self.callback_task, *list_canceled_tasks(self.callback_task)}:
                 schedule_check(task, 0, CANCELLATION_INTERVAL)
@@ -188,7 +199,7 @@ class Campaign:
         It reads the clock, so the result is correct even if the event loop is blocked. Any thread may read it.
         """
         if cause := self._state.read_stop_cause():
-            self._state.record_loss_read()
+            self._state.record_loss_read(sys._getframe().f_back)
         return cause
 
     async def wait_for_leadership(self) -> Leadership:

@@ -45,14 +45,15 @@ def repeat_cancellation(task: asyncio.Task[Any], *, abort_cleanup: bool) -> bool
     return bool(targets)
 
 
-def track_cleanup(root: asyncio.Task[Any], *, has_read_loss: bool) -> None:
+def track_cleanup(root: asyncio.Task[Any], *, is_stopping_unasked: Callable[[], bool]) -> None:
     """Follows each task in the tree of root from a loss until it awaits anything but cleanup.
 
     A task that continues its work also passes through finally blocks, so a single sample would not suffice.
+    is_stopping_unasked returns whether root counts although it has not been canceled.
     """
 
     def record_task(task: asyncio.Task[Any]) -> None:
-        if task.cancelling() or (has_read_loss and task is root):
+        if task.cancelling() or (task is root and is_stopping_unasked()):
             _stopping_tasks.add(task)
         _call_after_step(task, check_task)
 
