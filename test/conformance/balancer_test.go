@@ -23,6 +23,8 @@ type balancer struct {
 	otherCluster atomic.Pointer[tls.Config]
 	// remainingRejections, if positive, is the number of handshakes after which otherCluster is cleared.
 	remainingRejections atomic.Int64
+	// remainingClosures is the number of later connections to close without a handshake.
+	remainingClosures atomic.Int64
 }
 
 // balancedConnection forwards the client's bytes at once, and the gateway's on request.
@@ -60,6 +62,10 @@ func (b *balancer) addListener(address string) (string, error) {
 }
 
 func (b *balancer) openConnection(clientSocket net.Conn, gatewayAddress string) {
+	if b.remainingClosures.Add(-1) >= 0 {
+		clientSocket.Close()
+		return
+	}
 	if config := b.otherCluster.Load(); config != nil {
 		if b.remainingRejections.Add(-1) == 0 {
 			b.otherCluster.Store(nil)

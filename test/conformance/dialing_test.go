@@ -145,7 +145,8 @@ func checkOneRejectedGatewayEndsNoWait(f *fixture) {
 	b := f.startBalancer(1)
 	connection := b.relayUntilDone(f.sendQuery(command.Get, f.path), nil)
 	holder, acquisition := f.queueBehindCompetitor(f.createSession(longTTL, ""))
-	for range 3 { // Each connection resets the client's count of rejections.
+	for _, outageLength := range []int64{0, 0, 8} { // Each connection resets the client's count of failures.
+		b.remainingClosures.Store(outageLength)
 		b.remainingRejections.Store(3)
 		b.switchAuthority()
 		connection.client.Close()

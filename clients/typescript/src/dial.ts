@@ -29,6 +29,7 @@ export class CertificateRejectedError extends Error {}
 export class Dialer {
   readonly #resolver: AddressResolver;
   #wrapSocket: SocketWrapper | undefined;
+  /** Counts from the first rejection since the last connection. */
   #failedPassCount = 0;
 
   constructor(private readonly config: Config) {
@@ -69,13 +70,14 @@ export class Dialer {
       }
     }
     if (degraded && !degraded.isClosed) return degraded;
-    this.#failedPassCount++;
+    const isRejected = lookupFailures.length === 0 && rejectedCount >= addresses.length;
+    if (isRejected || this.#failedPassCount > 0) this.#failedPassCount++;
     const hint =
       this.config.tls || addresses.every((address) => "path" in address)
         ? ""
         : " (this client has no TLS configuration)";
     const causes = [...failures.values(), ...lookupFailures].join("; ");
-    if (lookupFailures.length > 0 || rejectedCount < addresses.length) throw new Error(causes + hint);
+    if (!isRejected) throw new Error(causes + hint);
     const message = `TLS authentication failed at every address: ${causes}`;
     throw this.#failedPassCount < MIN_FAILED_PASS_COUNT ? new Error(message) : new CertificateRejectedError(message);
   }

@@ -42,7 +42,7 @@ type dialer struct {
 	resolver addressResolver
 	// requiredCapability, unless it is empty, excludes the gateways that lack it.
 	requiredCapability string
-	// failedPassCount counts the passes since the last successful one.
+	// failedPassCount counts from the first rejected pass since the last successful one.
 	failedPassCount int
 }
 
@@ -54,8 +54,11 @@ func (d *dialer) dialAnyAddress(ctx context.Context) (*connection, error) {
 		d.failedPassCount = 0
 		return connection, nil
 	}
-	d.failedPassCount++
-	if lookupErr == nil && !slices.ContainsFunc(errs, func(err error) bool { return !isAuthenticationFailure(err) }) {
+	isRejected := lookupErr == nil && !slices.ContainsFunc(errs, func(err error) bool { return !isAuthenticationFailure(err) })
+	if isRejected || d.failedPassCount > 0 {
+		d.failedPassCount++
+	}
+	if isRejected {
 		cause := errRejectedPass
 		if d.failedPassCount >= minFailedPassCount {
 			cause = ErrCertificateRejected

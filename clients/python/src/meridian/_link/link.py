@@ -38,6 +38,7 @@ class Link:
         self._redirected_connection: Connection | None = None
         self._dial_task: asyncio.Task[None] | None = None
         self._failed_pass_count = 0
+        """Counts from the first rejection since the last connection."""
         fork_listeners.add(self)
 
     async def connect(self, wait_for_availability: bool) -> None:
@@ -93,7 +94,8 @@ class Link:
             connection = await dial_any_address(self._resolver, self._config.endpoints, self._tls)
         except OSError as error:
             self._channel.disconnect_cause = str(error)
-            self._failed_pass_count += 1
+            if self._failed_pass_count or isinstance(error, CertificateRejectedError):
+                self._failed_pass_count += 1
             return error
         self._failed_pass_count = 0
         if previous := self._adopt_connection(connection):

@@ -47,6 +47,8 @@ final class Dialer {
   private final ClientConfig.TlsFiles tlsFiles;
   private final AddressResolver resolver;
   private volatile Credentials lastCredentials;
+
+  /** Counts from the first rejection since the last connection. */
   private final AtomicInteger failedPassCount = new AtomicInteger();
 
   Dialer(Scheduler scheduler, ClientConfig config, String hostId) {
@@ -93,7 +95,7 @@ final class Dialer {
         }
       }
       if (degraded.isEmpty()) {
-        failedPassCount.incrementAndGet();
+        failedPassCount.updateAndGet(count -> count == 0 ? 0 : count + 1);
         throw summarizeFailures(failures, lookupFailures);
       }
       return degraded.remove(0);
@@ -123,6 +125,7 @@ final class Dialer {
     String summary = String.join("; ", causes);
     if (lookupFailures.isEmpty()
         && failures.values().stream().allMatch(Credentials::isAuthenticationFailure)) {
+      failedPassCount.compareAndSet(0, 1);
       String message = "TLS authentication failed at every address: " + summary;
       return failedPassCount.get() < MIN_FAILED_PASS_COUNT
           ? new IOException(message)
