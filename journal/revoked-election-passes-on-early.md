@@ -11,6 +11,6 @@ expiry frees the lock, also after a leader change or a move. No client changes, 
 and a close that outlasts its timeout.
 
 **Cost.** Every revoked election passes on two commits later, and watches show that vacancy. A `Lead` that returns early leaves the election without a leader for up to one TTL,
-which a move starts again. Listings show the placeholder as a revoked session, and its expiry is counted.
+which a move starts again. A new planner in that time forgets the chosen successor, so the instance whose `Lead` has returned can win the next term. Listings show the placeholder as a revoked session, and its expiry is counted.
 
 **Tests.** `TestRevocationDuringAHandoverOutlastsAValidation`, `TestReleaseOfARevokedGrantOutlastsItsValidity` and `TestNewLeaderExpiresARetainedGrantAfterItsValidity`.

@@ -25,6 +25,8 @@ func DescribeAbort(namespace *meridianv1.Namespace) (cause, remedy string) {
 		return fmt.Sprintf("a majority of group %s or %s rebooted or was restored", source, destination), "move the namespace again"
 	case meridianv1.AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE:
 		return "a lock was held", "release it, or confirm the deletion"
+	case meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_OUTDATED:
+		return fmt.Sprintf("an election was being revoked, and group %s is not upgraded", destination), "move the namespace after the revocation"
 	default:
 		return "the cause is unknown", "read the log of the global leader"
 	}

@@ -46,8 +46,7 @@ func (r *Replica) announceFailedSets(now clock.Instant) {
 }
 
 func (r *Replica) isDeletedOrMoved(set *peerpb.FailedElectionSet) bool {
-	move := directory.FindNamespace(r.state.View(), set.Namespace).GetMove()
-	return !r.state.HasTable(set.Namespace) || move != nil && move.DestinationGroup == ""
+	return !r.state.HasTable(set.Namespace) || directory.IsBeingDeleted(directory.FindNamespace(r.state.View(), set.Namespace))
 }
 
 // retractDeletedSets precedes the freeze of a namespace for its deletion, because its name can be reused at once.

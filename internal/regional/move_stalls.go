@@ -21,6 +21,8 @@ func (r *Replica) reportStall(outgoing *outgoingMove, now clock.Instant) {
 	outgoing.stallCheckedAt = now
 	report := r.newNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_STALLED, outgoing.table.Namespace())
 	switch stream := outgoing.stream; {
+	case !outgoing.isReadableByDestination() && (outgoing.isDelivered() || stream.isDelivered()):
+		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_OUTDATED
 	case outgoing.isDelivered() || stream.isDelivered():
 		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE
 	case stream.isDestinationFull:

@@ -70,6 +70,11 @@ func (m *outgoingMove) newStep() *statepb.MoveStep {
 
 func (m *outgoingMove) isDelivered() bool { return m.stream == nil || m.stream.isComplete }
 
+// isReadableByDestination is false while the destination's version, which is known from its first reply, would misreport the table.
+func (m *outgoingMove) isReadableByDestination() bool {
+	return m.stream == nil || m.table.MayMoveTo(m.stream.destinationVersion)
+}
+
 // getStreamingSize returns the size of the table while it is in transit.
 func (m *outgoingMove) getStreamingSize() int {
 	if m.isDelivered() || m.stream.capture == nil || m.table.HasAbandonedMove() {
@@ -142,7 +147,8 @@ func (r *Replica) advanceMove(outgoing *outgoingMove, now clock.Instant) {
 	if !table.IsFrozen() {
 		// Waiting for the first copy keeps the freeze short, and shows that the
 		// destination is reachable.
-		if !outgoing.isFreezeQueued && r.state.MayFreeze(table) && (stream == nil || stream.isDelivered()) && r.isGlobalLeaderReachable(now) {
+		if !outgoing.isFreezeQueued && r.state.MayFreeze(table) && (stream == nil || stream.isDelivered()) && r.isGlobalLeaderReachable(now) &&
+			outgoing.isReadableByDestination() {
 			outgoing.isFreezeQueued = true
 			if outgoing.move.DestinationGroup == "" {
 				r.retractDeletedSets(now)
@@ -170,6 +176,10 @@ func (r *Replica) isGlobalLeaderReachable(now clock.Instant) bool {
 func (r *Replica) queueOutcome(outgoing *outgoingMove, hasTimedOut bool, now clock.Instant) {
 	switch {
 	case outgoing.isOutcomeQueued:
+	case outgoing.isDelivered() && !outgoing.isReadableByDestination():
+		outgoing.isOutcomeQueued = true
+		r.environment.Logger().Warn("abandoning a move to a group of an earlier release during the revocation of an election", "namespace", outgoing.key.namespace)
+		r.queueCommand(&statepb.Command{Kind: &statepb.Command_Unfreeze{Unfreeze: outgoing.newStep()}})
 	case outgoing.isDelivered() && r.isGlobalLeaderReachable(now):
 		outgoing.isOutcomeQueued = true
 		version := r.state.Version()

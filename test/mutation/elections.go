@@ -21,6 +21,7 @@ func init() {
 		{"close-retains-revoked-grants", "regional/lockstate/commands.go", "t.retainRevokedGrants(index)", ""},
 		{"placeholder-outlasts-validity", "regional/lockstate/retained_grants.go", "= validatedAt, validatedAt", "= 0, validatedAt"},
 		{"placeholder-is-recorded", "regional/lockstate/retained_grants.go", "min(revoked.appliedAt, context.Now)", "0"},
+		{"retained-grant-stays-upgraded", "regional/moves.go", "outgoing.isDelivered() && !outgoing.isReadableByDestination()", "false"},
 		{"core-close-spares-electors", "client/clientcore/close.go", "return a.session == e.session", "return false"},
 	}...)
 }

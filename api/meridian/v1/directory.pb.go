@@ -90,6 +90,8 @@ const (
 	AbortCause_ABORT_CAUSE_HISTORY_REPLACED AbortCause = 6
 	// The owner found a lock when it was to freeze for a deletion without force.
 	AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE AbortCause = 7
+	// The table has a revoked election that the format version of the destination would misreport.
+	AbortCause_ABORT_CAUSE_DESTINATION_OUTDATED AbortCause = 8
 )
 
 // Enum value maps for AbortCause.
@@ -103,6 +105,7 @@ var (
 		5: "ABORT_CAUSE_DESTINATION_NOT_RENEWING",
 		6: "ABORT_CAUSE_HISTORY_REPLACED",
 		7: "ABORT_CAUSE_NAMESPACE_IN_USE",
+		8: "ABORT_CAUSE_DESTINATION_OUTDATED",
 	}
 	AbortCause_value = map[string]int32{
 		"ABORT_CAUSE_UNSPECIFIED":                0,
@@ -113,6 +116,7 @@ var (
 		"ABORT_CAUSE_DESTINATION_NOT_RENEWING":   5,
 		"ABORT_CAUSE_HISTORY_REPLACED":           6,
 		"ABORT_CAUSE_NAMESPACE_IN_USE":           7,
+		"ABORT_CAUSE_DESTINATION_OUTDATED":       8,
 	}
 )
 
@@ -1515,7 +1519,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x12POLICY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOLICY_ANY_PEER\x10\x01\x12\x13\n" +
 	"\x0fPOLICY_MAJORITY\x10\x02\x12\x11\n" +
-	"\rPOLICY_PINNED\x10\x03*\xb4\x02\n" +
+	"\rPOLICY_PINNED\x10\x03*\xda\x02\n" +
 	"\n" +
 	"AbortCause\x12\x1b\n" +
 	"\x17ABORT_CAUSE_UNSPECIFIED\x10\x00\x12#\n" +
@@ -1525,7 +1529,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x1cABORT_CAUSE_DESTINATION_FULL\x10\x04\x12(\n" +
 	"$ABORT_CAUSE_DESTINATION_NOT_RENEWING\x10\x05\x12 \n" +
 	"\x1cABORT_CAUSE_HISTORY_REPLACED\x10\x06\x12 \n" +
-	"\x1cABORT_CAUSE_NAMESPACE_IN_USE\x10\aB;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x1cABORT_CAUSE_NAMESPACE_IN_USE\x10\a\x12$\n" +
+	" ABORT_CAUSE_DESTINATION_OUTDATED\x10\bB;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_api_meridian_v1_directory_proto_rawDescOnce sync.Once

@@ -78,3 +78,11 @@ func (t *Table) startPlaceholderExpiry(index lockSlot, formerHolder sessionSlot,
 	known.renewedAt, known.validatedAt = validatedAt, validatedAt
 	known.recordedAt = min(revoked.appliedAt, context.Now) // A follower sees no validations.
 }
+
+// MayMoveTo is false if a group with that format version would report a retained grant as held.
+func (t *Table) MayMoveTo(version uint32) bool {
+	return version >= retainedGrantVersion || !slices.ContainsFunc(t.revokedGrants, func(revoked revokedGrant) bool {
+		index := t.findHeldLock(revoked.name, revoked.token)
+		return index != 0 && t.isRetained(index)
+	})
+}

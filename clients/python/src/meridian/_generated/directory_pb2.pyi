@@ -23,6 +23,7 @@ class AbortCause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ABORT_CAUSE_DESTINATION_NOT_RENEWING: _ClassVar[AbortCause]
     ABORT_CAUSE_HISTORY_REPLACED: _ClassVar[AbortCause]
     ABORT_CAUSE_NAMESPACE_IN_USE: _ClassVar[AbortCause]
+    ABORT_CAUSE_DESTINATION_OUTDATED: _ClassVar[AbortCause]
 POLICY_UNSPECIFIED: Policy
 POLICY_ANY_PEER: Policy
 POLICY_MAJORITY: Policy
@@ -35,6 +36,7 @@ ABORT_CAUSE_DESTINATION_FULL: AbortCause
 ABORT_CAUSE_DESTINATION_NOT_RENEWING: AbortCause
 ABORT_CAUSE_HISTORY_REPLACED: AbortCause
 ABORT_CAUSE_NAMESPACE_IN_USE: AbortCause
+ABORT_CAUSE_DESTINATION_OUTDATED: AbortCause
 
 class Directory(_message.Message):
     __slots__ = ("index", "generation", "voters", "groups", "namespaces", "duration_ms", "longest_duration_ms", "version", "log_id", "branch_id", "ancestors", "token_limit", "recovery")
