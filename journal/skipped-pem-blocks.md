@@ -10,6 +10,7 @@ Go's readers now remove byte order marks, and reject a file with a skipped certi
 A search for the same mistake found more of it:
 
 - The Python and TypeScript clients skipped an authority whose first line was damaged, and replaced their working credentials with the rest. All clients now reject such a file.
+- That check at first made Python reject a CA file with a mark after an empty line. It now removes those marks; in its own chain, which it can load only from a file, such a mark is an error.
 - The Java client could not use certificates with byte order marks. It now removes them.
 - In a concatenation of revocation lists, Go and Python took a line with a byte order mark for invalid, so a running client accepted that certificate. They now remove every mark.
 

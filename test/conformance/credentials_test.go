@@ -78,7 +78,7 @@ func checkPartialRotationKeepsCredentials(f *fixture) {
 func checkByteOrderMarksAreIgnored(f *fixture) {
 	const mark = "\uFEFF"
 	directory, settings := f.connectWithCopiedFiles()
-	f.prependToFile(settings.CAFile, f.createOtherAuthority()+mark)
+	f.prependToFile(settings.CAFile, f.createOtherAuthority()+"\n"+mark)
 	for _, path := range []string{settings.CAFile, settings.CertFile, settings.KeyFile} {
 		f.prependToFile(path, mark)
 	}

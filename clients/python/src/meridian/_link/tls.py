@@ -35,12 +35,19 @@ class Credentials:
         self.context.minimum_version = ssl.TLSVersion.TLSv1_3
         self.context.check_hostname = False  # check_certificate replaces that check.
         try:
-            _check_certificate_blocks(Path(files.ca_file))
-            _check_certificate_blocks(Path(files.cert_file))
-            self.context.load_verify_locations(files.ca_file)
+            self._load_authorities(Path(files.ca_file))
+            _check_certificate_blocks(cert_path := Path(files.cert_file), cert_path.read_text("utf-8", "replace"))
             self.context.load_cert_chain(files.cert_file, files.key_file, password="")
         except OSError as error:
             raise OSError(f"load {files}: {error}") from error
+
+    def _load_authorities(self, path: Path) -> None:
+        text = path.read_text("utf-8", "replace")
+        _check_certificate_blocks(path, unmarked_text := text.replace("\ufeff", ""))
+        if unmarked_text == text:
+            self.context.load_verify_locations(path)
+        else:
+            self.context.load_verify_locations(cadata=unmarked_text.encode("ascii", "replace").decode())
 
     def check_certificate(self, connection: ssl.SSLObject) -> None:
         """Checks a gateway's certificate, whose chain and key usage OpenSSL has verified."""
@@ -51,11 +58,10 @@ class Credentials:
         check_chain(connection, self._revoked_serials)
 
 
-def _check_certificate_blocks(path: Path) -> None:
+def _check_certificate_blocks(path: Path, text: str) -> None:
     """Rejects a certificate whose first line is damaged, which OpenSSL would skip."""
-    text = path.read_text(encoding="utf-8", errors="replace")
     if len(CERTIFICATE_START.findall(text)) < text.count("\n-----END CERTIFICATE-----"):
-        raise OSError(f"{path} must contain complete PEM certificates")
+        raise OSError(f"{path} must contain complete PEM certificates, without byte order marks between them")
 
 
 class CredentialsLoader:
