@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -60,4 +61,22 @@ func TestHTTPWaiterOfACrashedGatewayIsSkipped(t *testing.T) {
 
 	require.NoError(t, grant.Release(c.ctx))
 	expectFailure(t, isMetWithin(handoverTimeout, isGranted), "the live waiter is granted the free lock within %s", handoverTimeout)
+}
+
+func TestCancelWithOneNameLeavesNoLockOfItsGrant(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	service, session := c.openHTTPSession()
+	require.True(t, isMetWithin(stepTimeout, func() bool {
+		_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/a", AdditionalLocks: []string{"us-east/b"}, AcquireId: 1})
+		return err == nil
+	}))
+	var cancelErr error
+	require.True(t, isMetWithin(stepTimeout, func() bool {
+		_, cancelErr = service.Cancel(c.ctx, &meridianv1.CancelRequest{Session: session, Lock: "us-east/a", AcquireId: 1})
+		return connect.CodeOf(cancelErr) != connect.CodeUnavailable
+	}))
+	state, err := c.newClient().Get(c.ctx, "us-east/b", client.WithWaitForAvailability())
+	require.NoError(t, err)
+	expectFailure(t, cancelErr != nil || !state.Held, "Cancel is rejected, or releases every lock of the acquisition")
 }
