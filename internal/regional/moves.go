@@ -148,7 +148,7 @@ func (r *Replica) advanceMove(outgoing *outgoingMove, now clock.Instant) {
 		// Waiting for the first copy keeps the freeze short, and shows that the
 		// destination is reachable.
 		if !outgoing.isFreezeQueued && r.state.MayFreeze(table) && (stream == nil || stream.isDelivered()) && r.isGlobalLeaderReachable(now) &&
-			outgoing.isReadableByDestination() {
+			outgoing.isReadableByDestination() && (stream == nil || !table.HasDeadlinesUnknownTo(stream.destinationVersion, r.refreshContext())) {
 			outgoing.isFreezeQueued = true
 			if outgoing.move.DestinationGroup == "" {
 				r.retractDeletedSets(now)

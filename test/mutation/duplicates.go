@@ -38,6 +38,7 @@ func init() {
 		{"registration-during-move", "global/transfers.go", "namespace.Move.GetDestinationGroup() == group", "false"},
 		{"transfer-in-snapshot", "global/transfers.go", "l.transfers.inSnapshot", "transfer{}"},
 		{"frozen-renewal-before-upgrade", "regional/lockstate/transfer.go", "s.view.Version >= transferWaitVersion", "true"},
+		{"second-move-before-upgrade", "regional/lockstate/transfer.go", "return version < transferTTLVersion &&", "return false &&"},
 		{"placeholder-added", "global/leader.go", "l.syncPlaceholder(now)", ""},
 		{"placeholder-adopted", "global/unlisted.go", "l.hasPlaceholder()", "false"},
 		{"placeholder-round", "global/placeholder.go", "!l.hasStartedRound", "false"},

@@ -60,6 +60,11 @@ func (t *Table) getEarliestExpiryTime(ttl time.Duration, drift clock.Drift) cloc
 	return t.importedAt.Add(drift.Stretch(minTransferTTL))
 }
 
+// HasDeadlinesUnknownTo reports whether a group with that format version could expire a session before a deadline from the previous owner.
+func (t *Table) HasDeadlinesUnknownTo(version uint32, context *Context) bool {
+	return version < transferTTLVersion && context.Now < t.getEarliestExpiryTime(0, context.Drift)
+}
+
 // delayForcedRelease makes the gateway delay the OK for a FORCE_RELEASE while the previous owner can still give
 // the holder a deadline that is more than one TTL away. After STATUS_RETRY, the next attempt could find the lock free.
 func (t *Table) delayForcedRelease(c *call) {

@@ -101,6 +101,19 @@ func TestNextOwnerOutlastsRenewalsAfterTheOwnershipRelease(t *testing.T) {
 	}
 }
 
+func TestImportedTableOutwaitsItsMinimumTTLBeforeAnEarlierVersionGetsIt(t *testing.T) {
+	source := newFixture(t)
+	source.holdWithTTL(time.Second)
+	require.False(t, source.getTable().HasDeadlinesUnknownTo(transferTTLVersion-1, source.context))
+	source.freezeForMove("remote")
+	f := source.transferTable()
+	f.advanceClock(f.context.Drift.Stretch(minTransferTTL) - 1)
+	require.False(t, f.getTable().HasDeadlinesUnknownTo(transferTTLVersion, f.context))
+	require.True(t, f.getTable().HasDeadlinesUnknownTo(transferTTLVersion-1, f.context))
+	f.advanceClock(1)
+	require.False(t, f.getTable().HasDeadlinesUnknownTo(transferTTLVersion-1, f.context))
+}
+
 func TestLongFreezeIsReportedAsUnavailable(t *testing.T) {
 	f := newFixture(t)
 	getStatus := func() meridianv1.Status {
