@@ -38,4 +38,4 @@ paths. `record-server.sh` therefore runs the binaries of fff85d1, 2c1a8f9 and 57
 ## Rules without a transition
 
 A review found that the first fixtures of 0.6.0 lacked unlisted nodes, tombstone trimming and `ElectionMove.successor`. Disabling each version check in turn showed seven more rules that no fixture depended on.
-`record.sh` now does that itself, and keeps the smallest transition that changes. Unit tests supply the missing ones. The four checks that it still prints decide only proposals, responses or local timers.
+`record.sh` now does that itself, and keeps the smallest transition that changes. Unit tests supply the missing ones. The checks that it still prints decide only proposals, responses or local timers.
