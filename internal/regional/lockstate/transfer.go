@@ -14,6 +14,7 @@ package lockstate
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -121,6 +122,8 @@ func (s *State) getFrozenValidity(table *Table, c *call) uint32 {
 		return c.getLeaseMilliseconds(table)
 	case table.releaseProposedAt == 0: // This includes a deletion, which has no ownership release in the log.
 		return 0
+	case slices.ContainsFunc(c.request.Incarnations, func(incarnation uint64) bool { return incarnation > uint64(table.revision) }):
+		return 0 // The next owner has created that session.
 	}
 	duration, minTTL := clock.FromMilliseconds(s.view.DurationMs), time.Duration(0)
 	if table.destinationVersion >= transferTTLVersion {

@@ -176,3 +176,12 @@ func TestForcedReleaseIsAcknowledgedOnlyOnceThePreviousOwnerCannotOutlastIt(t *t
 		destination.advanceClock(minTransferTTL)
 	}
 }
+
+func TestPreviousOwnerReportsNoSessionOfTheNextAsExpired(t *testing.T) {
+	source := newFixture(t)
+	renew := source.holdWithTTL(testTTL)
+	source.freezeForMove("remote")
+	incarnation := source.transferTable().acquire(2, "other").Incarnation
+	require.Equal(t, statusRetry, source.read(buildRenewal(2, incarnation)).Status)
+	require.Equal(t, statusOK, renew().Status)
+}
