@@ -5,5 +5,6 @@ Only their memory was limited. Each was decoded on its own goroutine, so renewal
 
 An identity's messages above 2 KiB are now decoded one at a time, for every service and encoding. `TestIdentityDecodesOneLargeMessageAtATime` shows it.
 In another independent test, 12,000 calls just below that size did the same. Messages above 256 bytes now have a second queue: `TestMediumMessagesAreDecodedOneAtATime`.
+A third test needed only 250 calls, whose gzip bodies had 20,000 empty blocks. Decompression now has a queue too, which a call leaves while it waits for its sender: `TestMessagesAreDecompressedOneAtATime`.
 
 **Cost.** Those messages use one processor for each identity and node, and wait behind each other.

@@ -14,7 +14,7 @@ func init() {
 		{"limit-samples", "observability/metrics/sharing.go", "endedAt.Add(MinSampleInterval)", "endedAt"},
 		{"limit-peer-handshakes", "transport/accept.go", "quota.AddConnection(socket)", ""},
 		{"limit-http-bodies", httpapi + "admission.go", "request.Body = chargedBody{yieldingBody{request.Body, sender}, charge}", ""},
-		{"limit-decompression", httpapi + "admission.go", "decompressRequest(request, charge)", ""},
+		{"limit-decompression", httpapi + "routes.go", "queue.decompressRequests(s.buildRoutes(queue))", "s.buildRoutes(queue)"},
 		{"limit-pipelined-wait", httpapi + "admission.go", "defer sender.watchSocket()()", ""},
 		{"limit-http-decoding", httpapi + "decoding.go", "len(data) > maxUnqueuedSize", "false"},
 		{"limit-http-scheduling", httpapi + "scheduling.go", "p.identity.CallCount.Load() <= maxUnscheduledCalls", "true"},

@@ -60,7 +60,6 @@ func (s *Server) admitRequest(next http.Handler) http.Handler {
 		defer charge.releaseInput()
 		request = request.WithContext(context.WithValue(request.Context(), chargeKey{}, charge))
 		request.Body = chargedBody{yieldingBody{request.Body, sender}, charge}
-		decompressRequest(request, charge)
 		next.ServeHTTP(writer, request)
 	})
 }

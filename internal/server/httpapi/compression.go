@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -24,18 +25,25 @@ const (
 	compressedFlag     = 1
 )
 
+func (q *decodingQueue) decompressRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		q.decompressRequest(request, request.Context().Value(chargeKey{}).(*inputCharge))
+		next.ServeHTTP(writer, request)
+	})
+}
+
 // decompressRequest replaces the body of request, and adds the decompressed bytes to charge.
-func decompressRequest(request *http.Request, charge *inputCharge) {
+func (q *decodingQueue) decompressRequest(request *http.Request, charge *inputCharge) {
 	if request.Header.Get("Content-Encoding") == gzipEncoding {
 		request.Header = request.Header.Clone()
 		request.Header.Del("Content-Encoding")
 		request.Body = &convertedBody{ReadCloser: request.Body, convertNext: func(source io.Reader) (io.Reader, error) {
-			data, err := decompressMessage(source, charge)
+			data, err := q.decompressMessage(source, charge)
 			return bytes.NewReader(data), err
 		}}
 	}
 	if request.Header.Get("Grpc-Encoding") == gzipEncoding || request.Header.Get("Connect-Content-Encoding") == gzipEncoding {
-		request.Body = &convertedBody{ReadCloser: request.Body, convertNext: func(source io.Reader) (io.Reader, error) { return decompressEnvelope(source, charge) }}
+		request.Body = &convertedBody{ReadCloser: request.Body, convertNext: func(source io.Reader) (io.Reader, error) { return q.decompressEnvelope(source, charge) }}
 	}
 }
 
@@ -61,7 +69,7 @@ func (b *convertedBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func decompressEnvelope(source io.Reader, charge *inputCharge) (io.Reader, error) {
+func (q *decodingQueue) decompressEnvelope(source io.Reader, charge *inputCharge) (io.Reader, error) {
 	header := make([]byte, envelopeHeaderSize)
 	if _, err := io.ReadFull(source, header); err != nil {
 		return nil, err
@@ -69,7 +77,7 @@ func decompressEnvelope(source io.Reader, charge *inputCharge) (io.Reader, error
 	size := binary.BigEndian.Uint32(header[1:])
 	message := io.LimitReader(source, int64(size))
 	if header[0]&compressedFlag != 0 && size > 0 {
-		data, err := decompressMessage(message, charge)
+		data, err := q.decompressMessage(message, charge)
 		if err != nil {
 			return nil, err
 		}
@@ -79,8 +87,10 @@ func decompressEnvelope(source io.Reader, charge *inputCharge) (io.Reader, error
 }
 
 // decompressMessage returns io.EOF if source is empty.
-func decompressMessage(source io.Reader, charge *inputCharge) (data []byte, err error) {
-	decompressor, err := gzip.NewReader(source)
+func (q *decodingQueue) decompressMessage(source io.Reader, charge *inputCharge) (data []byte, err error) {
+	q.decompressionMutex.Lock()
+	defer q.decompressionMutex.Unlock()
+	decompressor, err := gzip.NewReader(unlockedReader{source, &q.decompressionMutex})
 	if err == nil {
 		data, err = io.ReadAll(chargedBody{sizeLimitedBody{http.MaxBytesReader(nil, decompressor, protocol.MaxFrameSize)}, charge})
 	}
@@ -88,4 +98,16 @@ func decompressMessage(source io.Reader, charge *inputCharge) (data []byte, err 
 		err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("decompress the request: %w", err))
 	}
 	return data, err
+}
+
+// unlockedReader releases mutex during each read, so that a slow sender delays no other call.
+type unlockedReader struct {
+	source io.Reader
+	mutex  *sync.Mutex
+}
+
+func (r unlockedReader) Read(buffer []byte) (int, error) {
+	r.mutex.Unlock()
+	defer r.mutex.Lock()
+	return r.source.Read(buffer)
 }

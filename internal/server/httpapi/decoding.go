@@ -13,9 +13,9 @@ const (
 	maxMediumSize = 2 << 10
 )
 
-// decodingQueue decodes one identity's messages of each size class one at a time. Each call has a goroutine,
-// and hundreds that compute at once would delay the node's renewals and heartbeats.
-type decodingQueue struct{ mediumMutex, largeMutex sync.Mutex }
+// decodingQueue decompresses one identity's messages one at a time, and likewise decodes those of each size class.
+// Each call has a goroutine, and hundreds that compute at once would delay the node's renewals and heartbeats.
+type decodingQueue struct{ decompressionMutex, mediumMutex, largeMutex sync.Mutex }
 
 func (q *decodingQueue) decodeMessage(unmarshal func([]byte, proto.Message) error, data []byte, message any) error {
 	if len(data) > maxUnqueuedSize {

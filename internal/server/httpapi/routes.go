@@ -20,7 +20,8 @@ func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request)
 	name := getPeer(request).identity.Name
 	routes, found := s.routesByIdentity.Load(name)
 	if !found {
-		routes, _ = s.routesByIdentity.LoadOrStore(name, s.buildRoutes(&decodingQueue{}))
+		queue := &decodingQueue{}
+		routes, _ = s.routesByIdentity.LoadOrStore(name, queue.decompressRequests(s.buildRoutes(queue)))
 	}
 	routes.(http.Handler).ServeHTTP(writer, request)
 }
