@@ -120,17 +120,24 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 
 ## Bugs of 0.5.0
 
+- [Reports of abandoned calls skipped live waiters](abandonment-skipped-live-waiters.md)
 - [Restarts elsewhere stopped a healthy region](acceptors-after-restarts.md)
 - [A namespace was deleted without a `requested` audit line](action-audited-as-prepared.md)
 - [The advice for a group with two leaders did not end the outage](advice-for-two-leaders.md)
+- [SIGHUP ended the host agent](agent-exited-on-sighup.md)
 - [One process's listings cost its neighbor behind the agent its locks](agent-neighbor-delayed-renewals.md)
+- [`attest stopped` failed while a witness ran 0.5.0](attestation-beside-an-old-witness.md)
 - [A rejected attestation advised a useless repetition](attestation-during-an-upgrade.md)
 - [An attestation expired between two rounds](attestation-expired-between-rounds.md)
 - [An administrator of one namespace could fill the data volume](audit-log-fills-the-volume.md)
+- [The simulator's balance check rejected an operator's moves](balance-check-and-moved-elections.md)
 - [Log readers that stall or exit](blocked-service-logs.md)
 - [Calls to a frozen namespace never returned](calls-to-a-frozen-namespace.md)
 - [Calls hung while a restored group lacked their table](calls-to-a-missing-table.md)
+- [A cancellation that omitted locks left them held](cancel-with-one-name.md)
+- [A restart of the host agent ended its clients' electors](changed-identity-ended-electors.md)
 - [The chart's markers broke restricted namespaces and upgrades](chart-default-and-marker-upgrade.md)
+- [The chart ignored an empty backup file](chart-ignored-an-empty-backup.md)
 - [The chart failed for a role that could not get its namespace](chart-needed-the-namespace.md)
 - [Clients accepted revoked gateways](clients-forget-revocations.md)
 - [Three clients compared only a gateway's own serial number](clients-ignore-revocation-issuers.md)
@@ -153,6 +160,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Dead or abandoned work kept its election](elections-held-by-dead-work.md)
 - [A closed or expired session took its lock again](ended-sessions-revive.md)
 - [Copies on machines with the original's hardware ID give two holders](equal-hardware-ids.md)
+- [A session that was reported as expired was alive again](expired-session-revives.md)
 - [The fence ignored a table that had marks](fence-ignored-a-table-with-marks.md)
 - [The Go fence failed for a role without PL/pgSQL](fence-needed-plpgsql.md)
 - [A role with no right on the fence stopped all fenced writes](fence-stopped-by-another-role.md)
@@ -160,11 +168,13 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Floods outside flow control ended other identities' locks](floods-outside-flow-control.md)
 - [A forced release after a move reported "not held"](forced-release-reported-not-held.md)
 - [A recovery forgot an unlisted node](forgotten-unlisted-nodes.md)
+- [Gateways follow a replaced replica](gateways-follow-a-replaced-replica.md)
 - [`group remove` dropped acceptors that a takeover still needed](group-removal-drops-acceptors.md)
 - [Process groups beyond the descriptor limit outlived their lock](groups-beyond-the-descriptor-limit.md)
 - [An HTTP Acquire was answered CANCELED, and took the lock](half-closed-call-reported-canceled.md)
 - [The Helm chart stopped a second server, and rejected a large backup](helm-rollout-with-a-pod-down.md)
 - [Planned moves ended live holders](holders-lost-in-moves.md)
+- [A flood of small HTTP calls ended other identities' locks](http-calls-fill-the-run-queue.md)
 - [HTTP bodies that are slow to decode ended other identities' locks](http-decoding-starves-a-node.md)
 - [One HTTP instance ended the locks of its identity's others](http-renewal-reserve.md)
 - [Hung preparations left small sets without a leader](hung-preparations-in-small-sets.md)
@@ -176,6 +186,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A blocked log kept a Java election held](java-blocked-log.md)
 - [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
 - [Java's interruption of a lost campaign waited for the application's stages](java-interruption-behind-stages.md)
+- [In an isolated region, Java's loss notices followed the next grant](java-lead-time-in-isolation.md)
 - [A Java client never reconnected after its thread limit](java-reconnect-at-thread-limit.md)
 - [A stack overflow in `isValid()` ended every grant of a Java client](java-stack-overflow.md)
 - [Java leaders were told of a loss late, or never](java-stop-notices.md)
@@ -194,9 +205,12 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [`member remove` returned while the node still voted](member-removal-returned-early.md)
 - [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
 - [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
+- [A move timed out just after a recovery](move-timeout-after-a-recovery.md)
 - [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)
+- [A multi-lock acquisition with a backoff starved on a slow link](multi-lock-retry-starves.md)
 - [A multi-lock waiter that froze after one probe blocked a free lock](multi-lock-waiter-frozen-after-probe.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
+- [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
 - [The order book example failed over in 3.2 s instead of 12 ms](orderbook-example-waited-for-expiry.md)
 - [A surviving leader delayed a recovery](partial-power-failure.md)
@@ -205,24 +219,35 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Pods that are recreated on other machines lose their locks, and elect no leader](pods-on-other-machines.md)
 - [An election poll could name another identity's session](poll-names-foreign-session.md)
 - [A prefix watch never started on a slow link](prefix-watch-never-starts.md)
+- [The command line of 0.5.0 reports an aborted deletion as done](previous-cli-reports-aborted-deletion.md)
+- [A previous owner reported a live session as expired](previous-owner-reports-expiry.md)
 - [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
 - [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
+- [The Python fence accepted a stale token under a name of type `bytes`](python-fence-bytes-name.md)
 - [A forked asyncio child freed its parent's locks](python-fork-closes-parent-session.md)
 - [Thousands of idle Python threads starved the renewals](python-idle-threads-starve-renewals.md)
+- [A KeyboardInterrupt dropped an update of a blocking Python watch](python-interrupted-watch-read.md)
 - [The cleanup and the workers of a lost asyncio campaign outlive its term](python-lost-campaign-workers.md)
 - [The blocking Python client hung in signal handlers and forked children](python-signal-handler-deadlock.md)
 - [Python campaigns outlived their terms](python-stop-notices.md)
 - [A duration that was raised soon after it was lowered](raised-duration.md)
 - [A new process group outlived a killed watchdog](reaper-of-the-watchdog.md)
+- [The reboot of a move's destination gave two holders](rebooted-move-destination.md)
+- [A rebuilt group blocked another takeover, and `status` hid that](rebuilt-group-blocks-takeover.md)
 - [Which assumptions of recovery remain](recovery-assumptions.md)
+- [A recovery never ended with only a group's replacements](recovery-with-only-replacements.md)
+- [A recreated namespace reported the crashed set of the deleted one](recreated-namespace-inherits-crashed-set.md)
 - [A renewal that dropped host names](reissued-host-names.md)
 - [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)
 - [Rejected revocations, resignations and tries took effect](rejected-election-calls-take-effect.md)
 - [A rejected list change ended terms](rejected-list-change.md)
 - [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)
+- [A released term was the holder again after a move](released-term-reappears-in-upgrade.md)
+- [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
 - [A long-lived gRPC or HTTP session exhausted its gateways' request IDs](request-id-blocks.md)
 - [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
 - [A restarted acquisition prolonged lost locks on a 0.5.0 group](restart-renewed-ended-session.md)
+- [A released `Acquire` took its lock again through a delayed copy](restarted-acquire-acted-later.md)
 - [A restore that omits members of the backup](restore-with-omitted-members.md)
 - [A restored drain left a namespace without an owner](restored-drain-left-no-owner.md)
 - [One gateway pause turned release on exit off for good](return-to-the-agent.md)
@@ -237,8 +262,11 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A rolling restart delays another region's takeover](rolling-restart-blocks-takeover.md)
 - [The rollout evicted a server just after a machine had failed](rollout-beside-a-failed-machine.md)
 - [The rollout replaced a restarting server with a revision that could not start](rollout-deleted-a-restarting-server.md)
+- [The rollout evicted a terminating pod again](rollout-evicted-a-terminating-pod.md)
 - [After a rollback, the rollout never replaced two pods that could not start](rollout-kept-broken-pods.md)
+- [A pod that stayed in Terminating blocked the rollout without an error](rollout-waited-for-a-terminating-pod.md)
 - [Two procedures of the runbook could not be completed](runbook-rebuild-and-region-removal.md)
+- [Two consecutive moves during an upgrade gave two holders](second-move-during-an-upgrade.md)
 - [One group's load expired the markers of the others](serial-store-loads.md)
 - [A session that was skipped on two locks lost both turns](session-skipped-on-several-locks.md)
 - [A restore lost a drain and a home region](settings-lost-in-a-restore.md)
@@ -249,10 +277,13 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A shutdown freed a revoked election before its deadline](shutdown-frees-revoked-election.md)
 - [One late poll stopped a leaving leader before its successor had prepared](shutdown-with-late-successor.md)
 - [Old images gave two holders](silent-nodes-in-recovery.md)
+- [A missed probe for one lock exempted later multi-lock acquisitions](single-lock-miss-exempts-multi-lock.md)
 - [Revoking one identity revoked its intermediate](skipped-pem-blocks.md)
 - [Elections on slow disks](slow-disk-elections.md)
 - [Slow links without datagram copies](slow-links-without-copies.md)
+- [New seeds exceeded the simulator's liveness timeout](slow-seeds-of-the-simulator.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
+- [A watch named a former holder while its group's disks stalled](stall-hides-release-from-watch.md)
 - [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)
 - [Stalled large frames made a healthy client lose its locks](stalled-large-frames.md)
 - [Groups that cannot commit](stalled-majority.md)
@@ -262,6 +293,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Status and alerts omitted a leaderless election set](status-omits-election-sets.md)
 - [Status queries ended another identity's locks](status-queries-stall-a-group.md)
 - [Replica stores from another founding](stores-of-other-foundings.md)
+- [`ResignTo` on a grant of several locks kept them](successor-of-several-locks.md)
 - [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
 - [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
 - [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)
@@ -274,6 +306,8 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Failed audit writes were not counted](uncounted-audit-records.md)
 - [A node stayed excluded after its revocation was undone](undone-revocation-excludes-node.md)
 - [A copied volume in a container gave two holders](unknown-machine-identity.md)
+- [A recovery ignored an unlisted node during an upgrade](unlisted-nodes-during-an-upgrade.md)
 - [A restore beside unlisted nodes gave two holders](unlisted-nodes-in-recovery.md)
 - [Suspected bugs that were tried on the real programs](unsettled-reports.md)
 - [Untrue answers to operators and HTTP callers](untrue-answers.md)
+- [Ordinary faults that need an attestation](waits-for-attestations.md)
