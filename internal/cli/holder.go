@@ -99,15 +99,19 @@ func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options
 		defer close(done)
 		grant, err = acquire(ctx, h.paths, options...)
 	}()
-	select {
-	case received := <-h.signals:
-		// Closing the client cancels the acquisition, or releases its grant.
-		return nil, &commandExit{supervisor.GetSignalStatus(received.(syscall.Signal))}
-	case <-done:
-		if err != nil {
-			return nil, fmt.Errorf("acquire %s: %w", h.formatPaths(), err)
+	for {
+		select {
+		case received := <-h.signals:
+			if len(h.commandLine) == 0 || !supervisor.IsIgnoredByCommand(received) {
+				// Closing the client cancels the acquisition, or releases its grant.
+				return nil, &commandExit{supervisor.GetSignalStatus(received.(syscall.Signal))}
+			}
+		case <-done:
+			if err != nil {
+				return nil, fmt.Errorf("acquire %s: %w", h.formatPaths(), err)
+			}
+			return grant, nil
 		}
-		return grant, nil
 	}
 }
 

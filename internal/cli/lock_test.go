@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -94,6 +95,25 @@ func TestSignalEndsWaitForLock(t *testing.T) {
 	require.NoError(t, process.Process.Signal(syscall.SIGINT))
 	require.Empty(t, process.requireExit(-1))
 	require.Equal(t, syscall.SIGINT, process.ProcessState.Sys().(syscall.WaitStatus).Signal())
+}
+
+func TestIgnoredInterruptDoesNotEndWaitForLock(t *testing.T) {
+	t.Parallel()
+	var isAvailable atomic.Bool
+	record, acquires := recordRequests(meridianv1.Operation_OPERATION_ACQUIRE)
+	process := newCommandProcess(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+		if !isAvailable.Load() {
+			answerAcquireWith(meridianv1.Status_STATUS_UNAVAILABLE)(request, response)
+			record(request, response)
+		}
+	}, "lock", "--wait-for-availability", "ns/a", "--", "sh", "-c", "exit 3")
+	process.Path, process.Args = "/bin/sh", append([]string{"sh", "-c", `trap '' INT; exec "$0" "$@"`}, process.Args...)
+	require.NoError(t, process.Start())
+	<-acquires
+	require.NoError(t, process.Process.Signal(syscall.SIGINT))
+	time.Sleep(300 * time.Millisecond) // The signal must precede the grant.
+	isAvailable.Store(true)
+	require.EqualError(t, process.Wait(), "exit status 3")
 }
 
 func TestExpiredSessionEndsHolder(t *testing.T) {

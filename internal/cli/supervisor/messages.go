@@ -25,6 +25,8 @@ type instruction struct {
 	HasTerminal bool
 	// Foreground starts the command in the foreground of the terminal on stdin.
 	Foreground bool
+	// IgnoreInterrupt starts the command with SIGINT ignored.
+	IgnoreInterrupt bool
 	// Arguments is the command, in the first instruction only. In the watchdog's argv, it would
 	// match a pkill -f that is meant for the command. A JSON string cannot hold arbitrary bytes.
 	Arguments [][]byte `json:",omitempty"`

@@ -61,6 +61,15 @@ type Options struct {
 	ObserveSignal func(os.Signal)
 }
 
+// wasInterruptIgnored is read before NotifySignals replaces the disposition of SIGINT.
+var wasInterruptIgnored = signal.Ignored(unix.SIGINT)
+
+// IsIgnoredByCommand reports whether a command inherits received as ignored. Such a
+// signal is still forwarded, because the command may install a handler for it.
+func IsIgnoredByCommand(received os.Signal) bool {
+	return received == unix.SIGINT && wasInterruptIgnored
+}
+
 // NotifySignals catches the signals that a command should get in place of its
 // supervisor. An ignored SIGHUP stays ignored, so that nohup covers the command.
 // A write to a closed stdout or stderr then fails instead of ending the process.
@@ -123,7 +132,13 @@ func Run(options Options) (ExitStatus, error) {
 // or the watchdog has ended and events is about to close.
 func superviseWatchdog(options Options, reaper *os.Process, terminal *terminal, instructions *os.File, events <-chan event) event {
 	encoder := json.NewEncoder(instructions)
-	current := instruction{TTL: options.TTL, HasTerminal: terminal.descriptor >= 0, Foreground: terminal.isInteractive()}
+	terminal.hasPassedForeground = terminal.isInteractive()
+	current := instruction{
+		TTL:             options.TTL,
+		HasTerminal:     terminal.descriptor >= 0,
+		Foreground:      terminal.hasPassedForeground,
+		IgnoreInterrupt: wasInterruptIgnored,
+	}
 	extendDeadline := func() {
 		now := clock.Now() // Read first, so that a pause can only make the deadline earlier.
 		if deadline := now.Add(options.Lease.Remaining()); deadline > current.Deadline {

@@ -28,9 +28,10 @@ const (
 	testTTL     = 10 * time.Second
 	testTimeout = time.Minute
 
-	superviseArgument = "supervise"
-	exitLeaseLost     = 90
-	exitOtherError    = 91
+	superviseArgument       = "supervise"
+	handleInterruptArgument = "handle-interrupt"
+	exitLeaseLost           = 90
+	exitOtherError          = 91
 
 	// Signals that control the lease of a supervisor process.
 	stopRenewalsSignal = unix.SIGALRM
@@ -44,6 +45,13 @@ func TestMain(m *testing.M) {
 	RunWatchdogIfRequested()
 	if len(os.Args) > 1 && os.Args[1] == superviseArgument {
 		os.Exit(runSupervisorProcess(os.Args[2:]))
+	}
+	if len(os.Args) > 1 && os.Args[1] == handleInterruptArgument {
+		interrupts := make(chan os.Signal, 1)
+		signal.Notify(interrupts, unix.SIGINT)
+		fmt.Println(os.Getpid(), os.Getppid())
+		<-interrupts
+		return
 	}
 	if signal.Ignored(unix.SIGINT) {
 		signal.Notify(make(chan os.Signal, 1), unix.SIGINT) // Shells would inherit the ignored signal, as in a background job.
@@ -161,6 +169,21 @@ func TestSignalIsForwarded(t *testing.T) {
 	script.requireExit(143)
 }
 
+func TestCommandInheritsIgnoredInterrupt(t *testing.T) {
+	t.Parallel()
+	output, err := newTestCommand(t, "sh", "-c", `trap '' INT; "$0" supervise sh -c 'kill -INT $$; echo finished'`, os.Args[0]).Output()
+	require.NoError(t, err)
+	require.Equal(t, "finished\n", string(output))
+}
+
+// A command can install a handler for a signal that it inherits as ignored, although a shell cannot.
+func TestIgnoredInterruptIsForwarded(t *testing.T) {
+	t.Parallel()
+	script := startSupervisor(t, newTestCommand(t, "sh", "-c", `trap '' INT; exec "$0" supervise "$0" `+handleInterruptArgument, os.Args[0]))
+	script.signalSupervisor(unix.SIGINT)
+	script.requireExit(0)
+}
+
 func TestBackgroundChildEndsBeforeRunReturns(t *testing.T) {
 	startScript(t, `trap '' TERM; sleep 60 & echo $$ $PPID`).requireExit(0)
 }
@@ -265,6 +288,20 @@ func TestCommandInPipelineGetsTerminalAndReturnsIt(t *testing.T) {
 	})
 }
 
+func TestNestedCommandInPipelineGetsTerminal(t *testing.T) {
+	runInTerminal(t, [][2]string{
+		{`sh -c '$SUPERVISE $SUPERVISE head -n 1 | tr a-z A-Z; read line; echo "[$line]"'` + "\nfirst\n", "FIRST"},
+		{"second\n", "[second]"},
+	})
+}
+
+func TestBackgroundJobStopsUntilItCanReadTerminal(t *testing.T) {
+	runInTerminal(t, [][2]string{
+		{`set -b; $SUPERVISE head -n 1 | tr a-z A-Z &` + "\n", "Stopped"},
+		{"fg\nfirst\n", "FIRST"},
+	})
+}
+
 // bash stops a script only if its command dies of the interrupt. The trap stands for
 // callers that always stop, such as dash, make and Python.
 func TestInterruptAffectsCallingScriptAsWithoutSupervisor(t *testing.T) {
@@ -277,7 +314,9 @@ func TestInterruptAffectsCallingScriptAsWithoutSupervisor(t *testing.T) {
 	)
 	for name, test := range map[string]struct{ script, expected string }{
 		"command dies":              {`$WRAPPER ` + dyingCommand, "code=130"},
-		"command dies in pipeline":  {`true | $WRAPPER ` + dyingCommand, "code=130"},
+		"command dies in pipeline":  {`sleep 60 | $WRAPPER ` + dyingCommand, "code=130"},
+		"nested command dies":       {`$WRAPPER $WRAPPER ` + dyingCommand, "code=130"},
+		"nested command handles it": {`trap "exit 9" INT; $WRAPPER $WRAPPER ` + handlingCommand, "code=9"},
 		"command handles it":        {`$WRAPPER ` + handlingCommand, "code=7"},
 		"command and script handle": {`trap "exit 9" INT; $WRAPPER ` + handlingCommand, "code=9"},
 	} {

@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// stopDeliveryDelay allows for SIGTSTP being handled by another thread. Waiting
+// stopDeliveryDelay allows for a stop signal being handled by another thread. Waiting
 // for SIGCONT instead would block forever in an orphaned process group, for
-// which the kernel discards SIGTSTP.
+// which the kernel discards that signal.
 const stopDeliveryDelay = 100 * time.Millisecond
 
 // terminal gives the command, which is in its own process group, the job control
@@ -18,6 +18,8 @@ const stopDeliveryDelay = 100 * time.Millisecond
 type terminal struct {
 	// descriptor is -1 without a controlling terminal. Every call on it then fails.
 	descriptor int
+	// hasPassedForeground says that the command's group got the foreground when it last started or continued.
+	hasPassedForeground bool
 }
 
 func openTerminal() *terminal {
@@ -25,7 +27,7 @@ func openTerminal() *terminal {
 	if err != nil {
 		descriptor = -1
 	}
-	return &terminal{descriptor}
+	return &terminal{descriptor: descriptor}
 }
 
 // close takes the foreground back from a process group that has ended.
@@ -45,25 +47,29 @@ func (t *terminal) isInteractive() bool {
 
 // handleStop returns when group, which stopSignal has stopped, should continue.
 // Unless group only needs the foreground, the supervisor's job stops too, so that
-// the shell regains the terminal.
+// the shell regains the terminal, or an outer supervisor passes the foreground on.
 func (t *terminal) handleStop(group int, stopSignal syscall.Signal) {
 	if t.descriptor < 0 {
 		return
 	}
 	if stopSignal == unix.SIGTSTP || !isForeground(t.descriptor) {
-		_ = unix.Kill(0, unix.SIGTSTP)
+		if stopSignal == unix.SIGTTOU {
+			stopSignal = unix.SIGTTIN // setForegroundGroup leaves SIGTTOU ignored.
+		}
+		_ = unix.Kill(0, stopSignal)
 		time.Sleep(stopDeliveryDelay)
 	}
-	if isForeground(t.descriptor) {
+	if t.hasPassedForeground = isForeground(t.descriptor); t.hasPassedForeground {
 		t.setForegroundGroup(group)
 	}
 }
 
 // relayInterrupt sends a signal that group got to the supervisor's own group, which
-// includes a calling script, if the terminal can have been its source.
+// includes a calling script, if the terminal can have been its source. A nested
+// supervisor relays to group while its own command has the foreground.
 func (t *terminal) relayInterrupt(group int, interrupt syscall.Signal) (isSent bool) {
 	foreground, err := getForegroundGroup(t.descriptor)
-	return err == nil && foreground == group && unix.Kill(0, interrupt) == nil
+	return err == nil && (foreground == group || t.hasPassedForeground) && unix.Kill(0, interrupt) == nil
 }
 
 func (t *terminal) setForegroundGroup(group int) {

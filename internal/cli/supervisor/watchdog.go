@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"os/signal"
 	"runtime"
 	"syscall"
 	"time"
@@ -65,8 +66,14 @@ func (w *watchdog) runCommand() outcome {
 		if !isOpen {
 			return outcome{LeaseLost: true}
 		}
+		if signal.Ignored(received.Signal) {
+			continue
+		}
 		if received.Signal != 0 {
 			return outcome{ExitStatus: GetSignalStatus(received.Signal)}
+		}
+		if received.IgnoreInterrupt {
+			signal.Ignore(unix.SIGINT) // The launcher inherits it, and then the command.
 		}
 		w.lease = received
 		for _, argument := range received.Arguments {
@@ -156,7 +163,7 @@ func (w *watchdog) enforceDeadlines(statuses <-chan ExitStatus) outcome {
 			w.resumeTimer.setExpiry(w.lease.getKillTime())
 			signalGroup(w.group, unix.SIGTERM)
 		case isTerminating || !w.launcher.isWaiting():
-		case forwarded != 0 && forwarded != unix.SIGCONT:
+		case forwarded != 0 && forwarded != unix.SIGCONT && !signal.Ignored(forwarded):
 			return outcome{ExitStatus: GetSignalStatus(forwarded)}
 		case w.launcher.isReady && (w.observer.isReady || w.observer.signals == nil):
 			w.launcher.executeCommand()
