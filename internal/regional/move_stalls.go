@@ -20,15 +20,19 @@ func (r *Replica) reportStall(outgoing *outgoingMove, now clock.Instant) {
 	}
 	outgoing.stallCheckedAt = now
 	report := r.newNamespaceReport(peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_STALLED, outgoing.table.Namespace())
-	switch stream := outgoing.stream; {
-	case !outgoing.isReadableByDestination() && (outgoing.isDelivered() || stream.isDelivered()):
-		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_OUTDATED
-	case outgoing.isDelivered() || stream.isDelivered():
-		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE
-	case stream.isDestinationFull:
-		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_FULL
-	default:
-		report.Obstacle = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_UNRESPONSIVE
-	}
+	report.Obstacle = cmp.Or(outgoing.abandonmentCause, outgoing.getStallCause())
 	r.sendToGlobalLeader(report)
+}
+
+func (m *outgoingMove) getStallCause() meridianv1.AbortCause {
+	switch stream := m.stream; {
+	case !m.isReadableByDestination() && (m.isDelivered() || stream.isDelivered()):
+		return meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_OUTDATED
+	case m.isDelivered() || stream.isDelivered():
+		return meridianv1.AbortCause_ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE
+	case stream.isDestinationFull:
+		return meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_FULL
+	default:
+		return meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_UNRESPONSIVE
+	}
 }

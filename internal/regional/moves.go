@@ -62,6 +62,8 @@ type outgoingMove struct {
 	isFreezeQueued, isOutcomeQueued bool
 	firstReportedAt, reportedAt     clock.Instant
 	stallCheckedAt                  clock.Instant
+	// abandonmentCause is the cause of the stall at freezeTimeout, which may end before the abort.
+	abandonmentCause meridianv1.AbortCause
 }
 
 func (m *outgoingMove) newStep() *statepb.MoveStep {
@@ -190,7 +192,7 @@ func (r *Replica) queueOutcome(outgoing *outgoingMove, hasTimedOut bool, now clo
 		r.announceMovingSets(outgoing.key.namespace, outgoing.move.DestinationGroup, now)
 		r.queueCommand(&statepb.Command{Kind: &statepb.Command_OwnershipRelease{OwnershipRelease: outgoing.newStep()}})
 	case hasTimedOut:
-		outgoing.isOutcomeQueued = true
+		outgoing.isOutcomeQueued, outgoing.abandonmentCause = true, outgoing.getStallCause()
 		r.environment.Logger().Warn("abandoning a move whose destination or global leader is unreachable", "namespace", outgoing.key.namespace)
 		r.queueCommand(&statepb.Command{Kind: &statepb.Command_Unfreeze{Unfreeze: outgoing.newStep()}})
 	}

@@ -119,7 +119,7 @@ func runRevokedDestination(s *simulation) {
 }
 
 // moveUntilFreeze returns in the instant in which the source stops serving.
-func (s *simulation) moveUntilFreeze(region string) {
+func (s *simulation) moveUntilFreeze(region string) { //nolint:unparam // Each scenario names its destination, as with startMove.
 	s.startMove(region)
 	s.waitForInstant("the source freezes", func() bool { return !s.findTableStatus(s.getScriptNamespace()).GetServing() })
 }
@@ -192,6 +192,18 @@ func runAbortCauses(s *simulation) {
 		s.removeRules(dropped)
 		s.runFor(scriptDuration)
 	}
+
+	// The destination recovers between the unfreeze and the abort.
+	abortCount := s.getScriptNamespace().LastAbort.Count
+	s.moveUntilFreeze("b")
+	replies := s.holdMessages(allNodes, allNodes, kindImportReply)
+	s.runFor(2500 * time.Millisecond)
+	s.removeRules(replies)
+	s.waitForCondition("the abandoned move is aborted", func() bool { return s.getScriptNamespace().LastAbort.GetCount() > abortCount })
+	if cause, expected := s.getScriptNamespace().LastAbort.Cause, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_UNRESPONSIVE; cause != expected {
+		s.failCheck(checkLiveness, "the abandoned move was aborted with %s, expected %s", cause, expected)
+	}
+	s.runFor(scriptDuration)
 	s.startMove("b")
 	s.waitForOwner("b")
 	s.waitForCondition("the transfer clears the abort", func() bool { return s.getScriptNamespace().LastAbort == nil })
