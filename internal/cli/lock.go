@@ -52,27 +52,33 @@ before the release.`,
 		if err != nil {
 			return err
 		}
-		minHoldElapsed := time.After(minHoldTime)
+		minHoldEnd := time.Now().Add(minHoldTime)
 		err = holder.runCommand(call, grant)
 		// A command that started has run, however it ended.
 		if failure, ok := errors.AsType[*exitError](err); !ok || failure.code != exitCannotExecute {
-			holder.waitForMinHold(grant, minHoldElapsed)
+			holder.waitForMinHold(call, grant, time.Until(minHoldEnd))
 		}
 		holder.releaseLocks(call, grant.Release)
 		return err
 	})
 }
 
-func (h *lockHolder) waitForMinHold(grant *client.Grant, elapsed <-chan time.Time) {
-	for !h.isTerminating {
+// waitForMinHold only warns about a loss: exitLockLost would make a caller repeat a command that has finished.
+func (h *lockHolder) waitForMinHold(call *invocation, grant *client.Grant, remaining time.Duration) {
+	if remaining <= 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(grant.Context(), remaining)
+	defer cancel()
+	for !h.isTerminating && ctx.Err() == nil {
 		select {
 		case received := <-h.signals:
 			h.observeSignal(received)
-		case <-elapsed:
-			return
-		case <-grant.Context().Done():
-			return
+		case <-ctx.Done():
 		}
+	}
+	if !grant.Valid() {
+		printDiagnostic(call.stderr, "%s was lost during the wait for --min-hold, so another instance may run the command again", h.formatPaths())
 	}
 }
 

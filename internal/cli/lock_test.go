@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -42,6 +43,21 @@ func TestMinHoldDelaysTheReleaseHoweverTheCommandEnds(t *testing.T) {
 			process.requireExit(expectedCode)
 		})
 	}
+}
+
+func TestLossDuringMinHoldIsReported(t *testing.T) {
+	t.Parallel()
+	var isExpired atomic.Bool
+	process := startCommand(t, func(_ *meridianv1.Request, response *meridianv1.Response) {
+		if isExpired.Load() {
+			response.Renewals = []uint64{0}
+		}
+	}, "lock", "--min-hold", "1h", "ns/a", "--", "sh", "-c", "echo $PPID")
+	watchdog, err := strconv.Atoi(process.readLine())
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return syscall.Kill(watchdog, 0) != nil }, time.Minute, time.Millisecond)
+	isExpired.Store(true)
+	require.Contains(t, process.requireExit(0), "ns/a was lost during the wait for --min-hold")
 }
 
 func TestTerminationSignalCancelsMinHold(t *testing.T) {
