@@ -122,6 +122,8 @@ func (s *State) getFrozenValidity(table *Table, c *call) uint32 {
 		return c.getLeaseMilliseconds(table)
 	case table.releaseProposedAt == 0: // This includes a deletion, which has no ownership release in the log.
 		return 0
+	case c.request.SingleUse:
+		return 0 // Another caller with the same handle may have closed the session at the next owner.
 	case slices.ContainsFunc(c.request.Incarnations, func(incarnation uint64) bool { return incarnation > uint64(table.revision) }):
 		return 0 // The next owner has created that session.
 	}

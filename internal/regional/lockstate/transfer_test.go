@@ -185,3 +185,15 @@ func TestPreviousOwnerReportsNoSessionOfTheNextAsExpired(t *testing.T) {
 	require.Equal(t, statusRetry, source.read(buildRenewal(2, incarnation)).Status)
 	require.Equal(t, statusOK, renew().Status)
 }
+
+func TestPreviousOwnerRenewsNoHTTPSession(t *testing.T) {
+	source := newFixture(t)
+	renewal := buildRenewal(1, source.acquire(1, "lock").Incarnation)
+	renewal.SingleUse = true
+	source.freezeForMove("remote")
+	require.Equal(t, statusOK, source.read(renewal).Status)
+	source.transferTable()
+	require.Equal(t, statusRetry, source.read(renewal).Status)
+	renewal.SingleUse = false
+	require.Equal(t, statusOK, source.read(renewal).Status)
+}
