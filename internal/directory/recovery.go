@@ -17,6 +17,14 @@ const PlaceholderGroup = "(unlisted nodes)"
 // IsPlaceholderGroup reports whether group is the entry of PlaceholderGroup.
 func IsPlaceholderGroup(group *meridianv1.RecoveryGroup) bool { return group.Name == PlaceholderGroup }
 
+// OmitPlaceholderGroup returns a copy of recovery without the entry of PlaceholderGroup.
+func OmitPlaceholderGroup(recovery *meridianv1.Recovery) *meridianv1.Recovery {
+	if recovery = recovery.CloneVT(); recovery != nil {
+		recovery.Groups = slices.DeleteFunc(recovery.Groups, IsPlaceholderGroup)
+	}
+	return recovery
+}
+
 // FindRecoveryGroup returns the entry of the group called name, or nil.
 func FindRecoveryGroup(recovery *meridianv1.Recovery, name string) *meridianv1.RecoveryGroup {
 	return findFirst(recovery.GetGroups(), func(group *meridianv1.RecoveryGroup) bool { return group.Name == name })

@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/global/delegation"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -73,4 +74,30 @@ func TestRebootedVoterCatchesUpWhileOnlyThePlaceholderIsAwaited(t *testing.T) {
 	c.runRecoveryFor(8*time.Second, "unlisted")
 	require.True(t, c.nodes["witness-1"].voter.acceptor.IsCaughtUp())
 	require.True(t, c.findLeader().voter.promises.State().IsFrozen())
+}
+
+func TestRestoreInheritsNoPlaceholder(t *testing.T) {
+	c := startVersion3Recovery(t)
+	backup := c.findLeader().voter.Directory()
+	state, err := delegation.NewState(c.config, backup)
+	require.NoError(t, err)
+	c.initializeVoters(state)
+	c.runFor(time.Second)
+	leader := c.findLeader().voter.leader
+	require.False(t, leader.hasPlaceholder(), "the backup added it")
+
+	survivingView := leader.Directory().Recovery.CloneVT()
+	directory.OutlastDirectory(survivingView, backup)
+	leader.receiveRecoveryReport(&peerpb.RecoveryReport{
+		Group: &meridianv1.RecoveryGroup{Name: "a"}, Recovery: survivingView, FencedNodes: []string{"a"}, Challenge: leader.getReportChallenge(),
+	})
+	c.runFor(time.Second)
+	require.True(t, directory.FindRecoveryGroup(leader.Directory().Recovery, "a").Reported)
+	require.False(t, leader.hasPlaceholder(), "the report added it")
+
+	c.runRecoveryFor(2*protocol.MaxDelegationDuration, "unlisted")
+	c.runRecoveryFor(c.config.Timing.MaxClockDrift.Stretch(protocol.MaxDelegationDuration))
+	require.NotNil(t, leader.Directory().Recovery, "a grant of the unlisted node may be valid")
+	c.runRecoveryFor(10 * time.Second)
+	require.Nil(t, leader.Directory().Recovery)
 }

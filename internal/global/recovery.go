@@ -156,6 +156,9 @@ func (l *leader) receiveRecoveryReport(report *peerpb.RecoveryReport) {
 		return
 	}
 	report = &peerpb.RecoveryReport{Group: report.Group, Recovery: report.Recovery, Contradicted: report.Contradicted}
+	if l.promises.State().CanRecordUnlistedNodes() { // The group may have kept the placeholder of a replaced log.
+		report.Recovery = directory.OmitPlaceholderGroup(report.Recovery)
+	}
 	if l.hasProposalCapacity() && l.promises.State().CheckRecoveryReport(report) == nil {
 		l.proposeCommand(&delegation.Command{Action: &delegation.Command_RecoveryReport{RecoveryReport: report}})
 	}
