@@ -10,4 +10,4 @@
 
 **Cost.** Such a move starts up to 3.7 s later after the previous one, or after its source's leader has loaded a snapshot. The namespace serves meanwhile.
 
-**Test.** `TestImportedTableOutwaitsItsMinimumTTLBeforeAnEarlierVersionGetsIt`.
+**Tests.** `TestImportedTableOutwaitsItsMinimumTTLBeforeAnEarlierVersionGetsIt` and `TestImportedTableFreezesForAnEarlierVersionOnlyAfterItsMinimumTTL`.

@@ -39,6 +39,7 @@ func init() {
 		{"transfer-in-snapshot", "global/transfers.go", "l.transfers.inSnapshot", "transfer{}"},
 		{"frozen-renewal-before-upgrade", "regional/lockstate/transfer.go", "s.view.Version >= transferWaitVersion", "true"},
 		{"second-move-before-upgrade", "regional/lockstate/transfer.go", "return version < transferTTLVersion &&", "return false &&"},
+		{"second-move-freeze", "regional/moves.go", "!table.HasDeadlinesUnknownTo(stream.destinationVersion, r.refreshContext())", "true"},
 		{"placeholder-added", "global/leader.go", "l.syncPlaceholder(now)", ""},
 		{"placeholder-adopted", "global/unlisted.go", "l.hasPlaceholder()", "false"},
 		{"placeholder-round", "global/placeholder.go", "!l.hasStartedRound", "false"},
