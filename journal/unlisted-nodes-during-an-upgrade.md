@@ -21,7 +21,8 @@ Unfreezing the log for the voters of 0.5.0 was rejected, because their leader co
 
 **Cost.** Only with an unlisted node, before version 4: the recovery ends about 52 s after it stops, instead of 27 s. Until then nothing is taken over, the format stays,
 and an intact group needs a fencing quorum too. An upgraded voter must run. Rebooted groups, and rebooted voters of 0.5.0, acknowledge no lease meanwhile, so a lease that needs them ends with its locks.
+That remains open: `TestLockSurvivesARebootOfOutdatedVotersBesideAnUnlistedNode` is an expected failure.
 
-**Limit.** If no running voter is upgraded when the wait ends, release 0.5.0 alone decides, and ignores the node.
+**Limit.** If no upgraded voter has logged the placeholder when the wait ends, release 0.5.0 ignores the node. Once it is logged, the recovery [needs an upgraded voter](downgrade-during-a-recovery.md).
 
 **Tests.** `TestLeaderOfThePreviousReleaseEndsNoRecoveryBesideAnUnlistedNode`, `TestVersion3LogRestartsTheWaitForAnUnlistedNodeAfterAnElection` and `TestVersion3LogNeedsNewFencingQuorumsAfterAnElection`.

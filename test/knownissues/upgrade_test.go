@@ -26,6 +26,12 @@ func buildPreviousRelease(t *testing.T) (binary string) {
 	return previousReleaseBinary
 }
 
+// installBinary makes installedPath a symbolic link to binary. Running processes are unaffected.
+func installBinary(t *testing.T, binary, installedPath string) {
+	require.NoError(t, os.RemoveAll(installedPath))
+	require.NoError(t, os.Symlink(binary, installedPath))
+}
+
 func TestLockSurvivesTheUpgradeOfAOneNodeCluster(t *testing.T) {
 	expectSimulatedFailure(t, simulation.UpgradeOfOneNodeWithALock)
 }
@@ -37,8 +43,7 @@ func TestUndoneMigrationToThePreviousReleaseGivesOneHolder(t *testing.T) {
 	installedBinary, firstMarkers, firstDisks := filepath.Join(t.TempDir(), "meridian"), t.TempDir(), t.TempDir()
 	var environment []string
 	selectMachines := func(binary, markerDirectory string) {
-		require.NoError(t, os.RemoveAll(installedBinary))
-		require.NoError(t, os.Symlink(binary, installedBinary))
+		installBinary(t, binary, installedBinary)
 		environment = []string{"RUNTIME_DIRECTORY=" + markerDirectory}
 	}
 	selectMachines(previousBinary, firstMarkers)
