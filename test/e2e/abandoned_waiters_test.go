@@ -53,3 +53,18 @@ func TestAbandonedHTTPWaiterIsSkipped(t *testing.T) {
 	require.NoError(t, repeatedGrant.Release(c.ctx))
 	require.NoError(t, receiveValue(t, repeatedCall), "a call that was repeated at another gateway keeps its position")
 }
+
+func TestCancelWithOneNameLeavesNoLockOfItsGrant(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	c.acquireLock(usEast, "us-east/ready")
+	service := meridianv1connect.NewLockServiceClient(c.newAPIClient("us-east-1"), c.getSettings("us-east-1").HTTPURL, connect.WithProtoJSON())
+	opened, err := service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
+	require.NoError(t, err)
+	_, err = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: "us-east/a", AdditionalLocks: []string{"us-east/b"}, AcquireId: 1})
+	require.NoError(t, err)
+	_, err = service.Cancel(c.ctx, &meridianv1.CancelRequest{Session: opened.Session, Lock: "us-east/a", AcquireId: 1})
+	require.NoError(t, err)
+	state, err := service.Get(c.ctx, &meridianv1.GetRequest{Lock: "us-east/b"})
+	require.NoError(t, err)
+	require.False(t, state.Held)
+}

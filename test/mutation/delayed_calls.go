@@ -13,5 +13,9 @@ func init() {
 		{"delayed-call-within-retention", "regional/lockstate/tombstones.go", "expiredIndex: ages.nextIndex", "expiredIndex: endIndex - minTombstoneCount"},
 		{"delayed-call-after-long-pause", "gateway/routing/router.go", "r.recordActivity(r.environment.Now())", ""},
 		{"delayed-call-with-evicted-id", "gateway/rpcadapter/requestids.go", "max(lastID, a.lastEvictedID)", "lastID"},
+		{"cancel-of-omitted-locks", "regional/lockstate/commands.go", "hasReleased = true", ""},
+		{"cancel-of-other-locks", "regional/lockstate/commands.go", "if hasReleased &&", "if (hasReleased || true) &&"},
+		{"cancel-before-its-version", "regional/lockstate/commands.go", "c.version >= wholeCancellationVersion", "true"},
+		{"cancel-in-index-order", "regional/lockstate/grant_index.go", "slices.Sort(names)", "names = slices.Clip(names)"},
 	}...)
 }

@@ -284,18 +284,28 @@ func (t *rules) admitHandover(c *command, index lockSlot) bool {
 }
 
 func (t *rules) cancelAcquisition(c *command, sessionIndex sessionSlot) {
-	for _, name := range c.listNames() {
-		key := waiterKey{sessionIndex, t.findLock(name), c.getAcquireID()}
-		if t.isGrantedTo(key) {
-			t.recordMissedTurn(c, key)
-			t.releaseOwnGrant(key.lock)
-		} else if index := t.findWaiter(key); index != 0 {
-			t.dropAcquisition(index)
-		}
+	// A CANCEL that names no lock of the grant may follow an ACQUIRE that was rejected for reusing its ID.
+	hasReleased := t.cancelNames(c, sessionIndex, c.listNames())
+	if hasReleased && c.request.SingleUse && c.version >= wholeCancellationVersion {
+		t.cancelNames(c, sessionIndex, t.listGrantedNames(sessionIndex, c.getAcquireID()))
 	}
 	if c.request.SingleUse {
 		t.recordCancellation(c, sessionIndex)
 	}
+}
+
+func (t *rules) cancelNames(c *command, sessionIndex sessionSlot, names []string) (hasReleased bool) {
+	for _, name := range names {
+		key := waiterKey{sessionIndex, t.findLock(name), c.getAcquireID()}
+		if t.isGrantedTo(key) {
+			t.recordMissedTurn(c, key)
+			t.releaseOwnGrant(key.lock)
+			hasReleased = true
+		} else if index := t.findWaiter(key); index != 0 {
+			t.dropAcquisition(index)
+		}
+	}
+	return hasReleased
 }
 
 func (t *rules) replaceValue(c *command, sessionIndex sessionSlot) {

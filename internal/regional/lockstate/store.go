@@ -99,6 +99,7 @@ type store struct {
 	sessionIndex hashIndex[session]
 	lockIndex    hashIndex[lock]
 	waiterIndex  hashIndex[waiter]
+	grantIndex   grantIndex
 	// requestName is the lock name of the request in progress.
 	requestName hashedName
 	// revokedLockCount counts the locks with isRevoked.
@@ -119,7 +120,7 @@ type store struct {
 }
 
 func (t *store) initialize(onLockChange func(lockSlot)) {
-	t.capacity, t.onLockChange = &groupCapacity{}, onLockChange
+	t.capacity, t.grantIndex, t.onLockChange = &groupCapacity{}, grantIndex{}, onLockChange
 	t.holderList = func(index lockSlot) *links[lock] { return &t.locks.edit(index).holderLinks }
 	t.queueList = func(index waiterSlot) *links[waiter] { return &t.waiters.edit(index).queueLinks }
 	t.sessionWaiterList = func(index waiterSlot) *links[waiter] { return &t.waiters.edit(index).sessionLinks }
@@ -154,6 +155,7 @@ func (t *store) deleteSession(index sessionSlot) {
 	if record.lockCount+record.waiterCount != 0 {
 		invariant.Failf("session %016x is deleted with %d locks and %d waiters", record.id, record.lockCount, record.waiterCount)
 	}
+	delete(t.grantIndex, index)
 	t.sessionIndex.remove(hashSessionID(record.id), index)
 	t.addSize(index, -t.getSessionSize(record))
 	freeBytes(&t.cells, record.label)
@@ -222,6 +224,7 @@ func (t *store) setHolder(key waiterKey, token protocol.Token, value cellSlot) {
 	record.holder, record.acquireID, record.token, record.value = key.session, key.acquireID, token, value
 	record.isUrgent = value != 0 || record.waiters != 0
 	t.holderList.pushBack(holder.getLockList(record.isUrgent), key.lock)
+	t.grantIndex.addGrant(key)
 	holder.lockCount++
 	t.addSize(key.session, t.getGrantSize(record))
 	t.onLockChange(key.lock)
@@ -231,6 +234,7 @@ func (t *store) clearHolder(index lockSlot) {
 	record := t.editLock(index)
 	holder := t.sessions.edit(record.holder)
 	t.holderList.remove(holder.getLockList(record.isUrgent), index)
+	t.grantIndex.removeGrant(waiterKey{record.holder, index, record.acquireID})
 	holder.lockCount--
 	t.addSize(record.holder, -t.getGrantSize(record))
 	freeBytes(&t.cells, record.value)
@@ -249,6 +253,8 @@ func (t *store) replaceHolder(index lockSlot, sessionIndex sessionSlot) {
 	previous, next := t.sessions.edit(record.holder), t.sessions.edit(sessionIndex)
 	t.holderList.remove(previous.getLockList(record.isUrgent), index)
 	t.holderList.pushBack(next.getLockList(record.isUrgent), index)
+	t.grantIndex.removeGrant(waiterKey{record.holder, index, record.acquireID})
+	t.grantIndex.addGrant(waiterKey{sessionIndex, index, record.acquireID})
 	previous.lockCount--
 	next.lockCount++
 	record.holder = sessionIndex

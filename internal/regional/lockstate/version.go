@@ -32,6 +32,8 @@ const (
 	rejectedReleaseVersion = 5
 	// From cancelWithoutRenewalVersion on, no replica counts a CANCEL with existing_only as a renewal.
 	cancelWithoutRenewalVersion = 5
+	// From wholeCancellationVersion on, a CANCEL with single_use also releases the locks of its grant that it omits.
+	wholeCancellationVersion = 5
 	// anyIncarnationVersion adds protocol.AnyIncarnation.
 	anyIncarnationVersion = 5
 	// knownFieldsVersion is the first version whose gateways reject unknown request fields.
