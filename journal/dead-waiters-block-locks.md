@@ -14,7 +14,7 @@ but another command of the session now withdraws it (`TestOnlyItsOwnCallClaimsAn
 
 [Its first version skipped live waiters](abandonment-skipped-live-waiters.md).
 
-**Open.** A report takes about 1 s, so it misses an earlier turn. A gateway that stops or crashes reports nothing (`TestHTTPWaiterOfACrashedGatewayIsSkipped`, an expected failure). Covering that would need a log entry for every open call at regular intervals,
+**Open.** A report takes about 1 s, so it misses an earlier turn (`TestHTTPWaiterAbandonedJustBeforeItsTurnIsSkipped`). [Multi-lock acquisitions get none](reports-removed-multi-lock-waiters.md). A gateway that stops or crashes reports nothing (`TestHTTPWaiterOfACrashedGatewayIsSkipped`, an expected failure). Covering that would need a log entry for every open call at regular intervals,
 or the attempt below.
 
 **Failed attempt.** Each grant from a queue to a gRPC or HTTP session stayed tentative until its own `ACQUIRE`, and was withdrawn after 1.32 s.
@@ -29,4 +29,4 @@ A wrong answer to other callers is worse than a grant to a session that asked fo
 Another attempt must publish the release at once, answer gets meanwhile, and probe the acquisitions of a queue together.
 
 **Cost.** A live multi-lock waiter that blocks a free lock loses its position if it misses that probe, or does not reconnect within 440 ms.
-Each call that is not repeated at the same gateway costs up to two more writes. A waiter whose session has other waiters no longer has 440 ms after its turn.
+Each single-lock call that is not repeated at the same gateway costs up to two reports. Each accepted report also costs a write for every call that its session has open at other gateways. A waiter whose session has other waiters no longer has 440 ms after its turn.

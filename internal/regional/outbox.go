@@ -61,7 +61,7 @@ func (o *outbox) getReply(gateway lockstate.GatewayID) *pendingReply {
 }
 
 func (o *outbox) SendResponse(route lockstate.Route, response *meridianv1.Response) {
-	if response.NotificationCount != 0 { // A final or a tentative grant.
+	if response.NotificationCount != 0 && response.Event != 0 { // A final or a tentative grant.
 		o.grantNotificationCount++
 	}
 	reply := o.getReply(route.Gateway)

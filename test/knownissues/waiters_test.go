@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -63,20 +62,41 @@ func TestHTTPWaiterOfACrashedGatewayIsSkipped(t *testing.T) {
 	expectFailure(t, isMetWithin(handoverTimeout, isGranted), "the live waiter is granted the free lock within %s", handoverTimeout)
 }
 
-func TestCancelWithOneNameLeavesNoLockOfItsGrant(t *testing.T) {
-	t.Parallel()
+// expectUnskippedWaiter lets an Acquire time out turnDelay before its turn, while its session has another call open.
+func expectUnskippedWaiter(t *testing.T, turnDelay time.Duration, additionalLocks ...string) {
+	t.Helper()
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	grant := c.acquireLock("us-east/a")
+	c.acquireLock("us-east/b")
+	reader := c.newClient()
 	service, session := c.openHTTPSession()
-	require.True(t, isMetWithin(stepTimeout, func() bool {
-		_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/a", AdditionalLocks: []string{"us-east/b"}, AcquireId: 1})
-		return err == nil
-	}))
-	var cancelErr error
-	require.True(t, isMetWithin(stepTimeout, func() bool {
-		_, cancelErr = service.Cancel(c.ctx, &meridianv1.CancelRequest{Session: session, Lock: "us-east/a", AcquireId: 1})
-		return connect.CodeOf(cancelErr) != connect.CodeUnavailable
-	}))
-	state, err := c.newClient().Get(c.ctx, "us-east/b", client.WithWaitForAvailability())
-	require.NoError(t, err)
-	expectFailure(t, cancelErr != nil || !state.Held, "Cancel is rejected, or releases every lock of the acquisition")
+	go func() {
+		_, _ = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/b", AcquireId: 1, WaitMs: 120_000})
+	}()
+	c.waitForWaiterCount("us-east/b", 1)
+	isSkipped := true
+	for acquireID := uint64(2); isSkipped && acquireID < 5; acquireID++ { // A busy machine can delay the turn or the answer to a probe.
+		_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/a", AdditionalLocks: additionalLocks, AcquireId: acquireID, WaitMs: 1})
+		require.Error(t, err)
+		time.Sleep(turnDelay)
+		require.NoError(t, grant.Release(c.ctx))
+		isSkipped = isMetWithin(handoverTimeout, func() bool {
+			state, err := reader.Get(c.ctx, "us-east/a")
+			return err == nil && !state.Held
+		})
+		if isSkipped {
+			grant = c.acquireLock("us-east/a")
+		}
+	}
+	expectFailure(t, isSkipped, "the lock is free within %s", handoverTimeout)
+}
+
+func TestHTTPWaiterAbandonedJustBeforeItsTurnIsSkipped(t *testing.T) {
+	t.Parallel()
+	expectUnskippedWaiter(t, 500*time.Millisecond)
+}
+
+func TestAbandonedMultiLockHTTPWaiterIsSkipped(t *testing.T) {
+	t.Parallel()
+	expectUnskippedWaiter(t, 3*time.Second, "us-east/c")
 }

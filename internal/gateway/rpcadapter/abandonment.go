@@ -2,6 +2,7 @@ package rpcadapter
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -13,6 +14,8 @@ const (
 	repetitionTimeout = 440 * time.Millisecond
 	// The delay doubles with each attempt, so maxReportAttempts cover an outage of 27 s.
 	maxReportAttempts = 6
+	// A poll that takes longer than reportRetention only causes a redundant ACQUIRE.
+	reportRetention = 5 * time.Second
 )
 
 // reportAbandonment makes the owner skip the acquisition of an ended call, unless another call
@@ -21,11 +24,14 @@ const (
 // The first request only makes such calls send their ACQUIRE again. A move or a delay spike
 // slows them as it slows that request, so they get its duration in addition to repetitionTimeout.
 func (i *identity) reportAbandonment(lastRequest *meridianv1.Request) {
-	report := protocol.BuildAbandonmentReport(lastRequest)
+	if len(lastRequest.AdditionalNames) > 0 {
+		return // Its turn lasts as long as it reserves a free lock, so a single delayed repetition would remove it.
+	}
+	report, session := protocol.BuildAbandonmentReport(lastRequest), sessionKey{lastRequest.SessionId, lastRequest.Incarnation}
 	for attemptIndex := range maxReportAttempts {
-		outcome, duration := i.sendReport(report, false, repetitionTimeout<<attemptIndex)
+		outcome, duration := i.sendReport(session, report, false, repetitionTimeout<<attemptIndex)
 		if outcome == reportAccepted {
-			outcome, _ = i.sendReport(report, true, repetitionTimeout+duration)
+			outcome, _ = i.sendReport(session, report, true, repetitionTimeout+duration)
 		}
 		if outcome != reportPostponed {
 			return
@@ -42,7 +48,7 @@ const (
 )
 
 // sendReport waits for delay first. duration is the time that the owner took to accept report.
-func (i *identity) sendReport(report *meridianv1.Request, isFinal bool, delay time.Duration) (outcome reportOutcome, duration time.Duration) {
+func (i *identity) sendReport(session sessionKey, report *meridianv1.Request, isFinal bool, delay time.Duration) (outcome reportOutcome, duration time.Duration) {
 	select {
 	case <-time.After(delay):
 	case <-i.sessions.closed:
@@ -60,8 +66,33 @@ func (i *identity) sendReport(report *meridianv1.Request, isFinal bool, delay ti
 	case err != nil, response.Status != meridianv1.Status_STATUS_OK && isTransient(convertRejection(response)) && !response.SessionsLost:
 		return reportPostponed, 0
 	case response.Status == meridianv1.Status_STATUS_OK:
+		i.poller.reports.addNotification(session, response.NotificationCount)
 		return reportAccepted, time.Since(sentAt)
 	default:
 		return reportObsolete, 0
 	}
+}
+
+type notificationKey struct {
+	session           sessionKey
+	notificationCount uint64
+}
+
+// reportLog has the notifications that this gateway's recent reports have caused. They concern only calls at other gateways.
+type reportLog struct{ notifications sync.Map }
+
+func (l *reportLog) addNotification(session sessionKey, notificationCount uint64) {
+	key := notificationKey{session, notificationCount}
+	l.notifications.Store(key, nil)
+	time.AfterFunc(reportRetention, func() { l.notifications.Delete(key) })
+}
+
+// containsRange reports whether the log has every notification count of session in [start, end).
+func (l *reportLog) containsRange(session sessionKey, start, end uint64) bool {
+	for notificationCount := start; notificationCount < end; notificationCount++ {
+		if _, isPresent := l.notifications.Load(notificationKey{session, notificationCount}); !isPresent {
+			return false
+		}
+	}
+	return true
 }

@@ -145,11 +145,12 @@ func (w *waiter) waitForPoll(ctx context.Context, hasFailed bool) (needsTransmis
 		return false, nil // The queue outlasts an outage.
 	case joined.err != nil:
 		return false, joined.err
-	case hasFailed || renewal != w.notificationCount+1:
+	case hasFailed || renewal <= w.notificationCount || !w.poller.reports.containsRange(session, w.notificationCount+1, renewal):
 		// If the session has expired, the ACQUIRE reports that.
 		w.notificationCount = max(renewal, 1) - 1
 		return true, nil
 	default:
+		w.notificationCount = renewal - 1
 		return false, nil
 	}
 }

@@ -32,6 +32,7 @@ func (k pollKey) getDelay() time.Duration {
 // namespace and pollInterval, however many calls and sessions wait.
 type poller struct {
 	connection *connection
+	reports    reportLog
 
 	mutex sync.Mutex
 	// openPolls has the polls that further calls can join.

@@ -25,7 +25,8 @@ func (t *rules) markAbandoned(c *command) {
 		return
 	}
 	t.sessions.edit(sessionIndex).notificationCount++ // An earlier call that is open at another gateway sends its ACQUIRE again.
-	if c.request.Wait {                               // The report is the second of two, and no such call has answered the first.
+	c.response.NotificationCount = t.sessions.get(sessionIndex).notificationCount
+	if c.request.Wait { // The report is the second of two, and no such call has answered the first.
 		t.setCallState(index, callState{c.request.ValueSequence, true})
 		t.skipReservations(sessionIndex)
 	}

@@ -117,3 +117,11 @@ func TestAbandonmentChangesNothingBeforeItsVersion(t *testing.T) {
 	require.Zero(t, f.write(report).ValidityMs)
 	require.Equal(t, expected, encodeSnapshot(t, f.state))
 }
+
+func TestAbandonmentReportIsAnsweredWithItsNotificationCount(t *testing.T) {
+	f := newFixture(t)
+	f.acquire(1, "a")
+	report := f.sendCall(1, "a")
+	require.EqualValues(t, 1, f.write(report).NotificationCount)
+	require.EqualValues(t, 2, f.write(report).NotificationCount)
+}

@@ -41,3 +41,14 @@ func acquireWithHedgedCall(t *testing.T) error {
 	first.releaseLock(release)
 	return <-result
 }
+
+func TestMultiLockWaiterKeepsItsReservationWhileItsCallIsDelayed(t *testing.T) {
+	const freePath = "orders/free"
+	api := startCluster(t).connect("worker", 0)
+	api.holdLock()
+	_, err := api.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: api.openSession("waiter"), Lock: lockPath, AdditionalLocks: []string{freePath}, WaitMs: 1, AcquireId: 1})
+	requireStatus(t, err, connect.CodeDeadlineExceeded, meridianv1.Status_STATUS_QUEUED)
+	time.Sleep(2 * time.Second)
+	_, err = api.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: api.openSession("contender"), Lock: freePath, AcquireId: 1})
+	requireStatus(t, err, connect.CodeAborted, meridianv1.Status_STATUS_LOCKED)
+}
