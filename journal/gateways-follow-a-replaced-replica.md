@@ -4,9 +4,11 @@
 
 **Symptom.** A replaced replica started from an earlier image and file, while the other nodes still listed it. After a pause of 1.5 s of the real leader, other gateways granted nothing, and their holders lost their locks.
 
-**Cause.** The restored replica leads a timeline with a much higher term, and is not registered. A gateway that searches takes the highest term, and stays while that leader answers.
+**Cause.** The restored replica leads a timeline with a much higher term, and is not registered. A gateway that searched took the highest term, and stayed while that leader answered.
 
-**Open.** It gives no wrong answer. A fix would mark unregistered leaders in `LeaderInfo`, and let a gateway return to a lower term. That changes the routing of every request, and was not tried.
-The runbook now deletes the tables of the stopped side.
+**Fix.** `LeaderInfo` marks an unregistered leader. A gateway does not leave a responsive registered leader for one. While it follows one, it queries all replicas, and
+accepts a registered leader of any term that answers a later query. `status` made the same choice, and reported the serving group as suspended. It now prefers a leader that is a recorded voter.
 
-**Test.** `TestGatewaysLeaveAReplacedReplicaThatLeadsAgain` is the expected failure.
+**Cost.** While a leader is unregistered, each gateway queries every replica of its group twice a second. A replica of 0.5.0 sets no mark, and a gateway of 0.5.0 ignores it.
+
+**Tests.** The scenario `gateway-beside-replaced-leader`, `TestRegisteredLeaderIsPreferredInAnyTerm` and `TestReportPrefersARecordedLeaderInAnyTerm`.

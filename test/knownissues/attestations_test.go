@@ -22,6 +22,6 @@ func TestRebuiltGroupBlocksNoTakeover(t *testing.T) {
 	expectSimulatedFailure(t, simulation.TakeoverAfterGroupRebuild)
 }
 
-func TestGatewaysLeaveAReplacedReplicaThatLeadsAgain(t *testing.T) {
-	expectSimulatedFailure(t, simulation.GatewayBesideReplacedLeader)
+func TestReplacementServesAfterALateStopOfTheRestoredReplica(t *testing.T) {
+	expectSeededFailure(t, simulation.LateStopOfRestoredReplica, 300) // About one seed in 15 fails.
 }

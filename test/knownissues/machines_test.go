@@ -24,7 +24,7 @@ func TestRollingRestartDelaysNoOtherTakeover(t *testing.T) {
 }
 
 func TestLockSurvivesVerySlowSyncs(t *testing.T) {
-	expectSimulatedFailure(t, simulation.VerySlowSyncs)
+	expectSeededFailure(t, simulation.VerySlowSyncs, 300) // About one seed in 30 fails.
 }
 
 func TestNamespaceMovesAfterTheWallClocksStepBack(t *testing.T) {

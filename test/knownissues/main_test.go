@@ -55,7 +55,7 @@ func TestReadmeListsEveryExpectedFailure(t *testing.T) {
 	for _, path := range append(paths, "../deploy/known_issues_test.go") {
 		for function := range strings.SplitSeq(readText(path), "\nfunc ") {
 			if path != "main_test.go" && strings.HasPrefix(function, "Test") {
-				require.Regexp(t, `\n\t(expect|expectSimulated|knownissuetest\.Expect)Failure\(`, function)
+				require.Regexp(t, `\n\t(expect|expectSimulated|expectSeeded|knownissuetest\.Expect)Failure\(`, function)
 				expectedNames = append(expectedNames, testName.FindString(function))
 			}
 		}

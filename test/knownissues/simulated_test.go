@@ -12,7 +12,11 @@ import (
 // The simulated tests are not parallel, so that they starve no cluster.
 func expectSimulatedFailure(t *testing.T, scenario simulation.Scenario) {
 	t.Helper()
-	const seedCount = 6
+	expectSeededFailure(t, scenario, 6)
+}
+
+func expectSeededFailure(t *testing.T, scenario simulation.Scenario, seedCount uint64) {
+	t.Helper()
 	var violation *simulation.Violation
 	for seed := uint64(0); seed < seedCount && violation == nil; seed++ {
 		violation = scenario.Run(seed, simulation.Options{}).Violation

@@ -62,8 +62,8 @@ func TestHTTPWaiterOfACrashedGatewayIsSkipped(t *testing.T) {
 	expectFailure(t, isMetWithin(handoverTimeout, isGranted), "the live waiter is granted the free lock within %s", handoverTimeout)
 }
 
-// expectUnskippedWaiter lets an Acquire time out turnDelay before its turn, while its session has another call open.
-func expectUnskippedWaiter(t *testing.T, turnDelay time.Duration, additionalLocks ...string) {
+// isAbandonedWaiterSkipped lets an Acquire time out turnDelay before its turn, while its session has another call open.
+func isAbandonedWaiterSkipped(t *testing.T, turnDelay time.Duration, additionalLocks ...string) bool {
 	t.Helper()
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	grant := c.acquireLock("us-east/a")
@@ -88,15 +88,15 @@ func expectUnskippedWaiter(t *testing.T, turnDelay time.Duration, additionalLock
 			grant = c.acquireLock("us-east/a")
 		}
 	}
-	expectFailure(t, isSkipped, "the lock is free within %s", handoverTimeout)
+	return isSkipped
 }
 
 func TestHTTPWaiterAbandonedJustBeforeItsTurnIsSkipped(t *testing.T) {
 	t.Parallel()
-	expectUnskippedWaiter(t, 500*time.Millisecond)
+	expectFailure(t, isAbandonedWaiterSkipped(t, 500*time.Millisecond), "the lock is free within %s", handoverTimeout)
 }
 
 func TestAbandonedMultiLockHTTPWaiterIsSkipped(t *testing.T) {
 	t.Parallel()
-	expectUnskippedWaiter(t, 3*time.Second, "us-east/c")
+	expectFailure(t, isAbandonedWaiterSkipped(t, 3*time.Second, "us-east/c"), "the lock is free within %s", handoverTimeout)
 }

@@ -18,7 +18,7 @@ var (
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
 		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterClockSetback, UpgradeOfOneNodeWithALock,
-		LongStopDuringSplit, RebootedPeersWithVoters, GatewayBesideReplacedLeader,
+		LongStopDuringSplit, RebootedPeersWithVoters, LateStopOfRestoredReplica,
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,
 	}

@@ -41,30 +41,14 @@ func runRebootedPeersWithVoters(s *simulation) {
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the reboots", held)
 }
 
-// GatewayBesideReplacedLeader is one of KnownIssues.
-var GatewayBesideReplacedLeader = Scenario{"gateway-beside-replaced-leader", runGatewayBesideReplacedLeader}
+// LateStopOfRestoredReplica is one of KnownIssues.
+var LateStopOfRestoredReplica = Scenario{"late-stop-of-restored-replica", runLateStopOfRestoredReplica}
 
-// runGatewayBesideReplacedLeader starts a replaced replica with its earlier disk and file, and then cuts off its successor briefly.
+// runLateStopOfRestoredReplica is runRecoveryWithOnlyReplacements, but the replacement has time to yield to the restored replica.
 //
-// Expected: the gateways return to the successor.
-func runGatewayBesideReplacedLeader(s *simulation) {
-	s.configureScript(1, 1, 1)
-	s.policies, s.hasSpares, s.hasSeparateVoters = []string{"pinned"}, true, true
-	s.startScript()
-	g, image := s.groups[0], s.saveClusterImage()
-	s.addSpare(g)
-	s.waitForCondition("the new member votes", func() bool { return g.isVoting(g.getSpare()) })
-	s.removeMembers(g, g.nodes[:1])
-	s.runFor(scriptDuration)
-	s.rollBackDisks(g.nodes[:1], image, true)
-	reloadConfig(g.nodes[:1], s.buildConfigWithout(g.getSpare().Name))
-	s.runFor(scriptDuration)
-	cuts := s.isolateNodes(newNodeSet(g.getSpare()))
-	s.runFor(scriptDuration / 2)
-	s.removeRules(cuts...)
-	waiter := s.addWaiter("b")
-	s.runFor(time.Minute)
-	isGranted := waiter.grant != nil
-	g.nodes[0].destroy()
-	s.finishKnownIssue(isGranted, "there was no grant within 1 min")
+// Expected: the recovery ends with the replacement.
+func runLateStopOfRestoredReplica(s *simulation) {
+	if s.stopRestoredReplica(scriptDuration).grant == nil {
+		s.failCheck(CheckKnownIssue, "there was no grant within %s of the attestation", s.getRecoveryTime())
+	}
 }

@@ -14,6 +14,7 @@ import (
 func runPartialPowerFailure(s *simulation) {
 	const maxRecoveryTime = 30 * time.Second
 	s.livenessTimeout *= 2
+	s.needsWallClocks = true
 	s.startDefaultTimingScript(5)
 	failed := s.selectRegion("a").with(s.selectRegion("b")).with(s.selectRegion("c"))
 	survivor := s.global.nodes[slices.IndexFunc(s.global.nodes, s.selectRegion("d").contains)]

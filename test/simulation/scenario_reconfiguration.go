@@ -20,6 +20,7 @@ var directedReconfigurations = []Scenario{
 	{"restored-founders-after-healing", runRestoredFoundersAfterHealing},
 	{"backup-with-stopped-replica", runBackupWithStoppedReplica},
 	{"disjoint-majorities", runDisjointMajorities},
+	{"gateway-beside-replaced-leader", runGatewayBesideReplacedLeader},
 }
 
 // buildConfigWithout returns a configuration in which the nodes called names are no replicas.
@@ -256,4 +257,31 @@ func runRebootAfterUnrecordedRemoval(s *simulation) {
 	s.rebootNodes(g.nodes...)
 	s.removeRules(reports)
 	s.holdLock("b", scriptDuration)
+}
+
+// runGatewayBesideReplacedLeader starts a replaced replica with its earlier disk and file, and then cuts off its successor briefly.
+//
+// Expected: the gateways return to the successor.
+func runGatewayBesideReplacedLeader(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.policies, s.hasSpares, s.hasSeparateVoters = []string{"pinned"}, true, true
+	s.startScript()
+	g, image := s.groups[0], s.saveClusterImage()
+	s.addSpare(g)
+	s.waitForCondition("the new member votes", func() bool { return g.isVoting(g.getSpare()) })
+	s.removeMembers(g, g.nodes[:1])
+	s.runFor(scriptDuration)
+	s.rollBackDisks(g.nodes[:1], image, true)
+	reloadConfig(g.nodes[:1], s.buildConfigWithout(g.getSpare().Name))
+	s.runFor(scriptDuration)
+	cuts := s.isolateNodes(newNodeSet(g.getSpare()))
+	s.runFor(scriptDuration / 2)
+	s.removeRules(cuts...)
+	waiter := s.addWaiter("b")
+	s.runFor(time.Minute)
+	if waiter.grant == nil {
+		s.failCheck(checkLiveness, "there was no grant within 1 min")
+	}
+	g.nodes[0].destroy()
+	s.finishScript()
 }

@@ -29,6 +29,8 @@ type leaderState struct {
 	leader        string
 	term          uint64
 	isUnreachable bool
+	// isUnregistered is the last LeaderInfo.is_unregistered of term. All replicas are queried while it is set.
+	isUnregistered bool
 	// unresponsiveLeader is the last leader of an unreachable group, until it has been
 	// unresponsive for the request timeout. It still gets renewals: two losses of one packet can
 	// cause such a period of inactivity, and a rejection would discard the response that follows.
@@ -70,10 +72,15 @@ func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
 	// The leader's reply to a query sent after linkEpochAt is current in any term. A disk
 	// rollback can lower its term while its batch replies keep the group reachable.
 	isCurrent := from == g.leader && sentAt > g.linkEpochAt
-	if isStale && !isCurrent && !g.isUnreachable {
+	// A replaced replica that starts from a disk image leads another timeline, whose terms are not comparable.
+	isPreferred := g.isUnregistered && !info.IsUnregistered && info.Term != g.term && sentAt > g.linkEpochAt
+	if isStale && !isCurrent && !g.isUnreachable && !isPreferred {
 		return
 	}
-	g.heardAt = g.router.environment.Now()
+	if info.IsUnregistered && from != g.leader && !g.isUnregistered && !g.isSearching() {
+		return
+	}
+	g.heardAt, g.isUnregistered = g.router.environment.Now(), info.IsUnregistered
 	if sentAt != 0 && sentAt <= g.heardAt {
 		g.flow.AddRoundTrip(g.heardAt.Sub(sentAt))
 	}
@@ -109,6 +116,10 @@ func (g *group) clearLeader() {
 	g.leader, g.clearedAt, g.queriedAt = "", g.router.environment.Now(), 0
 }
 
+func (g *group) isSearching() bool {
+	return g.leader == "" || g.router.now.Sub(g.heardAt) >= min(leaderInactivityTimeout, g.router.environment.Config().Timing.UnreachableTimeout/2)
+}
+
 func (g *group) checkLeader() {
 	environment := g.router.environment
 	inactivity, sinceQuery := g.router.now.Sub(g.heardAt), g.router.now.Sub(g.queriedAt)
@@ -129,12 +140,16 @@ func (g *group) checkLeader() {
 		if sinceQuery >= unreachableSearchInterval {
 			g.queryReplicas()
 		}
-	case g.leader == "" || inactivity >= min(leaderInactivityTimeout, timeout/2):
+	case g.isSearching():
 		if sinceQuery >= max(searchInterval, g.flow.GetControlInterval()) {
 			g.queryReplicas()
 		}
 	case sinceQuery >= leaderQueryInterval || g.isWriteDeadlineOutdated():
-		g.sendQueries(g.leader)
+		if g.isUnregistered {
+			g.queryReplicas()
+		} else {
+			g.sendQueries(g.leader)
+		}
 		// Without a global quorum, restarted voters may publish an older directory than a group has applied.
 		g.router.follower.Query(g.leader, meridianv1.Role_ROLE_REPLICA, g.name)
 	}

@@ -93,6 +93,7 @@ func (b *builder) addUnaddedGroups() {
 // describeConsensus describes group, or the global group if that is nil.
 func (b *builder) describeConsensus(role meridianv1.Role, group *meridianv1.Group) (consensus Consensus, leader *meridianv1.NodeStatus) {
 	consensus.Members = []Member{}
+	hasRecordedLeader := false
 	for _, node := range b.gateway.GetTopology() {
 		if !slices.Contains(node.Roles, role) || group != nil && !slices.Contains(listHostedGroups(node), group.Name) {
 			continue
@@ -100,9 +101,10 @@ func (b *builder) describeConsensus(role meridianv1.Role, group *meridianv1.Grou
 		status := b.statuses[nodeRole{node.Node, role, group.GetName()}]
 		member := b.describeMember(node, status, group)
 		consensus.Members = append(consensus.Members, member)
-		// A deposed leader may not know of the newer term yet.
-		if term := status.GetConsensus().GetTerm(); member.State == "leader" && term >= consensus.Term {
-			consensus.Leader, consensus.Term, leader = node.Node, term, status
+		// A deposed leader may not know of the newer term yet. A replaced replica may lead another timeline, in any term.
+		term, isRecorded := status.GetConsensus().GetTerm(), slices.Contains(group.GetMembers().GetNodes(), node.Node)
+		if member.State == "leader" && (isRecorded && !hasRecordedLeader || isRecorded == hasRecordedLeader && term >= consensus.Term) {
+			consensus.Leader, consensus.Term, leader, hasRecordedLeader = node.Node, term, status, isRecorded
 		}
 	}
 	consensus.QuorumSize = len(consensus.Members)/2 + 1

@@ -48,3 +48,12 @@ func TestReportFindsFaultsWhileEveryConfiguredNodeAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestReportPrefersARecordedLeaderInAnyTerm(t *testing.T) {
+	c := newFakeCluster()
+	c.directory.Groups[1].Members = &meridianv1.GroupMembers{Nodes: []string{"b1", "b2"}}
+	c.getReplica("b3").Consensus = &meridianv1.ConsensusStatus{State: "leader", Term: 100, Voters: []string{"b3"}}
+	report, err := BuildReport(t.Context(), c)
+	require.NoError(t, err)
+	require.Equal(t, "b1", report.Groups[1].Leader)
+}

@@ -1434,6 +1434,9 @@ type LeaderInfo struct {
 	LeaderTime int64 `protobuf:"fixed64,8,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	// See flowcontrol.Demand.
 	IsUncontended bool `protobuf:"varint,100,opt,name=is_uncontended,json=isUncontended,proto3" json:"is_uncontended,omitempty"`
+	// The leader serves nothing, because the directory does not name its log, history or voters.
+	// Other replicas may have the registered leader, in any term.
+	IsUnregistered bool `protobuf:"varint,101,opt,name=is_unregistered,json=isUnregistered,proto3" json:"is_unregistered,omitempty"`
 	// Set by the global leader. It changes with the term, and with the configured set of replicas.
 	ReportChallenge uint64 `protobuf:"fixed64,120,opt,name=report_challenge,json=reportChallenge,proto3" json:"report_challenge,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1529,6 +1532,13 @@ func (x *LeaderInfo) GetLeaderTime() int64 {
 func (x *LeaderInfo) GetIsUncontended() bool {
 	if x != nil {
 		return x.IsUncontended
+	}
+	return false
+}
+
+func (x *LeaderInfo) GetIsUnregistered() bool {
+	if x != nil {
+		return x.IsUnregistered
 	}
 	return false
 }
@@ -2973,7 +2983,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\x12%\n" +
 	"\x0ewrite_deadline\x18\x03 \x01(\x10R\rwriteDeadline\x12\x1d\n" +
 	"\n" +
-	"link_epoch\x18\x04 \x01(\x10R\tlinkEpoch\"\xc4\x02\n" +
+	"link_epoch\x18\x04 \x01(\x10R\tlinkEpoch\"\xed\x02\n" +
 	"\n" +
 	"LeaderInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
@@ -2986,7 +2996,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"link_epoch\x18\a \x01(\x10R\tlinkEpoch\x12\x1f\n" +
 	"\vleader_time\x18\b \x01(\x10R\n" +
 	"leaderTime\x12%\n" +
-	"\x0eis_uncontended\x18d \x01(\bR\risUncontended\x12)\n" +
+	"\x0eis_uncontended\x18d \x01(\bR\risUncontended\x12'\n" +
+	"\x0fis_unregistered\x18e \x01(\bR\x0eisUnregistered\x12)\n" +
 	"\x10report_challenge\x18x \x01(\x06R\x0freportChallenge\"\xa1\x01\n" +
 	"\x0eDirectoryQuery\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +

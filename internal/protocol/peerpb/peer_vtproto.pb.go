@@ -548,6 +548,7 @@ func (m *LeaderInfo) CloneVT() *LeaderInfo {
 	r.LinkEpoch = m.LinkEpoch
 	r.LeaderTime = m.LeaderTime
 	r.IsUncontended = m.IsUncontended
+	r.IsUnregistered = m.IsUnregistered
 	r.ReportChallenge = m.ReportChallenge
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2105,6 +2106,9 @@ func (this *LeaderInfo) EqualVT(that *LeaderInfo) bool {
 		return false
 	}
 	if this.IsUncontended != that.IsUncontended {
+		return false
+	}
+	if this.IsUnregistered != that.IsUnregistered {
 		return false
 	}
 	if this.ReportChallenge != that.ReportChallenge {
@@ -4231,6 +4235,18 @@ func (m *LeaderInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc1
 	}
+	if m.IsUnregistered {
+		i--
+		if m.IsUnregistered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.IsUncontended {
 		i--
 		if m.IsUncontended {
@@ -6243,6 +6259,9 @@ func (m *LeaderInfo) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsUncontended {
+		n += 3
+	}
+	if m.IsUnregistered {
 		n += 3
 	}
 	if m.ReportChallenge != 0 {
@@ -9580,6 +9599,26 @@ func (m *LeaderInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUncontended = bool(v != 0)
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnregistered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnregistered = bool(v != 0)
 		case 120:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportChallenge", wireType)
@@ -15307,6 +15346,26 @@ func (m *LeaderInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUncontended = bool(v != 0)
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnregistered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnregistered = bool(v != 0)
 		case 120:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportChallenge", wireType)
