@@ -121,6 +121,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 ## Bugs of 0.5.0
 
 - [Reports of abandoned calls skipped live waiters](abandonment-skipped-live-waiters.md)
+- [A move that its destination had stalled blamed the global leader](aborted-move-named-the-wrong-cause.md)
 - [Restarts elsewhere stopped a healthy region](acceptors-after-restarts.md)
 - [A namespace was deleted without a `requested` audit line](action-audited-as-prepared.md)
 - [The advice for a group with two leaders did not end the outage](advice-for-two-leaders.md)
@@ -154,6 +155,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Store files that are deleted under a running node](deleted-store-files.md)
 - [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
 - [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
+- [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)
 - [Membership commands succeeded too early](early-membership-success.md)
 - [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
 - [After a namespace move, a live election set had "no members"](election-move-rejected-after-a-namespace-move.md)
@@ -180,8 +182,10 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Hung preparations left small sets without a leader](hung-preparations-in-small-sets.md)
 - [Hung preparations left elections without a leader](hung-preparations.md)
 - [An idle prefix watch reported neither a change nor `stale`](idle-prefix-watch-not-stale.md)
+- [Ctrl-C killed a command whose caller ignored SIGINT](ignored-interrupt-killed-the-command.md)
 - [With inherited open files, process groups outlived their lock](inherited-descriptors-hid-process-groups.md)
 - [Intermediates that expired without an alert](intermediate-expiry.md)
+- [Ctrl-C is lost after a locked command has ended (open)](interrupt-after-the-command.md)
 - [Invalid arguments left requests that were repeated indefinitely](invalid-names-leak-cancellations.md)
 - [A blocked log kept a Java election held](java-blocked-log.md)
 - [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
@@ -193,12 +197,14 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A replica that never caught up](lagging-replicas.md)
 - [A large drift bound terminated commands without any fault](large-drift-ended-commands.md)
 - [A pipelined flood gets its rejections late](late-rejections-of-pipelined-floods.md)
+- [A replacement that has yielded does not lead again](late-stop-of-a-restored-replica.md)
 - [Watches named former leaders as current](late-watches-not-stale.md)
 - [A global election restarted the wait after an attestation](leader-change-after-an-attestation.md)
 - [Where Meridian promises less than its requirements](limits-of-the-promises.md)
 - [A list change discarded the Go elector's standbys](list-change-discards-standbys.md)
 - [Live clients lost their locks](live-clients-lose-locks.md)
 - [Tests that excused too much](loosened-tests.md)
+- [A lock that was lost during `--min-hold` let its job run twice, silently](loss-during-min-hold.md)
 - [A lowered drift bound that did not apply](lowered-clock-drift.md)
 - [Undoing a migration gave two holders](marker-expiry.md)
 - [Undoing a migration from 0.5.0 gave two holders](markers-without-expiry.md)
@@ -209,17 +215,21 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)
 - [A multi-lock acquisition with a backoff starved on a slow link](multi-lock-retry-starves.md)
 - [A multi-lock waiter that froze after one probe blocked a free lock](multi-lock-waiter-frozen-after-probe.md)
+- [Nested `meridian lock` commands lost Ctrl-C, and stopped in a pipeline](nested-lock-lost-the-terminal.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
 - [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
 - [The order book example failed over in 3.2 s instead of 12 ms](orderbook-example-waited-for-expiry.md)
+- [A pager after `meridian lock` stops the job (open)](pager-stops-the-lock-holder.md)
 - [A surviving leader delayed a recovery](partial-power-failure.md)
 - [A reload that was applied, but logged as ignored](partly-failed-reload.md)
 - [An HTTP/1.1 client that had exited kept its locks](pipelined-wait-after-exit.md)
+- [A restore waited twice if its backup awaited the placeholder group](placeholder-in-a-backup.md)
 - [Pods that are recreated on other machines lose their locks, and elect no leader](pods-on-other-machines.md)
 - [An election poll could name another identity's session](poll-names-foreign-session.md)
 - [A prefix watch never started on a slow link](prefix-watch-never-starts.md)
 - [The command line of 0.5.0 reports an aborted deletion as done](previous-cli-reports-aborted-deletion.md)
+- [A move's source renewed a session that was closed at the next owner](previous-owner-renewed-a-closed-session.md)
 - [A previous owner reported a live session as expired](previous-owner-reports-expiry.md)
 - [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
 - [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
@@ -244,6 +254,8 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)
 - [A released term was the holder again after a move](released-term-reappears-in-upgrade.md)
 - [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
+- [Reports of abandoned calls multiplied writes](reports-multiplied-writes.md)
+- [Reports of abandoned calls removed live multi-lock waiters](reports-removed-multi-lock-waiters.md)
 - [A long-lived gRPC or HTTP session exhausted its gateways' request IDs](request-id-blocks.md)
 - [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
 - [A restarted acquisition prolonged lost locks on a 0.5.0 group](restart-renewed-ended-session.md)
