@@ -101,6 +101,19 @@ class Term:
                 assert self.campaign.stop_cause
             self.worker.cancel()
 
+    async def lead_with_finally_after_several_reads_in_a_helper(self):
+        def is_stopping():
+            return self.campaign.stop_cause is not None
+
+        try:
+            while sum(is_stopping() for _ in range(3)) == 0:  # noqa: ASYNC110
+                await asyncio.sleep(0)
+        finally:
+            for _ in range(15):
+                await asyncio.sleep(0.1)
+                assert is_stopping()
+            self.worker.cancel()
+
     async def lead_with_aexit_after_a_read_of_the_loss(self):
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self.stop_worker, 3)

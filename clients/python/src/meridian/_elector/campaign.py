@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 import sys
+from traceback import walk_stack
 from types import CodeType, FrameType
 from typing import Any, Protocol
 
@@ -50,8 +51,9 @@ class CampaignState:
         self._acquisition: asyncio.Task[None] | None = None
         self._fork_detector = ForkDetector()
         self._has_callback_read_loss = False
-        self._stopping_read: tuple[CodeType, int] | None = None
-        """The line at which the callback has learned of its loss from stop_cause, unless it continued."""
+        self._stopping_read: list[tuple[CodeType, int]] | None = None
+        """The stack with which the callback has learned of its loss from stop_cause, unless it continued."""
+        self._has_awaited_since_read = False
 
     def read_stop_cause(self) -> MeridianError | None:
         """Reads the clock. Any thread may call it. The loss of the grant replaces an earlier cause."""
@@ -65,16 +67,20 @@ class CampaignState:
     def record_loss_read(self, stop_cause_reader: FrameType | None = None) -> None:
         """A callback that reads its loss from the clock starts its cleanup before it is canceled.
 
-        One that reads is_valid may only guard a write, and one that repeats the same read is still in its loop.
+        One that reads is_valid may only guard a write, and one that awaits and repeats a read is still in its loop.
         """
-        read = (stop_cause_reader.f_code, stop_cause_reader.f_lineno) if stop_cause_reader else None
+        read = [(frame.f_code, line) for frame, line in walk_stack(stop_cause_reader)] if stop_cause_reader else None
         with contextlib.suppress(RuntimeError):  # Another thread may have no event loop.
             if asyncio.current_task() is self.callback_task:
                 if not self._has_callback_read_loss and not self.stop_cause:
                     self._stopping_read = read
-                elif read == self._stopping_read:
+                    asyncio.get_running_loop().call_soon(self._record_await)
+                elif read == self._stopping_read and self._has_awaited_since_read:
                     self._stopping_read = None
                 self._has_callback_read_loss = True
+
+    def _record_await(self) -> None:
+        self._has_awaited_since_read = True
 
     async def wait_for_grant(self) -> Grant:
         if not self.stop_cause:
