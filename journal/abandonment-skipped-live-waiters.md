@@ -11,4 +11,5 @@ An independent model-run test of [those reports](dead-waiters-block-locks.md) fo
 
 **Cost.** An abandoned waiter is skipped about 1 s after its call, not 440 ms.
 
-**Tests.** `TestOpenCallKeepsItsReservationAfterACopyHasEnded` shows the third case, and `TestAbandonmentChangesNothingBeforeItsVersion` the last case. The first two cases have no test of their own.
+**Tests.** `TestOpenCallKeepsItsTurnAfterACopyHasEnded` shows the third case, and fails without the first report. `TestOpenCallKeepsItsReservationAfterACopyHasEnded` is its multi-lock form, which [gets no report](reports-removed-multi-lock-waiters.md).
+`TestAbandonmentChangesNothingBeforeItsVersion` shows the last case. The first two cases have no test of their own.

@@ -29,4 +29,4 @@ A wrong answer to other callers is worse than a grant to a session that asked fo
 Another attempt must publish the release at once, answer gets meanwhile, and probe the acquisitions of a queue together.
 
 **Cost.** A live multi-lock waiter that blocks a free lock loses its position if it misses that probe, or does not reconnect within 440 ms.
-Each single-lock call that is not repeated at the same gateway costs up to two reports. Each accepted report also costs a write for every call that its session has open at other gateways. A waiter whose session has other waiters no longer has 440 ms after its turn.
+Each single-lock call that is not repeated at the same gateway costs up to two reports. Each accepted report also costs up to one write for every call that its session has open at other gateways. A waiter whose session has other waiters no longer has 440 ms after its turn.

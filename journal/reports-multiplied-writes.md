@@ -5,4 +5,5 @@
 - **Cause.** A report counts as a notification, and each open call sent its `ACQUIRE` again after any notification.
 - **Fix.** The answer to a report has its notification count, and the calls at the reporting gateway ignore exactly those counts.
 - **Cost.** The session's calls at other gateways still send their `ACQUIRE` again, as after a grant or a `Cancel`. One of them may be a copy of the reported call.
-- **Tests.** `TestOwnReportsPromptNoTransmission` and `TestAbandonmentReportIsAnsweredWithItsNotificationCount`.
+  So the symptom remains if the open calls are at another gateway: each makes up to two writes per abandoned call, and at most one per poll (five per second).
+- **Tests.** `TestOpenCallsIgnoreTheReportsOfTheirGateway`, `TestOwnReportsPromptNoTransmission` and `TestAbandonmentReportIsAnsweredWithItsNotificationCount`.

@@ -23,5 +23,6 @@ func TestOwnReportsPromptNoTransmission(t *testing.T) {
 		needsTransmission, err := w.waitForPoll(t.Context(), false)
 		require.NoError(t, err)
 		require.Equal(t, expected, needsTransmission, "renewal %d", renewal)
+		require.EqualValues(t, max(renewal-1, 0), w.notificationCount, "renewal %d", renewal)
 	}
 }
