@@ -7,3 +7,6 @@ A source cannot know what has happened since its ownership release. From then on
 A client library closes only its own sessions, and revives no grant, so its renewals continue. Test: `TestPreviousOwnerRenewsNoHTTPSession`.
 
 **Cost.** Such a renewal waits for a global commit and the delivery of its directory. With a TTL of about 1 s, or on a slow link, that can end the holder.
+
+**Open during an upgrade.** An independent model-run test of the fix found that a gateway of 0.5.0 does not mark these renewals, so they still succeed. The source would have to know each
+gateway's release; that has not been tried. `TestPreviousGatewayRenewsNoClosedSessionAfterAMove` is the expected failure.
