@@ -26,6 +26,8 @@
 
 **Unchanged.**
 
+- `recovery-with-only-replacements` stops the restored replica at once. It waited 3 s until a change of the schedules made seed 2 fail. That is a real, open bug, and a reviewer objects to the change.
+  `TestReplacementServesAfterALateStopOfTheRestoredReplica` keeps the 3 s as an expected failure, and requires nine of the ten seeds to pass.
 - The runs with 5 s leases still accept losses at a deadline. With TTLs from 1 s and three overlapping sequences of faults, nearly every loss has an explanation.
 - Outside CI, the rehearsal has three regions below four CPUs. [Five were tried](starved-link-emulator.md).
 - A fault run is extended until it has its other counts. The faults and all checks continue meanwhile. Some scenarios complete only about twice in a run, so a fixed time would fail whenever random faults prevent one.
