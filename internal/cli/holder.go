@@ -118,6 +118,9 @@ func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options
 func (h *lockHolder) formatPaths() string { return strings.Join(h.paths, ", ") }
 
 func (h *lockHolder) observeSignal(received os.Signal) {
+	if supervisor.IsIgnoredByCommand(received) {
+		return
+	}
 	h.isTerminating = h.isTerminating || received != syscall.SIGUSR1 && received != syscall.SIGUSR2
 }
 

@@ -69,6 +69,15 @@ func TestTerminationSignalCancelsMinHold(t *testing.T) {
 	require.NotEmpty(t, releases)
 }
 
+func TestIgnoredInterruptDoesNotCancelMinHold(t *testing.T) {
+	t.Parallel()
+	process := newCommandProcess(t, nil, "lock", "--min-hold", "2s", "ns/a", "--", "sh", "-c", "kill -INT $HOLDER_PID")
+	process.Path, process.Args = "/bin/sh", append([]string{"sh", "-c", `trap '' INT; export HOLDER_PID=$$; exec "$0" "$@"`}, process.Args...)
+	startedAt := time.Now()
+	require.NoError(t, process.Run())
+	require.GreaterOrEqual(t, time.Since(startedAt), 2*time.Second)
+}
+
 func TestRejectedLockDoesNotRunCommand(t *testing.T) {
 	for status, expectedCode := range map[meridianv1.Status]int{
 		meridianv1.Status_STATUS_LOCKED:             exitLocked,
