@@ -1,0 +1,10 @@
+# A command that sends SIGINT to its own process group interrupts the calling script (open)
+
+An independent model-run test of signal handling ran `meridian lock A -- timeout -s INT 0.5 sleep 3; next_step` in a dash script in a terminal, and pressed no key.
+The script died. Without `meridian lock`, it gets exit code 124 and continues. Release 0.5.0 has the bug too. Mutual exclusion is unaffected.
+
+The cause, from reading the code: `timeout` signals its whole process group, and `relayInterrupt` cannot distinguish that from Ctrl-C, so it sends SIGINT to the caller's group.
+
+No fix has been tried. The signal observer could read `si_code` through `signalfd`, and report only `SI_KERNEL` and the signals that a nested supervisor relays.
+
+Expected failure: `TestInterruptFromTheCommandDoesNotReachTheCallingScript`.
