@@ -142,6 +142,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [The chart failed for a role that could not get its namespace](chart-needed-the-namespace.md)
 - [Clients accepted revoked gateways](clients-forget-revocations.md)
 - [Three clients compared only a gateway's own serial number](clients-ignore-revocation-issuers.md)
+- [A command that sends SIGINT to its own process group interrupts the calling script (open)](command-interrupts-its-calling-script.md)
 - [The command of `meridian lock` worked under the next grant](command-kill-depends-on-nothing.md)
 - [An oversized compressed request got a retryable error](compressed-request-limit.md)
 - [Corrupt snapshots in transfers](corrupt-snapshot-transfers.md)
@@ -182,6 +183,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Hung preparations left small sets without a leader](hung-preparations-in-small-sets.md)
 - [Hung preparations left elections without a leader](hung-preparations.md)
 - [An idle prefix watch reported neither a change nor `stale`](idle-prefix-watch-not-stale.md)
+- [An ignored SIGINT cancelled `--min-hold`](ignored-interrupt-cancelled-min-hold.md)
 - [Ctrl-C killed a command whose caller ignored SIGINT](ignored-interrupt-killed-the-command.md)
 - [With inherited open files, process groups outlived their lock](inherited-descriptors-hid-process-groups.md)
 - [Intermediates that expired without an alert](intermediate-expiry.md)
