@@ -29,6 +29,8 @@ The first two rows at first had no end in `finally` too, because a task enters i
 library has withdrawn its cancellation. A further independent test found loops that check `is_valid()` and await only in such blocks, which then worked for 20 s. So without a cancellation, only
 a task that first read the loss from `stop_cause` is exempt, as it in effect was in 0.5.0, and only until it repeats that read. No other row changed.
 The next independent test made two reads through one helper, which counted as a repetition, and aborted the cleanup. A repetition now needs the same stack, and an `await` in between.
+A test of that found two open cases, both worse than in 0.5.0. Other awaits between the read and `finally` end the exemption, so the cleanup is aborted. And a loop that awaits only in such blocks
+works until `shutdown_timeout` if its first read had another stack, which is new with this rule.
 
 The costs: such a loop that also discards its cancellation works until `shutdown_timeout`. And a worker that such a cleanup would stop, as in an
 enclosing `TaskGroup`, runs until the cleanup ends, as it does if the cancellation comes first.

@@ -114,6 +114,18 @@ class Term:
                 assert is_stopping()
             self.worker.cancel()
 
+    async def lead_with_awaits_between_the_read_and_finally(self):
+        try:
+            await self.poll_stop_cause()
+            for _ in range(20):
+                await asyncio.sleep(0)
+        finally:
+            await self.stop_worker(1.5)
+
+    async def lead_with_a_loop_that_reads_the_loss_elsewhere(self):
+        await self.poll_stop_cause()
+        await self.lead_with_finally_in_a_loop_that_ignores_the_loss()
+
     async def lead_with_aexit_after_a_read_of_the_loss(self):
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self.stop_worker, 3)
@@ -228,6 +240,8 @@ KNOWN_FAILURES = {
     "lead_with_a_discarding_worker": "it is canceled again only after shutdown_timeout, if at all",
     "lead_with_cleanup_after_an_error": "the first cancellation aborts the cleanup",
     "lead_with_a_child_that_reads_the_loss": "the first cancellation aborts the cleanup",
+    "lead_with_awaits_between_the_read_and_finally": "the first cancellation aborts the cleanup",
+    "lead_with_a_loop_that_reads_the_loss_elsewhere": "its awaits in finally count as cleanup",
     "lead_while_valid": "the first cancellation aborts the cleanup",
     "lead_with_cleanup_in_a_child": "the second cancellation aborts the cleanup",
     "lead_with_cleanup_outside_a_handler": "the second cancellation aborts the cleanup",
