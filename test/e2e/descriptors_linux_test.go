@@ -96,26 +96,40 @@ func TestIdleConnectionsExcludeNoClientOfABusyGateway(t *testing.T) {
 	address, settings := c.Config().FindNode(name).ClientAddress, c.getSettings(name)
 	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
 	require.NoError(t, err)
+	var lastClient net.Conn
 	connectClient := func() bool {
 		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", address, tlsConfig)
 		if err != nil {
 			return false
 		}
+		lastClient = conn
 		t.Cleanup(func() { _ = conn.Close() })
 		return protocol.WritePreface(conn, protocol.ClientMagic) == nil && isPingAnswered(conn)
 	}
 	for range descriptorLimit * 2 / 5 {
 		require.True(t, connectClient())
 	}
-	for range descriptorLimit {
+	addIdleConnection := func() {
 		idle, err := net.Dial("tcp", address)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = idle.Close() })
 	}
-	time.Sleep(time.Second) // The node accepts them meanwhile.
-	if !connectClient() {
-		require.True(t, connectClient(), "only the connection that finds no descriptor is closed")
+	requireConnection := func() {
+		if !connectClient() {
+			require.True(t, connectClient(), "only the connection that finds no descriptor is closed")
+		}
 	}
+	// A client needs two descriptors for a moment, so every count of free ones is tried.
+	for range descriptorLimit / 2 {
+		addIdleConnection()
+		requireConnection()
+		require.NoError(t, lastClient.Close())
+	}
+	for range descriptorLimit {
+		addIdleConnection()
+	}
+	time.Sleep(time.Second) // The node accepts them meanwhile.
+	requireConnection()
 }
 
 func isPingAnswered(conn net.Conn) bool {

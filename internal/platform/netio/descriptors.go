@@ -27,8 +27,18 @@ func getReserve() (firstDescriptor, size uint64, err error) {
 	return limit.Cur - size, size, err
 }
 
-// CheckReserve returns EMFILE if descriptor is reserved for files and peers.
+// CheckReserve returns EMFILE if a client's descriptor is reserved for files and peers.
+// It then frees descriptors for the client's next attempt.
 func CheckReserve(descriptor int) error {
+	err := checkDescriptor(descriptor)
+	if err != nil {
+		ClientHandshakes.freeDescriptors()
+	}
+	return err
+}
+
+// checkDescriptor returns EMFILE if descriptor is in the reserve.
+func checkDescriptor(descriptor int) error {
 	firstReserved, _, err := getReserve()
 	if err == nil && uint64(descriptor) >= firstReserved {
 		return syscall.EMFILE
@@ -36,12 +46,12 @@ func CheckReserve(descriptor int) error {
 	return err
 }
 
-// checkConnection applies CheckReserve to a TCP connection.
+// checkConnection applies checkDescriptor to a TCP connection.
 func checkConnection(conn net.Conn) error {
 	var reserveErr error
 	raw, err := conn.(*net.TCPConn).SyscallConn()
 	if err == nil {
-		err = raw.Control(func(descriptor uintptr) { reserveErr = CheckReserve(int(descriptor)) })
+		err = raw.Control(func(descriptor uintptr) { reserveErr = checkDescriptor(int(descriptor)) })
 	}
 	return cmp.Or(err, reserveErr)
 }
