@@ -24,7 +24,8 @@ var directedDuplicates = []Scenario{
 	{"undone-migration-of-sole-replica", func(s *simulation) { s.runUndoneUpgradeMigration(1, 1, 1) }},
 	{"undone-group-migration-of-sole-replica", runUndoneGroupMigrationOfSoleReplica},
 	{"upgrade-of-sole-replica", func(s *simulation) { s.runRollingUpgrade(1, 1, 1) }},
-	{"upgrade-of-sole-voter", func(s *simulation) { s.runRollingUpgrade(3) }},
+	{"upgrade-of-one-region", func(s *simulation) { s.runRollingUpgrade(3) }},
+	{"upgrade-of-sole-voter", runUpgradeOfSoleVoter},
 	{"upgrade-of-one-node", runUpgradeOfOneNode},
 	{"undone-migration-of-one-node", runUndoneMigrationOfOneNode},
 	{"images-before-replacement", runImagesBeforeReplacement},
@@ -205,6 +206,18 @@ func runUndoneGroupMigrationOfSoleReplica(s *simulation) {
 func (s *simulation) runRollingUpgrade(groupSizes ...int) {
 	s.configureScript(groupSizes...)
 	s.requireHeld(s.upgradeEachNode())
+}
+
+// runUpgradeOfSoleVoter is runRollingUpgrade for three replicas and one voter.
+//
+// Expected: the same.
+func runUpgradeOfSoleVoter(s *simulation) {
+	s.configureScript(3)
+	s.witnessCount, s.needsWallClocks = 0, true
+	held := s.upgradeEachNode()
+	s.expectCondition(len(s.global.nodes) == 1, "the cluster has one voter, not %d", len(s.global.nodes))
+	s.runFor(probeTTL)
+	s.requireHeld(held)
 }
 
 // upgradeEachNode starts the script, and returns a grant from before the restarts.
