@@ -1,8 +1,14 @@
-# The command line of 0.5.0 reports an aborted deletion as done
+# The command line of 0.5.0 reported an aborted deletion as done
 
 An independent model-run test of mixed releases granted a lock just after an old `namespace delete` had started. The new servers [aborted the deletion](deletion-outcomes.md), and kept the lock.
-The old program takes any end of a deletion for success, and the upgrade steps replaced it last.
+The old program takes any end of a deletion for success, as does a caller of the API that follows that release's docs.
 
-That program cannot be changed, so the upgrade now replaces it first. The new one exits with 73 in this case: `TestDeleteReportsTheOutcomeInTheDirectory`. With the old one the bug is open: `TestPreviousCommandLineReportsAnAbortedDeletion` is the expected failure.
+**Fix.** The gateway withholds its OK to a deletion without force until its directory shows the outcome. An abort or a cancellation gives `FAILED_PRECONDITION`, and so exit code 73.
+Only a cluster whose every node is upgraded aborts a deletion, so no gateway of 0.5.0 needs this.
 
-**Rejected.** Completing an old caller's deletion would end the lock. Rejecting its unconfirmed deletions would break each program of 0.5.0 that deletes an empty namespace, and the old command line would then advise `--confirm`.
+**Cost.** The answer takes one more global commit. With no outcome within 8 s, it is `UNAVAILABLE`, although the deletion may still complete. The new command line then keeps waiting; that of 0.5.0 exits with 69.
+
+**Rejected.** Completing an old caller's deletion would end the lock. Rejecting its unconfirmed deletions would break each program of 0.5.0 that deletes an empty namespace.
+A request field with which new callers decline the wait would be rejected by gateways of 0.5.0.
+
+Tests: `TestPreviousCommandLineReportsAnAbortedDeletion` with the old program, `TestDeletionWithoutForceIsAnsweredWithItsOutcome` and `TestDeleteOutlastsTheTimeoutOfItsGateway`.

@@ -96,9 +96,9 @@ If a lock is held, or the owner cannot be asked, the command needs --confirm.`,
 	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) error {
 		name := call.args[0]
 		request := &meridianv1.DeleteNamespace{Name: name, Force: *confirmation == name}
-		response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: request}})
+		started, err := startDeletion(ctx, call, request)
 		if err == nil {
-			err = waitForDeletion(ctx, call, response.Directory, name)
+			err = waitForDeletion(ctx, call, started, name)
 		}
 		if errors.Is(err, client.ErrFailedPrecondition) && !request.Force {
 			return fmt.Errorf("%w\nTo end all of its locks, add --confirm %s", err, name)

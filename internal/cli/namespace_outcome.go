@@ -5,6 +5,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -39,10 +40,23 @@ func checkMoveOutcome(request *meridianv1.MoveNamespace, started, current *merid
 		client.ErrFailedPrecondition, request.Name, outcome, owner.GetName(), protocol.FormatPolicy(after.Policy))
 }
 
+// startDeletion returns a directory in which the deletion is pending or complete. A gateway
+// answers one without force only with its outcome, and is unavailable if that takes too long.
+func startDeletion(ctx context.Context, call *invocation, request *meridianv1.DeleteNamespace) (*meridianv1.Directory, error) {
+	response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: request}})
+	if errors.Is(err, client.ErrUnavailable) && !request.Force {
+		read := &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}}
+		cached, readErr := call.Admin(ctx, &meridianv1.AdminRequest{Action: read})
+		if readErr == nil && directory.IsBeingDeleted(directory.FindNamespace(cached.Directory, request.Name)) {
+			return cached.Directory, nil
+		}
+	}
+	return response.GetDirectory(), err
+}
+
 // waitForDeletion returns nil once the namespace that is being deleted in started is gone, and can have no holder.
 func waitForDeletion(ctx context.Context, call *invocation, started *meridianv1.Directory, name string) error {
-	before := directory.FindNamespace(started, name)
-	if before == nil {
+	if directory.FindNamespace(started, name) == nil {
 		return nil
 	}
 	return call.waitUntilDone(ctx, func() (pending string, err error) {
@@ -50,15 +64,12 @@ func waitForDeletion(ctx context.Context, call *invocation, started *meridianv1.
 		if err != nil {
 			return "", err
 		}
-		switch after, isSameLog := directory.FindNamespace(current, name), current.GetLogId() == started.LogId; {
-		case directory.IsBeingDeleted(after), after == nil && current.GetRecovery() != nil:
+		switch isPending, err := directory.CheckDeletion(started, current, name); {
+		case err != nil:
+			return "", fmt.Errorf("%w: %w", client.ErrFailedPrecondition, err)
+		case isPending:
 			return "the locks of namespace " + name + " to expire", nil
-		case after == nil, isSameLog && after.CreationId != before.CreationId && after.Epoch > before.Epoch:
-			return "", nil
-		case after.LastAbort.GetCause() == meridianv1.AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE && after.LastAbort.MoveId >= before.Move.GetId():
-			return "", fmt.Errorf("%w: nothing was deleted: namespace %q has a held lock or election", client.ErrFailedPrecondition, name)
-		default:
-			return "", fmt.Errorf("%w: namespace %s still exists: a takeover, a recovery or a restore may have undone its deletion", client.ErrFailedPrecondition, name)
 		}
+		return "", nil
 	})
 }

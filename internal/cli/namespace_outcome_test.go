@@ -34,6 +34,12 @@ func TestDeleteReportsTheOutcomeInTheDirectory(t *testing.T) {
 	runDelete(exitTimeout, restoring)
 }
 
+func TestDeleteOutlastsTheTimeoutOfItsGateway(t *testing.T) {
+	pending := newNamespaceResponse(1, &meridianv1.Namespace{Group: "east", Move: &meridianv1.Move{Id: 5, RequiresNoLocks: true}})
+	runCommandLine(t, answerAdminInOrder(nil, pending, pending, newNamespaceResponse(1, nil)), "namespace delete orders", 0)
+	runCommandLine(t, answerAdminInOrder(nil, newNamespaceResponse(1, &meridianv1.Namespace{Group: "east"})), "namespace delete orders", exitUnavailable)
+}
+
 func TestMoveReportsAChangeThatOvertookIt(t *testing.T) {
 	for expected, namespace := range map[string]*meridianv1.Namespace{
 		"ended its locks":           {Group: "west", TableId: 7},

@@ -36,3 +36,19 @@ func DescribeAbort(namespace *meridianv1.Namespace) (cause, remedy string) {
 func IsBeingDeleted(namespace *meridianv1.Namespace) bool {
 	return namespace.GetMove() != nil && namespace.Move.DestinationGroup == ""
 }
+
+// CheckDeletion compares current with started, in which the namespace name has a pending deletion.
+// It returns false and nil once that namespace is gone, and can have no holder.
+func CheckDeletion(started, current *meridianv1.Directory, name string) (isPending bool, err error) {
+	before, after := FindNamespace(started, name), FindNamespace(current, name)
+	switch isSameLog := current.GetLogId() == started.LogId; {
+	case IsBeingDeleted(after), after == nil && current.GetRecovery() != nil:
+		return true, nil
+	case after == nil, isSameLog && after.CreationId != before.CreationId && after.Epoch > before.Epoch:
+		return false, nil
+	case after.LastAbort.GetCause() == meridianv1.AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE && after.LastAbort.MoveId >= before.Move.GetId():
+		return false, fmt.Errorf("nothing was deleted: namespace %q has a held lock or election", name)
+	default:
+		return false, fmt.Errorf("namespace %s still exists: a takeover, a recovery or a restore may have undone its deletion", name)
+	}
+}

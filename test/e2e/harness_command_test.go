@@ -64,7 +64,12 @@ type process struct {
 
 func (r commandRunner) startCommand(arguments ...string) *process {
 	r.t.Helper()
-	p := &process{t: r.t, command: exec.CommandContext(r.t.Context(), meridianBinary, arguments...), exited: make(chan struct{})}
+	return r.startBinary(meridianBinary, arguments...)
+}
+
+func (r commandRunner) startBinary(binary string, arguments ...string) *process {
+	r.t.Helper()
+	p := &process{t: r.t, command: exec.CommandContext(r.t.Context(), binary, arguments...), exited: make(chan struct{})}
 	p.command.Env = append(os.Environ(), r.environment...)
 	p.command.Stdout, p.command.Stderr = &p.stdout, &p.stderr
 	p.command.WaitDelay = stepTimeout

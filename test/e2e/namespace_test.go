@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
+	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 )
 
 func TestNamespaceOperationsUnderLoad(t *testing.T) {
@@ -96,4 +100,29 @@ func testDeleteAndCreate(t *testing.T, c *testCluster) {
 	require.Greater(t, cli.acquireAndRelease(path), oldGrant.Token())
 	cli.runCommand("namespace", "delete", "temporary")
 	cli.runFailingCommand(exitNotFound, "namespace", "delete", "temporary")
+}
+
+// Each round acquires a lock later in a deletion, until one is too late to abort it.
+func TestPreviousCommandLineReportsAnAbortedDeletion(t *testing.T) {
+	const linkDelay = 300 * time.Millisecond
+	binary := clustertest.BuildPreviousRelease(t, t.TempDir()) // Before t.Parallel, so that the build starves no cluster.
+	c := startCluster(t, devcluster.Options{Regions: []string{usEast, euCentral}})
+	session := c.newSession(euCentral)
+	require.NoError(t, c.Slow(euCentral, "", wanproxy.Conditions{Delay: linkDelay}))
+	for delay := linkDelay; ; delay += linkDelay {
+		deletion := c.newCLI(usEast).startBinary(binary, "namespace", "delete", euCentral)
+		time.Sleep(delay)
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		grant, err := session.Acquire(ctx, "eu-central/book")
+		cancel()
+		if <-deletion.exited; deletion.command.ProcessState.ExitCode() != exitConflict {
+			deletion.requireExit(0)
+			require.True(t, err != nil || !grant.Valid(), "a deleted namespace has no valid grant")
+			c.newCLI(usEast).runFailingCommand(exitNotFound, "get", "eu-central/book")
+			return
+		}
+		if err == nil {
+			require.NoError(t, grant.Release(c.ctx))
+		}
+	}
 }

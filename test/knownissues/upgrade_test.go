@@ -1,7 +1,6 @@
 package knownissues
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
 	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 	"github.com/cinderholt/meridian/test/simulation"
 )
@@ -101,36 +99,4 @@ func isLostLockFreedOnTime(t *testing.T, binary string) bool {
 	require.NoError(t, <-tryResult)
 	c.acquireLock(path)
 	return time.Since(lostAt) < ttl
-}
-
-func TestPreviousCommandLineReportsAnAbortedDeletion(t *testing.T) {
-	binary := buildPreviousRelease(t)
-	t.Parallel()
-	expectFailure(t, passesEveryAttempt(func() bool { return isDeletionReportedCorrectly(t, binary) }), "a deleted namespace has no valid grant")
-}
-
-// isDeletionReportedCorrectly acquires a lock later and later during a deletion, until the command succeeds.
-func isDeletionReportedCorrectly(t *testing.T, binary string) bool {
-	const linkDelay = 300 * time.Millisecond
-	c := startCluster(t, devcluster.Options{Regions: twoRegions})
-	connection, err := c.Connect(c.ctx, euCentral)
-	require.NoError(t, err)
-	defer connection.Close()
-	session, err := connection.NewSession()
-	require.NoError(t, err)
-	require.NoError(t, c.Slow(euCentral, "", wanproxy.Conditions{Delay: linkDelay}))
-	for delay := linkDelay; ; delay += linkDelay {
-		deletion := c.newCommand("namespace", "delete", euCentral)
-		deletion.Path = binary
-		require.NoError(t, deletion.Start())
-		time.Sleep(delay)
-		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-		grant, err := session.Acquire(ctx, "eu-central/book")
-		cancel()
-		if deletion.Wait() == nil {
-			return err != nil || !grant.Valid()
-		} else if err == nil {
-			require.NoError(t, grant.Release(c.ctx))
-		}
-	}
 }

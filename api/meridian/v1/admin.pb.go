@@ -581,7 +581,7 @@ type DeleteNamespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Without force, the gateway rejects the request unless the owner reports that no lock is in use.
-	// If a lock is granted after that, the deletion is aborted, as Namespace.last_abort records.
+	// If a lock is granted after that, the deletion is aborted. So the response waits for the outcome.
 	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

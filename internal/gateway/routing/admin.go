@@ -63,6 +63,8 @@ type adminCall struct {
 	// probeID is the ID of the status calls that precede an irreversible call. It is 0 once
 	// the call can take effect, so that no late reply rejects it.
 	probeID uint64
+	// withheldResponse is the global leader's OK to a deletion that its owner can still abort.
+	withheldResponse *meridianv1.Response
 }
 
 func newAdminRelay(router *Router) *adminRelay {
@@ -237,11 +239,15 @@ func (a *adminRelay) tick() {
 	a.decayQueryCounts()
 	now := a.router.now
 	a.calls = slices.DeleteFunc(a.calls, func(call *adminCall) bool {
+		if response := a.resolveDeletion(call); response != nil {
+			call.finish(response)
+			return true
+		}
 		if now.Sub(call.startedAt) >= call.timeout {
 			call.finish(call.describeTimeout())
 			return true
 		}
-		if now.Sub(call.sentAt) >= adminRetryInterval && !call.connection.isClosed {
+		if now.Sub(call.sentAt) >= adminRetryInterval && !call.connection.isClosed && call.withheldResponse == nil {
 			a.sendCall(call)
 		}
 		return false
@@ -254,7 +260,7 @@ func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
 	index := slices.IndexFunc(a.calls, func(call *adminCall) bool {
 		return call.message.Id == reply.GetId() || call.probeID != 0 && call.probeID == reply.GetId()
 	})
-	if index < 0 {
+	if index < 0 || a.calls[index].withheldResponse != nil {
 		return
 	}
 	call := a.calls[index]
@@ -285,6 +291,9 @@ func (a *adminRelay) handleMemberReply(call *adminCall, member string, reply *pe
 			rejection.Status, rejection.Admin.TicketExpired = meridianv1.Status_STATUS_FAILED_PRECONDITION, true
 		}
 		return rejection
+	case call.isAbortableDeletion(reply.Response):
+		call.withheldResponse = reply.Response.CloneVT()
+		return nil
 	}
 	return reply.Response
 }

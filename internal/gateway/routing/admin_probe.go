@@ -99,5 +99,9 @@ func (c *adminCall) describeTimeout() *meridianv1.Response {
 		return newFailure(meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"nothing was deleted: namespace %q may be in use, because no serving owner answered within %s", deletion.Name, c.timeout)
 	}
+	if c.withheldResponse != nil {
+		return newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
+			"the deletion of namespace %q has started, but had no outcome within %s", c.request.GetDeleteNamespace().Name, c.timeout)
+	}
 	return newFailure(meridianv1.Status_STATUS_UNAVAILABLE, "%s did not answer within %s", c.target, c.timeout)
 }

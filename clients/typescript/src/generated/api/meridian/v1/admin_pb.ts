@@ -263,7 +263,7 @@ export type DeleteNamespace = Message<"meridian.v1.DeleteNamespace"> & {
 
   /**
    * Without force, the gateway rejects the request unless the owner reports that no lock is in use.
-   * If a lock is granted after that, the deletion is aborted, as Namespace.last_abort records.
+   * If a lock is granted after that, the deletion is aborted. So the response waits for the outcome.
    *
    * @generated from field: bool force = 2;
    */
