@@ -16,3 +16,5 @@ statement that stops its worker, and make a bounded overlap unbounded. `test_han
 
 Tests: `test_lost_campaign_is_canceled_until_it_returns`, `test_children_of_lost_campaign_are_canceled_again_and_finish_a_long_cleanup` and
 `test_handover_cleanup_is_canceled_at_shutdown_timeout_after_a_loss`.
+
+The repetition every 2 s is [undone](python-lost-campaign-workers.md#the-present-rule). Only that from `shutdown_timeout` on remains.

@@ -139,7 +139,7 @@ def test_children_of_lost_campaign_are_canceled_again_and_finish_a_long_cleanup(
             task.uncancel()
             await asyncio.sleep(2 * TIMEOUT)
         finally:
-            await asyncio.sleep(2.5)  # Longer than CANCELLATION_INTERVAL.
+            await asyncio.sleep(2.5)
             cleanup_count += 1
 
     run_lost_term(work, [run_in_child_of_task_group, run_in_child_of_gather])
@@ -174,7 +174,9 @@ def test_handover_cleanup_stops_at_a_loss(run_lost_term):
     assert write_count < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cancellation is repeated only after 2 s")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the cancellation is repeated only after shutdown_timeout"
+)
 def test_discarded_cancellation_is_repeated_promptly(run_lost_term):
     has_written = False
 

@@ -11,7 +11,7 @@ import pytest
 
 import meridian
 from meridian import aio
-from tests.polling import TIMEOUT
+from tests.polling import TIMEOUT, wait_until
 
 TTL = 2
 
@@ -123,6 +123,7 @@ class Term:
             await self.stop_worker(1.5)
 
     async def lead_with_a_loop_that_reads_the_loss_elsewhere(self):
+        self.worker = self.task
         await self.poll_stop_cause()
         await self.lead_with_finally_in_a_loop_that_ignores_the_loss()
 
@@ -225,6 +226,20 @@ class Term:
             self.worker.cancel()
             await asyncio.wait([self.worker])
 
+    async def lead_with_cleanup_after_uncancel(self):
+        with contextlib.suppress(asyncio.CancelledError):
+            await wait_forever()
+        self.task.uncancel()
+        await self.stop_worker(3)
+
+    async def lead_with_checks_before_each_write(self):
+        try:
+            while not self.campaign.stop_cause:
+                self.leadership.is_valid()
+                await asyncio.sleep(0)
+        finally:
+            await self.stop_worker(1.5)
+
     async def lead_with_short_cleanup(self):
         try:
             await wait_forever()
@@ -233,24 +248,30 @@ class Term:
 
 
 ELECTIONS = [name for name in vars(Term) if name.startswith("lead_")]
+DISCARDING_ELECTIONS = [
+    "lead_in_an_error_handler",
+    "lead_with_a_discarding_child",
+    "lead_with_finally_in_a_retry_loop",
+    "lead_with_await_in_a_loop_condition",
+]
+SLOW_CLEANUP_ELECTIONS = [
+    "lead_with_handover_cleanup",
+    "lead_with_cleanup_in_a_child",
+    "lead_with_cleanup_outside_a_handler",
+]
 KNOWN_FAILURES = {
-    "lead_with_handover_cleanup": "cleanup is not canceled before shutdown_timeout",
-    "lead_in_an_error_handler": "the handling of any exception counts as cleanup",
-    "lead_with_a_discarding_child": "the handling of any exception counts as cleanup",
-    "lead_with_a_discarding_worker": "it is canceled again only after shutdown_timeout, if at all",
-    "lead_with_cleanup_after_an_error": "the first cancellation aborts the cleanup",
-    "lead_with_a_child_that_reads_the_loss": "the first cancellation aborts the cleanup",
-    "lead_with_awaits_between_the_read_and_finally": "the first cancellation aborts the cleanup",
-    "lead_with_a_loop_that_reads_the_loss_elsewhere": "its awaits in finally count as cleanup",
-    "lead_while_valid": "the first cancellation aborts the cleanup",
-    "lead_with_cleanup_in_a_child": "the second cancellation aborts the cleanup",
-    "lead_with_cleanup_outside_a_handler": "the second cancellation aborts the cleanup",
-    "lead_with_cleanup_after_a_caught_cancellation": "the second cancellation aborts the cleanup",
+    **dict.fromkeys(DISCARDING_ELECTIONS, "a cancellation is repeated only after shutdown_timeout"),
+    **dict.fromkeys(SLOW_CLEANUP_ELECTIONS, "the worker runs until the cleanup stops it"),
+    "lead_with_a_discarding_worker": "the elector cannot tell that the worker has been canceled",
+    "lead_with_cleanup_after_an_error": "the cancellation aborts the cleanup",
+    "lead_while_valid": "the cancellation aborts the cleanup",
+    "lead_until_invalid": "the cancellation aborts the cleanup",
+    "lead_until_stop_cause": "the cancellation skips cleanup that is outside finally",
+    "lead_with_finally_that_awaits_the_worker": "is_valid reports the loss before stop_cause does",
 }
 
 
-@pytest.fixture(scope="module")
-def outcomes(server):
+def lose_terms(server, set_path, elections, known_failures, shutdown_timeout):
     """Loses a term of each election. Returns whether its task, worker and other_task have ended."""
     terms: dict[str, Term] = {}
 
@@ -262,21 +283,26 @@ def outcomes(server):
         await getattr(terms[campaign.election], campaign.election)()
 
     async def run_scenario():
-        config = meridian.ElectorConfig("test/lost-terms", ELECTIONS, label="a", ttl=TTL, shutdown_timeout=4 * TIMEOUT)
+        config = meridian.ElectorConfig(set_path, elections, label="a", ttl=TTL, shutdown_timeout=shutdown_timeout)
         async with await aio.Client.connect(server.config) as client:
             elector = await client.start_elector(config, run_campaign)
             async with asyncio.timeout(TIMEOUT):
-                while len(terms) < len(ELECTIONS):  # noqa: ASYNC110
+                while len(terms) < len(elections):  # noqa: ASYNC110
                     await asyncio.sleep(0.01)
-            await elector.set_elections(set(ELECTIONS) - {"lead_with_handover_cleanup"})
+            await elector.set_elections(set(elections) - {"lead_with_handover_cleanup"})
             await asyncio.sleep(0.1)
             time.sleep(TTL)  # noqa: ASYNC251
             tasks = {name: (term.task, term.worker, term.other_task) for name, term in terms.items()}
-            for names, timeout in ((tasks.keys() - KNOWN_FAILURES.keys(), TIMEOUT), (set(KNOWN_FAILURES), 2)):
+            for names, timeout in ((tasks.keys() - set(known_failures), TIMEOUT), (tasks.keys(), 2)):
                 await asyncio.wait([task for name in names for task in tasks[name][:2]], timeout=timeout)
             return {name: [not task.cancel() for task in tasks[name]] for name in tasks}
 
     return asyncio.run(run_scenario())
+
+
+@pytest.fixture(scope="module")
+def outcomes(server):
+    return lose_terms(server, "test/lost-terms", ELECTIONS, KNOWN_FAILURES, shutdown_timeout=4 * TIMEOUT)
 
 
 @pytest.mark.parametrize("election", ELECTIONS)
@@ -286,14 +312,17 @@ def test_callback_and_worker_stop(outcomes, election, request):
     assert outcomes[election][:2] == [True, True]
 
 
+def test_campaign_that_discards_its_cancellation_stops_at_shutdown_timeout(server, path):
+    outcomes = lose_terms(server, path, DISCARDING_ELECTIONS, known_failures=(), shutdown_timeout=1)
+    assert [election for election, outcome in outcomes.items() if not all(outcome[:2])] == []
+
+
 def test_other_tasks_of_a_callback_that_returns_on_time_continue(outcomes):
     assert outcomes["lead_with_short_cleanup"] == [True, True, False]
 
 
 @pytest.mark.parametrize("reader", ["thread", "callback"])
-def test_workers_stop_promptly_after_a_read_of_the_loss(server, reader, request):
-    if reader == "callback":
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason="cleanup gets TTL/10"))
+def test_workers_stop_promptly_after_a_read_of_the_loss(server, reader):
     step_counts: asyncio.Queue[int] = asyncio.Queue()
 
     async def run_campaign(campaign):
@@ -318,3 +347,52 @@ def test_workers_stop_promptly_after_a_read_of_the_loss(server, reader, request)
             return await asyncio.wait_for(step_counts.get(), TIMEOUT)
 
     assert asyncio.run(run_scenario()) < 20
+
+
+def run_first_term(server, path, lead):
+    """Returns the result of lead for the first term of an election."""
+
+    async def run_scenario():
+        result = asyncio.get_running_loop().create_future()
+
+        async def run_campaign(campaign):
+            await campaign.wait_for_leadership()
+            if result.done():
+                await wait_forever()
+            result.set_result(await lead(campaign))
+
+        async with await aio.Client.connect(server.config) as client:
+            await client.start_elector(meridian.ElectorConfig(path, ["a"], label="a", ttl=TTL), run_campaign)
+            return await asyncio.wait_for(result, TIMEOUT)
+
+    return asyncio.run(run_scenario())
+
+
+def test_stop_cause_ends_a_loop_that_never_yields(server, path):
+    async def lead(campaign):
+        wait_until(lambda: campaign.stop_cause)
+        return campaign.stop_cause
+
+    assert isinstance(run_first_term(server, path, lead), meridian.LockLostError)
+
+
+def test_cancellation_precedes_the_result_of_a_thread_that_has_read_the_loss(server, path):
+    async def lead(campaign):
+        with ThreadPoolExecutor() as executor:
+            result = asyncio.get_running_loop().run_in_executor(executor, wait_until, lambda: campaign.stop_cause)
+        try:
+            await result
+        except asyncio.CancelledError:
+            return True
+        return False
+
+    assert run_first_term(server, path, lead)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="on the event loop, the cancellation comes first")
+def test_first_read_of_stop_cause_reports_the_loss(server, path):
+    async def lead(campaign):
+        time.sleep(2 * TTL)  # noqa: ASYNC251
+        return campaign.stop_cause
+
+    assert run_first_term(server, path, lead)

@@ -3,28 +3,18 @@
 import asyncio
 import contextlib
 import copy
-import sys
-from traceback import walk_stack
-from types import CodeType, FrameType
+import time
 from typing import Any, Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
-from meridian._elector.cancellation import (
-    cancel_task,
-    is_running_cleanup,
-    list_canceled_tasks,
-    repeat_cancellation,
-    track_cleanup,
-)
+from meridian._elector.cancellation import cancel_task, has_discarded_cancellation, list_canceled_tasks, skip_repetition
 from meridian._fork import ForkDetector, create_fork_error
 from meridian._log import log_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
 
-CANCELLATION_INTERVAL = 2.0
-"""Shorter than the time between a term's deadline and the next term, at the default TTL."""
 CLEANUP_POLL_INTERVAL = 0.25
-CLEANUP_TTL_SHARE = 0.1
+REPORT_DELAY_TTL_SHARE = 0.1
 """Less than half of the time between a term's deadline and the next term, at the default clock drift bound."""
 
 
@@ -50,10 +40,9 @@ class CampaignState:
         self._owner, self._cleanup_timeout = owner, cleanup_timeout
         self._acquisition: asyncio.Task[None] | None = None
         self._fork_detector = ForkDetector()
-        self._has_callback_read_loss = False
-        self._stopping_read: list[tuple[CodeType, int]] | None = None
-        """The stack with which the callback has learned of its loss from stop_cause, unless it continued."""
-        self._has_awaited_since_read = False
+        self._loop = asyncio.get_running_loop()
+        self._is_stop_scheduled = False
+        self._report_deadline: float | None = None
 
     def read_stop_cause(self) -> MeridianError | None:
         """Reads the clock. Any thread may call it. The loss of the grant replaces an earlier cause."""
@@ -64,23 +53,36 @@ class CampaignState:
             return _create_revocation_error()
         return end_cause if end_cause and not isinstance(end_cause, NotHeldError) else self.stop_cause
 
-    def record_loss_read(self, stop_cause_reader: FrameType | None = None) -> None:
-        """A callback that reads its loss from the clock starts its cleanup before it is canceled.
+    def report_stop_cause(self) -> MeridianError | None:
+        """Like read_stop_cause, but the cancellation comes first, because it would abort the reader's cleanup.
 
-        One that reads is_valid may only guard a write, and one that awaits and repeats a read is still in its loop.
+        A reader that keeps the event loop blocked cannot be canceled, so it gets the cause after a share of the TTL.
         """
-        read = [(frame.f_code, line) for frame, line in walk_stack(stop_cause_reader)] if stop_cause_reader else None
-        with contextlib.suppress(RuntimeError):  # Another thread may have no event loop.
-            if asyncio.current_task() is self.callback_task:
-                if not self._has_callback_read_loss and not self.stop_cause:
-                    self._stopping_read = read
-                    asyncio.get_running_loop().call_soon(self._record_await)
-                elif read == self._stopping_read and self._has_awaited_since_read:
-                    self._stopping_read = None
-                self._has_callback_read_loss = True
+        cause = self.read_stop_cause()
+        if not cause or self._fork_detector.is_in_child:
+            return cause
+        if not self.stop_cause and not self._is_stop_scheduled:
+            with contextlib.suppress(RuntimeError):  # The event loop may be closed.
+                self._loop.call_soon_threadsafe(self.request_stop, cause)  # It precedes the reader's result.
+            self._is_stop_scheduled = True
+        if not self._is_cancellation_pending():
+            return cause
+        now = time.monotonic()
+        if self._report_deadline is None:
+            self._report_deadline = now + REPORT_DELAY_TTL_SHARE * self._owner.get_ttl()
+            self._loop.call_soon(self._clear_report_deadline)
+        return cause if now >= self._report_deadline else None
 
-    def _record_await(self) -> None:
-        self._has_awaited_since_read = True
+    def _clear_report_deadline(self) -> None:
+        self._report_deadline = None
+
+    def _is_cancellation_pending(self) -> bool:
+        """Returns whether the caller runs on the event loop, ahead of the cancellation."""
+        try:
+            loop, task = asyncio.get_running_loop(), asyncio.current_task()
+        except RuntimeError:
+            return False
+        return loop is self._loop and (not self.stop_cause or (task is not None and has_discarded_cancellation(task)))
 
     async def wait_for_grant(self) -> Grant:
         if not self.stop_cause:
@@ -96,20 +98,16 @@ class CampaignState:
             return
         self.stop_cause = cause
         for task in (self._acquisition, self.callback_task):
-            if task and self._has_callback_read_loss:
-                delay = min(CLEANUP_TTL_SHARE * self._owner.get_ttl(), CANCELLATION_INTERVAL / 2)
-                task.get_loop().call_later(delay, _cancel_after_cleanup, task)
-            elif task:
+            if task:
                 cancel_task(task)
 
     def revoke_grant(self) -> None:
         """Releases the grant at the last deadline that the application can have read."""
         if self.grant and not self.is_revoked:
             self.is_revoked = True
-            loop = asyncio.get_running_loop()
-            self.revocation_deadline = loop.create_future()
+            self.revocation_deadline = self._loop.create_future()
             self.revocation_deadline.add_done_callback(lambda _: self._start_release())
-            loop.call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.revocation_deadline.set_result, None)
+            self._loop.call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.revocation_deadline.set_result, None)
             self._stop_lost_term(_create_revocation_error())
 
     def release_grant(self) -> None:
@@ -135,30 +133,23 @@ class CampaignState:
         self._owner.report_change()
 
     def _stop_lost_term(self, cause: MeridianError) -> None:
-        """Cancels the callback until it returns, because TaskGroup and other libraries can discard a cancellation."""
-        has_logged = False
-
-        def schedule_check(task: asyncio.Task[Any], elapsed: float, delay: float) -> None:
-            # elapsed sums the delays, so that a pause of the process does not consume cleanup_timeout.
-            task.get_loop().call_later(delay, check_task, task, elapsed + delay)
-
-        def check_task(task: asyncio.Task[Any], elapsed: float) -> None:
-            nonlocal has_logged
-            if task.done():
-                return
-            is_overdue = elapsed >= self._cleanup_timeout
-            if is_overdue and not has_logged:
-                has_logged = True
-                log_error("The lost campaign for election %r has exceeded shutdown_timeout", self.election, error=cause)
-            has_canceled = repeat_cancellation(task, abort_cleanup=is_overdue)
-            schedule_check(task, elapsed, CANCELLATION_INTERVAL if has_canceled else CLEANUP_POLL_INTERVAL)
-
+        """Repeats the cancellation only after each cleanup_timeout: cleanup looks like work that has discarded it."""
         self.request_stop(cause)
         if self.callback_task and not self.callback_task.done():
-            track_cleanup(self.callback_task, is_stopping_unasked=lambda: self._stopping_read is not None)
             # A child of gather that discards its cancellation can outlast the callback.
-            for task in {self.callback_task, *list_canceled_tasks(self.callback_task)}:
-                schedule_check(task, 0, CANCELLATION_INTERVAL)
+            self._await_cleanup({self.callback_task, *list_canceled_tasks(self.callback_task)}, cause, elapsed=0)
+
+    def _await_cleanup(self, tasks: set[asyncio.Task[Any]], cause: MeridianError, elapsed: float) -> None:
+        """elapsed sums the poll intervals, so that a pause of the process does not consume cleanup_timeout."""
+        tasks = {task for task in tasks if not task.done()}
+        if not tasks:
+            return
+        if elapsed >= self._cleanup_timeout:
+            log_error("The lost campaign for election %r has exceeded shutdown_timeout", self.election, error=cause)
+            tasks, elapsed = tasks.union(*map(list_canceled_tasks, tasks)), 0
+            for task in tasks:
+                cancel_task(task)
+        self._loop.call_later(CLEANUP_POLL_INTERVAL, self._await_cleanup, tasks, cause, elapsed + CLEANUP_POLL_INTERVAL)
 
 
 class Leadership:
@@ -177,9 +168,10 @@ class Leadership:
     def get_remaining(self) -> float:
         """Returns the seconds that the term lasts if no further renewal succeeds, or 0 if it has ended."""
         remaining = self._grant.get_remaining()  # In this order, no renewal after a revocation can count.
-        if remaining <= 0:
-            self._state.record_loss_read()
-        return 0.0 if self._state.is_revoked else remaining
+        if remaining > 0 and not self._state.is_revoked:
+            return remaining
+        skip_repetition()  # The caller may now start its cleanup.
+        return 0.0
 
     async def proclaim(self, value: str | bytes) -> None:
         """Replaces the election's value and keeps the term."""
@@ -202,22 +194,14 @@ class Campaign:
     def stop_cause(self) -> MeridianError | None:
         """Why the callback must return, once it must: HandoverError, LockLostError, or the elector's end.
 
-        It reads the clock, so the result is correct even if the event loop is blocked. Any thread may read it.
+        Any thread may read it. It reads the clock, but on the event loop it reports a loss only once the callback is
+        canceled, or the loop has stayed blocked for another tenth of the TTL. Guard writes with Leadership.is_valid.
         """
-        if cause := self._state.read_stop_cause():
-            self._state.record_loss_read(sys._getframe().f_back)
-        return cause
+        return self._state.report_stop_cause()
 
     async def wait_for_leadership(self) -> Leadership:
         """Declares this instance ready, and waits until it leads. A standby may wait indefinitely."""
         return Leadership(self._state, await self._state.wait_for_grant())
-
-
-def _cancel_after_cleanup(task: asyncio.Task[None]) -> None:
-    if is_running_cleanup(task):
-        task.get_loop().call_later(CLEANUP_POLL_INTERVAL, _cancel_after_cleanup, task)
-    else:
-        cancel_task(task)
 
 
 def _create_revocation_error() -> LockLostError:

@@ -1,74 +1,48 @@
-"""Canceling a task that may discard a cancellation, without aborting its cleanup.
+"""Delivering a cancellation to a task, and finding the canceled tasks that it awaits.
 
 In Python 3.11, asyncio.wait_for discards a cancellation if its inner future is done; cancel_task repeats that one at
-once. repeat_cancellation covers any other cause. asyncio has no public interface for the tasks that a task awaits.
+once. asyncio has no public interface for the futures that a task awaits.
 """
 
 import asyncio
+import contextlib
 import gc
 import inspect
 import sys
-from collections.abc import Callable
-from types import AsyncGeneratorType, CoroutineType, FrameType, GeneratorType
+from types import AsyncGeneratorType, CoroutineType, GeneratorType
 from typing import Any
-from weakref import WeakSet
-
-from meridian._elector.cleanup_blocks import is_in_cleanup_block
+from weakref import WeakKeyDictionary
 
 CAN_DISCARD_CANCELLATIONS = sys.version_info < (3, 12)
 FRAME_OWNER_TYPES = (CoroutineType, AsyncGeneratorType, GeneratorType)
 
-_followed_tasks: WeakSet[asyncio.Task[Any]] = WeakSet()
-_tasks_with_scheduled_check: WeakSet[asyncio.Task[Any]] = WeakSet()
-_stopping_tasks: WeakSet[asyncio.Task[Any]] = WeakSet()
-"""Tasks that were told of a loss, and have awaited nothing but cleanup since."""
+_scheduled_checks: WeakKeyDictionary[asyncio.Task[Any], asyncio.Future[Any] | None] = WeakKeyDictionary()
+"""For each task whose next step receives a cancellation, the inner future of the wait_for that it is in, if any."""
 
 
 def cancel_task(task: asyncio.Task[Any]) -> None:
-    """Also covers the tasks that task cancels and awaits in turn, as gather and TaskGroup do."""
+    """Also covers the tasks to which Task.cancel propagates, as through gather.
+
+    A child that is canceled later, as by TaskGroup, may obey a stop flag, and a repetition would abort its cleanup.
+    """
     if task.cancel() and CAN_DISCARD_CANCELLATIONS:
         _track_cancellation(task)
 
 
-def repeat_cancellation(task: asyncio.Task[Any], *, abort_cleanup: bool) -> bool:
-    """Cancels task and the canceled tasks that it awaits, and returns whether it has canceled any.
+def has_discarded_cancellation(task: asyncio.Task[Any]) -> bool:
+    """Returns whether wait_for has returned a result instead of raising the cancellation, in the current step of task.
 
-    Unless abort_cleanup is set, it skips a task that may be cleaning up or awaits one that may be.
+    If it has raised the inner future's exception, task may be cleaning up, so that cancellation is not repeated.
     """
-    targets = [
-        target
-        for target in {task, *list_canceled_tasks(task)}
-        if abort_cleanup or not any(map(_may_be_cleaning_up, _list_task_tree(target)))
-    ]
-    for target in targets:
-        cancel_task(target)
-    return bool(targets)
+    inner = _scheduled_checks.get(task)
+    return inner is not None and inner.done() and not inner.cancelled() and inner.exception() is None
 
 
-def track_cleanup(root: asyncio.Task[Any], *, is_stopping_unasked: Callable[[], bool]) -> None:
-    """Follows each task in the tree of root from a loss until it awaits anything but cleanup.
-
-    A task that continues its work also passes through finally blocks, so a single sample would not suffice.
-    is_stopping_unasked returns whether root counts although it has not been canceled.
-    """
-
-    def record_task(task: asyncio.Task[Any]) -> None:
-        if task.cancelling() or (task is root and is_stopping_unasked()):
-            _stopping_tasks.add(task)
-        _call_after_step(task, check_task)
-
-    def check_task(task: asyncio.Task[Any]) -> None:
-        _stopping_tasks.discard(task)
-        if not task.done() and (_is_handling_exception(task) or is_in_cleanup_block(_list_frames(task))):
-            record_task(task)
-
-    for task in _list_task_tree(root):
-        record_task(task)
-
-
-def is_running_cleanup(task: asyncio.Task[Any]) -> bool:
-    """Returns whether task is in a finally or __aexit__, and has resumed no work since track_cleanup."""
-    return task in _stopping_tasks and is_in_cleanup_block(_list_frames(task))
+def skip_repetition() -> None:
+    """Keeps a cancellation that the current task has just discarded from being repeated. Any thread may call it."""
+    with contextlib.suppress(RuntimeError):  # The thread may have no event loop.
+        if (task := asyncio.current_task()) and task in _scheduled_checks:
+            _scheduled_checks[task] = None
 
 
 def list_canceled_tasks(root: asyncio.Task[Any]) -> set[asyncio.Task[Any]]:
@@ -102,30 +76,6 @@ def _list_awaited_futures(task: asyncio.Task[Any]) -> list[object]:
     return [getattr(task, "_fut_waiter", None), _read_local(task, asyncio.wait_for, "fut"), *group_tasks, *waited_tasks]
 
 
-def _may_be_cleaning_up(task: asyncio.Task[Any]) -> bool:
-    return _is_handling_exception(task) or is_running_cleanup(task)
-
-
-def _list_frames(task: asyncio.Task[Any]) -> list[FrameType]:
-    frames: list[FrameType | None] = []
-    awaitable: object = task.get_coro()
-    while awaitable is not None:
-        frames.append(getattr(awaitable, "cr_frame", None) or getattr(awaitable, "ag_frame", None))
-        awaitable = _get_awaited(awaitable)
-    return [frame for frame in frames if frame]
-
-
-def _is_handling_exception(task: asyncio.Task[Any]) -> bool:
-    """Returns whether an exception has led task into the except, finally or __aexit__ in which it is suspended."""
-    awaitable: object = task.get_coro()
-    while awaitable is not None:
-        # In CPython, the last referent of a coroutine or generator is the exception that it is handling, if any.
-        if type(awaitable) in FRAME_OWNER_TYPES and isinstance(gc.get_referents(awaitable)[-1], BaseException):
-            return True
-        awaitable = _get_awaited(awaitable)
-    return False
-
-
 def _track_cancellation(future: object) -> None:
     """Schedules a check for each task under future that has yet to receive its cancellation."""
     for child in getattr(future, "_children", ()):  # Those of gather.
@@ -135,37 +85,16 @@ def _track_cancellation(future: object) -> None:
     waiter = getattr(future, "_fut_waiter", None)
     if not getattr(future, "_must_cancel", False) and (waiter is None or not waiter.cancelled()):
         _track_cancellation(waiter)
-    elif future not in _tasks_with_scheduled_check:
-        _tasks_with_scheduled_check.add(future)
+    elif future not in _scheduled_checks:
+        _scheduled_checks[future] = _read_local(future, asyncio.wait_for, "fut")
         # The task's next step is already scheduled, so the check follows it.
-        future.get_loop().call_soon(_repeat_if_discarded, future, _read_local(future, asyncio.wait_for, "fut"))
-    if future not in _followed_tasks:
-        _followed_tasks.add(future)
-        _follow_task(future)
+        future.get_loop().call_soon(_repeat_if_discarded, future)
 
 
-def _follow_task(task: asyncio.Task[Any]) -> None:
-    """Runs after each step of a canceled task, in which it may have canceled the tasks that it now awaits."""
-    if task.done():
-        return
-    for child in _list_awaited_futures(task):
-        _track_cancellation(child)
-    _call_after_step(task, _follow_task)
-
-
-def _call_after_step(task: asyncio.Task[Any], callback: Callable[[asyncio.Task[Any]], None]) -> None:
-    waiter = getattr(task, "_fut_waiter", None)
-    if waiter is None:
-        task.get_loop().call_soon(callback, task)
-    else:
-        waiter.add_done_callback(lambda _: callback(task))
-
-
-def _repeat_if_discarded(task: asyncio.Task[Any], previous_inner: asyncio.Future[Any] | None) -> None:
-    """previous_inner is the future of the wait_for in which task was canceled, if any."""
-    _tasks_with_scheduled_check.discard(task)
+def _repeat_if_discarded(task: asyncio.Task[Any]) -> None:
+    is_discarded = has_discarded_cancellation(task)
     inner = _read_local(task, asyncio.wait_for, "fut")
-    if previous_inner is None or inner is previous_inner or not previous_inner.done() or previous_inner.cancelled():
+    if _scheduled_checks.pop(task) is inner or not is_discarded:
         return
     if isinstance(inner, asyncio.Task) and _is_unstarted(inner):
         inner.cancel()  # If it finishes in its first step, wait_for discards every cancellation.
