@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
@@ -17,7 +18,14 @@ func TestReleaseOnExitResumesAfterAnAgentOutage(t *testing.T) {
 		t.Skip("release on exit needs Linux")
 	}
 	t.Parallel()
-	const path, returnTimeout, releaseTimeout = "us-east/election", 5 * time.Second, 3 * time.Second
+	const releaseTimeout = 3 * time.Second
+	// A client that leaves a slow gateway finds the agent again.
+	isFreed := passesEveryAttempt(func() bool { return isFreedAfterAgentOutage(t, releaseTimeout) })
+	expectFailure(t, isFreed, "the election is free within %s of its leader's exit", releaseTimeout)
+}
+
+func isFreedAfterAgentOutage(t *testing.T, releaseTimeout time.Duration) bool {
+	const path, returnTimeout = "us-east/election", 5 * time.Second
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	directory, err := os.MkdirTemp("", "agent") //nolint:usetesting // The path of t.TempDir may be too long for a socket.
 	require.NoError(t, err)
@@ -28,13 +36,13 @@ func TestReleaseOnExitResumesAfterAnAgentOutage(t *testing.T) {
 	settings.Endpoints = append(settings.Endpoints, "unix:"+socketPath)
 	observer := c.newClient()
 	isHeld := func() bool {
-		state, err := observer.Get(c.ctx, path)
+		state, err := observer.Get(c.ctx, path, client.WithWaitForAvailability())
 		require.NoError(t, err)
 		return state.Held
 	}
 	c.acquireLock("us-east/available")
 
-	leader := c.newCommand("elect", path, "leader")
+	leader := c.newCommand("elect", "--wait-for-availability", path, "leader")
 	leader.Env = append(leader.Env, settings.FormatEnvironment()...)
 	require.NoError(t, leader.Start())
 	require.True(t, isMetWithin(stepTimeout, isHeld))
@@ -46,5 +54,5 @@ func TestReleaseOnExitResumesAfterAnAgentOutage(t *testing.T) {
 
 	require.NoError(t, leader.Process.Kill())
 	require.Error(t, leader.Wait())
-	expectFailure(t, isMetWithin(releaseTimeout, func() bool { return !isHeld() }), "the election is free within %s of its leader's exit", releaseTimeout)
+	return isMetWithin(releaseTimeout, func() bool { return !isHeld() })
 }

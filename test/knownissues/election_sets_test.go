@@ -94,6 +94,9 @@ func TestEveryCrashedSetIsCountedAfterALeaderChange(t *testing.T) {
 		return func() bool {
 			var report clusterstatus.Report
 			output, _ := c.newCommand("status", "--json").Output() // A warning changes the exit code.
+			if len(output) == 0 {
+				return false // No gateway has answered.
+			}
 			require.NoError(t, json.Unmarshal(output, &report))
 			memberCount, leaderlessCount := 0, 0
 			for _, set := range report.ElectionSets {

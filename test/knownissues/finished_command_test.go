@@ -15,7 +15,8 @@ import (
 // startMinHoldScript runs `meridian lock --min-hold` on path, and then `exit 0`, in a script
 // with its own process group. It returns once the locked command has ended.
 func (c *testCluster) startMinHoldScript(path string) *exec.Cmd {
-	script := exec.CommandContext(c.ctx, "bash", "-c", `"$0" lock --wait-for-availability --min-hold 5m "$1" -- sh -c 'echo $PPID'; exit 0`, meridianBinary, path)
+	// The script would inherit an ignored SIGINT, as in a background job.
+	script := exec.CommandContext(c.ctx, "env", "--default-signal=INT", "bash", "-c", `"$0" lock --wait-for-availability --min-hold 5m "$1" -- sh -c 'echo $PPID'; exit 0`, meridianBinary, path)
 	script.Env, script.SysProcAttr = c.newCommand().Env, &syscall.SysProcAttr{Setpgid: true}
 	script.Cancel = func() error { return syscall.Kill(-script.Process.Pid, syscall.SIGKILL) }
 	output, err := script.StdoutPipe()

@@ -1,16 +1,19 @@
 package knownissues
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"os"
 	"os/exec"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
@@ -52,11 +55,42 @@ func startCluster(t *testing.T, options devcluster.Options) *testCluster {
 		assert.NoError(t, cluster.CheckProcesses())
 		cluster.Stop()
 	})
-	return &testCluster{cluster, t, ctx}
+	c := &testCluster{cluster, t, ctx}
+	if len(options.Regions) > 1 && !options.SkipReadyWait {
+		c.moveNamespacesHome()
+	}
+	return c
 }
 
-func (c *testCluster) newClient() *client.Client {
-	connection, err := c.Connect(c.ctx, usEast)
+// moveNamespacesHome undoes the takeovers that follow a slow start on a busy machine.
+func (c *testCluster) moveNamespacesHome() {
+	operator := c.newClient()
+	defer operator.Close()
+	require.True(c.t, isMetWithin(stepTimeout, func() bool {
+		response, err := operator.Admin(c.ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{}}})
+		areAllHome := err == nil
+		for _, namespace := range response.GetDirectory().GetNamespaces() {
+			if namespace.Group != namespace.HomeGroup {
+				areAllHome = false
+				move := &meridianv1.MoveNamespace{Name: namespace.Name, Group: namespace.HomeGroup}
+				_, _ = operator.Admin(c.ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: move}})
+			}
+		}
+		return areAllHome
+	}), "a namespace is not in its home group")
+}
+
+func (c *testCluster) newClient() *client.Client { return c.newClientOf(usEast) }
+
+func (c *testCluster) newClientOf(target string) *client.Client {
+	clientConfig, err := c.GetClientConfig(target)
+	require.NoError(c.t, err)
+	return c.connectClient(clientConfig)
+}
+
+// connectClient waits for a gateway, and closes the client when the test ends.
+func (c *testCluster) connectClient(clientConfig client.Config) *client.Client {
+	connection, err := client.Connect(c.ctx, clientConfig, client.WithWaitForAvailability())
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { connection.Close() })
 	return connection
@@ -70,10 +104,7 @@ func (c *testCluster) newProxiedClient() (*client.Client, *wanproxy.ClientProxy)
 	require.NoError(c.t, err)
 	c.t.Cleanup(proxy.Close)
 	clientConfig.Endpoints, clientConfig.OnlyListedEndpoints = proxy.Endpoints, true
-	connection, err := client.Connect(c.ctx, clientConfig)
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { connection.Close() })
-	return connection, proxy
+	return c.connectClient(clientConfig), proxy
 }
 
 // newSession returns a session with its own connection and the longest TTL.
@@ -99,8 +130,14 @@ func (c *testCluster) newCommand(arguments ...string) *exec.Cmd {
 	return command
 }
 
+// runCommand waits until the command reaches a gateway, and requires its success.
 func (c *testCluster) runCommand(arguments ...string) {
-	output, err := c.newCommand(arguments...).CombinedOutput()
+	var output []byte
+	var err error
+	isMetWithin(stepTimeout, func() bool {
+		output, err = c.newCommand(arguments...).CombinedOutput()
+		return err == nil || !bytes.Contains(output, []byte("no gateway is reachable"))
+	})
 	require.NoError(c.t, err, "meridian %v: %s", arguments, output)
 }
 
@@ -157,4 +194,22 @@ func passesEveryAttempt(runScenario func() bool) bool {
 		}
 	}
 	return true
+}
+
+// startThrottle pauses and resumes targets in turn, as a CPU quota does, until the call of stopThrottle.
+func (c *testCluster) startThrottle(pauseDuration, runDuration time.Duration, targets ...string) (stopThrottle func()) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	var throttle sync.WaitGroup
+	throttle.Go(func() {
+		for ctx.Err() == nil {
+			assert.NoError(c.t, c.Pause(targets...))
+			time.Sleep(pauseDuration)
+			assert.NoError(c.t, c.Resume(targets...))
+			time.Sleep(runDuration)
+		}
+	})
+	return func() {
+		cancel()
+		throttle.Wait()
+	}
 }

@@ -33,9 +33,12 @@ func TestOverloadIsRejectedPromptly(t *testing.T) {
 	tlsConfig, err := client.LoadTLS(settings.CAFile, pki.GetCertificatePath(directory, identity), pki.GetKeyPath(directory, identity))
 	require.NoError(t, err)
 
-	// A starved machine can need several rounds to overload the group.
 	var p99 time.Duration
 	for roundIndex := 0; roundIndex < maxRoundCount && p99 <= maxDelay; roundIndex++ {
+		if roundIndex == 1 { // With few CPUs, the group can keep up with the flood.
+			followers := slices.DeleteFunc(c.Config().ListReplicas(usEast), func(name string) bool { return name == leader })
+			defer c.startThrottle(150*time.Millisecond, 10*time.Millisecond, followers...)()
+		}
 		if delays := c.overloadGroup(settings.Endpoints[0], tlsConfig); len(delays) > 0 {
 			p99 = delays[len(delays)*99/100]
 		}

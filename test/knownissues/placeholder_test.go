@@ -58,12 +58,14 @@ func (c *upgradingCluster) startPlaceholderRecovery() {
 func TestRecoveryEndsAfterADowngradeOfEveryVoter(t *testing.T) {
 	previousBinary := buildPreviousRelease(t)
 	t.Parallel()
-	c := startUpgradingCluster(t, previousBinary)
-	c.startPlaceholderRecovery()
+	expectFailure(t, passesEveryAttempt(func() bool {
+		c := startUpgradingCluster(t, previousBinary)
+		c.startPlaceholderRecovery()
 
-	require.NoError(t, c.Kill(unlistedReplica))
-	require.NoError(t, c.Restart(c.ctx, upgradedVoter))
-	expectFailure(t, c.isGrantedWithin("eu-central/book", 2*recoveryTimeout), "the rebooted group grants a lock within %s", 2*recoveryTimeout)
+		require.NoError(t, c.Kill(unlistedReplica))
+		require.NoError(t, c.Restart(c.ctx, upgradedVoter))
+		return c.isGrantedWithin("eu-central/book", 2*recoveryTimeout)
+	}), "the rebooted group grants a lock within %s", 2*recoveryTimeout)
 }
 
 func TestLockSurvivesARebootOfOutdatedVotersBesideAnUnlistedNode(t *testing.T) {

@@ -30,13 +30,22 @@ func (c *testCluster) newHTTPServiceWithTransport(target string, transport *http
 // openHTTPSession returns a session in usEast that has the longest TTL and is never renewed.
 func (c *testCluster) openHTTPSession() (service meridianv1connect.LockServiceClient, session string) {
 	service = c.newHTTPService(usEast)
-	opened, err := service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
+	var opened *meridianv1.OpenSessionResponse
+	var err error
+	isMetWithin(stepTimeout, func() bool {
+		opened, err = service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
+		return connect.CodeOf(err) != connect.CodeUnavailable
+	})
 	require.NoError(c.t, err)
 	return service, opened.Session
 }
 
 func TestSlowStreamReaderGetsNoFormerHolderAsCurrent(t *testing.T) {
 	t.Parallel()
+	expectFailure(t, passesEveryAttempt(func() bool { return !readsFormerHolder(t) }), "a state that is 10 s old is skipped or stale")
+}
+
+func readsFormerHolder(t *testing.T) bool {
 	const path = "us-east/matcher"
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	service, _ := c.openHTTPSession()
@@ -55,5 +64,5 @@ func TestSlowStreamReaderGetsNoFormerHolderAsCurrent(t *testing.T) {
 		require.True(t, states.Receive(), states.Err())
 		hasFormerHolder = hasFormerHolder || states.Msg().Token == grant.Token() && !states.Msg().Stale
 	}
-	expectFailure(t, !hasFormerHolder, "a state that is 10 s old is skipped or stale")
+	return hasFormerHolder
 }

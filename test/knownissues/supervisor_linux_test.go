@@ -42,7 +42,7 @@ func (c *testCluster) runLockedScript(path, script, redirection string, supervis
 	const prologue = `read -r _ _ _ reaper _ </proc/$PPID/stat; read -r _ _ _ supervisor _ </proc/$reaper/stat
 		[[ /proc/$supervisor/exe -ef $0 ]] || exit 1
 		stop_supervisors="kill -STOP $PPID $reaper $supervisor; echo $PPID $reaper $supervisor"; `
-	command := exec.CommandContext(c.ctx, "bash", "-c", `exec "$0" "$@" `+redirection, meridianBinary, "lock", path, "--", "bash", "-c", prologue+script, meridianBinary)
+	command := exec.CommandContext(c.ctx, "bash", "-c", `exec "$0" "$@" `+redirection, meridianBinary, "lock", "--wait-for-availability", path, "--", "bash", "-c", prologue+script, meridianBinary)
 	command.Env = c.newCommand().Env
 	_, err := command.StdinPipe()
 	require.NoError(c.t, err)

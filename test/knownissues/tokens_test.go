@@ -8,7 +8,11 @@ import (
 
 func TestGrantsOfTwoNamespacesHaveDifferentTokens(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: twoRegions})
-	first, second := c.acquireLock("us-east/book").Token(), c.acquireLock("eu-central/book").Token()
-	expectFailure(t, first != second, "the tokens of two live grants (%d and %d) differ", first, second)
+	expectFailure(t, passesEveryAttempt(func() bool {
+		c := startCluster(t, devcluster.Options{Regions: oneRegion})
+		// Unlike a configured namespace, a new one has had no takeover, which would have raised its tokens.
+		c.runCommand("namespace", "create", "orders")
+		c.runCommand("namespace", "create", "trades")
+		return c.acquireLock("orders/book").Token() != c.acquireLock("trades/book").Token()
+	}), "the tokens of two live grants differ")
 }
