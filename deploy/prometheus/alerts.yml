@@ -48,10 +48,12 @@ groups:
           summary: "The global log has been recovering for over 2 minutes. `meridian status` names the groups that it waits for."
 
       # The range covers the time from a raise of the duration to the next renewal.
+      # The offset covers the time from `group add` to the first lease.
       - alert: MeridianLeaseRunningOut
         expr: |
           max by (group, policy) (meridian_lease_remaining_seconds{role="replica"})
             < min by (group, policy) (min_over_time(meridian_lease_duration_seconds[1m])) / 2
+            and on (group, policy) meridian_lease_duration_seconds offset 30s
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} is not renewing its {{ $labels.policy }} lease. Run `meridian status`."

@@ -69,6 +69,18 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertname="MeridianLeaseRunningOut"}[10m])', eval_time: 6m, exp_samples: []}
 
+  - name: a group is added and gets its first lease, while another never gets one
+    interval: 10s
+    input_series:
+      - {series: 'meridian_lease_remaining_seconds{role="replica", group="a"}', values: _x6 0 14x10}
+      - {series: 'meridian_lease_duration_seconds{group="a"}', values: _x6 15x11}
+      - {series: 'meridian_lease_remaining_seconds{role="replica", group="b"}', values: _x6 0+0x11}
+      - {series: 'meridian_lease_duration_seconds{group="b"}', values: _x6 15x11}
+    promql_expr_test:
+      - expr: 'group by (group) (count_over_time(ALERTS{alertname="MeridianLeaseRunningOut"}[10m]))'
+        eval_time: 2m
+        exp_samples: [{labels: '{group="b"}', value: 1}]
+
   - name: faults of nodes that answer
     interval: 10s
     input_series:
