@@ -16,4 +16,4 @@ A leader of 0.5.0 lacks that rule. So before global format version 4, a frozen t
 **Cost.** A rebooted group waits until 18 s after the last move to it. One of release 0.5.0 that owns a moved namespace also waits until 18 s after the start of the global leader's process. During an upgrade, a freeze of over 12 s ends holders.
 
 **Tests.** The scenarios `rebooted-destination` and `reboot-beside-restarting-voters`, `TestHistoryWaitsForPendingAndRecentTransfers` and `TestFrozenTableRenewsForOneDelegationDurationUnderAnEarlierGlobalVersion`.
-No spin model has both moves and histories.
+`spec/transfers.pml` models the rules, for both releases.

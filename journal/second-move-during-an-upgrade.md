@@ -11,3 +11,4 @@
 **Cost.** Such a move starts up to 3.7 s later after the previous one, or after its source's leader has loaded a snapshot. The namespace serves meanwhile.
 
 **Tests.** `TestImportedTableOutwaitsItsMinimumTTLBeforeAnEarlierVersionGetsIt` and `TestImportedTableFreezesForAnEarlierVersionOnlyAfterItsMinimumTTL`.
+`spec/transfers.pml` models the rule.
