@@ -23,11 +23,10 @@
 | `TestToleratedFaultsLoseNoLock` was skipped below four CPUs | It runs the same faults and checks there on three regions, and passed 3 of 3 runs on two cores. CI always has five | |
 | A fault run got three more minutes for its counts | Not for its 500 grants. On two cores it has about 1,450 without them | |
 | The test of a crashed election set polled for its warning after a move and a takeover | It reads `status` once, after 5 s. Its wait before the move avoids [an expected failure](crashed-set-forgotten.md) | |
+| `recovery-with-only-replacements` stopped the restored replica at once. It had waited 3 s until a change of the schedules made seed 2 fail | [The bug is fixed](late-stop-of-a-restored-replica.md), and it waits 3 s again | Seeds 2, 24 and 59 before the fix |
 
 **Unchanged.**
 
-- `recovery-with-only-replacements` stops the restored replica at once. It waited 3 s until a change of the schedules made seed 2 fail. That is a real, open bug, and a reviewer objects to the change.
-  `TestReplacementServesAfterALateStopOfTheRestoredReplica` keeps the 3 s as an expected failure, and requires nine of the ten seeds to pass.
 - The runs with 5 s leases still accept losses at a deadline. With TTLs from 1 s and three overlapping sequences of faults, nearly every loss has an explanation.
 - Outside CI, the rehearsal has three regions below four CPUs. [Five were tried](starved-link-emulator.md).
 - A fault run is extended until it has its other counts. The faults and all checks continue meanwhile. Some scenarios complete only about twice in a run, so a fixed time would fail whenever random faults prevent one.

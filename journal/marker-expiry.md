@@ -15,7 +15,12 @@ An independent model-run test of this change found a further cost, which is open
 Letting an acceptor keep its catch-up through an expiry was rejected: the node may have been attested and rebuilt behind the split, and its successor may have confirmed a takeover.
 So was keeping the history if every member answers and one has never stopped. That one may be unknown to a restored side, or belong to a cluster that `init` has replaced,
 while the others were stopped for an attestation. Their return would resume the old history beside the new one. Only the global group can tell these cases apart, and the split hides it.
-Keeping only that group's acceptors may be safe, but needs new state in the recovery protocol, and was not tried.
+Keeping only that group's acceptors fails for the first reason: after the stop the owner's lease has lapsed, so successors may have confirmed its expiry.
+A lifetime of about 50 s would be safe under true attestations, which cover a minute. It was rejected: it only moves the threshold, and a node that
+an operator starts too soon after an attestation would resume the old history while the new one serves. Now it cannot.
 `TestRegionServesAfterALongStopOfItsPeerDuringASplit` is the expected failure.
+
+An independent model-run test of recorded histories found the same cost for the stopped group's own `pinned` namespaces, which 0.5.0 served again in 0.4 s.
+Its new history registers only with the global group. The same alternatives apply, and `TestPinnedNamespaceServesAfterALongStopDuringASplit` is the expected failure.
 
 Tests: the scenario `undone-migration`, and `TestExpiredMarkersProveNoHistory`.

@@ -20,7 +20,9 @@ Cost: a sole replica loses its locks in the upgrade if it has no global majority
 `TestLockSurvivesTheUpgradeOfAOneNodeCluster` is the expected failure.
 
 If a majority of a group starts 0.5.0 again on the first machines, those processes resume the old history among themselves. Others cannot tell them from processes that never stopped, which a rolling upgrade must trust.
-If all nodes do so, no code of this release runs or has written their disks, so it can have no fix. `TestUndoneMigrationToThePreviousReleaseGivesOneHolder` is the expected failure.
+If all nodes do so, no code of this release runs or has written their disks, so it can have no fix.
+If only that majority does, a `pinned` namespace needs no message from any other node, so this release has nothing to refuse. Nor can it erase the markers, which are in the memory of machines on which it never ran.
+`TestUndoneMigrationToThePreviousReleaseGivesOneHolder` is the expected failure.
 
 Tests: the scenarios `undone-upgrade-migration`, `undone-migration-of-sole-replica`, `undone-group-migration-of-sole-replica`, `undone-migration-of-one-node`, `upgrade-of-sole-replica`, `upgrade-of-sole-voter` and `upgrade-of-one-node`;
 `TestMarkersWithoutExpiryDoNotConfirmEachOther`, `TestSoleVoterWithMarkerOfUnknownAgeIsUnproven` and `TestStartingPeerOfThePreviousReleaseConfirmsNoMarkerOfUnknownAge`.

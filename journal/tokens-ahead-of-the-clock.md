@@ -12,6 +12,7 @@ A restore takes its tokens from the wall clock, so it is safe only while no rang
 
 A fourth path remained: most voters start or recover with fast clocks, and an earlier backup is restored. Emptying the disks erased the only record of those tokens.
 Each replica now keeps the highest token limit in its marker, and reports it to a recovery (the scenario `restore-after-fast-clocks-without-reboot`).
+A restore with a higher `generation` discarded that marker, whose name includes the generation. The limit now has a marker of its own, of another 16 KiB (`restore-after-fast-clocks-with-higher-generation`).
 
 None of these changes how an entry is applied.
 
@@ -20,7 +21,9 @@ None of these changes how an entry is applied.
 **What cannot be prevented.** A majority's clocks may already be fast when those voters start, or when a recovery ends. They then have the same disks and readings
 as after a long outage with correct clocks, in which a recovery must follow the clock. If no backup, disk or marker records the resulting range, a later restore has the same inputs as after correct clocks.
 A fixed margin would not help: the next restore would have to exceed it, from the same inputs. `TestRestoreAfterFastClocksRaisesTokens` is the expected failure.
+No wait helps either, since the error of the clocks has no bound. The one fix is to refuse every `init` without `--token-floor`. Each restore would then need the highest token of all resources
+and clients, which a disaster may have destroyed, and nothing could check that number.
 `status` now warns `tokens_ahead_of_clock` once the clocks are corrected (`TestStatusReportsTokensThatARestoreWouldNotExceed`), and `init --token-floor` takes the missing bound (`TestInitExceedsTheTokenFloor`).
 
-**Cost.** Moves and creations wait for up to 24 s after a power failure, and for as long as the clocks have stepped back, up to 2 min. In a young cluster, a series of moves of one
+**Cost.** Moves and creations wait for up to 24 s after a power failure, and [longer if the clocks step back then](moves-after-a-clock-setback.md). In a young cluster, a series of moves of one
 namespace slows to one per 2.1 s. Voters that start with slow clocks give shorter ranges until they restart.

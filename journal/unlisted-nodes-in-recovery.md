@@ -19,6 +19,9 @@ The wall clock shows only how long that outage would have been. So any rule must
 | Await an attestation after every such recovery | Every power failure, and every reboot of a one-node cluster, would need an operator. `status` could name no node, so nothing could check the statement |
 | A flag of `init` that says that all old nodes are stopped | It verifies nothing either |
 | Let a `pinned` group serve only in contact with older nodes | A split would stop a healthy region, and all older nodes may be replaced in time |
+| A longer wait | A `pinned` group serves for as long as the split lasts |
+
+The first rule is a fix, if the attestation is true. It was not adopted because of its cost. Without a split, the case also stays open while every running voter has release 0.5.0: only voters end a recovery.
 
 **Tests.** The scenario `restore-beside-unlisted-replica`, `TestOnlyAuthenticatedMembersOfTheClusterAreReportedAsUnlisted` and `TestGlobalRecoveryNamesUnlistedNodes`.
 `TestRestoreBesideAnUnlistedMajorityGivesOneHolder` is the expected failure.

@@ -68,6 +68,7 @@ func (l *leader) proposeDueCommands() (needsFlush bool) {
 	l.syncPlaceholder(now)
 	commands := l.coordinator.Plan(l.promises.State(), l.environment.Config(), l.member.Membership(), now)
 	wallClock := l.getWallClock()
+	l.recordMedian(wallClock)
 	if l.promises.State().HasShortTokenRange(wallClock) {
 		commands = append(commands, &delegation.Command{Action: &delegation.Command_GrowTokenRanges{GrowTokenRanges: true}})
 	}

@@ -29,6 +29,7 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 		s.transfers.byDestination[destination.Group] = transfer{index, now}
 	}
 	s.raiseWallClockBaseline(command.WallClock, now)
+	s.recordMedian(command.WallClock)
 	if result.Rejection == nil {
 		s.recordFencingQuorum(command)
 	}

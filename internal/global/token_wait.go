@@ -24,6 +24,10 @@ func (l *leader) getTokenWait(name string, wallClock int64) time.Duration {
 	if wallClock == 0 {
 		return max(l.wallClocks.startedAt.Add(maxAdminCallDelay).Sub(l.environment.Now()), 0)
 	}
+	// A restore exceeds the tokens that the highest median allows, so a step back does not withdraw them.
+	if l.recordMedian(wallClock); l.promises.State().GetTokenWait(name, l.highestMedian) == 0 {
+		return 0
+	}
 	return l.promises.State().GetTokenWait(name, wallClock)
 }
 

@@ -125,3 +125,27 @@ func TestStatusReportsTokensThatARestoreWouldNotExceed(t *testing.T) {
 	c.setWallClockOffsets(c.nodes["a"].wallClockOffset - time.Hour)
 	require.True(t, c.findLeader().voter.GetStatus().TokensAheadOfClock)
 }
+
+func TestMovesAfterASetbackStayBelowTheHighestWallClock(t *testing.T) {
+	c := startClusterWithTokenLead(t, 12*time.Second)
+	c.runFor(2 * wallClockQueryInterval)
+	highestReading := c.nodes["a"].WallTime()
+	c.setWallClockOffsets(c.nodes["a"].wallClockOffset - time.Minute)
+	moveCount := 0
+	for ; moveCount < 20; moveCount++ {
+		move := &meridianv1.MoveNamespace{Name: "a", Region: []string{"b", "a"}[moveCount%2]}
+		if c.callAdmin(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: move}}).Status != meridianv1.Status_STATUS_OK {
+			break
+		}
+		require.True(t, c.completeMove())
+	}
+	require.Positive(t, moveCount)
+	require.Less(t, c.nodes["a"].WallTime().Add(c.getTokenLead()).Sub(highestReading), 17*time.Second)
+}
+
+func TestEarlierReadingFarAheadEndsNoWait(t *testing.T) {
+	c := startClusterWithTokenLead(t, 37*time.Second)
+	leader := c.findLeader().voter.leader
+	leader.recordMedian(c.nodes["a"].WallTime().Add(time.Hour).UnixNano())
+	require.Positive(t, leader.getTokenWait("a", leader.getWallClock()))
+}

@@ -55,6 +55,8 @@ type Voter struct {
 	upgrade  upgradeState
 
 	wallClockBaseline wallClockBaseline
+	// highestMedian is the highest wall clock that this process has computed as a leader, or applied from the log.
+	highestMedian int64
 
 	// hasFailed keeps the rest of the current Flush from building on a skipped entry.
 	hasFailed   bool

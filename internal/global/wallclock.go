@@ -44,6 +44,13 @@ func (v *Voter) raiseWallClockBaseline(reading int64, now clock.Instant) {
 	}
 }
 
+// recordMedian discards a highestMedian that is far ahead of median. It was probably wrong, and would end every wait for tokens.
+func (v *Voter) recordMedian(median int64) {
+	if median > v.highestMedian || median != 0 && time.Duration(v.highestMedian-median) > delegation.MaxTokenWait {
+		v.highestMedian = median
+	}
+}
+
 func (l *leader) queryWallClocks(now clock.Instant) {
 	if now < l.wallClocks.nextQueryAt {
 		return

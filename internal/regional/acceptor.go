@@ -34,7 +34,9 @@ func (r *Replica) refreshAcceptor(now clock.Instant) {
 	// Guard ACK_CURRENT_LOG: a new or rolled-back log may lack a revocation that
 	// this acceptor has confirmed. The directory that registers it does not. Nor does
 	// that of a history with an age, which the global group has confirmed since its start.
-	if r.isRegistered() && r.member.IsHistoryProven() || r.state.View().Recovery == nil && r.getHistoryAge(now) > 0 {
+	// Guard FROZEN_UNRESPONSIVE: the global log may lack it too, until every group has reported to its recovery.
+	isGlobalLogFrozen := len(directory.ListAwaitedGroups(r.state.View().Recovery)) > 0
+	if r.isRegistered() && r.member.IsHistoryProven() || !isGlobalLogFrozen && r.getHistoryAge(now) > 0 {
 		r.acceptor.RequestCatchUp()
 	} else {
 		r.acceptor.RequireCatchUp()

@@ -27,8 +27,8 @@ func TestLockSurvivesVerySlowSyncs(t *testing.T) {
 	expectSeededFailure(t, simulation.VerySlowSyncs, 300) // About one seed in 30 fails.
 }
 
-func TestNamespaceMovesAfterTheWallClocksStepBack(t *testing.T) {
-	expectSimulatedFailure(t, simulation.MoveAfterClockSetback)
+func TestNamespaceMovesAfterTheWallClocksStepBackInARecovery(t *testing.T) {
+	expectSimulatedFailure(t, simulation.MoveAfterSetbackInRecovery)
 }
 
 func TestBusyGatewayHidesDelaySpikes(t *testing.T) {

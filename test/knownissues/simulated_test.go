@@ -52,6 +52,10 @@ func TestRegionServesAfterALongStopOfItsPeerDuringASplit(t *testing.T) {
 	expectSimulatedFailure(t, simulation.LongStopDuringSplit)
 }
 
-func TestLockSurvivesRebootsOfAllOtherRegionsWithTheirVoters(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RebootedPeersWithVoters)
+func TestPinnedNamespaceServesAfterALongStopDuringASplit(t *testing.T) {
+	expectSimulatedFailure(t, simulation.LongStopOfPinnedGroup)
+}
+
+func TestLockSurvivesRebootsOfAllOtherRegionsWithAMachineDownInEach(t *testing.T) {
+	expectSimulatedFailure(t, simulation.RebootedPeersWithMachinesDown)
 }

@@ -20,10 +20,12 @@ func init() {
 		{"registration-after-transfer", "global/leader.go", "l.mayHaveTransferredHolders(registration.Group, registration.ExpiredTransfersIndex)", "false"},
 		{"expired-transfers-index", "regional/history.go", "now.Sub(importedAt)", "now.Sub(min(importedAt, r.fence.since))"},
 		{"token-limit-in-marker", "regional/view.go", "r.member.TokenLimit()", "0"},
+		{"token-limit-across-generations", "consensus/replication/marker.go", "identity.Cluster, identity.Node)", "identity.Cluster, identity.Node, identity.Generation)"},
 		{"token-limit-of-follower", "consensus/replication/fence.go", "m.RaiseTokenLimit(reply.TokenLimit)", ""},
 		{"FENCE_RECORDED", "config/fencing.go", "(c.ListReplicas(group), recorded)", "(c.ListReplicas(group))"},
 		{"ACK_AFTER_READ", "lease/acceptor/acceptor.go", `case a.id.Group == "":`, "case true:"},
 		{"VOTER_PREDECESSOR", "lease/acceptor/acceptor.go", "(a.log.IsStoreForeign(), now)", "(false, now)"},
+		{"acknowledgement-under-frozen-log", "regional/acceptor.go", "!isGlobalLogFrozen &&", "(!isGlobalLogFrozen || true) &&"},
 		{"acknowledgement-by-new-history", "regional/acceptor.go", "r.getHistoryAge(now) > 0", "r.member.IsHistoryProven()"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{

@@ -10,6 +10,8 @@ var moveMutations = []mutation{
 	{"init-backup-cluster", "cli/backup/backup.go", "decoded.Cluster != cluster", "false"},
 	{"token-wait-of-call", "global/token_wait.go", "if name == \"\" ||", "if true ||"},
 	{"token-wait-of-drain", "global/token_wait.go", "return move != nil &&", "return false &&"},
+	{"token-wait-highest-median", "global/token_wait.go", "(name, l.highestMedian)", "(name, wallClock)"},
+	{"token-wait-wrong-median", "global/wallclock.go", "median != 0 && ", "false && "},
 	{"token-forward-step", "global/wallclock.go", " - reply.ForwardStepNanoseconds", ""},
 	{"deletion-of-held-lock", "regional/lockstate/freeze.go", "table.LockCount() > 0", "false"},
 	{"deletion-during-recovery", "global/delegation/namespaces.go", "t.Version >= deferredDeletionVersion", "false"},

@@ -11,13 +11,15 @@ func init() {
 	livenessMutations = append(livenessMutations, []mutation{
 		{"sole-voter-follows-leader", "consensus/replication/member.go", "isSoleVoter && m.node.IsCampaignDue(now) && m.recovery.MayCampaign(m.describeLocal())", "isSoleVoter"},
 		{"yield-to-recorded-voters", "regional/replica.go", "r.yieldToRecordedVoters()", ""},
+		{"yielded-report-expiry", "consensus/recovery/machine.go", "m.expireYieldedReport(local, now)", ""},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"RESTART_PROMISE", "lease/acceptor/promises.go", "p.PromiseEveryLease(now) // Guard RESTART", "// Guard RESTART"},
 		{"FENCE_TIMELINE", "consensus/replication/fence.go", "reply.HasMarker && !isInTimeline", "false && !isInTimeline"},
 		{"FENCE_REPLICA_SET", "global/delegation/recovery_wait.go", "fence.ReplicaSetHash == replicaSetHash", "replicaSetHash != 0"},
 		{"FENCE_VOTER_AGE", "global/delegation/recovery_wait.go", `getFenceEnd("")`, "clock.Instant(0)"},
-		{"configured-majority", "consensus/recovery/attestation.go", "m.hasConfiguredMajority(now) &&", "true &&"},
+		{"configured-majority", "consensus/recovery/attestation.go", "m.hasConfiguredMajority(local, now) &&", "true &&"},
+		{"stopped-preferred-leader", "consensus/recovery/abandoned.go", "slices.Contains(m.preferredLeaders, node) && ", ""},
 		{"term-adoption", "consensus/raftadapter/node.go", "if term > n.hardState.Term || n.hardState.Vote == 0 {", "if false {"},
 		{"rejoin-term", "consensus/recovery/rejoin.go", "self.ID, commitTerm,", "self.ID, 0*commitTerm,"},
 		{"MAJORITY_UNPROVEN", "consensus/recovery/majority.go", "m.activateUnproven(rule, local,", "m.activate(rule, local.MemberID, local.Term,"},

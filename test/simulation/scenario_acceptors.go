@@ -200,6 +200,34 @@ func runRebootedPeers(s *simulation) {
 	s.finishScript()
 }
 
+// runRebootedPeersWithVoters reboots every machine outside the owner's region, and so a majority of the voters.
+//
+// Expected: the holder keeps the lock.
+func runRebootedPeersWithVoters(s *simulation) {
+	s.startDefaultTimingScript(3)
+	held := s.holdLock("a", probeTTL)
+	s.rebootNodes(s.selectNodes(s.selectRegion("b").with(s.selectRegion("c")).contains)...)
+	s.runFor(2 * s.timing.DelegationDuration)
+	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runConfirmationOfRestoredVoters restores region c and the voters to before a takeover. The new owner is cut off, so it contradicts nothing.
+//
+// Expected: the old owner gets no lease, and grants nothing.
+func runConfirmationOfRestoredVoters(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.startScript()
+	image := s.saveClusterImage()
+	renewals, _ := s.takeOverUnnoticed()
+	owner := s.findGroup(s.getScriptNamespace().GetGroup())
+	restored := slices.DeleteFunc(slices.Concat(s.global.nodes, s.groups[1].nodes, s.groups[2].nodes), newNodeSet(owner.nodes...).contains)
+	s.isolateNodes(newNodeSet(owner.nodes...))
+	s.rollBackDisks(restored, image, true)
+	s.runFor(2 * scriptDuration)
+	s.expectWaiting(s.resumeOldOwner(renewals))
+}
+
 // runConfirmationOfRestoredPeer restores region c to before it confirmed a takeover. It reaches only a lagging voter.
 //
 // Expected: the old owner gets no lease, and grants nothing.

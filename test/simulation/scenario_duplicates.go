@@ -442,18 +442,13 @@ func runRolloutBesideUnlistedReplica(s *simulation) {
 //
 // Expected: the recovery ends with the replacement.
 func runRecoveryWithOnlyReplacements(s *simulation) {
-	s.expectCondition(s.stopRestoredReplica(0).grant != nil, "there is a grant within %s of the attestation", s.getRecoveryTime())
-}
-
-// stopRestoredReplica stops and attests that replica stopDelay after the reload, and returns a waiter after the recovery time.
-func (s *simulation) stopRestoredReplica(stopDelay time.Duration) *lockRequest {
 	waiter, _, _ := s.delayRecoveryByUnlistedReplica()
 	reloadConfig(s.nodes, s.config)
-	s.runFor(stopDelay)
+	s.runFor(scriptDuration)
 	restored := s.groups[0].nodes[0]
 	restored.kill(never)
 	s.moveOperator("b")
 	s.attestStopped(restored)
 	s.runFor(s.getRecoveryTime())
-	return waiter
+	s.expectCondition(waiter.grant != nil, "there is a grant within %s of the attestation", s.getRecoveryTime())
 }

@@ -17,8 +17,8 @@ var (
 
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
-		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterClockSetback, UpgradeOfOneNodeWithALock,
-		LongStopDuringSplit, RebootedPeersWithVoters, LateStopOfRestoredReplica,
+		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterSetbackInRecovery, UpgradeOfOneNodeWithALock,
+		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,
 	}
@@ -80,7 +80,7 @@ func runLeaderChangeOnSlowDisks(s *simulation) {
 //
 // Expected: the lock's token rises.
 func runRestoreAfterFastClocks(s *simulation) {
-	previous := s.restoreAfterFastClocks(1, 0)
+	previous := s.restoreAfterFastClocks(1, 0, false)
 	s.discardGrantHistory()
 	next := s.waitForGrant(s.addContender("a"))
 	s.finishKnownIssue(next.token > previous.token, "%s follows %s", next, previous)

@@ -10,7 +10,7 @@ var (
 	MachinesWithOneHardwareID    = Scenario{"machines-with-one-hardware-id", runMachinesWithOneHardwareID}
 	TakeoverDuringRollingRestart = Scenario{"takeover-during-rolling-restart", runTakeoverDuringRollingRestart}
 	VerySlowSyncs                = Scenario{"very-slow-syncs", runVerySlowSyncs}
-	MoveAfterClockSetback        = Scenario{"move-after-clock-setback", runMoveAfterClockSetback}
+	MoveAfterSetbackInRecovery   = Scenario{"move-after-setback-in-recovery", runMoveAfterSetbackInRecovery}
 	UpgradeOfOneNodeWithALock    = Scenario{"upgrade-of-one-node-with-a-lock", runUpgradeOfOneNodeWithALock}
 )
 
@@ -75,19 +75,16 @@ func runUpgradeOfOneNodeWithALock(s *simulation) {
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the upgrade", held)
 }
 
-// runMoveAfterClockSetback sets the voters' wall clocks back by 90 s in a new cluster, and then requests a move repeatedly.
+// runMoveAfterSetbackInRecovery is runMoveAfterClockSetback just after a power failure, when the tokens are furthest ahead.
 //
-// Expected: the namespace moves within the liveness timeout.
-func runMoveAfterClockSetback(s *simulation) {
+// Expected: the same.
+func runMoveAfterSetbackInRecovery(s *simulation) {
 	s.configureScript(1, 1, 1)
-	s.clusterAge, s.needsWallClocks = 0, true
+	s.needsWallClocks = true
 	s.startScript()
-	for _, n := range s.global.nodes {
-		n.wallClockError -= 90 * time.Second
-	}
-	hasMoved := func() bool { return s.getScriptNamespace().GetGroup() == "b" }
-	for deadline := s.now + s.livenessTimeout; s.now < deadline && !hasMoved(); s.startMove("b") {
-		s.runFor(scriptDuration)
-	}
-	s.finishKnownIssue(hasMoved(), "the namespace did not move within %s", s.livenessTimeout)
+	s.rebootNodes(s.nodes...)
+	s.waitForCondition("a recovery starts", func() bool { return s.directory.Recovery != nil })
+	s.runFor(scriptDuration)
+	s.waitForGlobalRecovery()
+	s.finishKnownIssue(s.moveAfterClockSetback(), "the namespace did not move within %s", s.livenessTimeout)
 }

@@ -8,8 +8,9 @@ import (
 
 // These scenarios are elements of KnownIssues that concern restarts and moves.
 var (
-	LongStopDuringSplit     = Scenario{"long-stop-during-split", runLongStopDuringSplit}
-	RebootedPeersWithVoters = Scenario{"rebooted-peers-with-voters", runRebootedPeersWithVoters}
+	LongStopDuringSplit           = Scenario{"long-stop-during-split", runLongStopDuringSplit}
+	LongStopOfPinnedGroup         = Scenario{"long-stop-of-pinned-group", runLongStopOfPinnedGroup}
+	RebootedPeersWithMachinesDown = Scenario{"rebooted-peers-with-machines-down", runRebootedPeersWithMachinesDown}
 )
 
 // runLongStopDuringSplit cuts off regions a and b together, and stops two replicas of b until their markers have expired.
@@ -21,34 +22,59 @@ func runLongStopDuringSplit(s *simulation) {
 	s.isolateNodes(s.selectRegion("a").with(s.selectRegion("b")))
 	s.waitForPromiseExpiry()
 	s.releaseLock(s.holdLock("a", scriptDuration))
-	for _, n := range s.groups[1].nodes[1:] {
+	s.expectGrantAfterLongStop(s.groups[1].nodes[1:])
+}
+
+// runLongStopOfPinnedGroup cuts off region a, and stops two of its replicas until their markers have expired.
+//
+// Expected: its pinned namespace grants again once they run.
+func runLongStopOfPinnedGroup(s *simulation) {
+	s.startPinnedScript(3, 1, 1)
+	s.isolateNodes(s.selectRegion("a"))
+	s.releaseLock(s.holdLock("a", scriptDuration))
+	s.expectGrantAfterLongStop(s.groups[0].nodes[1:])
+}
+
+func (s *simulation) expectGrantAfterLongStop(replicas []*node) {
+	for _, n := range replicas {
 		n.kill(s.now + protocol.MaxValidity)
 	}
 	s.runFor(protocol.MaxValidity)
 	waiter := s.addWaiter("a")
 	s.runFor(time.Minute)
-	s.finishKnownIssue(waiter.grant != nil, "region a granted nothing within 1 min of the restart of the replicas of b")
+	s.finishKnownIssue(waiter.grant != nil, "region a granted nothing within 1 min of the restart of %v", replicas)
 }
 
-// runRebootedPeersWithVoters reboots every machine outside the owner's region, and so a majority of the voters.
+// runRebootedPeersWithMachinesDown reboots every machine outside the owner's region. One in each region stays down.
 //
 // Expected: the holder keeps the lock.
-func runRebootedPeersWithVoters(s *simulation) {
+func runRebootedPeersWithMachinesDown(s *simulation) {
 	s.startDefaultTimingScript(3)
 	held := s.holdLock("a", probeTTL)
-	s.rebootNodes(s.selectNodes(s.selectRegion("b").with(s.selectRegion("c")).contains)...)
+	for _, g := range s.groups[1:3] {
+		g.nodes[0].cutPower(never)
+		s.rebootNodes(g.nodes[1:3]...)
+	}
 	s.runFor(2 * s.timing.DelegationDuration)
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the reboots", held)
 }
 
-// LateStopOfRestoredReplica is one of KnownIssues.
-var LateStopOfRestoredReplica = Scenario{"late-stop-of-restored-replica", runLateStopOfRestoredReplica}
+// LateAttestationOfRestoredReplica is one of KnownIssues.
+var LateAttestationOfRestoredReplica = Scenario{"late-attestation-of-restored-replica", runLateAttestationOfRestoredReplica}
 
-// runLateStopOfRestoredReplica is runRecoveryWithOnlyReplacements, but the replacement has time to yield to the restored replica.
+// runLateAttestationOfRestoredReplica is runLateStopOfRestoredReplica, but the attestation follows the end of the global recovery.
 //
-// Expected: the recovery ends with the replacement.
-func runLateStopOfRestoredReplica(s *simulation) {
-	if s.stopRestoredReplica(scriptDuration).grant == nil {
+// Expected: the pinned namespace serves before the restored replica starts again.
+func runLateAttestationOfRestoredReplica(s *simulation) {
+	waiter, restored := s.yieldToRestoredReplica()
+	s.runFor(scriptDuration)
+	restored.kill(never)
+	s.waitForGlobalRecovery()
+	s.attestStopped(restored)
+	s.runFor(s.getRecoveryTime())
+	isGranted := waiter.grant != nil
+	restored.start()
+	if s.waitForGrant(waiter); !isGranted {
 		s.failCheck(CheckKnownIssue, "there was no grant within %s of the attestation", s.getRecoveryTime())
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 var directedMistakes = []Scenario{
 	{"restore-after-fast-clocks-without-reboot", runRestoreAfterFastClocksWithoutReboot},
+	{"restore-after-fast-clocks-with-higher-generation", runRestoreAfterFastClocksWithHigherGeneration},
+	{"late-stop-of-restored-replica", runLateStopOfRestoredReplica},
 	{"restore-after-longer-duration", runRestoreAfterLongerDuration},
 	{"init-without-backup", runInitWithoutBackup},
 	{"repeated-restore", runRepeatedRestore},
@@ -221,7 +223,7 @@ func runFalseDestruction(s *simulation) {
 
 // restoreAfterFastClocks lets the cluster recover from a power failure while its wall clocks are an
 // hour fast. It then corrects them, and restores an earlier backup. It returns the last grant.
-func (s *simulation) restoreAfterFastClocks(replicaCount, notRebootedCount int) *grant {
+func (s *simulation) restoreAfterFastClocks(replicaCount, notRebootedCount int, raisesGeneration bool) *grant {
 	s.livenessTimeout += 2 * time.Minute
 	s.configureScript(replicaCount, 1, 1)
 	s.needsWallClocks = true
@@ -237,7 +239,7 @@ func (s *simulation) restoreAfterFastClocks(replicaCount, notRebootedCount int) 
 		n.wallClockError = 0
 	}
 	notRebooted := newNodeSet(s.groups[0].nodes[replicaCount-notRebootedCount:]...)
-	s.restoreCluster(restorePlan{backup: backup, notRebooted: notRebooted})
+	s.restoreCluster(restorePlan{backup: backup, notRebooted: notRebooted, raisesGeneration: raisesGeneration})
 	for _, n := range s.selectNodes(allNodes.without(notRebooted).contains) {
 		n.cutPower(s.now + exchangeTime)
 	}
@@ -248,6 +250,37 @@ func (s *simulation) restoreAfterFastClocks(replicaCount, notRebootedCount int) 
 //
 // Expected: the lock's token rises.
 func runRestoreAfterFastClocksWithoutReboot(s *simulation) {
-	s.restoreAfterFastClocks(3, 1)
+	s.restoreAfterFastClocks(3, 1, false)
 	s.waitForGrant(s.addContender("a"))
+}
+
+// runRestoreAfterFastClocksWithHigherGeneration also raises the generation.
+//
+// Expected: the same.
+func runRestoreAfterFastClocksWithHigherGeneration(s *simulation) {
+	s.restoreAfterFastClocks(3, 1, true)
+	s.waitForGrant(s.addContender("a"))
+}
+
+// runMoveAfterClockSetback sets the voters' wall clocks back in a new cluster.
+//
+// Expected: the namespace moves within the liveness timeout.
+func runMoveAfterClockSetback(s *simulation) {
+	s.configureScript(1, 1, 1)
+	s.clusterAge, s.needsWallClocks = 0, true
+	s.startScript()
+	s.expectCondition(s.moveAfterClockSetback(), "the namespace moves within %s", s.livenessTimeout)
+	s.finishScript()
+}
+
+// moveAfterClockSetback sets the voters' wall clocks back by 90 s, and then requests a move repeatedly until the liveness timeout.
+func (s *simulation) moveAfterClockSetback() (isMoved bool) {
+	for _, n := range s.global.nodes {
+		n.wallClockError -= 90 * time.Second
+	}
+	hasMoved := func() bool { return s.getScriptNamespace().GetGroup() == "b" }
+	for deadline := s.now + s.livenessTimeout; s.now < deadline && !hasMoved(); s.startMove("b") {
+		s.runFor(scriptDuration)
+	}
+	return hasMoved()
 }

@@ -104,6 +104,12 @@ func TestDirectedScenarios(t *testing.T) {
 	}
 }
 
+// The seed decides whether the replacement yields before the stop.
+func TestReplacementServesAfterALateStopOfTheRestoredReplica(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, Scenario{"recovery-with-only-replacements", runRecoveryWithOnlyReplacements}, 10)
+}
+
 func TestSeedReplaysIdentically(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {

@@ -97,14 +97,14 @@ func (m *Machine) isResponsive(node string, now clock.Instant) bool {
 
 // hasConfiguredMajority holds even against an attestation. The membership on a
 // restored disk may be obsolete, and the unresponsive nodes may have the current one.
-func (m *Machine) hasConfiguredMajority(now clock.Instant) bool {
-	configured := m.options.ListConfiguredNodes()
+func (m *Machine) hasConfiguredMajority(local Local, now clock.Instant) bool {
+	configured := slices.DeleteFunc(slices.Clone(m.options.ListConfiguredNodes()), func(node string) bool { return m.isPreferredLeaderStopped(local, node, now) })
 	unresponsive := slices.DeleteFunc(slices.Clone(configured), func(node string) bool { return m.isResponsive(node, now) })
 	return 2*len(unresponsive) < len(configured)
 }
 
 func (m *Machine) mayStartUnprovenHistory(local Local, now clock.Instant) bool {
-	return m.hasConfiguredMajority(now) &&
+	return m.hasConfiguredMajority(local, now) &&
 		len(m.ListAwaitedNodes(local, now)) == 0 && // Guard AWAIT_EVERY_NODE
 		len(m.ListUnverifiedNodes(local, now)) == 0 // Guard VERIFIED_STORES
 }

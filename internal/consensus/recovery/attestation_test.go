@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 )
 
 // runWithReplies lets each of nodes answer, as a rebooted member, for duration.
@@ -121,4 +123,33 @@ func TestTimeBeforeAnAttestationCountsTowardTheTimeout(t *testing.T) {
 	m.AttestStopped([]string{"c"}, m.now)
 	m.runWithReplies(testTimeout/4, "b")
 	require.True(t, m.IsActive())
+}
+
+func TestYieldedMemberResumesOnlyOnceItsPreferredLeaderIsAttested(t *testing.T) {
+	m := newTestMember("a")
+	m.options.ListConfiguredNodes = func() []string { return []string{"a", "b"} }
+	runWhileYieldingTo := func(node string) {
+		for range 20 * MissingMemberTimeout / testTimeout {
+			m.YieldTo([]string{node}, m.now)
+			m.runWithReplies(testTimeout / 10)
+		}
+	}
+	otherTerm := raftlog.Term(testTerm).AddTimelines(1)
+	m.receiveReply("b", markLeader, func(reply *Reply) {
+		reply.Term, reply.Committed = otherTerm, CommittedEntry{raftlog.Position{Term: otherTerm, Index: 3}, otherTerm}
+		reply.Membership = Membership{Index: 1, Members: []Member{{ID: 2, Node: "b"}}}
+	})
+	require.True(t, m.IsJoining(m.local))
+
+	runWhileYieldingTo("b")
+	require.False(t, m.IsJoining(m.local))
+	require.False(t, m.IsActive())
+
+	m.AttestStopped([]string{"b"}, m.now)
+	runWhileYieldingTo("c")
+	require.False(t, m.IsActive(), "an attestation of a node without a record replaced the configured majority")
+
+	runWhileYieldingTo("b")
+	require.True(t, m.IsActive())
+	require.False(t, m.IsHistoryProven())
 }

@@ -103,6 +103,7 @@ func (m *Machine) Tick(local Local, now clock.Instant) []Action {
 	if !m.isActive && local.Applied.Index < local.Commit || m.resumeFromMarker(local) {
 		return m.takeActions()
 	}
+	m.expireYieldedReport(local, now)
 	needsReplies := !m.isActive || now.Sub(local.LastLeaderContactAt) >= 2*m.options.ElectionTimeout
 	if needsReplies && now.Sub(m.round.lastQueryAt) >= m.options.QueryInterval {
 		m.completeRound(local, now)

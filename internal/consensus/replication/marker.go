@@ -27,22 +27,33 @@ type markerFile struct {
 	isResumingCatchUp bool
 }
 
+// openMarkerMemory falls back to the memory of this process.
+func (m *Member) openMarkerMemory(owner string, identity ...any) vfs.Marker {
+	memory, err := m.options.FS.OpenMarker(m.options.Directory, owner, fmt.Sprintf("%#v", identity))
+	if err != nil {
+		m.environment.Logger().Error("cannot keep a marker, so each restart counts as a reboot; set RUNTIME_DIRECTORY to a writable directory in memory", "error", err)
+		return &vfs.MemoryMarker{}
+	}
+	return memory
+}
+
+// openTokenMarker loads TokenLimit. It has a marker of its own, whose name omits the generation, because a restore may raise that.
+func (m *Member) openTokenMarker(identity storage.Identity) {
+	m.tokenMarker = markerFile{memory: m.openMarkerMemory(identity.Cluster+"/"+identity.Node+"/tokens", identity.Cluster, identity.Node), value: &peerpb.Marker{}}
+	if m.tokenMarker.value.UnmarshalVT(m.tokenMarker.memory.Load()) != nil {
+		m.tokenMarker.value.Reset()
+	}
+}
+
 // openMarker returns what recovery remembers, which is zero unless the loaded log
 // has reached the marker. A member without a marker is safe, but restarts as after a reboot.
 func (m *Member) openMarker(identity storage.Identity) recovery.Marker {
-	memory, err := m.options.FS.OpenMarker(m.options.Directory, identity.Cluster+"/"+identity.Node, fmt.Sprintf("%#v", []any{identity.Cluster, identity.Generation, identity.Node}))
-	if err != nil {
-		m.environment.Logger().Error("cannot keep a marker, so each restart counts as a reboot; set RUNTIME_DIRECTORY to a writable directory in memory", "error", err)
-		memory = &vfs.MemoryMarker{}
-	}
+	memory := m.openMarkerMemory(identity.Cluster+"/"+identity.Node, identity.Cluster, identity.Generation, identity.Node)
 	m.marker = markerFile{memory: memory, value: &peerpb.Marker{WrittenTerm: m.Term()}}
 	m.marker.recordSync(m.node.HardState(), m.node.LastPosition(), m.node.FindCommittedLineage())
 
 	stored := &peerpb.Marker{}
-	if stored.UnmarshalVT(memory.Load()) != nil {
-		return recovery.Marker{}
-	}
-	if m.marker.value.TokenLimit = stored.TokenLimit; stored.Incarnation == 0 {
+	if stored.UnmarshalVT(memory.Load()) != nil || stored.Incarnation == 0 {
 		return recovery.Marker{}
 	}
 	if !m.hasReachedMarker(stored) { // Guard MARKER_POSITION
@@ -88,16 +99,16 @@ func (m *Member) refreshMarker(now clock.Instant) {
 	m.marker.storeIfRecovered()
 }
 
-// RaiseTokenLimit records limit in the marker, unless that has a higher one.
+// RaiseTokenLimit records limit in the token marker, unless that has a higher one.
 func (m *Member) RaiseTokenLimit(limit int64) {
-	if limit > m.marker.value.TokenLimit {
-		m.marker.value.TokenLimit = limit
-		m.marker.storeValue()
+	if limit > m.TokenLimit() {
+		m.tokenMarker.value.TokenLimit = limit
+		m.tokenMarker.storeValue()
 	}
 }
 
-// TokenLimit returns the highest argument of RaiseTokenLimit since the machine's boot, even with an earlier store.
-func (m *Member) TokenLimit() int64 { return m.marker.value.TokenLimit }
+// TokenLimit returns the highest argument of RaiseTokenLimit since the machine's boot, even with an earlier store or generation.
+func (m *Member) TokenLimit() int64 { return m.tokenMarker.value.TokenLimit }
 
 // hasReachedMarker allows for a process that was killed between a sync and its marker.
 // Any other higher term is from an image of a history that this member has left.

@@ -130,17 +130,18 @@ type Member struct {
 	// receivedSize counts the bytes of entries that have arrived since the last Flush.
 	receivedSize int
 
-	marker    markerFile
-	writer    writerState
-	lag       lagState
-	snapshots snapshotState
-	sender    snapshotSender
-	receiver  snapshotReceiver
-	changes   changeState
-	fences    fenceState
-	hardware  hardwareState
-	tickets   map[uint64]*ticket
-	counters  counters
+	marker      markerFile
+	tokenMarker markerFile
+	writer      writerState
+	lag         lagState
+	snapshots   snapshotState
+	sender      snapshotSender
+	receiver    snapshotReceiver
+	changes     changeState
+	fences      fenceState
+	hardware    hardwareState
+	tickets     map[uint64]*ticket
+	counters    counters
 
 	nextTicketScanAt clock.Instant
 }
@@ -238,4 +239,6 @@ func (m *Member) fail(err error) {
 }
 
 // Close releases the store. No background work may be running.
-func (m *Member) Close() error { return errors.Join(m.marker.memory.Close(), m.store.Close()) }
+func (m *Member) Close() error {
+	return errors.Join(m.marker.memory.Close(), m.tokenMarker.memory.Close(), m.store.Close())
+}

@@ -68,6 +68,7 @@ func Open(options Options) (*Member, error) {
 	}
 	m.node.LoadEntries(recovered.Entries)
 	m.writer.durable = m.node.LastPosition()
+	m.openTokenMarker(storeOptions.Identity)
 	marker := m.openMarker(storeOptions.Identity)
 	if err := m.loadHardwareIDs(marker.Incarnation != 0); err != nil {
 		return nil, errors.Join(err, m.Close())

@@ -11,9 +11,9 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// maxTokenWait exceeds the lead that a restore can cover. Beyond it, a wait would protect
+// MaxTokenWait exceeds the lead that a restore can cover. Beyond it, a wait would protect
 // nothing, and could stop moves for years.
-const maxTokenWait = 2 * time.Minute
+const MaxTokenWait = 2 * time.Minute
 
 // GetTokenWait returns how long a move or creation of the namespace called name must wait. wallClock must be plausible.
 func (s *State) GetTokenWait(name string, wallClock int64) time.Duration {
@@ -25,7 +25,7 @@ func (s *State) GetTokenWait(name string, wallClock int64) time.Duration {
 		floor = max(floor, getTokenLimit(s.Directory.Namespaces[index]))
 	}
 	wait := time.Duration(floor - s.getClockToken(wallClock) - (tokenLead - firstRangeSize))
-	if wait > maxTokenWait {
+	if wait > MaxTokenWait {
 		return 0
 	}
 	return max(wait, 0)

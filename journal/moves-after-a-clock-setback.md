@@ -1,0 +1,17 @@
+# A step back of the wall clocks stopped moves
+
+**Found by** [new seeds of the simulator](slow-seeds-of-the-simulator.md).
+
+**Symptom.** In a young cluster, the median of the voters' wall clocks fell, by a jump or a missing voter. Moves and creations were rejected for up to 2 min.
+
+**Cause.** The [wait for tokens](tokens-ahead-of-the-clock.md) compared a new range with the present median. A restore, however, exceeds every range that the highest median has allowed.
+
+**Fix.** Each voter remembers the highest median that it has computed or applied from the log. A range that fits below that one's bound needs no wait.
+A value over 2 min ahead is discarded, because one wrong reading in the log would otherwise end all waits. No entry is applied differently.
+
+**Open.** The tokens below the highest median may be used up: for 24 s after a recovery, or after a few moves. The wait is then needed.
+Any further range would be outside what a restore exceeds, although the clocks had met the [assumption](../docs/guarantees.md#assumptions).
+Advancing the highest median by the monotonic clock was rejected for that reason: tokens would stay ahead by the whole step, for ever.
+
+**Tests.** The scenario `move-after-clock-setback`, `TestMovesAfterASetbackStayBelowTheHighestWallClock` and `TestEarlierReadingFarAheadEndsNoWait`.
+`TestNamespaceMovesAfterTheWallClocksStepBackInARecovery` is the expected failure.
