@@ -10,3 +10,7 @@ Cost: an application that reads once per second with a timeout of 0 gets `stale`
 Polling ahead was rejected, because a slow reader would then always get an aged update.
 
 Tests: `test_idle_prefix_watch_is_stale_at_a_timeout` and `idlePrefixWatchIsStaleAtTimeout`.
+
+That cost stays open, as `test_prefix_watch_that_is_read_once_per_second_is_not_stale`. Two narrower changes were considered, and not built. Polling ahead only after an update that was taken
+in time lets a response overwrite an update that Python [restores after a `KeyboardInterrupt`](python-interrupted-watch-read.md), which turns a needless flag into a lost change.
+Counting the 2 s from the read would report a table as current that is 4 s old.

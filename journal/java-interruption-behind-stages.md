@@ -8,3 +8,6 @@ Interruptions now have their own pool. One of its workers stays for as long as a
 At the thread limit, an interruption that waits for a `FileChannel` still delays later ones: `slowReadsDelayNoOtherInterruptionAtThreadLimit` is the expected failure.
 
 Test: `blockedStagesDelayNoInterruptionAtThreadLimit`.
+
+No small fix exists. `Thread.interrupt` closes the channel on the calling thread, and nothing public tells beforehand whether it will block. So only a reserved thread for each campaign
+would suffice, which halves the number of campaigns that fit under the same limit.

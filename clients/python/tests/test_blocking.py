@@ -1,3 +1,4 @@
+import contextlib
 import gc
 import os
 import signal
@@ -110,6 +111,16 @@ def test_idle_prefix_watch_is_stale_at_a_timeout(client, path):
         time.sleep(2)
         assert was_stale or watch.read_next(timeout=0).stale
         wait_until(lambda: not next(watch).stale)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no poll is in flight until the read after an update")
+def test_prefix_watch_that_is_read_once_per_second_is_not_stale(client, path):
+    with client.watch_prefix(path) as watch:
+        wait_until(lambda: watch._watch._call._pending)
+        for _ in range(2):
+            time.sleep(1)
+            with contextlib.suppress(TimeoutError):
+                assert not watch.read_next(timeout=0).stale
 
 
 def test_unreferenced_watch_ends(client, path):

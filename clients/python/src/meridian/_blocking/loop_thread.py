@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 import threading
 import time
 from collections import deque
@@ -101,7 +102,7 @@ class LoopThread:
 
     def stop(self) -> None:
         """Waits for the calls that have started. Later ones raise ClosedError."""
-        if self._fork_detector.is_in_child:
+        if self._fork_detector.is_in_child or sys.is_finalizing():
             return
         with contextlib.suppress(ClosedError):
             self._schedule_callback(self._stop_requested.set)
@@ -129,6 +130,8 @@ class LoopThread:
             raise create_fork_error()
         if self._is_stopped:
             raise ClosedError("the client is closed")
+        if sys.is_finalizing():  # A daemon thread never runs again.
+            raise ClosedError("the interpreter is exiting")
         self._callbacks.append(callback)
         # A signal can interrupt a thread before its own wakeup, so a thread relies only on those of others.
         if self._waking_thread_id in (None, thread_id := threading.get_ident()):
