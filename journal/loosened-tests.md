@@ -37,3 +37,37 @@
 
 `TestInitWithoutBackupOutlastsTheOldCluster` once failed with "unexpected EOF". It then expected an answer to an HTTP call at a gateway that it killed. That assertion is now in a test whose gateway keeps running.
 The rest passes with outages of 5 and 25 s.
+
+## A second check of changed tests
+
+Another independent model-run review asked whether each change since 0.5.0 is as strict as before.
+
+| Change | Verdict |
+|---|---|
+| `upgrade-of-sole-voter` | Its steps were only extracted into a function. But it had always had two witnesses, so it tested no sole voter. It now requires one voter, and passes 60 of 60 seeds. The earlier layout is `upgrade-of-one-region` |
+| The rehearsal builds 0.5.0 from a fixture | Stricter: it can no longer skip the upgrade. The fixture's files equal that release's |
+| `rebooted-destination`, and the global unit tests' helper that reports no placeholder | An addition, and stricter: the leader must report the placeholder itself |
+| `installBinary` in the expected failures | The same two statements |
+| The fixtures record states of up to 18 KiB, not 16 | Stricter: it only admits more transitions |
+| The simulator's exemptions per group and client, its repair of wall clocks, and its comparison of final states | Each covers a subset of its earlier cases |
+| The durability check reads the machine that the leader reaches | The same with one machine per name |
+| The history checker's rejections | Stricter: every rejection that it checked before still needs a holder |
+| The fault runs' extension, the emulator's CPU, and three regions below four CPUs | No check or limit has changed. The extension is shorter, and CI always has five regions |
+| The balance check accepts elections that an operator has moved | It follows the documented rule, and requires the full balance after the next leader change |
+| `partial-power-failure` needs correct wall clocks | The bound that it checks is promised only for those |
+| The power failures with machines down now attest them, and count 30 s from then | Weaker, as the product is: three expected failures keep the earlier requirement. `complete-power-failure` still has no operator |
+| The simulated operator attests every node that `status` reports as unverified | It excused [one open bug](power-failure-during-a-rejoin.md), which now has an expected failure. That was the only attestation of a founder's unaltered disk in 400 random seeds |
+| `TestIdleConnectionsExcludeNoClientOfABusyGateway` | Stricter: the earlier steps remain |
+
+## Expected failures on a busy machine
+
+With twelve clusters and the simulator on three CPUs, seven expected failures failed their run. Their assertions are unchanged.
+
+| How it failed | Change |
+|---|---|
+| Three set-ups found no gateway in one pass | Clients and commands wait for one |
+| After a slow start, a namespace was probably in another region, which kept granting | Each cluster first moves its namespaces to their home groups |
+| The flood did not overload the group, also in one of three runs alone | From the second round, the followers run for only 10 of every 160 ms |
+| Two tests of gRPC and HTTP calls missed their trigger | Their bugs were then fixed |
+
+Four more tests could miss their trigger, and now pass unexpectedly only if three attempts do. A script that inherits an ignored SIGINT, as in a background job, would have passed too. It now gets the default action.

@@ -8,6 +8,7 @@ a second independent test, because a short outage used up all eight. Counting on
 recognizes a rejection of its own certificate in only some passes, so it took 10 to 22 s to report one.
 
 Cost: waiting calls learn of a rejected certificate about 1.5 s later, or twice that behind an agent. A load balancer that keeps choosing the same gateway still ends them,
-as do two rejections with an outage between them.
+as do two rejections with an outage between them. That stays open: the client sees the same as when every gateway's certificate is invalid, which must end its calls.
+`TestWaitOutlastsOneInvalidCertificateBehindAStickyBalancer` is the expected failure.
 
 Test: the conformance scenario `OneRejectedGatewayEndsNoWait`.

@@ -6,4 +6,5 @@
 - **Fix.** The answer to a report has its notification count, and the calls at the reporting gateway ignore exactly those counts.
 - **Cost.** The session's calls at other gateways still send their `ACQUIRE` again, as after a grant or a `Cancel`. One of them may be a copy of the reported call.
   So the symptom remains if the open calls are at another gateway: each makes up to two writes per abandoned call, and at most one per poll (five per second).
+  `TestAbandonedCallCostsNoWritesAtOtherGateways` is the expected failure. It stays open, because the notification count belongs to the session, and does not tell another gateway which call must answer.
 - **Tests.** `TestOpenCallsIgnoreTheReportsOfTheirGateway`, `TestOwnReportsPromptNoTransmission` and `TestAbandonmentReportIsAnsweredWithItsNotificationCount`.

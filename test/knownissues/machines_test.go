@@ -1,12 +1,9 @@
 package knownissues
 
 import (
-	"context"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/client"
@@ -36,18 +33,7 @@ func TestBusyGatewayHidesDelaySpikes(t *testing.T) {
 	const pauseDuration, maxLatency = 30 * time.Millisecond, time.Second
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{Regions: threeRegions, VotersPerRegion: 3, SeparateGateways: 1})
-	ctx, cancel := context.WithCancel(c.ctx)
-	var throttle sync.WaitGroup
-	defer throttle.Wait()
-	defer cancel()
-	throttle.Go(func() { // As under a quota of half a CPU.
-		for ctx.Err() == nil {
-			assert.NoError(t, c.Pause(gateway))
-			time.Sleep(pauseDuration)
-			assert.NoError(t, c.Resume(gateway))
-			time.Sleep(pauseDuration)
-		}
-	})
+	defer c.startThrottle(pauseDuration, pauseDuration, gateway)() // As under a quota of half a CPU.
 	reader, spikes := c.newClient(), wanproxy.Conditions{SpikeDuration: 2 * time.Second, SpikeInterval: 4 * time.Second}
 	measureMaxLatency := func() (latency time.Duration) {
 		for endsAt := time.Now().Add(2 * spikes.SpikeInterval); time.Now().Before(endsAt); {

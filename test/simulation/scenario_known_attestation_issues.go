@@ -8,6 +8,7 @@ import (
 var (
 	RebootBesideDeadReplica     = Scenario{"reboot-beside-dead-replica", runRebootBesideDeadReplica}
 	PowerFailureWithoutIDs      = Scenario{"power-failure-without-ids", runPowerFailureWithoutIDs}
+	PowerFailureDuringRejoin    = Scenario{"power-failure-during-rejoin", runPowerFailureDuringRejoin}
 	TakeoverAfterWitnessErasure = Scenario{"takeover-after-witness-erasure", runTakeoverAfterWitnessErasure}
 	TakeoverAfterGroupRebuild   = Scenario{"takeover-after-group-rebuild", runTakeoverAfterGroupRebuild}
 )
@@ -39,6 +40,24 @@ func runPowerFailureWithoutIDs(s *simulation) {
 		n.disk.HardwareIDs = nil
 	}
 	s.finishKnownIssueWithGrant("a")
+}
+
+// runPowerFailureDuringRejoin reboots the owner's machines after its group has committed the
+// rejoin of a rebooted member, and before that member has the entry. Every machine returns.
+//
+// Expected: the group grants again.
+func runPowerFailureDuringRejoin(s *simulation) {
+	s.startPinnedScript(5, 1, 1)
+	g := s.groups[0]
+	_, followers := s.splitMembers(g)
+	initialIndex, rebooted := g.membership.Index, followers[0]
+	followers[1].kill(s.now + scriptDuration) // Without its reply, the rebooted member must rejoin.
+	delayedEntries := s.dropMessages(allNodes, newNodeSet(rebooted), logKinds)
+	rebooted.cutPower(s.now)
+	s.waitForCondition("the group commits the rejoin", func() bool { return g.membership.Index > initialIndex })
+	s.rebootNodes(g.nodes...)
+	s.removeRules(delayedEntries)
+	s.finishKnownIssueWithGrant("b")
 }
 
 // runTakeoverAfterWitnessErasure empties the disk of the only witness, and later cuts off the owner.

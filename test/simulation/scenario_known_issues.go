@@ -19,7 +19,7 @@ var (
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
 		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterSetbackInRecovery, UpgradeOfOneNodeWithALock,
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
-		RebootBesideDeadReplica, PowerFailureWithoutIDs, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
+		RebootBesideDeadReplica, PowerFailureWithoutIDs, PowerFailureDuringRejoin, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,
 	}
 )
