@@ -17,3 +17,7 @@ languages' clients still read the file, and reject no less than before. `--seria
 
 An independent model-run test of certificate files revoked an intermediate that `ca.crt` also had. The command succeeded, but only presented certificates are checked, and
 that one's clients presented none but their own. The command now rejects it, which also covers the three other client libraries: `TestTrustedAuthorityCannotBeRevoked`.
+
+A model-run review noted that a line that was added by hand, or on a machine with another `ca.crt`, still had no effect. The nodes and all four clients now also check the authority in the CA file
+that has signed a presented certificate. A short number needs its `issuer-hash` for that: release 0.5.0 listed leaves by their number alone, and a root that shares one would stop the cluster at the upgrade.
+Tests: `TestListedAuthorityOfTheBundleIsNotTrusted`, and the conformance scenario `RevocationCoversTheCAFile`.

@@ -25,6 +25,8 @@ type certsOptions struct {
 	reissue    bool
 	// keepPrevious leaves the certificates that reissue replaces valid.
 	keepPrevious bool
+	// isAuthorityNew is set if the authority of every existing certificate has been replaced.
+	isAuthorityNew bool
 
 	// config is empty without --config.
 	config *config.Config
@@ -106,7 +108,7 @@ func (o *certsOptions) initializeDirectory() error {
 		return err
 	default:
 		fmt.Fprintln(o.output, "created", path)
-		o.reissue = true // Any existing certificate is from another authority.
+		o.reissue, o.isAuthorityNew = true, true
 	}
 	return o.issueNodeCertificates(o.config.SelectNodes(func(*config.Node) bool { return true }))
 }
@@ -141,8 +143,25 @@ func (o *certsOptions) issueClientCertificates(identities []string) error {
 	})
 }
 
+// checkRevocable fails if --reissue would overwrite a certificate that it must revoke, and cannot identify.
+func (o *certsOptions) checkRevocable(names []string) error {
+	if !o.reissue || o.keepPrevious || o.isAuthorityNew {
+		return nil
+	}
+	for _, name := range names {
+		if _, err := pki.ReadSerial(o.directory, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("nothing was reissued, because the certificate of %q cannot be revoked: %w\n"+
+				"Repair that file. Or revoke the certificate with `meridian certs revoke --serial`, and delete the file", name, err)
+		}
+	}
+	return nil
+}
+
 // issueCertificates skips the names that have a certificate, unless --reissue is set.
 func (o *certsOptions) issueCertificates(names []string, issueCertificate func(name string) error) (err error) {
+	if err := o.checkRevocable(names); err != nil {
+		return err
+	}
 	var replaced []revocation
 	// This also runs after a failure, because the replaced files were the only record of their serial numbers.
 	defer func() {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,4 +101,26 @@ func TestReissueKeepsTheHostsUnlessOthersAreGiven(t *testing.T) {
 	require.NoError(t, verifyHost("192.0.2.1"))
 	require.NoError(t, runCerts("init", "--reissue", "--host", "other.example"))
 	require.Error(t, verifyHost("locks.example"))
+}
+
+func TestReissueReplacesNothingUnlessItCanRevoke(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, pki.CreateAuthority(directory))
+	runCerts := newCertsRunner(directory)
+	readCertificate := func(name string) []byte {
+		content, err := os.ReadFile(pki.GetCertificatePath(directory, name))
+		require.NoError(t, err)
+		return content
+	}
+	require.NoError(t, runCerts("client", "reports", "worker"))
+	reports, leaf := readCertificate("reports"), readCertificate("worker")
+	for _, content := range [][]byte{slices.Concat(readCertificate("ca"), leaf), slices.Concat(reports, leaf), slices.Concat(leaf, leaf[:40])} {
+		require.NoError(t, os.WriteFile(pki.GetCertificatePath(directory, "worker"), content, 0o600))
+		require.ErrorContains(t, runCerts("client", "--reissue", "reports", "worker"), "nothing was reissued")
+		require.Equal(t, reports, readCertificate("reports"))
+		require.Equal(t, content, readCertificate("worker"))
+		require.NoError(t, runCerts("client", "--reissue", "--keep-previous", "worker"))
+		require.NotEqual(t, content, readCertificate("worker"))
+	}
+	require.NoFileExists(t, pki.GetRevocationPath(directory))
 }

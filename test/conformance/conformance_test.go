@@ -25,6 +25,7 @@ var scenarios = map[string]func(*fixture){
 	"CloseFreesLocks":                  checkCloseFreesLocks,
 	"RevokedGatewayIsRejected":         checkRevokedGatewayIsRejected,
 	"RevocationMatchesIssuerAndChain":  checkRevocationMatchesIssuerAndChain,
+	"RevocationCoversTheCAFile":        checkRevocationCoversTrustedAuthorities,
 	"RevocationOutlastsItsFile":        checkRevocationOutlastsItsFile,
 	"RevokedGatewayEndsWaits":          checkRevokedGatewayEndsWaits,
 	"PartialRotationKeepsCredentials":  checkPartialRotationKeepsCredentials,

@@ -12,6 +12,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -59,19 +60,25 @@ func ReadSerial(directory, name string) (string, error) {
 		return "", fmt.Errorf("the first readable certificate in %s is the authority %q: put the certificate of %q first, or pass --serial %s to revoke that authority",
 			GetCertificatePath(directory, name), first.Subject.CommonName, name, formatUniqueSerial(first))
 	}
+	if slices.ContainsFunc(chain[1:], func(other *x509.Certificate) bool {
+		return !other.IsCA && other.Subject.CommonName == name && !other.Equal(chain[0])
+	}) {
+		return "", fmt.Errorf("a certificate of %q follows another in %s: that file must start with it, and otherwise have only its authorities",
+			name, GetCertificatePath(directory, name))
+	}
 	return formatUniqueSerial(chain[0]), nil
 }
 
 // rejectAuthoritySerial fails if serial names no issuer, and would revoke an authority
 // with a sequential number in one of directory's certificate files. It also fails for
-// an authority in ca.crt, which is trusted although no peer presents it.
+// an authority in ca.crt, on which the nodes' own certificates may still depend.
 func rejectAuthoritySerial(directory, serial string) error {
 	names, err := fs.Glob(os.DirFS(directory), "*.crt")
 	for _, name := range names {
 		chain, _ := readCertificates(filepath.Join(directory, name)) // An unrelated file must not prevent a revocation.
 		for _, certificate := range chain {
 			if name == AuthorityName+".crt" && serial == formatUniqueSerial(certificate) {
-				return fmt.Errorf("the authority %q would stay trusted: first remove it from %s on every machine", certificate.Subject.CommonName, name)
+				return fmt.Errorf("the authority %q is still in use: first remove it from %s on every machine", certificate.Subject.CommonName, name)
 			}
 			if certificate.IsCA && serial == formatSerial(certificate.SerialNumber) && serial != formatUniqueSerial(certificate) {
 				return fmt.Errorf("that number is also that of the authority %q in %s; save the certificate as NAME.crt and revoke NAME, or pass %s to revoke the authority",
