@@ -8,7 +8,7 @@ Two gaps remained, which a model-run review of that fix noted.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| Rotated files that stayed on the volume still filled it | Each new file could take half of the remaining space | A quarter of the volume, up to 2 GiB, is reserved. A new file may take only 1 MiB of that, so that operators can still act | `TestRotatedAuditLogsLeaveTheReserve` |
+| Rotated files that stayed on the volume still filled it | Each new file could take half of the remaining space | A quarter of the volume, up to 2 GiB, is reserved. A new file may take only 1 MiB of that, so that operators can still act | `TestRotatedAuditLogsLeaveTheReserve`, `TestAuditLogStopsAtTheReserveUntilItIsRotated` |
 | `status` was healthy while a gateway rejected every action | Only the caller got the error | The gateway checks its file each second, and reports a failed or stalled write in `status`, a metric and an alert | `TestStatusReportsAFailingAuditLog` |
 
 An independent model-run test then limited the size of the gateway's files. The warning ended after a second, because the check wrote no byte. It now writes a `resumed` line: `TestAuditWarningLastsUntilAWriteSucceeds`.

@@ -40,7 +40,7 @@ const (
 	// AuditPrepared replaces AuditRequested if only a ticket for the action is requested.
 	AuditPrepared  AuditEvent = "prepared"
 	AuditCompleted AuditEvent = "completed"
-	// auditResumed has no request. It tests whether the file can be written again.
+	// auditResumed has no request. It follows a failure, once the file can be written again.
 	auditResumed AuditEvent = "resumed"
 )
 
@@ -100,7 +100,7 @@ func OpenAuditLog(directory string, logger *slog.Logger) (*AuditLog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the audit log in data_directory %q: %w", directory, err)
 	}
-	log.recordResult(checkFreeSpace(log.path))
+	log.recordResult(probeVolume(log.path))
 	go log.writeQueuedLines()
 	return log, nil
 }
@@ -181,7 +181,10 @@ func (l *AuditLog) writeQueuedLines() {
 		}
 		for _, line := range lines {
 			if err != nil {
-				failedCount += 1 + line.DroppedCount
+				failedCount += line.DroppedCount
+			}
+			if err != nil && line.Event != auditResumed {
+				failedCount++
 			}
 			if line.result != nil {
 				line.result <- err

@@ -1,6 +1,8 @@
 package access
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"syscall"
@@ -13,6 +15,7 @@ const (
 	maxReservedSpace = 2 << 30
 	// A new file may still reach minAuditSize, so that operators can act on a node whose volume is nearly full.
 	minAuditSize = 1 << 20
+	probeSuffix  = ".probe"
 )
 
 // GetFailure returns the reason why SyncRecord would fail, or nil. It does not access the disk.
@@ -31,7 +34,7 @@ func (l *AuditLog) recordResult(err error) {
 	l.lastErr, l.checkedAt = err, time.Now()
 }
 
-// waitForLine keeps the result of GetFailure current while the queue is empty.
+// waitForLine keeps the result of GetFailure current while the queue is empty. After a failure, it returns a line of its own.
 func (l *AuditLog) waitForLine() (line auditLine, isOpen bool) {
 	for {
 		select {
@@ -41,10 +44,30 @@ func (l *AuditLog) waitForLine() (line auditLine, isOpen bool) {
 		}
 		err := checkFreeSpace(l.path)
 		if err == nil && l.lastErr != nil { // Only this goroutine writes lastErr.
-			err = l.appendLines([]auditLine{{Time: time.Now().UTC(), AuditRecord: AuditRecord{Event: auditResumed}, EncodedRequest: []byte("{}")}})
+			if err = l.appendLines(nil); err == nil {
+				err = probeVolume(l.path)
+			}
+			if err == nil {
+				return auditLine{Time: time.Now().UTC(), AuditRecord: AuditRecord{Event: auditResumed}, EncodedRequest: []byte("{}")}, true
+			}
 		}
 		l.recordResult(err)
 	}
+}
+
+// probeVolume predicts whether an append to path would fail. It writes to another file at the same
+// offset, because a line would stay in the log although its sync has failed.
+func probeVolume(path string) error {
+	info, err := os.Stat(path)
+	if err = cmp.Or(err, checkFreeSpace(path)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path+probeSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{'\n'}, info.Size())
+	return errors.Join(err, file.Sync(), file.Close(), os.Remove(file.Name()))
 }
 
 // checkFreeSpace keeps the file at path from filling its volume, which would stop the node's replicas. A volume may report no size.
