@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -81,7 +82,7 @@ func (f *restoreFlags) describePreviousCluster(cfg *config.Config, isFlagSet fun
 	case isFirstStart:
 		return nil, nil //nolint:nilnil // A nil directory means that there is no predecessor.
 	}
-	previous, err := f.readBackup(cfg)
+	previous, err := f.readBackup(cfg, hasTokenFloor)
 	if err != nil {
 		return nil, err
 	}
@@ -94,13 +95,17 @@ Add --token-floor with a value that no earlier token exceeds, or with 0 if there
 }
 
 // readBackup returns an empty directory if there is no backup.
-func (f *restoreFlags) readBackup(cfg *config.Config) (*meridianv1.Directory, error) {
+func (f *restoreFlags) readBackup(cfg *config.Config, hasTokenFloor bool) (*meridianv1.Directory, error) {
 	if f.backupPath == "" {
 		return &meridianv1.Directory{}, nil
 	}
-	saved, err := backup.Read(f.backupPath, cfg.Cluster)
+	saved, createdAt, err := backup.ReadWithTime(f.backupPath, cfg.Cluster)
 	if err != nil {
 		return nil, err
+	}
+	if !hasTokenFloor && (&delegation.State{Directory: saved}).AreTokensAheadOfClock(createdAt.UnixNano()) {
+		return nil, fmt.Errorf(`the backup's token_limit (%d) was ahead of the wall clock at created_at (%s), so tokens that were issued later may exceed both
+Add --token-floor with a value that no earlier token exceeds`, saved.TokenLimit, createdAt.Format(time.RFC3339))
 	}
 	return saved, checkOmittedMembers(cfg, saved, f.destroyedNodes)
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -82,6 +83,21 @@ func TestInitOfHighGenerationRequiresTokenFloor(t *testing.T) {
 	f = newInitFixture(t, 0)
 	require.Contains(t, f.runInit(exitFailure, f.writeBackup("exchange", &meridianv1.Directory{Generation: 32})), "--token-floor")
 	f.runInit(0, f.writeBackup("exchange", &meridianv1.Directory{Generation: 31}))
+}
+
+func TestBackupOfTokensAheadOfTheClockRequiresTokenFloor(t *testing.T) {
+	// The clock has since passed the backup's limit, but later ranges may still be ahead of it.
+	createdAt := time.Now().Add(-time.Hour)
+	for lead, expectedCode := range map[time.Duration]int{37 * time.Second: 0, 59 * time.Minute: exitFailure, 24 * time.Hour: exitFailure} {
+		f := newInitFixture(t, 0)
+		path := filepath.Join(f.directory, "backup")
+		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"format": "meridian-backup", "version": 3, "created_at": %q,
+			"directory": {"voters": [{"node": "east-1", "region": "east"}], "token_limit": "%d"}}`, createdAt.Format(time.RFC3339), createdAt.Add(lead).UnixNano()), 0o600))
+		if output := f.runInit(expectedCode, "--from-backup", path); expectedCode != 0 {
+			require.Contains(t, output, "--token-floor")
+			f.runInit(0, "--from-backup", path, "--token-floor", fmt.Sprint(createdAt.Add(2*lead).UnixNano()))
+		}
+	}
 }
 
 func TestRejectedInitFormatsNoStore(t *testing.T) {

@@ -14,6 +14,7 @@ func init() {
 		{"ticket-request", tickets, "!issued.call.Request.EqualVT(call.Request)", "false"},
 		{"admin-unknown-outcome", "client/clientcore/admin.go", "a.sendCount > 1", "false"},
 		{"deletion-outcome", "gateway/routing/admin.go", "case call.isAbortableDeletion(reply.Response):", "case false:"},
+		{"init-tokens-ahead", "cli/init.go", "if !hasTokenFloor && ", "if false && "},
 		{"token-required", "protocol/validate.go", "if token < 1 {", "if token < 0 {"},
 		{"reused-process-id", "cli/supervisor/descendants_linux.go", "scanner.forgetUnrelated()", ""},
 		{"incomplete-proc", "cli/supervisor/descendants_linux.go", "!isProcComplete()", "false"},

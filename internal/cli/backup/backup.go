@@ -81,15 +81,23 @@ func Write(path, cluster string, directory *meridianv1.Directory) error {
 
 // Read returns the directory in the backup at path. It rejects a backup that names a cluster other than cluster.
 func Read(path, cluster string) (*meridianv1.Directory, error) {
+	directory, _, err := ReadWithTime(path, cluster)
+	return directory, err
+}
+
+// ReadWithTime is Read, and also returns the wall clock of the backup's writer.
+func ReadWithTime(path, cluster string) (*meridianv1.Directory, time.Time, error) {
 	data, err := readParts(path)
 	if err != nil {
-		return nil, fmt.Errorf("read backup: %w", err)
+		return nil, time.Time{}, fmt.Errorf("read backup: %w", err)
 	}
 	directory, err := decodeDocument(data, cluster)
 	if err != nil {
-		return nil, fmt.Errorf("read backup %s: %w", path, err)
+		return nil, time.Time{}, fmt.Errorf("read backup %s: %w", path, err)
 	}
-	return directory, nil
+	var decoded document
+	err = json.Unmarshal(data, &decoded)
+	return directory, decoded.CreatedAt, err
 }
 
 // readParts returns the file at path or, for a directory, its files concatenated in the order of their names.

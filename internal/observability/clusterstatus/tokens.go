@@ -10,6 +10,6 @@ func (b *builder) checkTokenLead(globalLeader *meridianv1.NodeStatus) {
 	if globalLeader.GetTokensAheadOfClock() {
 		b.addWarning(SeverityWarning, "tokens_ahead_of_clock", "global",
 			fmt.Sprintf("the token ranges end at %d, ahead of the voters' wall clocks, so a restore could repeat tokens", b.directory.GetTokenLimit()),
-			"check those clocks; take a backup after each move or takeover, or restore with `meridian init --token-floor`")
+			"check those clocks; take a new backup, with which a restore requires `meridian init --token-floor`")
 	}
 }
