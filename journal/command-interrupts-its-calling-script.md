@@ -5,6 +5,7 @@ The script died. Without `meridian lock`, it gets exit code 124 and continues. R
 
 The cause, from reading the code: `timeout` signals its whole process group, and `relayInterrupt` cannot distinguish that from Ctrl-C, so it sends SIGINT to the caller's group.
 
-No fix has been tried. The signal observer could read `si_code` through `signalfd`, and report only `SI_KERNEL` and the signals that a nested supervisor relays.
+The observer would have to read `si_code`, which `os/signal` does not expose. `signalfd` needs the signal blocked in every thread, and Go's runtime unblocks SIGINT and SIGQUIT in each thread that it starts (`blockableSig`).
+So a fix needs an observer that is not written in Go, and none was built.
 
 Expected failure: `TestInterruptFromTheCommandDoesNotReachTheCallingScript`.

@@ -40,15 +40,13 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 	command.Flags().StringVar(&successor, "successor", "", "resign to the candidate with this label, if there is one")
 	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
 		holder.paths = call.args[:1]
-		grant, err := holder.acquireLocks(ctx, call, client.WithValue([]byte(call.args[1])))
-		if err != nil {
+		return holder.holdLocks(ctx, call, func(grant *client.Grant) error {
+			err := leadElection(call, &holder, grant)
+			holder.releaseLocks(call, func(ctx context.Context) error {
+				return resignLeadership(ctx, call, &client.Leadership{Grant: grant}, successor)
+			})
 			return err
-		}
-		err = leadElection(call, &holder, grant)
-		holder.releaseLocks(call, func(ctx context.Context) error {
-			return resignLeadership(ctx, call, &client.Leadership{Grant: grant}, successor)
-		})
-		return err
+		}, client.WithValue([]byte(call.args[1])))
 	})
 }
 

@@ -68,6 +68,21 @@ func (h *lockHolder) cutCommandLine(command *cobra.Command, args []string) ([]st
 	return args[:index], nil
 }
 
+// holdLocks calls run, which must release its grant. With --wait-for-availability, it acquires
+// the locks again if they are lost before the command starts.
+func (h *lockHolder) holdLocks(ctx context.Context, call *invocation, run func(*client.Grant) error, options ...client.CallOption) error {
+	for {
+		grant, err := h.acquireLocks(ctx, call, options...)
+		if err != nil {
+			return err
+		}
+		if err = run(grant); getStartFailureCode(err) != exitLockLost || !h.waitForAvailability || h.isTerminating {
+			return err
+		}
+		printDiagnostic(call.stderr, "acquiring again: %v", err)
+	}
+}
+
 // acquireLocks waits for h.paths until ctx ends or a signal arrives. Signals stay
 // caught from here on, so that none can end the process before it releases.
 func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options ...client.CallOption) (*client.Grant, error) {
@@ -92,7 +107,9 @@ func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options
 		acquire = session.TryAcquireAll
 	}
 
-	h.signals = supervisor.NotifySignals()
+	if h.signals == nil {
+		h.signals = supervisor.NotifySignals()
+	}
 	var grant *client.Grant
 	done := make(chan struct{})
 	go func() {
@@ -124,7 +141,15 @@ func (h *lockHolder) observeSignal(received os.Signal) {
 	h.isTerminating = h.isTerminating || received != syscall.SIGUSR1 && received != syscall.SIGUSR2
 }
 
-// runCommand returns once the command and its descendants are gone.
+// getStartFailureCode returns the exit code for a result of runCommand if the command was not started, or else 0.
+func getStartFailureCode(err error) int {
+	if failure, ok := errors.AsType[*exitError](err); ok {
+		return failure.code
+	}
+	return 0
+}
+
+// runCommand returns once the command and its descendants are gone. It returns an *exitError only if the command was not started.
 func (h *lockHolder) runCommand(call *invocation, grant *client.Grant) error {
 	ttl, ttlChanges := min(h.ttl, protocol.MaxValidity), make(chan time.Duration)
 	initialTTL := readInitialTTL(call, grant, ttl)
@@ -148,6 +173,9 @@ func (h *lockHolder) runCommand(call *invocation, grant *client.Grant) error {
 		cause := context.Cause(grant.Context())
 		if cause == nil {
 			cause = fmt.Errorf("%w: the session was not renewed in time", client.ErrLockLost)
+		}
+		if errors.Is(err, supervisor.ErrNotStarted) {
+			return &exitError{exitLockLost, fmt.Errorf("%s: %w; the command was not started", h.formatPaths(), cause)}
 		}
 		return fmt.Errorf("%s: %w; the command was terminated", h.formatPaths(), cause)
 	}

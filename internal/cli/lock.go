@@ -48,18 +48,16 @@ before the release.`,
 	holder.addFlags(command)
 	command.Flags().DurationVar(&minHoldTime, "min-hold", 0, "keep the lock for at least this long, even if COMMAND ends sooner")
 	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
-		grant, err := holder.acquireLocks(ctx, call)
-		if err != nil {
+		return holder.holdLocks(ctx, call, func(grant *client.Grant) error {
+			minHoldEnd := time.Now().Add(minHoldTime)
+			err := holder.runCommand(call, grant)
+			// A command that started has run, however it ended.
+			if getStartFailureCode(err) == 0 {
+				holder.waitForMinHold(call, grant, time.Until(minHoldEnd))
+			}
+			holder.releaseLocks(call, grant.Release)
 			return err
-		}
-		minHoldEnd := time.Now().Add(minHoldTime)
-		err = holder.runCommand(call, grant)
-		// A command that started has run, however it ended.
-		if failure, ok := errors.AsType[*exitError](err); !ok || failure.code != exitCannotExecute {
-			holder.waitForMinHold(call, grant, time.Until(minHoldEnd))
-		}
-		holder.releaseLocks(call, grant.Release)
-		return err
+		})
 	})
 }
 

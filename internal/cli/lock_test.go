@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -102,6 +104,35 @@ func TestLockWaitsForAvailabilityOnRequest(t *testing.T) {
 	require.Equal(t, "executed\n", output)
 }
 
+// answerFirstGrantTooLate gives the first session less than a quarter of a TTL of 20 s, and ends it at its first renewal.
+func answerFirstGrantTooLate() requestHandler {
+	var firstSession uint64
+	hasSecondSession := false
+	return func(request *meridianv1.Request, response *meridianv1.Response) {
+		if request.Operation == meridianv1.Operation_OPERATION_ACQUIRE {
+			firstSession = cmp.Or(firstSession, request.SessionId)
+			hasSecondSession = hasSecondSession || request.SessionId != firstSession
+		}
+		if !hasSecondSession {
+			response.ValidityMs, response.Renewals = 4900, []uint64{0}
+		}
+	}
+}
+
+func TestLossBeforeTheStartOfTheCommand(t *testing.T) {
+	for _, commandLine := range []string{"lock --ttl 20s --min-hold 1s ns/a", "elect --ttl 20s ns/a value"} {
+		t.Run(commandLine, func(t *testing.T) {
+			t.Parallel()
+			output := runCommandLine(t, answerFirstGrantTooLate(), commandLine+" -- echo executed", exitLockLost)
+			require.Contains(t, output, "the command was not started")
+			require.NotRegexp(t, "executed|terminated|incomplete work|--min-hold", output)
+
+			output = runCommandLine(t, answerFirstGrantTooLate(), commandLine+" --wait-for-availability -- echo executed", 0)
+			require.Equal(t, 1, strings.Count(output, "executed"))
+		})
+	}
+}
+
 func TestTimeoutBoundsOnlyTheWaitForTheLock(t *testing.T) {
 	t.Parallel()
 	running := startCommand(t, nil, "lock", "--timeout", "2s", "ns/a", "--", "sleep", "2.5")
@@ -145,7 +176,15 @@ func TestExpiredSessionEndsHolder(t *testing.T) {
 	t.Parallel()
 	expireSession := func(_ *meridianv1.Request, response *meridianv1.Response) { response.Renewals = []uint64{0} }
 	leader := startCommand(t, expireSession, "elect", "ns/a", "value")
-	require.Contains(t, runCommandLine(t, expireSession, "lock ns/a -- sleep 50", exitLockLost), "the command was terminated")
+	var hasStarted atomic.Bool
+	holder := startCommand(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+		if hasStarted.Load() {
+			expireSession(request, response)
+		}
+	}, "lock", "--wait-for-availability", "ns/a", "--", "sh", "-c", "echo started; exec sleep 50")
+	holder.readLine()
+	hasStarted.Store(true)
+	require.Regexp(t, "^meridian: ns/a: .*the command was terminated", holder.requireExit(exitLockLost))
 	leader.requireExit(exitLockLost)
 }
 

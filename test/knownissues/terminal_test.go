@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"io"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/creack/pty"
 	"github.com/stretchr/testify/require"
@@ -14,29 +17,68 @@ import (
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
+// shellTerminal is the terminal of an interactive bash, in which $MERIDIAN is the command line.
+type shellTerminal struct {
+	t     *testing.T
+	input io.Writer
+	words *bufio.Scanner
+}
+
+func (c *testCluster) startInteractiveShell(variables ...string) shellTerminal {
+	shell := exec.CommandContext(c.ctx, "bash", "--norc", "--noediting", "+o", "history", "-i")
+	shell.Env = slices.Concat(c.newCommand().Env, variables, []string{"MERIDIAN=" + meridianBinary, "LC_ALL=C"})
+	shell.Cancel = func() error { return shell.Process.Signal(syscall.SIGHUP) } // The shell passes it on to its jobs.
+	terminal, err := pty.Start(shell)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _, _ = terminal.Close(), shell.Wait() })
+	words := bufio.NewScanner(terminal)
+	words.Split(bufio.ScanWords)
+	return shellTerminal{c.t, terminal, words}
+}
+
+// typeAndWait returns the next word of the output that matches pattern.
+func (s shellTerminal) typeAndWait(text, pattern string) string {
+	_, err := io.WriteString(s.input, text)
+	require.NoError(s.t, err)
+	for words := []string{}; ; words = append(words, s.words.Text()) {
+		require.True(s.t, s.words.Scan(), "the output ended after %q", words)
+		if regexp.MustCompile(pattern).MatchString(s.words.Text()) {
+			return s.words.Text()
+		}
+	}
+}
+
 func TestPagerReadsTheTerminalAfterALockedCommand(t *testing.T) {
 	t.Parallel()
 	// The command writes until the pager has exited.
 	const pipeline = `"$MERIDIAN" lock us-east/job --wait-for-availability -- sh -c 'read password </dev/tty; exec yes' | ` +
 		`sh -c 'read row; read key </dev/tty; echo "[$key]"'`
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	shell := exec.CommandContext(c.ctx, "bash", "--norc", "--noediting", "+o", "history", "-i")
-	shell.Env = c.newCommand().Env
-	shell.Env = append(shell.Env, "MERIDIAN="+meridianBinary, "PIPELINE="+pipeline, "LC_ALL=C")
-	terminal, err := pty.Start(shell)
-	require.NoError(t, err)
-	defer func() { _, _ = terminal.Close(), shell.Wait() }() // The hangup ends the shell and its job.
-	_, err = terminal.WriteString(`bash -c "$PIPELINE"` + "\npassword\nkey\n")
-	require.NoError(t, err)
+	terminal := startCluster(t, devcluster.Options{Regions: oneRegion}).startInteractiveShell("PIPELINE=" + pipeline)
+	word := terminal.typeAndWait(`bash -c "$PIPELINE"`+"\npassword\nkey\n", `^(\[key\]|Stopped)$`)
+	expectFailure(t, word == "[key]", "the pager reads its key, and the job is not stopped")
+}
 
-	var words []string
-	scanner := bufio.NewScanner(terminal)
-	scanner.Split(bufio.ScanWords)
-	for !slices.Contains(words, "[key]") && !slices.Contains(words, "Stopped") {
-		require.True(t, scanner.Scan(), "the output ended after %q", words)
-		words = append(words, scanner.Text())
-	}
-	expectFailure(t, slices.Contains(words, "[key]"), "the pager reads its key, and the job is not stopped")
+func TestSuspendedPipelineStopsItsLockedCommand(t *testing.T) {
+	t.Parallel()
+	terminal := startCluster(t, devcluster.Options{Regions: oneRegion}).startInteractiveShell()
+	word := terminal.typeAndWait(`"$MERIDIAN" lock us-east/job --wait-for-availability -- sh -c 'echo pid=$$; exec sleep 600' | cat`+"\n", `^pid=\d+$`)
+	terminal.typeAndWait("\x1a", "^Stopped$")
+	expectFailure(t, isMetWithin(5*time.Second, func() bool {
+		state, _ := exec.CommandContext(t.Context(), "ps", "-o", "state=", "-p", strings.TrimPrefix(word, "pid=")).Output() // It fails once the command has ended.
+		return strings.Contains(string(state), "T")
+	}), "the command stops with its job")
+}
+
+func TestLockedCommandInheritsIgnoredSignals(t *testing.T) {
+	t.Parallel()
+	const script = `trap '' TERM QUIT PIPE; exec "$0" lock us-east/job --wait-for-availability -- ` +
+		`sh -c 'echo started; for name in TERM QUIT PIPE; do kill -$name $$; done; echo finished'`
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	shell := exec.CommandContext(c.ctx, "sh", "-c", script, meridianBinary)
+	shell.Env = c.newCommand().Env
+	output, err := shell.Output()
+	require.Contains(t, string(output), "started")
+	expectFailure(t, err == nil, "the command ignores the signals that its caller ignores (%v)", err)
 }
 
 func TestInterruptFromTheCommandDoesNotReachTheCallingScript(t *testing.T) {

@@ -6,6 +6,7 @@ func init() {
 		{"reaper-kills-orphans", "cli/supervisor/reaper.go", "killAndWait(0, true)", ""},
 		{"kill-before-scan", "cli/supervisor/watchdog.go", "defer killRegistered()", "_ = killRegistered"},
 		{"pipe-holder", "cli/supervisor/kill_on_exit_linux.go", " && s.movePipesToHolder() != nil", ""},
+		{"retry-only-unstarted", "cli/holder.go", "errors.Is(err, supervisor.ErrNotStarted)", "true"},
 		{"caught-sigpipe", "cli/supervisor/supervisor.go", "signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)", ""},
 	}...)
 }

@@ -25,6 +25,8 @@ type instruction struct {
 	HasTerminal bool
 	// Foreground starts the command in the foreground of the terminal on stdin.
 	Foreground bool
+	// StopOnRead starts the command with the default action for SIGTTIN, so that it can ask for the foreground.
+	StopOnRead bool
 	// IgnoreInterrupt starts the command with SIGINT ignored.
 	IgnoreInterrupt bool
 	// Arguments is the command, in the first instruction only. In the watchdog's argv, it would
@@ -54,7 +56,9 @@ type event struct {
 
 type outcome struct {
 	ExitStatus
-	LeaseLost  bool
+	LeaseLost bool
+	// NotStarted says that no launcher was told to execute the command.
+	NotStarted bool
 	StartError *StartError
 }
 

@@ -31,6 +31,9 @@ import (
 // because its lease was lost or about to expire.
 var ErrLeaseLost = errors.New("the lease was lost or could not be renewed in time")
 
+// ErrNotStarted is an ErrLeaseLost after which no part of the command has run.
+var ErrNotStarted = fmt.Errorf("%w before the command was started", ErrLeaseLost)
+
 // StartError reports a command that could not be executed.
 type StartError struct{ Message string }
 
@@ -119,6 +122,8 @@ func Run(options Options) (ExitStatus, error) {
 			killAndWait(last.Group, !hasInheritedChildren)
 		}
 		return ExitStatus{}, errors.Join(errors.New("the command was killed because its watchdog process ended"), waitErr)
+	case last.Outcome.LeaseLost && last.Outcome.NotStarted:
+		return ExitStatus{}, ErrNotStarted
 	case last.Outcome.LeaseLost:
 		return ExitStatus{}, ErrLeaseLost
 	case last.Outcome.StartError != nil:
@@ -137,6 +142,7 @@ func superviseWatchdog(options Options, reaper *os.Process, terminal *terminal, 
 		TTL:             options.TTL,
 		HasTerminal:     terminal.descriptor >= 0,
 		Foreground:      terminal.hasPassedForeground,
+		StopOnRead:      !terminal.hasPassedForeground && isForeground(terminal.descriptor),
 		IgnoreInterrupt: wasInterruptIgnored,
 	}
 	extendDeadline := func() {

@@ -33,6 +33,7 @@ func RunWatchdogIfRequested() {
 	instructions := receiveMessages[instruction](openInheritedPipe(os.Args[1]))
 	w := watchdog{instructions: instructions, events: openInheritedPipe(os.Args[2]), forwarded: map[syscall.Signal]bool{}}
 	result := w.runCommand()
+	result.NotStarted = w.group == 0 || w.launcher.isWaiting()
 	w.sendEvent(event{Outcome: &result})
 	os.Exit(0)
 }
@@ -74,6 +75,9 @@ func (w *watchdog) runCommand() outcome {
 		}
 		if received.IgnoreInterrupt {
 			signal.Ignore(unix.SIGINT) // The launcher inherits it, and then the command.
+		}
+		if received.StopOnRead {
+			signal.Notify(make(chan os.Signal, 1), unix.SIGTTIN) // A child inherits an ignored signal, but not a handler.
 		}
 		w.lease = received
 		for _, argument := range received.Arguments {
