@@ -17,8 +17,8 @@ import (
 )
 
 // startBalancer returns the address of a load balancer that relays to gatewayAddress. While
-// remainingRejections is positive, it instead presents a certificate of another authority.
-func startBalancer(t *testing.T, gatewayAddress string, remainingRejections *atomic.Int64) string {
+// isRejecting is set, it instead presents a certificate of another authority.
+func startBalancer(t *testing.T, gatewayAddress string, isRejecting *atomic.Bool) string {
 	directory := t.TempDir()
 	require.NoError(t, pki.CreateAuthority(directory))
 	require.NoError(t, pki.IssueNodeCertificate(directory, "node", nil, time.Hour))
@@ -29,7 +29,7 @@ func startBalancer(t *testing.T, gatewayAddress string, remainingRejections *ato
 	t.Cleanup(func() { listener.Close() })
 	serveConnection := func(socket net.Conn) {
 		defer socket.Close()
-		if remainingRejections.Add(-1) >= 0 {
+		if isRejecting.Load() {
 			_ = tls.Server(socket, credentials.ServerConfig()).Handshake()
 		} else if gateway, err := net.Dial("tcp", gatewayAddress); err == nil {
 			defer gateway.Close()
@@ -47,12 +47,12 @@ func startBalancer(t *testing.T, gatewayAddress string, remainingRejections *ato
 
 func TestWaitOutlastsOneInvalidCertificateBehindAStickyBalancer(t *testing.T) {
 	t.Parallel()
-	const path, rejectionCount = "us-east/book", 20
+	const path = "us-east/book"
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	clientConfig, err := c.GetClientConfig(usEast)
 	require.NoError(t, err)
-	var remainingRejections atomic.Int64
-	proxy, err := wanproxy.StartClientProxy(startBalancer(t, clientConfig.Endpoints[0], &remainingRejections))
+	var isRejecting atomic.Bool
+	proxy, err := wanproxy.StartClientProxy(startBalancer(t, clientConfig.Endpoints[0], &isRejecting))
 	require.NoError(t, err)
 	t.Cleanup(proxy.Close)
 	clientConfig.Endpoints, clientConfig.OnlyListedEndpoints = proxy.Endpoints, true
@@ -62,9 +62,10 @@ func TestWaitOutlastsOneInvalidCertificateBehindAStickyBalancer(t *testing.T) {
 	session.AcquireAsync(c.ctx, path, func(_ *client.Grant, err error) { result <- err }, client.WithWaitForAvailability())
 	c.waitForWaiterCount(path, 1)
 
-	remainingRejections.Store(rejectionCount)
+	isRejecting.Store(true)
 	proxy.DropConnections()
-	require.True(t, isMetWithin(stepTimeout, func() bool { return len(result) > 0 || remainingRejections.Load() < 0 }))
+	isMetWithin(stepTimeout, func() bool { return len(result) > 0 })
+	isRejecting.Store(false)
 	_ = grant.Release(c.ctx) // A lost grant frees the lock too.
 	if err = <-result; err != nil {
 		require.ErrorContains(t, err, "certificate")

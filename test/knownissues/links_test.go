@@ -17,18 +17,16 @@ func TestRemoteLocksSurviveASlowLinkWithoutUDP(t *testing.T) {
 	const holderCount = 50
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{Regions: threeRegions, VotersPerRegion: 3, BlockDatagrams: true})
-	var grants []*client.Grant
-	for index := range holderCount {
+	grants := make([]*client.Grant, holderCount)
+	isInvalid := func(grant *client.Grant) bool { return grant == nil || !grant.Valid() }
+	isAnyLost := func() bool { return slices.ContainsFunc(grants, isInvalid) }
+	for isAnyLost() { // On a busy machine, a lock can be lost before the fault.
+		index := slices.IndexFunc(grants, isInvalid)
 		session, err := c.newClient().NewSession()
 		require.NoError(t, err)
-		grant, err := session.Acquire(c.ctx, "eu-central/"+strconv.Itoa(index), client.WithWaitForAvailability())
+		grants[index], err = session.Acquire(c.ctx, "eu-central/"+strconv.Itoa(index), client.WithWaitForAvailability())
 		require.NoError(t, err)
-		grants = append(grants, grant)
 	}
-	isAnyLost := func() bool {
-		return slices.ContainsFunc(grants, func(grant *client.Grant) bool { return !grant.Valid() })
-	}
-	require.False(t, isAnyLost())
 	require.NoError(t, c.Slow(euCentral, "", wanproxy.Conditions{Delay: time.Second, LossRate: 0.03}))
 	startedAt := time.Now()
 	isLost := isMetWithin(3*time.Minute, isAnyLost)
