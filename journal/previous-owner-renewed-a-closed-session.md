@@ -8,5 +8,7 @@ A client library closes only its own sessions, and revives no grant, so its rene
 
 **Cost.** Such a renewal waits for a global commit and the delivery of its directory. With a TTL of about 1 s, or on a slow link, that can end the holder.
 
-**Open during an upgrade.** An independent model-run test of the fix found that a gateway of 0.5.0 does not mark these renewals, so they still succeed. The source would have to know each
-gateway's release; that has not been tried. `TestPreviousGatewayRenewsNoClosedSessionAfterAMove` is the expected failure.
+**During an upgrade.** An independent model-run test of the fix found that a gateway of 0.5.0 does not mark these renewals, so they still succeeded.
+Each batch of renewals now says that its gateway marks them, and the source makes every other batch wait too. Client libraries behind a gateway of 0.5.0 thus wait during a move's last step,
+as they do for the whole freeze in 0.5.0. An upgrade without a move is unaffected. `LeaderQuery.write_deadline` was rejected as the sign of a new gateway, because it is 0 after each change of the link epoch.
+Tests: `TestPreviousOwnerRenewsNothingThroughAPreviousGateway` and `TestPreviousGatewayRenewsNoClosedSessionAfterAMove`.

@@ -24,6 +24,7 @@ func init() {
 		{"ticket-forgotten-call", "global/delegation/admin.go", "min(entryCount, len(s.GetCallHashes())) >= maxCallHashCount", "false"},
 		{"deletion-at-takeover", "global/delegation/lease.go", "cancelConditionalDeletion(namespace)", ""},
 		{"http-renewal-at-previous-owner", "regional/lockstate/transfer.go", "case c.request.SingleUse:", "case false:"},
+		{"renewal-through-previous-gateway", "regional/lockstate/transfer.go", "case !c.hasMarkedRenewals:", "case false:"},
 		{"http-half-close", "server/httpapi/disconnects.go", "errors.Is(err, context.Canceled)", "false"},
 	}...)
 }

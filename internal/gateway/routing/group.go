@@ -153,6 +153,7 @@ func (g *group) createBatch(kind peerpb.BatchKind) {
 		IsBackground: !queue.open.isInteractive,
 		HasBulk:      queue.open.usage[flowcontrol.Bulk] > 0,
 	}}
+	sealed.message.HasMarkedRenewals = kind == peerpb.BatchKind_BATCH_KIND_RENEW
 	queue.segments, queue.open = queue.segments[:0], batchContent{}
 	queue.pacer.AddBatch(sealed.requestCount, sealed.createdAt)
 	g.batches = append(g.batches, sealed)

@@ -1022,9 +1022,11 @@ type Batch struct {
 	// No request is interactive, as flowcontrol.Run defines that.
 	IsBackground bool `protobuf:"varint,100,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// The gateway is in another region than the group.
-	IsRemote      bool `protobuf:"varint,101,opt,name=is_remote,json=isRemote,proto3" json:"is_remote,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRemote bool `protobuf:"varint,101,opt,name=is_remote,json=isRemote,proto3" json:"is_remote,omitempty"`
+	// Each RENEW from a gRPC or HTTP caller has single_use. Only for BATCH_KIND_RENEW, and never from release 0.5.0.
+	HasMarkedRenewals bool `protobuf:"varint,102,opt,name=has_marked_renewals,json=hasMarkedRenewals,proto3" json:"has_marked_renewals,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -1109,6 +1111,13 @@ func (x *Batch) GetIsBackground() bool {
 func (x *Batch) GetIsRemote() bool {
 	if x != nil {
 		return x.IsRemote
+	}
+	return false
+}
+
+func (x *Batch) GetHasMarkedRenewals() bool {
+	if x != nil {
+		return x.HasMarkedRenewals
 	}
 	return false
 }
@@ -2948,7 +2957,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0eRevocationList\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\"6\n" +
 	"\rVersionReport\x12%\n" +
-	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xf7\x01\n" +
+	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xa7\x02\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.meridian.peer.BatchKindR\x04kind\x12\x18\n" +
@@ -2958,7 +2967,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"link_epoch\x18\x06 \x01(\x10R\tlinkEpoch\x12#\n" +
 	"\ris_background\x18d \x01(\bR\fisBackground\x12\x1b\n" +
-	"\tis_remote\x18e \x01(\bR\bisRemote\"\xe1\x01\n" +
+	"\tis_remote\x18e \x01(\bR\bisRemote\x12.\n" +
+	"\x13has_marked_renewals\x18f \x01(\bR\x11hasMarkedRenewals\"\xe1\x01\n" +
 	"\n" +
 	"BatchReply\x12\x1b\n" +
 	"\tbatch_ids\x18\x01 \x03(\x04R\bbatchIds\x125\n" +

@@ -400,6 +400,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.LinkEpoch = m.LinkEpoch
 	r.IsBackground = m.IsBackground
 	r.IsRemote = m.IsRemote
+	r.HasMarkedRenewals = m.HasMarkedRenewals
 	if rhs := m.Segments; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1889,6 +1890,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.IsRemote != that.IsRemote {
+		return false
+	}
+	if this.HasMarkedRenewals != that.HasMarkedRenewals {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3821,6 +3825,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasMarkedRenewals {
+		i--
+		if m.HasMarkedRenewals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsRemote {
 		i--
@@ -6098,6 +6114,9 @@ func (m *Batch) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsRemote {
+		n += 3
+	}
+	if m.HasMarkedRenewals {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8693,6 +8712,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRemote = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMarkedRenewals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMarkedRenewals = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14431,6 +14470,26 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRemote = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMarkedRenewals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMarkedRenewals = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,6 +20,8 @@ type call struct {
 	scannedCount int
 	// isLogged is set if the request is from a log entry.
 	isLogged bool
+	// hasMarkedRenewals is Batch.has_marked_renewals.
+	hasMarkedRenewals bool
 	// deferredSegments has the reads of the batch that must go through the log.
 	// isDeferred is set if the request is one of them.
 	deferredSegments []byte

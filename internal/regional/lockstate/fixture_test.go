@@ -119,7 +119,7 @@ func (f *fixture) buildBatch(request *meridianv1.Request) *peerpb.Batch {
 		request.Attach = &meridianv1.Attach{TtlMs: clock.ToMilliseconds(testTTL), Label: getSessionLabel(request.SessionId)}
 	}
 	segment := protocol.Segment{Connection: f.connection, Identity: f.identity, Items: protocol.AppendItem(nil, request)}
-	return &peerpb.Batch{Segments: protocol.AppendSegment(nil, segment), IsRemote: f.isRemote}
+	return &peerpb.Batch{Segments: protocol.AppendSegment(nil, segment), IsRemote: f.isRemote, HasMarkedRenewals: request.Operation == meridianv1.Operation_OPERATION_RENEW}
 }
 
 func getSessionLabel(sessionID uint64) string { return "session-" + string(rune('a'+sessionID%26)) }

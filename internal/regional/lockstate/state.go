@@ -173,7 +173,7 @@ func (s *State) executeBatch(context *Context, batch *peerpb.Batch, isLogged boo
 	}
 	c.Context, c.maxTTLMilliseconds, c.isLogged, c.deferredSegments = context, s.view.DurationMs, isLogged, nil
 	c.route.Gateway, c.version, c.electionSets = context.GetGatewayID(batch.Gateway), s.version, &s.electionSets
-	c.isRemote = batch.IsRemote
+	c.isRemote, c.hasMarkedRenewals = batch.IsRemote, batch.HasMarkedRenewals
 
 	var table *Table
 	count := 0

@@ -124,6 +124,8 @@ func (s *State) getFrozenValidity(table *Table, c *call) uint32 {
 		return 0
 	case c.request.SingleUse:
 		return 0 // Another caller with the same handle may have closed the session at the next owner.
+	case !c.hasMarkedRenewals:
+		return 0 // The request may be such a renewal, from a gateway of release 0.5.0.
 	case slices.ContainsFunc(c.request.Incarnations, func(incarnation uint64) bool { return incarnation > uint64(table.revision) }):
 		return 0 // The next owner has created that session.
 	}

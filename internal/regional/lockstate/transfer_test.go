@@ -197,3 +197,15 @@ func TestPreviousOwnerRenewsNoHTTPSession(t *testing.T) {
 	renewal.SingleUse = false
 	require.Equal(t, statusOK, source.read(renewal).Status)
 }
+
+func TestPreviousOwnerRenewsNothingThroughAPreviousGateway(t *testing.T) {
+	source := newFixture(t)
+	batch := source.buildBatch(buildRenewal(1, source.acquire(1, "lock").Incarnation))
+	batch.HasMarkedRenewals = false
+	source.freezeForMove("remote")
+	source.state.AnswerReads(source.context, batch)
+	require.Equal(t, statusOK, source.response.Status)
+	source.transferTable()
+	source.state.AnswerReads(source.context, batch)
+	require.Equal(t, statusRetry, source.response.Status)
+}
