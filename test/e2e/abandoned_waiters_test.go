@@ -54,6 +54,25 @@ func TestAbandonedHTTPWaiterIsSkipped(t *testing.T) {
 	require.NoError(t, receiveValue(t, repeatedCall), "a call that was repeated at another gateway keeps its position")
 }
 
+func TestAbandonedMultiLockHTTPWaiterIsSkipped(t *testing.T) {
+	const heldPath, freePath, otherPath = "us-east/held", "us-east/free", "us-east/other"
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	grant, service := c.acquireLock(usEast, heldPath), c.newHTTPService(usEast)
+	c.acquireLock(usEast, otherPath)
+	opened, err := service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
+	require.NoError(t, err)
+	go func() { // This call renews the session, and answers its probes.
+		_, _ = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: otherPath, AcquireId: 1, WaitMs: uint32(testTimeout.Milliseconds())})
+	}()
+	c.waitForWaiterCount(otherPath, 1)
+	_, err = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: heldPath, AdditionalLocks: []string{freePath}, AcquireId: 2, WaitMs: 1})
+	require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(err))
+	time.Sleep(10 * time.Second) // The reports are due after 1 s, and have no visible effect before the turn.
+
+	require.NoError(t, grant.Release(c.ctx))
+	receiveValue(t, c.startAcquire(c.newSession(usEast), heldPath, freePath)).requireGrant(t)
+}
+
 func TestCancelWithOneNameLeavesNoLockOfItsGrant(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	c.acquireLock(usEast, "us-east/ready")

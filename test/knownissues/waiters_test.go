@@ -63,7 +63,7 @@ func TestHTTPWaiterOfACrashedGatewayIsSkipped(t *testing.T) {
 }
 
 // isAbandonedWaiterSkipped lets an Acquire time out turnDelay before its turn, while its session has another call open.
-func isAbandonedWaiterSkipped(t *testing.T, turnDelay time.Duration, additionalLocks ...string) bool {
+func isAbandonedWaiterSkipped(t *testing.T, turnDelay time.Duration) bool {
 	t.Helper()
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	grant := c.acquireLock("us-east/a")
@@ -76,7 +76,7 @@ func isAbandonedWaiterSkipped(t *testing.T, turnDelay time.Duration, additionalL
 	c.waitForWaiterCount("us-east/b", 1)
 	isSkipped := true
 	for acquireID := uint64(2); isSkipped && acquireID < 5; acquireID++ { // A busy machine can delay the turn or the answer to a probe.
-		_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/a", AdditionalLocks: additionalLocks, AcquireId: acquireID, WaitMs: 1})
+		_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/a", AcquireId: acquireID, WaitMs: 1})
 		require.Error(t, err)
 		time.Sleep(turnDelay)
 		require.NoError(t, grant.Release(c.ctx))
@@ -94,9 +94,4 @@ func isAbandonedWaiterSkipped(t *testing.T, turnDelay time.Duration, additionalL
 func TestHTTPWaiterAbandonedJustBeforeItsTurnIsSkipped(t *testing.T) {
 	t.Parallel()
 	expectFailure(t, isAbandonedWaiterSkipped(t, 500*time.Millisecond), "the lock is free within %s", handoverTimeout)
-}
-
-func TestAbandonedMultiLockHTTPWaiterIsSkipped(t *testing.T) {
-	t.Parallel()
-	expectFailure(t, isAbandonedWaiterSkipped(t, 3*time.Second, "us-east/c"), "the lock is free within %s", handoverTimeout)
 }

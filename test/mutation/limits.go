@@ -25,6 +25,7 @@ func init() {
 		{"deletion-at-takeover", "global/delegation/lease.go", "cancelConditionalDeletion(namespace)", ""},
 		{"http-renewal-at-previous-owner", "regional/lockstate/transfer.go", "case c.request.SingleUse:", "case false:"},
 		{"renewal-through-previous-gateway", "regional/lockstate/transfer.go", "case !c.hasMarkedRenewals:", "case false:"},
+		{"abandoned-reservation", "regional/lockstate/abandoned_waiters.go", "(len(siblings) == 1 || t.isGrantable(siblings))", "true"},
 		{"http-half-close", "server/httpapi/disconnects.go", "errors.Is(err, context.Canceled)", "false"},
 	}...)
 }

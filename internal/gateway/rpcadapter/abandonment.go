@@ -24,9 +24,6 @@ const (
 // The first request only makes such calls send their ACQUIRE again. A move or a delay spike
 // slows them as it slows that request, so they get its duration in addition to repetitionTimeout.
 func (i *identity) reportAbandonment(lastRequest *meridianv1.Request) {
-	if len(lastRequest.AdditionalNames) > 0 {
-		return // Its turn lasts as long as it reserves a free lock, so a single delayed repetition would remove it.
-	}
 	report, session := protocol.BuildAbandonmentReport(lastRequest), sessionKey{lastRequest.SessionId, lastRequest.Incarnation}
 	for attemptIndex := range maxReportAttempts {
 		outcome, duration := i.sendReport(session, report, false, repetitionTimeout<<attemptIndex)

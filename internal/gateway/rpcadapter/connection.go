@@ -8,14 +8,23 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/gateway"
+	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 var errResponseTimeout = errors.New("the owner's response was lost")
 
+// localConnection is the part of gateway.LocalConnection that a connection uses.
+type localConnection interface {
+	BindReserve(ctx context.Context, reserve *access.PriorityReserve) context.Context
+	Send(ctx context.Context, request *meridianv1.Request) error
+	Receive(ctx context.Context) ([]*meridianv1.Response, error)
+	Close()
+}
+
 // connection matches the responses on an in-process connection to their requests.
 type connection struct {
-	local  *gateway.LocalConnection
+	local  localConnection
 	closed chan struct{}
 
 	// sendMutex makes requests reach the gateway in the order of their IDs.

@@ -28,7 +28,6 @@ func (t *rules) markAbandoned(c *command) {
 	c.response.NotificationCount = t.sessions.get(sessionIndex).notificationCount
 	if c.request.Wait { // The report is the second of two, and no such call has answered the first.
 		t.setCallState(index, callState{c.request.ValueSequence, true})
-		t.skipReservations(sessionIndex)
 	}
 }
 
@@ -47,10 +46,14 @@ func (t *rules) setCallState(index waiterSlot, state callState) {
 	}
 }
 
-// isSkippedAsAbandoned spares the only waiter of a stale session. Its grant is tentative, so its caller has a probeTimeout to return.
+// isSkippedAsAbandoned spares the only acquisition of a stale session. Its grant is tentative, so its caller has a probeTimeout to return.
+// A multi-lock acquisition is skipped only instead of its grant. A reservation can last for long, so any delayed repetition would end it.
 func (t *rules) isSkippedAsAbandoned(record *waiter) bool {
-	owner := t.sessions.get(record.session)
-	return record.isAbandoned && (!owner.isStale || owner.waiterCount > 1)
+	if !record.isAbandoned {
+		return false
+	}
+	owner, siblings := t.sessions.get(record.session), t.appendAcquisition(nil, t.findWaiter(record.waiterKey))
+	return (!owner.isStale || int(owner.waiterCount) > len(siblings)) && (len(siblings) == 1 || t.isGrantable(siblings))
 }
 
 // withdrawAbandonedGrants precedes finalizeTentativeGrants. claimedID is the command's acquire ID, or 0.

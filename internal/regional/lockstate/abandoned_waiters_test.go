@@ -57,13 +57,45 @@ func TestAbandonmentEndsNoGrant(t *testing.T) {
 	require.EqualValues(t, 2, f.getLock("a").SessionId)
 }
 
-func TestAbandonedReservationBlocksNobody(t *testing.T) {
-	f := newFixture(t)
-	f.acquire(1, "held")
-	report := f.sendCall(1, "held", "a")
-	require.Equal(t, statusQueued, f.acquire(3, "a").Status)
-	f.write(report)
-	require.EqualValues(t, 3, f.getLock("a").SessionId)
+func TestAbandonedMultiLockWaiterIsSkippedOnlyInsteadOfItsGrant(t *testing.T) {
+	for isRepeated, expectedHolder := range map[bool]uint64{false: 3, true: 2} {
+		leader := newFixture(t)
+		leader.acquire(1, "first")
+		leader.acquire(1, "last")
+		report := leader.sendCall(1, "first", "last", "free")
+		leader.acquire(3, "free")
+		leader.write(report)
+		leader.acquire(4, "free")
+		leader.releaseHolder("first")
+		require.False(t, leader.getLock("free").Held, "the reservation outlasts the report")
+		if isRepeated {
+			leader.sendCall(1, "first", "last", "free")
+		}
+		restored := leader.newFollower()
+		restored.lastRequestID = leader.lastRequestID
+		for _, f := range []*fixture{leader, restored} {
+			f.releaseHolder("last")
+			require.Equal(t, expectedHolder, f.getLock("free").SessionId)
+			require.Equal(t, isRepeated, f.getLock("first").Held)
+			require.Equal(t, isRepeated, f.getLock("last").Held)
+		}
+	}
+}
+
+func TestOnlyAcquisitionOfAStaleSessionCanClaimAllOfItsAbandonedLocks(t *testing.T) {
+	for _, isClaimed := range []bool{false, true} {
+		f := newFixture(t)
+		f.acquire(1, "a")
+		f.write(f.sendCall(1, "a", "b"))
+		f.advanceClock(staleTimeout + scanInterval)
+		f.releaseHolder("a")
+		if isClaimed {
+			f.sendCall(1, "a", "b")
+		}
+		f.answerProbe(2)
+		require.Equal(t, isClaimed, f.getLock("a").Held)
+		require.Equal(t, isClaimed, f.getLock("b").Held)
+	}
 }
 
 func TestOnlyItsOwnCallClaimsAnAbandonedGrant(t *testing.T) {

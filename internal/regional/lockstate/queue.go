@@ -91,14 +91,16 @@ func (t *rules) isEligible(waiterIndex waiterSlot) bool {
 
 func (s *session) isEligible() bool { return !s.hasEnded && !s.isRevoked && !s.isDisconnected }
 
+// isGrantable reports whether each waiter of an acquisition is first for a free lock.
+func (t *rules) isGrantable(siblings []waiterSlot) bool {
+	return !slices.ContainsFunc(siblings, func(sibling waiterSlot) bool { return !t.isReservation(sibling) })
+}
+
 // grantIfFirst grants an acquisition that is first for each of its locks, if
 // they are all free.
 func (t *rules) grantIfFirst(waiterIndex waiterSlot) {
 	siblings := t.appendAcquisition(make([]waiterSlot, 0, 1), waiterIndex)
-	if slices.ContainsFunc(siblings, func(sibling waiterSlot) bool {
-		awaited := t.locks.get(t.waiters.get(sibling).lock)
-		return awaited.holder != 0 || awaited.waiters != sibling
-	}) {
+	if !t.isGrantable(siblings) {
 		t.recordReservation(t.waiters.get(waiterIndex).lock)
 		return
 	}
