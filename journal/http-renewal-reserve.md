@@ -6,4 +6,8 @@ then got 429 until it lost its lock. All HTTP callers of an identity send renewa
 Each HTTP connection now has its own reserve, at no other cost. An in-process connection for each caller was rejected, because closing one makes
 owners skip its waiters. `TestEachConnectionHasItsOwnRenewalReserve` shows it.
 
-**Open.** Callers behind a proxy that shares connections still share reserves: `TestHTTPHolderSurvivesAFloodOnASharedConnection`.
+**Shared connections.** Callers behind a proxy still shared a reserve. Each connection of a rate-limited identity now records what the owner last said of each session.
+A live session has its own reserve, the ended ones share a second, and those without a response yet share a third. Unneeded requests thus stay bounded by the live sessions.
+A reserve for every named session was rejected, because invented handles would then bypass the limit. `TestHTTPHolderSurvivesAFloodOnASharedConnection` and `TestOnlyALiveSessionHasItsOwnReserve` show it.
+
+**Cost and limit.** About 60 bytes for each session that such a connection has used recently. A caller that keeps inventing handles can still exhaust the third reserve, and so delay a session's first renewal on that connection.

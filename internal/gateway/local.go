@@ -50,6 +50,11 @@ func (c *LocalConnection) BindReserve(ctx context.Context, reserve *access.Prior
 	return context.WithValue(ctx, reserveKey{c}, reserve)
 }
 
+// HasRateLimit reports whether the identity's max_requests_per_second is below the default, which no gateway reaches.
+func (c *LocalConnection) HasRateLimit() bool {
+	return c.client.identity.MaxRequestsPerSecond() < access.DefaultMaxRequestsPerSecond
+}
+
 // Send submits request and does not retain it. A rejection arrives as a response.
 // Send blocks while too many responses have not been received, and after many rejections.
 func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request) error {

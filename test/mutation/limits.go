@@ -26,6 +26,7 @@ func init() {
 		{"http-renewal-at-previous-owner", "regional/lockstate/transfer.go", "case c.request.SingleUse:", "case false:"},
 		{"renewal-through-previous-gateway", "regional/lockstate/transfer.go", "case !c.hasMarkedRenewals:", "case false:"},
 		{"abandoned-reservation", "regional/lockstate/abandoned_waiters.go", "(len(siblings) == 1 || t.isGrantable(siblings))", "true"},
+		{"ended-session-reserve", "gateway/rpcadapter/reserves.go", "case hasEnded:", "case hasEnded && false:"},
 		{"http-half-close", "server/httpapi/disconnects.go", "errors.Is(err, context.Canceled)", "false"},
 	}...)
 }

@@ -31,7 +31,7 @@ type PriorityDeficit struct {
 	ownReserve     PriorityReserve
 }
 
-// PriorityReserve counts the requests of one network connection beyond maxDeficit.
+// PriorityReserve counts the requests of one network connection, or of one of its sessions, beyond maxDeficit.
 // It must be used with only one PriorityDeficit, whose mutex guards it.
 type PriorityReserve struct {
 	renewalCount, commandCount int

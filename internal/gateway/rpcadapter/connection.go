@@ -17,6 +17,7 @@ var errResponseTimeout = errors.New("the owner's response was lost")
 // localConnection is the part of gateway.LocalConnection that a connection uses.
 type localConnection interface {
 	BindReserve(ctx context.Context, reserve *access.PriorityReserve) context.Context
+	HasRateLimit() bool
 	Send(ctx context.Context, request *meridianv1.Request) error
 	Receive(ctx context.Context) ([]*meridianv1.Response, error)
 	Close()

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/cinderholt/meridian/internal/gateway"
-	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
@@ -44,8 +43,8 @@ type Caller struct {
 	// queries carries everything without a session. It counts toward the
 	// identity's max_connections, and gives the audit log the caller's address.
 	queries *connection
-	// reserve applies to the requests of this caller on sessions.
-	reserve access.PriorityReserve
+	// reserves applies to the requests of this caller on sessions.
+	reserves reserveTable
 }
 
 type callerKey struct{}
@@ -90,7 +89,7 @@ func (s *Service) Close() { s.cancel() }
 
 // BindContext returns a context in which the Service acts for c.
 func (c *Caller) BindContext(ctx context.Context) context.Context {
-	return context.WithValue(c.sessions.local.BindReserve(ctx, &c.reserve), callerKey{}, c)
+	return context.WithValue(ctx, callerKey{}, c)
 }
 
 // IsClosed reports whether c can no longer be used.

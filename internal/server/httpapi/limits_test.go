@@ -170,7 +170,17 @@ func TestOversizedRequestIsInvalidInEveryEncoding(t *testing.T) {
 func TestEachConnectionHasItsOwnRenewalReserve(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, func(c *config.Config) { c.Limits[0].MaxRequestsPerSecond = 3 })
-	faulty, holder := c.connect("worker", 0), c.connect("worker", 0)
+	requireRenewalsDuringAFlood(t, c.connect("worker", 0), c.connect("worker", 0))
+}
+
+// Both callers use one HTTP/2 connection, as they do behind a proxy.
+func TestHTTPHolderSurvivesAFloodOnASharedConnection(t *testing.T) {
+	t.Parallel()
+	proxy := startCluster(t, func(c *config.Config) { c.Limits[0].MaxRequestsPerSecond = 3 }).connect("worker", 0)
+	requireRenewalsDuringAFlood(t, proxy, proxy)
+}
+
+func requireRenewalsDuringAFlood(t *testing.T, faulty, holder *caller) {
 	ended, live := faulty.openSession("ended"), holder.openSession("live")
 	_, err := faulty.CloseSession(t.Context(), &meridianv1.CloseSessionRequest{Session: ended})
 	require.NoError(t, err)
