@@ -150,6 +150,9 @@ func (r *Router) updateRoutes() {
 	}
 	if len(reassigned) > 0 {
 		r.recoverEvents(func(namespace string) bool { return reassigned[namespace] })
+		for _, group := range r.groups {
+			group.retryMovedRenewals(func(namespace string) bool { return reassigned[namespace] && !group.ownsNamespace(namespace) })
+		}
 	}
 }
 
