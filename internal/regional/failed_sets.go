@@ -118,11 +118,12 @@ func (r *Replica) queryUnconfirmedSets(now clock.Instant) {
 
 // listRetractions returns an entry without remaining time for each set that has recovered. The next owner keeps one whose namespace has left.
 func (r *Replica) listRetractions(previous, current []*peerpb.FailedElectionSet) (retractions []*peerpb.FailedElectionSet) {
+	isListed := make(map[[2]string]bool, len(current))
+	for _, set := range current {
+		isListed[[2]string{set.Namespace, set.Name}] = true
+	}
 	for _, set := range previous {
-		isSame := func(other *peerpb.FailedElectionSet) bool {
-			return other.Name == set.Name && other.Namespace == set.Namespace
-		}
-		if !slices.ContainsFunc(current, isSame) && r.state.HasTable(set.Namespace) {
+		if !isListed[[2]string{set.Namespace, set.Name}] && r.state.HasTable(set.Namespace) {
 			retractions = append(retractions, &peerpb.FailedElectionSet{Namespace: set.Namespace, Name: set.Name})
 		}
 	}

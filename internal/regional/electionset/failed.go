@@ -13,7 +13,15 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+const (
+	// failedSetOverhead covers the bytes of an encoded entry other than its two names.
+	failedSetOverhead = 24
+	// maxFailedListSize bounds a list in one message. It admits maxListedSets entries with the longest names.
+	maxFailedListSize = maxListedSets * (failedSetOverhead + protocol.MaxNamespaceLength + protocol.MaxNameLength)
 )
 
 // failedSet is a set whose last member did not leave.
@@ -43,7 +51,11 @@ func (r *Registry) listFailedSets() []failedSet {
 }
 
 func limitFailedSets(failed []failedSet) []failedSet {
-	kept, _ := splitAtLimit(failed, maxListedSets, func(f failedSet) string { return f.key.namespace })
+	entrySize := failedSetOverhead
+	for _, f := range failed {
+		entrySize = max(entrySize, failedSetOverhead+len(f.key.namespace)+len(f.key.name))
+	}
+	kept, _ := splitAtLimit(failed, maxFailedListSize/entrySize, func(f failedSet) string { return f.key.namespace })
 	return kept
 }
 
@@ -178,12 +190,17 @@ func (r *Registry) expireForeignSets(now clock.Instant) {
 func (r *Registry) inheritForeignSets(now clock.Instant, findTable func(namespace string) Table) {
 	r.expireForeignSets(now)
 	previousCount := len(r.inheritedSets)
+	for _, inherited := range r.inheritedSets {
+		if findTable(inherited.key.namespace) != nil {
+			delete(r.foreignSets, inherited.key)
+		}
+	}
 	for key, f := range r.foreignSets {
 		if findTable(key.namespace) == nil {
 			continue
 		}
 		delete(r.foreignSets, key)
-		if r.setsByKey[key] == nil && !slices.ContainsFunc(r.inheritedSets, func(inherited failedSet) bool { return inherited.key == key }) {
+		if r.setsByKey[key] == nil {
 			r.inheritedSets = append(r.inheritedSets, f.failedSet)
 		}
 	}

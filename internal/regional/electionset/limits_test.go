@@ -2,6 +2,7 @@ package electionset
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // pollOnce registers a member that sends no further poll.
@@ -53,7 +55,7 @@ func TestSummariesCoverEveryLeaderlessElectionAndNamespace(t *testing.T) {
 	const batchSetCount = maxListedSets + 10
 	f := newFleet(t)
 	for index := range batchSetCount {
-		require.NoError(t, f.pollOnce("batch", fmt.Sprint("job", index), listElections(4)))
+		require.NoError(t, f.pollOnce(strings.Repeat("b", protocol.MaxNamespaceLength), fmt.Sprintf("%0*d", protocol.MaxNameLength, index), listElections(4)))
 	}
 	require.NoError(t, f.pollOnce("orders", "set", listElections(3)))
 	f.expireMembers()
@@ -68,10 +70,31 @@ func TestSummariesCoverEveryLeaderlessElectionAndNamespace(t *testing.T) {
 		require.Equal(t, "set", summaries[0].Name)
 	}
 
-	summaries, leaderlessCount := f.registry.SummarizeSets()["batch"], uint32(0)
+	summaries, leaderlessCount := f.registry.SummarizeSets()[strings.Repeat("b", protocol.MaxNamespaceLength)], uint32(0)
 	for _, summary := range summaries {
 		leaderlessCount += summary.LeaderlessCount
 	}
 	require.Len(t, summaries, maxListedSets)
 	require.EqualValues(t, 4*batchSetCount, leaderlessCount)
+}
+
+func TestThousandsOfCrashedSetsAreInherited(t *testing.T) {
+	const setCount = 3000
+	f, nextLeader, nextOwner := newFleet(t), newFleet(t), newFleet(t)
+	for index := range setCount {
+		require.NoError(t, f.pollOnce("orders", fmt.Sprint("settlement/", index), listElections(1)))
+	}
+	f.expireMembers()
+	exported := f.registry.ExportFailedSets(f.now)
+	require.LessOrEqual(t, (&peerpb.FailedSetAnnouncement{Sets: exported}).SizeVT(), maxFailedListSize)
+	nextLeader.registry.ImportFailedSets(0, exported)
+	nextOwner.registry.RecordForeignSets(0, exported)
+	for _, replica := range []*fleet{nextLeader, nextOwner} {
+		replica.runFor(fleetTick)
+		total := &meridianv1.ElectionSetStatus{}
+		for _, summary := range replica.registry.SummarizeSets()["orders"] {
+			addGauges(total, summary)
+		}
+		require.EqualValues(t, setCount, total.LeaderlessCount)
+	}
 }
