@@ -11,5 +11,5 @@ An independent model-run test of [those reports](dead-waiters-block-locks.md) fo
 
 **Cost.** An abandoned waiter is skipped about 1 s after its call, not 440 ms.
 
-**Tests.** `TestOpenCallKeepsItsTurnAfterACopyHasEnded` shows the third case, and fails without the first report. `TestOpenCallKeepsItsReservationAfterACopyHasEnded` is its multi-lock form, which [gets no report](reports-removed-multi-lock-waiters.md).
-`TestAbandonmentChangesNothingBeforeItsVersion` shows the last case. The first two cases have no test of their own.
+**Tests.** `TestOpenCallKeepsItsTurnAfterACopyHasEnded` shows the third case, and fails without the first report. `TestOpenCallKeepsItsReservationAfterACopyHasEnded` is its multi-lock form.
+`TestAbandonmentChangesNothingBeforeItsVersion` shows the last case. `TestReportThatAMoveRejectsStartsAgain` and `TestCallThatWaitsForAMoveGetsNoReport` show the first, and `TestFinalReportWaitsForARepetitionOnASlowLink` the second.

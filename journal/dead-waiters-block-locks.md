@@ -12,9 +12,9 @@ In the third case the gateway cannot cancel the acquisition, because the caller 
 So the report only marks a queued waiter, and only if no later `ACQUIRE` has arrived. Any repetition removes the mark. The only waiter of a stale session still gets a tentative grant,
 but another command of the session now withdraws it (`TestOnlyItsOwnCallClaimsAnAbandonedGrant`).
 
-[Its first version skipped live waiters](abandonment-skipped-live-waiters.md).
+[Its first version skipped live waiters](abandonment-skipped-live-waiters.md), and [its second removed multi-lock ones](reports-removed-multi-lock-waiters.md).
 
-**Open.** A report takes about 1 s, so it misses an earlier turn (`TestHTTPWaiterAbandonedJustBeforeItsTurnIsSkipped`). [Multi-lock acquisitions get none](reports-removed-multi-lock-waiters.md). A gateway that stops or crashes reports nothing (`TestHTTPWaiterOfACrashedGatewayIsSkipped`, an expected failure). Covering that would need a log entry for every open call at regular intervals,
+**Open.** A report takes about 1 s, so it misses an earlier turn (`TestHTTPWaiterAbandonedJustBeforeItsTurnIsSkipped`). A gateway that stops or crashes reports nothing (`TestHTTPWaiterOfACrashedGatewayIsSkipped`, an expected failure). Covering that would need a log entry for every open call at regular intervals,
 or the attempt below.
 
 **Failed attempt.** Each grant from a queue to a gRPC or HTTP session stayed tentative until its own `ACQUIRE`, and was withdrawn after 1.32 s.
@@ -27,6 +27,7 @@ delays watches, and an independent model-run test of queues found three regressi
 
 A wrong answer to other callers is worse than a grant to a session that asked for it and never canceled, so the change was reverted.
 Another attempt must publish the release at once, answer gets meanwhile, and probe the acquisitions of a queue together.
+Withdrawing a final grant that no `ACQUIRE` has claimed would do the first two. It was rejected untried: a get shows that grant's token, so its caller may be using it.
 
 **Cost.** A live multi-lock waiter that blocks a free lock loses its position if it misses that probe, or does not reconnect within 440 ms.
-Each single-lock call that is not repeated at the same gateway costs up to two reports. Each accepted report also costs up to one write for every call that its session has open at other gateways. A waiter whose session has other waiters no longer has 440 ms after its turn.
+Each call that is not repeated at the same gateway costs up to two reports. Each accepted report also costs up to one write for every call that its session has open at other gateways. A waiter whose session has other waiters no longer has 440 ms after its turn.

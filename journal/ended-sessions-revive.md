@@ -18,5 +18,9 @@ tombstone. All four clients now cancel an acquisition on such a session before t
 capacity. Above 35,000 ended sessions per second in one namespace, tombstones last less than a minute. A takeover starts with none, so a copy
 that outlasts one holds its lock until it expires: `TestDelayedAcquireRevivesNoClosedSessionAfterATakeover` is the expected failure.
 
+**Attempt at the takeover.** The plan was to discard a gateway's old writes after any pause that spans a takeover. On real processes, five gateways were paused for 7.6 s across one,
+each with an unread copy. All five read the copy before the new directory, sent it to the previous owner, and failed it. So that guard would rarely apply, and it misses a stalled connection,
+whose copy equals the first acquisition of a live client. Only a `RETRY` for every first acquisition after a takeover could tell them apart. That would delay every client when it is most urgent, so it was not built.
+
 **Tests.** `TestDelayedAttachDoesNotReviveAnEndedSession`, `TestTombstonesAreDroppedOnlyAfterTheirRetention`, `TestWritesFromBeforeALongPauseAreNotForwarded`,
 and the vector "A grant whose validity has elapsed on arrival is not delivered".

@@ -37,7 +37,7 @@ func (c *testCluster) sendRequest(request *meridianv1.Request) *meridianv1.Respo
 	}
 }
 
-// A paused gateway can delay a copy for 20 s, and a takeover can take 17 s.
+// A stalled connection can delay a copy for 10 s, and a takeover can follow a cut-off owner's last answer within 4 s.
 func TestDelayedAcquireRevivesNoClosedSessionAfterATakeover(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{Regions: twoRegions})
