@@ -8,7 +8,7 @@
   The only acquisition of a stale session still gets a tentative grant.
 - **Rejected.** A longer timeout fails after a longer pause.
 - **Result.** Forty callers in that rotation, with separate sessions or one, lost no position in a pause of 2 s before their turns, or in moves before or during their turns.
-- **Cost.** A live caller is skipped if its call has been missing for about 1 s at that instant, and a multi-lock acquisition re-enters at the end. With turns spread over the pause, BASELINE
+- **Cost.** A live caller is skipped if its call has been missing for about 1 s at that instant, and a multi-lock acquisition re-enters at the end. With turns spread over the pause, 8 of 40 acquisitions of one session were skipped, against 5 without reports. With separate sessions, it was 12 both times.
   An abandoned acquisition reserves its free locks until its turn, as in 0.5.0.
 - **Tests.** `TestAbandonedMultiLockHTTPWaiterIsSkipped`, `TestAbandonedMultiLockWaiterIsSkippedOnlyInsteadOfItsGrant`, `TestOnlyAcquisitionOfAStaleSessionCanClaimAllOfItsAbandonedLocks` and `TestMultiLockWaiterKeepsItsReservationWhileItsCallIsDelayed`.
   The second replaces `TestAbandonedReservationBlocksNobody`, which asserted the removal that caused this bug.

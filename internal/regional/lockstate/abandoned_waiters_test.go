@@ -157,3 +157,17 @@ func TestAbandonmentReportIsAnsweredWithItsNotificationCount(t *testing.T) {
 	require.EqualValues(t, 1, f.write(report).NotificationCount)
 	require.EqualValues(t, 2, f.write(report).NotificationCount)
 }
+
+// A killed caller causes one report for each of its waiters. The allocations stand for the work, whose time is not deterministic.
+func TestReportAllocatesNoMoreInASessionWithManyWaiters(t *testing.T) {
+	countAllocations := func(waiterCount int) float64 {
+		f := newFixture(t)
+		f.acquire(1, "a")
+		var report *meridianv1.Request
+		for index := range waiterCount {
+			report = f.sendCall(uint64(index+1), "a")
+		}
+		return testing.AllocsPerRun(100, func() { require.Equal(t, statusOK, f.write(report).Status) })
+	}
+	require.Less(t, countAllocations(protocol.MaxWaitersPerSession), countAllocations(1)+5)
+}

@@ -8,7 +8,6 @@ package lockstate
 //   - the waiters of a holder that is about to expire, since they often fail with it.
 
 import (
-	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -100,7 +99,7 @@ func (t *Table) disconnectUnresponsiveSession(index sessionSlot, context *Contex
 	if known := &t.liveness[index]; known.probeDeadline != 0 && !t.sessions.get(index).isDisconnected {
 		known.earliestStaleTime, known.retestDeadline = clock.Never, clock.Never
 	}
-	if slices.ContainsFunc(t.listSessionWaiters(index), func(queued waiterSlot) bool { return t.waiters.get(queued).allNames != 0 }) {
+	if t.hasSessionWaiter(index, func(queued waiterSlot) bool { return t.waiters.get(queued).allNames != 0 }) {
 		t.liveness[index].awaitsMultiLockReturn = true
 	}
 	t.markDisconnected(index)

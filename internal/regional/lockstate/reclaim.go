@@ -8,6 +8,7 @@ package lockstate
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 )
 
@@ -75,11 +76,29 @@ func (t *rules) reclaimLocks(sessionIndex sessionSlot, isUrgent bool, budget int
 	return budget
 }
 
-// listSessionWaiters sorts by revision, because a snapshot does not keep the order of a session's list.
-func (t *rules) listSessionWaiters(sessionIndex sessionSlot) []waiterSlot {
-	return slices.SortedFunc(
-		iterateList(t.sessions.get(sessionIndex).waiters, func(index waiterSlot) waiterSlot { return t.waiters.get(index).sessionLinks.next }),
-		func(a, b waiterSlot) int { return cmp.Compare(t.waiters.get(a).revision, t.waiters.get(b).revision) })
+// iterateSessionWaiters has an order that differs between replicas, because a snapshot does not keep it.
+func (t *rules) iterateSessionWaiters(sessionIndex sessionSlot) iter.Seq[waiterSlot] {
+	return iterateList(t.sessions.get(sessionIndex).waiters, func(index waiterSlot) waiterSlot { return t.waiters.get(index).sessionLinks.next })
+}
+
+// listSessionWaiters returns the selected waiters in the order of their revisions.
+func (t *rules) listSessionWaiters(sessionIndex sessionSlot, isSelected func(waiterSlot) bool) (indexes []waiterSlot) {
+	for index := range t.iterateSessionWaiters(sessionIndex) {
+		if isSelected(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortFunc(indexes, func(a, b waiterSlot) int { return cmp.Compare(t.waiters.get(a).revision, t.waiters.get(b).revision) })
+	return indexes
+}
+
+func (t *rules) hasSessionWaiter(sessionIndex sessionSlot, isSelected func(waiterSlot) bool) bool {
+	for index := range t.iterateSessionWaiters(sessionIndex) {
+		if isSelected(index) {
+			return true
+		}
+	}
+	return false
 }
 
 // reclaimWaiters removes all of a session's waiters, and returns their number.
@@ -87,7 +106,7 @@ func (t *rules) reclaimWaiters(sessionIndex sessionSlot) int {
 	if t.sessions.get(sessionIndex).waiters == 0 {
 		return 0
 	}
-	indexes := t.listSessionWaiters(sessionIndex)
+	indexes := t.listSessionWaiters(sessionIndex, func(waiterSlot) bool { return true })
 	for _, index := range indexes {
 		if t.waiters.get(index).session != 0 {
 			t.dropAcquisition(index)

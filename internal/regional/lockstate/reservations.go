@@ -21,11 +21,12 @@ func (t *rules) isReservation(index waiterSlot) bool {
 
 // awaitsReconnection reports whether the session reserves a lock, and has lost its connection but not yet timed out.
 func (t *rules) awaitsReconnection(sessionIndex sessionSlot) bool {
+	return t.mayReconnect(sessionIndex) && t.hasSessionWaiter(sessionIndex, t.isReservation)
+}
+
+func (t *rules) mayReconnect(sessionIndex sessionSlot) bool {
 	record := t.sessions.get(sessionIndex)
-	if *t.version < reservationCheckVersion || !record.isDisconnected || record.isUnresponsive || record.isRevoked || record.hasEnded {
-		return false
-	}
-	return slices.ContainsFunc(t.listSessionWaiters(sessionIndex), t.isReservation)
+	return *t.version >= reservationCheckVersion && record.isDisconnected && !record.isUnresponsive && !record.isRevoked && !record.hasEnded
 }
 
 // markUnresponsive follows markDisconnected in the leader's Disconnect command.
@@ -39,12 +40,10 @@ func (t *rules) skipReservations(sessionIndex sessionSlot) {
 	if *t.version < reservationCheckVersion {
 		return
 	}
-	for _, index := range t.listSessionWaiters(sessionIndex) {
-		if t.isBlockingReservation(index) {
-			// Only the names give every replica the same order within an acquisition.
-			siblings := t.appendAcquisition(nil, index)
-			t.pendingLocks = append(t.pendingLocks, t.waiters.get(siblings[slices.IndexFunc(siblings, t.isBlockingReservation)]).lock)
-		}
+	for _, index := range t.listSessionWaiters(sessionIndex, t.isBlockingReservation) {
+		// Only the names give every replica the same order within an acquisition.
+		siblings := t.appendAcquisition(nil, index)
+		t.pendingLocks = append(t.pendingLocks, t.waiters.get(siblings[slices.IndexFunc(siblings, t.isBlockingReservation)]).lock)
 	}
 	t.grantNextWaiters()
 }
@@ -52,7 +51,7 @@ func (t *rules) skipReservations(sessionIndex sessionSlot) {
 // skipIneligibleReservation precedes a new acquisition of the lock, and reports whether it has changed any lock.
 func (t *rules) skipIneligibleReservation(index lockSlot) bool {
 	if record := t.locks.get(index); record.holder != 0 || *t.version < reservationCheckVersion || record.waiters == 0 ||
-		t.isEligible(record.waiters) || t.awaitsReconnection(t.waiters.get(record.waiters).session) {
+		t.isEligible(record.waiters) || t.mayReconnect(t.waiters.get(record.waiters).session) {
 		return false
 	}
 	t.pendingLocks = append(t.pendingLocks, index)
