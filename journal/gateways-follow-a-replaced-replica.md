@@ -9,6 +9,9 @@
 **Fix.** `LeaderInfo` marks an unregistered leader. A gateway does not leave a responsive registered leader for one. While it follows one, it queries all replicas, and
 accepts a registered leader of any term that answers a later query. `status` made the same choice, and reported the serving group as suspended. It now prefers a leader that is a recorded voter.
 
+**Delay spikes.** An independent model-run test of recorded histories found that a gateway still left the registered leader after 800 ms of silence, so each spike of 2 s failed its calls.
+It now stays until that leader denies that it leads, or the group is unreachable. An unregistered leader serves nothing, so this delays only errors.
+
 **Cost.** While a leader is unregistered, each gateway queries every replica of its group twice a second. A replica of 0.5.0 sets no mark, and a gateway of 0.5.0 ignores it.
 
 **Tests.** The scenario `gateway-beside-replaced-leader`, `TestRegisteredLeaderIsPreferredInAnyTerm` and `TestReportPrefersARecordedLeaderInAnyTerm`.

@@ -77,8 +77,8 @@ func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
 	if isStale && !isCurrent && !g.isUnreachable && !isPreferred {
 		return
 	}
-	if info.IsUnregistered && from != g.leader && !g.isUnregistered && !g.isSearching() {
-		return
+	if info.IsUnregistered && from != g.leader && !g.isUnregistered && g.leader != "" {
+		return // It would fail the batches, which the registered leader may still answer after a delay spike.
 	}
 	g.heardAt, g.isUnregistered = g.router.environment.Now(), info.IsUnregistered
 	if sentAt != 0 && sentAt <= g.heardAt {

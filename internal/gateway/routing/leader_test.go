@@ -22,6 +22,10 @@ func TestRegisteredLeaderIsPreferredInAnyTerm(t *testing.T) {
 	delete(f.leaders, "east-1")
 	f.advanceClock(leaderInactivityTimeout)
 	declareUnregisteredLeader()
+	require.Equal(t, "east-1", g.leader, "the registered leader may be behind a delay spike")
+
+	f.advanceClock(f.config.Timing.UnreachableTimeout)
+	declareUnregisteredLeader()
 	f.declareLeader("east-1", 1, int64(f.now)-1)
 	require.Equal(t, "east-2", g.leader, "a delayed reply may be from a deposed leader")
 
