@@ -78,6 +78,7 @@ func hasSuccessorDespiteMoves(t *testing.T, timeout time.Duration) bool {
 	return isOnTime
 }
 
+// The names are so long that a list of crashed sets has room for only 297.
 func TestEveryCrashedSetIsCountedAfterALeaderChange(t *testing.T) {
 	t.Parallel()
 	const setCount, copyDelay, reportTimeout = 520, 5 * time.Second, 5 * time.Second
@@ -85,7 +86,7 @@ func TestEveryCrashedSetIsCountedAfterALeaderChange(t *testing.T) {
 	connection, proxy := c.newProxiedClient()
 	for index := range setCount {
 		_, err := connection.StartElector(c.ctx, client.ElectorConfig{
-			Set: fmt.Sprint(setPath, index), Label: "matcher", Elections: []string{"book"},
+			Set: fmt.Sprintf("%s%0480d", setPath, index), Label: "matcher", Elections: []string{"book"},
 			Lead: func(ctx context.Context, _ string, _ *client.Leadership) { <-ctx.Done() },
 		})
 		require.NoError(t, err)
