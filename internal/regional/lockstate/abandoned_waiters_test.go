@@ -171,3 +171,18 @@ func TestReportAllocatesNoMoreInASessionWithManyWaiters(t *testing.T) {
 	}
 	require.Less(t, countAllocations(protocol.MaxWaitersPerSession), countAllocations(1)+5)
 }
+
+func TestTryAllocatesNoMoreBehindASessionWithManyWaiters(t *testing.T) {
+	countAllocations := func(acquisitionCount int) float64 {
+		f := newFixture(t)
+		f.acquire(1, "held")
+		for index := range acquisitionCount {
+			f.sendCall(uint64(index+1), "held", "reserved")
+		}
+		f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_DISCONNECT, SessionId: 2})
+		return testing.AllocsPerRun(100, func() {
+			require.Equal(t, meridianv1.Status_STATUS_LOCKED, f.write(buildAcquire(3, false, "reserved")).Status)
+		})
+	}
+	require.Less(t, countAllocations(protocol.MaxWaitersPerSession/2), countAllocations(1)+5)
+}
