@@ -30,6 +30,7 @@ var scenarios = map[string]func(*fixture){
 	"RevokedGatewayEndsWaits":          checkRevokedGatewayEndsWaits,
 	"PartialRotationKeepsCredentials":  checkPartialRotationKeepsCredentials,
 	"ByteOrderMarksAreIgnored":         checkByteOrderMarksAreIgnored,
+	"OneFileHasCertificateAndKey":      checkOneFileHasCertificateAndKey,
 	"DamagedAuthorityKeepsCredentials": checkDamagedAuthorityKeepsCredentials,
 	"RejectedAgentEndsWaits":           checkRejectedAgentEndsWaits,
 	"AgentReleasesOnExit":              checkAgentReleasesOnExit,

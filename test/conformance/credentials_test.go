@@ -92,6 +92,14 @@ func checkByteOrderMarksAreIgnored(f *fixture) {
 	f.sendQuery(command.Get, f.path).requireError("UNAVAILABLE")
 }
 
+func checkOneFileHasCertificateAndKey(f *fixture) {
+	_, settings := f.connectWithCopiedFiles()
+	f.prependToFile(settings.CertFile, f.readFile(settings.KeyFile))
+	settings.KeyFile = settings.CertFile
+	f.driver = startDriver(f.t, f.driverArguments, settings.FormatEnvironment())
+	f.completeRoundTrip()
+}
+
 // A PEM decoder skips a block whose first line is damaged, after which only the other authority would be trusted.
 func checkDamagedAuthorityKeepsCredentials(f *fixture) {
 	_, settings := f.connectWithCopiedFiles()

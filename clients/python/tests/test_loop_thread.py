@@ -1,3 +1,4 @@
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -18,3 +19,18 @@ def test_interrupted_wakeup_blocks_no_other_thread():
             assert executor.submit(loop_thread.run_function, lambda: 2).result(timeout=30) == 2
         finally:
             loop_thread.stop()
+
+
+def test_interrupted_start_leaves_no_thread():
+    threads, start_thread = [], threading.Thread.start
+
+    def start_and_interrupt(thread):
+        start_thread(thread)
+        if threading.current_thread() is threading.main_thread():
+            threads.append(thread)
+            raise KeyboardInterrupt
+
+    with mock.patch.object(threading.Thread, "start", start_and_interrupt), pytest.raises(KeyboardInterrupt):
+        LoopThread()
+    threads[0].join(timeout=30)
+    assert not threads[0].is_alive()

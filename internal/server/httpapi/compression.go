@@ -27,6 +27,13 @@ const (
 
 func (q *decodingQueue) decompressRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// Connect's own rejection has an empty Grpc-Encoding, which the C core of gRPC reports as INTERNAL.
+		if encoding := request.Header.Get("Grpc-Encoding"); encoding != "" && encoding != "identity" && encoding != gzipEncoding {
+			writer.Header().Set("Grpc-Accept-Encoding", gzipEncoding)
+			err := connect.NewError(connect.CodeUnimplemented, fmt.Errorf("the compression %q is not supported; use %s", encoding, gzipEncoding))
+			_ = connect.NewErrorWriter().Write(writer, request, err)
+			return
+		}
 		q.decompressRequest(request, request.Context().Value(chargeKey{}).(*inputCharge))
 		next.ServeHTTP(writer, request)
 	})

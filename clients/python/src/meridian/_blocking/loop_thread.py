@@ -40,7 +40,11 @@ class LoopThread:
         self._callers = WaiterGroup()
         self._heartbeat_due_at = time.monotonic()
         self._thread = threading.Thread(target=self._run_loop, name="meridian", daemon=True)
-        self._thread.start()
+        try:
+            self._thread.start()
+        except BaseException:  # After a KeyboardInterrupt, the thread may be running.
+            self._schedule_callback(self._stop_requested.set)
+            raise
 
     @property
     def is_exiting(self) -> bool:

@@ -47,6 +47,8 @@ final class Credentials {
   private static final int MAX_SEQUENTIAL_SERIAL_BITS = 64;
   private static final Pattern PRIVATE_KEY =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
+  private static final Pattern KEY_BLOCK =
+      Pattern.compile("(?s)-----BEGIN ([A-Z ]*PRIVATE KEY|EC PARAMETERS)-----.*?-----END \\1-----");
   private static final Pattern ISSUER_HASH = Pattern.compile("#.*? issuer-hash=(.*)");
 
   /** Every serial number that each revocation list has had since the process started. */
@@ -214,7 +216,7 @@ final class Credentials {
       String text = new String(content, StandardCharsets.UTF_8).replaceAll("\\x{FEFF}", "");
       int blockCount = text.split("\n-----END CERTIFICATE-----", -1).length - 1;
       if (blockCount > 0) { // Otherwise the file may be in DER.
-        content = text.getBytes(StandardCharsets.UTF_8);
+        content = KEY_BLOCK.matcher(text).replaceAll("").getBytes(StandardCharsets.UTF_8);
       }
       Certificate[] certificates =
           CertificateFactory.getInstance("X.509")
