@@ -21,9 +21,7 @@ func TestHTTPHolderWithAShortTTLSurvivesAMove(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: twoRegions, GroupsPerRegion: 2})
 	require.NoError(t, c.Terminate("us-east-voter"))
 	require.NoError(t, c.Slow(usEast, "", wanproxy.Conditions{Delay: ttl / 2}))
-	operator, err := c.Connect(c.ctx, euCentral)
-	require.NoError(t, err)
-	defer operator.Close()
+	operator := c.newClientOf(euCentral)
 	move := &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: &meridianv1.MoveNamespace{Name: usEast, Group: destination}}
 	isMoved := func() bool {
 		response, err := operator.Admin(c.ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{}}})
@@ -41,6 +39,7 @@ func TestHTTPHolderWithAShortTTLSurvivesAMove(t *testing.T) {
 	var opened *meridianv1.OpenSessionResponse
 	require.True(t, isMetWithin(stepTimeout, func() bool {
 		sentAt := time.Now()
+		var err error
 		opened, err = service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: clock.ToMilliseconds(ttl)})
 		deadline = sentAt.Add(clock.FromMilliseconds(opened.GetValidityMs()))
 		return err == nil
