@@ -9,6 +9,7 @@
 - **Rejected.** A longer timeout fails after a longer pause.
 - **Result.** Forty callers in that rotation, with separate sessions or one, lost no position in a pause of 2 s before their turns, or in moves before or during their turns.
 - **Cost.** A live caller is skipped if its call has been missing for about 1 s at that instant, and a multi-lock acquisition re-enters at the end. With turns spread over the pause, 8 of 40 acquisitions of one session were skipped, against 5 without reports. With separate sessions, it was 12 both times.
-  An abandoned acquisition reserves its free locks until its turn, as in 0.5.0.
+- **Open.** As in 0.5.0, an abandoned acquisition reserves its free locks until its turn, which an independent model-run test of the fix showed (`TestAbandonedMultiLockHTTPWaiterBlocksNoFreeLock`, an expected failure).
+  Ending that reservation at the report was this bug. A third report after a TTL could end it; that has not been tried.
 - **Tests.** `TestAbandonedMultiLockHTTPWaiterIsSkipped`, `TestAbandonedMultiLockWaiterIsSkippedOnlyInsteadOfItsGrant`, `TestOnlyAcquisitionOfAStaleSessionCanClaimAllOfItsAbandonedLocks` and `TestMultiLockWaiterKeepsItsReservationWhileItsCallIsDelayed`.
   The second replaces `TestAbandonedReservationBlocksNobody`, which asserted the removal that caused this bug.

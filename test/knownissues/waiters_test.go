@@ -1,6 +1,7 @@
 package knownissues
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -94,4 +95,24 @@ func isAbandonedWaiterSkipped(t *testing.T, turnDelay time.Duration) bool {
 func TestHTTPWaiterAbandonedJustBeforeItsTurnIsSkipped(t *testing.T) {
 	t.Parallel()
 	expectFailure(t, isAbandonedWaiterSkipped(t, 500*time.Millisecond), "the lock is free within %s", handoverTimeout)
+}
+
+func TestAbandonedMultiLockHTTPWaiterBlocksNoFreeLock(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	c.acquireLock("us-east/held")
+	c.acquireLock("us-east/other")
+	service, session := c.openHTTPSession()
+	go func() {
+		_, _ = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/other", AcquireId: 1, WaitMs: uint32(testTimeout.Milliseconds())})
+	}()
+	c.waitForWaiterCount("us-east/other", 1)
+	acquireID := uint64(1)
+	expectFailure(t, passesEveryAttempt(func() bool { // On a busy machine, the open call can miss a probe.
+		acquireID++
+		freePath := fmt.Sprint("us-east/free-", acquireID)
+		_, err := service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: session, Lock: "us-east/held", AdditionalLocks: []string{freePath}, AcquireId: acquireID, WaitMs: 1})
+		require.Error(t, err)
+		return c.isGrantedWithin(freePath, handoverTimeout)
+	}), "a live waiter is granted the free lock within %s", handoverTimeout)
 }
