@@ -13,3 +13,7 @@ without the client's thread. The scenario had stalled in three of three runs on 
 **Limit.** A garbage collection still pauses the renewals, for about 0.7 s with 12,000 campaigns.
 
 **Test.** `test_only_some_waiting_threads_poll_and_all_see_a_loss`.
+
+**A second cause.** A rerun of the scenario on two cores still lost the lock in 7 of 12 runs. A polling thread also left at a handover's `stop_cause`, and woke the next, so thousands
+bypassed the paced wakeups, and iterations of the loop took up to 1.2 s. A thread with a valid term now waits for its own latch. Three of three runs then passed, with no iteration above
+0.3 s except for a garbage collection. Holding the pacing semaphore until a woken thread had ended did not remove those iterations. Test: `test_handover_wakes_a_waiting_campaign_only_through_its_latch`.

@@ -8,10 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from queue import SimpleQueue
 from typing import Any
 
+import pytest
+
 import meridian
 from meridian import ElectorConfig
 from meridian._blocking.elector import THREAD_STARTS_PER_ITERATION
 from meridian._blocking.latch import Latch
+from meridian._core.deadline import EXPIRY_MARGIN
 from tests.polling import TIMEOUT, wait_until
 
 
@@ -149,3 +152,36 @@ def test_campaign_threads_wake_in_batches(client, path, monkeypatch):
     with client.start_elector(ElectorConfig(path, elections, label="worker"), run_campaign):
         wait_until(lambda: len(latches) >= len(elections))
     assert 0 < max(batch_sizes) <= 2 * THREAD_STARTS_PER_ITERATION
+
+
+def test_handover_wakes_a_waiting_campaign_only_through_its_latch(client, path):
+    with lead_election(client, path, ttl=10) as (elector, campaign):
+        elector.set_elections([])
+        assert campaign.wait_for_stop(TIMEOUT)
+        assert campaign._get_remaining() > 0
+
+
+def test_waiting_threads_make_a_grant_end_earlier(client, path):
+    thread_count, session = 500, client.create_session(ttl=10)
+    grant = session.acquire(path)
+    with ThreadPoolExecutor(thread_count) as pool, session:
+        for _ in range(thread_count):
+            pool.submit(grant.wait_until_ended)
+        wait_until(lambda: len(grant._ended._waiters) == thread_count)
+        time.sleep(1)  # The next extension of the deadline is then longer than the reserved time.
+        assert session.acquire(path + "/other").get_remaining() <= 9.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="threads resume one at a time")
+def test_mass_loss_ends_every_wait_on_time(client, path):
+    thread_count = 3000
+    grant = client.create_session(ttl=5).acquire(path)
+
+    def wait_for_loss():
+        grant.wait_until_ended()
+        return time.monotonic()
+
+    with ThreadPoolExecutor(thread_count) as pool, block_loop_thread(client):
+        waits = [pool.submit(wait_for_loss) for _ in range(thread_count)]
+        end_times = [wait.result() for wait in waits]
+    assert max(end_times) - min(end_times) <= EXPIRY_MARGIN

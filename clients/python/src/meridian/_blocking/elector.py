@@ -61,7 +61,8 @@ class Campaign:
     def wait_for_stop(self, timeout: float | None = None) -> bool:
         """Returns True once the callback must return, or False after timeout seconds."""
         deadline = self._leadership._grant._namespace_session.deadline if self._leadership else None
-        self._stop_requested.wait(timeout, self._get_remaining, deadline)
+        if not self._campaign.stop_cause:
+            self._stop_requested.wait(timeout, self._get_remaining, deadline)
         return self.stop_cause is not None
 
     def wait_for_leadership(self) -> Leadership:
@@ -72,9 +73,10 @@ class Campaign:
         return Leadership(self._thread, self._leadership)
 
     def _get_remaining(self) -> float:
-        if self._campaign.stop_cause:
-            return 0.0
-        return self._leadership.get_remaining() if self._leadership else LEADERSHIP_POLL_INTERVAL
+        """A valid term waits for its latch, which is paced. Threads that leave by polling wake each other at once."""
+        if self._leadership:
+            return self._leadership.get_remaining()
+        return 0.0 if self._campaign.stop_cause else LEADERSHIP_POLL_INTERVAL
 
 
 async def run_on_thread(

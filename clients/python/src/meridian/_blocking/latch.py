@@ -74,6 +74,8 @@ class Latch:
         waiter: SimpleQueue[None] = SimpleQueue()
         try:
             self._waiters.add(waiter)
+            if deadline:
+                deadline.waiters.add(waiter)
             while not self.is_set and (remaining := get_remaining()) > 0:
                 if (until_timeout := timeout_at - read_clock()) <= 0:
                     return False
@@ -84,4 +86,6 @@ class Latch:
             return True
         finally:
             self._waiters.discard(waiter)
+            if deadline:
+                deadline.waiters.discard(waiter)
             group.remove_waiter(waiter)

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,23 @@ class ClientTest extends ServerFixture {
       assertTrue(measureValidityMs() <= 9400);
     }
     waitUntil(() -> measureValidityMs() > 9400);
+  }
+
+  @Test
+  void manyTermsMakeGrantsEndEarlier() throws Exception {
+    List<String> elections = IntStream.range(0, 500).mapToObj(String::valueOf).toList();
+    Semaphore terms = new Semaphore(0);
+    Elector elector =
+        client.startElector(
+            ElectorConfig.builder(path + "-set", "worker").elections(elections).build(),
+            campaign -> {
+              campaign.awaitLeadership();
+              terms.release();
+              campaign.awaitStop();
+            });
+    terms.acquire(elections.size());
+    assertTrue(measureValidityMs() <= 9850);
+    elector.close();
   }
 
   private long measureValidityMs() throws InterruptedException {

@@ -4,8 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Reserves time for the {@code onEnd} stages of the process. All grants can be lost together, and
- * each stage that blocks needs a new thread.
+ * Reserves time for the {@code onEnd} stages and the terms of the process. All grants can be lost
+ * together. Each stage that blocks needs a new thread, and each term's thread must wake.
  */
 final class EndNotices {
   private static final double THREAD_START_MS = 0.3;

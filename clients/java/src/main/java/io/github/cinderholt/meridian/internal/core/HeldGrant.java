@@ -93,6 +93,13 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
     ended.addListener((cause, error) -> listener.accept(cause));
   }
 
+  /** Reserves time to wake a thread at the grant's end. The caller holds the mutex. */
+  public void reserveWakeupTime() {
+    CompletableFuture<Void> notice = new CompletableFuture<>();
+    EndNotices.countNotice(notice);
+    addEndListener(cause -> notice.complete(null));
+  }
+
   @Override
   public CompletableFuture<MeridianException> onEnd() {
     CompletableFuture<MeridianException> notice = ended.toFuture();

@@ -36,6 +36,8 @@ final class RunningCampaign implements Campaign {
   /** How often awaitStop checks whether the term has started. */
   private static final long LEADERSHIP_POLL_INTERVAL_MS = 1000;
 
+  private static final long WAIT_SLACK_DIVISOR = 10;
+
   private final SetMember member;
   private final Scheduler scheduler;
   private final String election;
@@ -101,7 +103,7 @@ final class RunningCampaign implements Campaign {
 
   @Override
   public Optional<MeridianException> getStopCause() {
-    if (term != null && !hasGrantEnded && term.grant.mayHaveExpired()) {
+    if (term != null && !hasGrantEnded && !isLost() && term.grant.mayHaveExpired()) {
       scheduler.runLocked(this::checkGrant);
     }
     MeridianException cause = stopCause;
@@ -114,13 +116,18 @@ final class RunningCampaign implements Campaign {
     while (getStopCause().isEmpty()) {
       long waitMs = term == null ? LEADERSHIP_POLL_INTERVAL_MS : term.getRemaining().toMillis();
       try {
-        // Thousands of threads can share a deadline, and must not all wake at once.
-        stopRequested.await(Scheduler.addJitter(waitMs) + 1, TimeUnit.MILLISECONDS);
+        // Thousands of threads can share a deadline, and would starve the timer that ends their
+        // grants. So they wake after it, but well before the next term.
+        long slackMs = Scheduler.addJitter(waitMs / WAIT_SLACK_DIVISOR);
+        stopRequested.await(waitMs + slackMs + 1, TimeUnit.MILLISECONDS);
       } catch (InterruptedException error) {
         // Only a stop cause ends the wait.
       }
     }
-    scheduler.runLocked(() -> {}); // The mutex orders this after the request of the interruption.
+    // After a loss, thousands of threads could queue for the mutex.
+    if (!isLost()) {
+      scheduler.runLocked(() -> {}); // This orders the rest after the request of the interruption.
+    }
     takeInterruption();
     Thread.interrupted();
     return stopCause;
@@ -135,6 +142,12 @@ final class RunningCampaign implements Campaign {
         scheduler.schedule(0, this::releaseRevokedGrant);
       }
     }
+  }
+
+  /** Needs no mutex. If it returns true, the interruption for the loss has been requested. */
+  private boolean isLost() {
+    MeridianException cause = stopCause;
+    return cause != null && cause.getCode() == Code.LOCK_LOST;
   }
 
   boolean isStopping() {
@@ -208,6 +221,7 @@ final class RunningCampaign implements Campaign {
     }
     term = new Term((HeldGrant) grant);
     term.grant.addEndListener(this::handleGrantEnd);
+    term.grant.reserveWakeupTime();
     leadership.succeed(term);
     member.reportChange();
   }
