@@ -4,7 +4,9 @@ An independent model-run test of mixed releases granted a lock just after an old
 The old program takes any end of a deletion for success, as does a caller of the API that follows that release's docs.
 
 **Fix.** The gateway withholds its OK to a deletion without force until its directory shows the outcome. An abort or a cancellation gives `FAILED_PRECONDITION`, and so exit code 73.
-Only a cluster whose every node is upgraded aborts a deletion, so no gateway of 0.5.0 needs this.
+
+**Open.** An independent model-run test of the fix found that a separate gateway of 0.5.0 withholds nothing, and the upgrade does not wait for it (`TestPreviousGatewayReportsAnAbortedDeletion`, an expected failure).
+The global leader could reject that gateway's deletions without force, which is the second rejected option below. That has not been tried.
 
 **Cost.** The answer takes one more global commit. With no outcome within 8 s, it is `UNAVAILABLE`, although the deletion may still complete. The new command line then keeps waiting; that of 0.5.0 exits with 69.
 
