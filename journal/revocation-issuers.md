@@ -18,6 +18,7 @@ languages' clients still read the file, and reject no less than before. `--seria
 An independent model-run test of certificate files revoked an intermediate that `ca.crt` also had. The command succeeded, but only presented certificates are checked, and
 that one's clients presented none but their own. The command now rejects it, which also covers the three other client libraries: `TestTrustedAuthorityCannotBeRevoked`.
 
-A model-run review noted that a line that was added by hand, or on a machine with another `ca.crt`, still had no effect. The nodes and all four clients now also check the authority in the CA file
-that has signed a presented certificate. A short number needs its `issuer-hash` for that: release 0.5.0 listed leaves by their number alone, and a root that shares one would stop the cluster at the upgrade.
-Tests: `TestListedAuthorityOfTheBundleIsNotTrusted`, and the conformance scenario `RevocationCoversTheCAFile`.
+**Failed, and open.** A model-run review noted that a line that was added by hand, or on a machine with another `ca.crt`, has no effect on an authority in that file. The nodes and all four clients were changed to check
+the authority that had signed a presented certificate. An independent model-run test of that change found a worse bug, so it is undone. Given a misordered file, `certs --reissue` of 0.5.0 lists the root's number, under the name of a client.
+That is harmless in 0.5.0, but kept every upgraded node from starting. The rule also missed a listed root above a trusted intermediate, and rejected the clients of a renewed authority.
+Removing the authority from `ca.crt` revokes it. `TestListedAuthorityOfTheCAFileIsRejected` is the expected failure.

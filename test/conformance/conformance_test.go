@@ -25,7 +25,6 @@ var scenarios = map[string]func(*fixture){
 	"CloseFreesLocks":                  checkCloseFreesLocks,
 	"RevokedGatewayIsRejected":         checkRevokedGatewayIsRejected,
 	"RevocationMatchesIssuerAndChain":  checkRevocationMatchesIssuerAndChain,
-	"RevocationCoversTheCAFile":        checkRevocationCoversTrustedAuthorities,
 	"RevocationOutlastsItsFile":        checkRevocationOutlastsItsFile,
 	"RevokedGatewayEndsWaits":          checkRevokedGatewayEndsWaits,
 	"PartialRotationKeepsCredentials":  checkPartialRotationKeepsCredentials,

@@ -10,7 +10,6 @@ import (
 	"math/big"
 	"net"
 	"os"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -64,57 +63,28 @@ func checkRevocationMatchesIssuerAndChain(f *fixture) {
 		issueCertificate(f.t, directory, "reports", false, issueCertificate(f.t, directory, "client-authority", true, nil))
 		revokeCertificate("reports")
 
-		f.requireRevocationRejectsGateway(directory, chain, func() { revokeCertificate(revokedName) })
-	}
-}
-
-// The gateway presents no authority. The lines are added by hand, because `certs revoke` rejects an authority in the CA file.
-func checkRevocationCoversTrustedAuthorities(f *fixture) {
-	for _, revokedName := range []string{"root", "node-authority"} {
-		directory := f.t.TempDir()
-		root := issueCertificate(f.t, directory, "root", true, nil)
-		issuers := map[string]*tls.Certificate{"root": root, "node-authority": issueCertificate(f.t, directory, "node-authority", true, root)}
-		chain := issueCertificate(f.t, directory, "gateway", false, issuers[revokedName])
-		chain.Certificate = chain.Certificate[:1]
-		issueCertificate(f.t, directory, "worker", false, issueCertificate(f.t, directory, "client-authority", true, nil))
-		var bundle []byte
-		for _, authority := range issuers {
-			bundle = append(bundle, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Leaf.Raw})...)
-		}
-		require.NoError(f.t, os.WriteFile(pki.GetCertificatePath(directory, pki.AuthorityName), bundle, 0o600))
-		// The root's number alone may stand for a certificate of another authority.
-		require.NoError(f.t, os.WriteFile(pki.GetRevocationPath(directory), []byte("1\n"), 0o600))
-		serial, err := pki.ReadSerial(directory, revokedName)
+		listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{*chain}, SessionTicketsDisabled: true, MinVersion: tls.VersionTLS13})
 		require.NoError(f.t, err)
-		f.requireRevocationRejectsGateway(directory, chain, func() {
-			require.NoError(f.t, os.WriteFile(pki.GetRevocationPath(directory), []byte(strings.Replace(serial, "/", " # issuer-hash=", 1)), 0o600))
-		})
-	}
-}
-
-// requireRevocationRejectsGateway connects as "worker" to a gateway with chain, before and after revokeCertificate.
-func (f *fixture) requireRevocationRejectsGateway(directory string, chain *tls.Certificate, revokeCertificate func()) {
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{*chain}, SessionTicketsDisabled: true, MinVersion: tls.VersionTLS13})
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { listener.Close() })
-	gateway := newScriptedGateways(listener)
-	settings := devcluster.ClientSettings{
-		Endpoints: gateway.addresses, CAFile: pki.GetCertificatePath(directory, pki.AuthorityName),
-		CertFile: pki.GetCertificatePath(directory, "worker"), KeyFile: pki.GetKeyPath(directory, "worker"),
-	}
-	f.driver = startDriver(f.t, f.driverArguments, settings.FormatEnvironment())
-	var sockets sync.Map
-	go func() {
-		for request := range gateway.requests {
-			if sockets.Store(request.socket, true); request.Operation == meridianv1.Operation_OPERATION_GET {
-				writeFrame(request.socket, protocol.AppendItem(nil, &meridianv1.Response{Id: request.Id, State: &meridianv1.LockState{}}))
-			}
+		f.t.Cleanup(func() { listener.Close() })
+		gateway := newScriptedGateways(listener)
+		settings := devcluster.ClientSettings{
+			Endpoints: gateway.addresses, CAFile: pki.GetCertificatePath(directory, pki.AuthorityName),
+			CertFile: pki.GetCertificatePath(directory, "worker"), KeyFile: pki.GetKeyPath(directory, "worker"),
 		}
-	}()
-	f.completeRoundTrip()
-	revokeCertificate()
-	for socket := range sockets.Range {
-		socket.(net.Conn).Close()
+		f.driver = startDriver(f.t, f.driverArguments, settings.FormatEnvironment())
+		var sockets sync.Map
+		go func() {
+			for request := range gateway.requests {
+				if sockets.Store(request.socket, true); request.Operation == meridianv1.Operation_OPERATION_GET {
+					writeFrame(request.socket, protocol.AppendItem(nil, &meridianv1.Response{Id: request.Id, State: &meridianv1.LockState{}}))
+				}
+			}
+		}()
+		f.completeRoundTrip()
+		revokeCertificate(revokedName)
+		for socket := range sockets.Range {
+			socket.(net.Conn).Close()
+		}
+		f.sendQuery(command.Get, f.path).requireError("UNAVAILABLE")
 	}
-	f.sendQuery(command.Get, f.path).requireError("UNAVAILABLE")
 }

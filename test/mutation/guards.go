@@ -10,7 +10,6 @@ func init() {
 		{"proclaim-sequence", "regional/lockstate/commands.go", "request.ValueSequence > held.valueSequence", "true"},
 		{"kill-on-watchdog-exit", "cli/supervisor/kill_on_exit_linux.go", ", {unix.F_SETFL, unix.O_ASYNC}", ""},
 		{"revoked-certificate", "platform/pki/revocation.go", "l.getSerials()[serial] || l.getSerials()[formatUniqueSerial(certificate)]", "false"},
-		{"revoked-authority", "platform/pki/credentials.go", "range c.current.Load().bundle {", "range c.current.Load().bundle[:0] {"},
 		{"reissue-revokes", "cli/certs.go", "if !o.reissue || o.keepPrevious || o.isAuthorityNew {", "if true {"},
 		{"peer-revocations", "platform/pki/credentials.go", "return c.revocations.addSerials(serials)", "return 0"},
 		{"verified-whole-chain", "platform/pki/verified.go", "range chain {", "range chain[:1] {"},

@@ -3,7 +3,6 @@ import { readFileSync, statSync } from "node:fs";
 import type { DetailedPeerCertificate } from "node:tls";
 
 const VERSION_TAG = 0xa0;
-const MAX_SEQUENTIAL_SERIAL_DIGITS = 16;
 
 /** Every revocation that each list has had since the process started, as a result of formatRevocation. */
 const revocationsByFile = new Map<string, Set<string>>();
@@ -27,18 +26,14 @@ export function readRevocations(file: string): Set<string> {
   return revocations;
 }
 
-/** Returns the serial number of leaf, or of one of its authorities, if that is revoked. */
+/** Returns the serial number of leaf, or of one of its intermediate authorities, if that is revoked. */
 export function findRevokedSerial(revocations: Set<string>, leaf: DetailedPeerCertificate): string | undefined {
   const chain = new Set([leaf]);
-  for (const certificate of chain) {
-    const { raw, serialNumber } = certificate;
-    const issuer = certificate.issuerCertificate as DetailedPeerCertificate | undefined;
-    const matches = [[serialNumber, hashIssuer(raw)]];
-    // A short number alone revokes no root, because it may be meant for another issuer.
-    const isRoot = certificate !== leaf && issuer === certificate;
-    if (!isRoot || serialNumber.length > MAX_SEQUENTIAL_SERIAL_DIGITS) matches.push([serialNumber]);
+  for (const { raw, serialNumber, issuerCertificate } of chain) {
+    const matches = [[serialNumber], [serialNumber, hashIssuer(raw)]];
     if (matches.some((fields) => revocations.has(formatRevocation(fields)))) return serialNumber;
-    if (issuer) chain.add(issuer);
+    const issuer = issuerCertificate as DetailedPeerCertificate | undefined;
+    if (issuer && issuer.issuerCertificate !== issuer) chain.add(issuer);
   }
   return undefined;
 }

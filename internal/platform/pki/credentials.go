@@ -33,11 +33,9 @@ type Credentials struct {
 // keyMaterial is one consistent version of the three files.
 type keyMaterial struct {
 	fileContents [][]byte
-	// authorities is the pool of bundle.
-	authorities *x509.CertPool
-	bundle      []*x509.Certificate
-	certificate tls.Certificate
-	clients     clientVerifier
+	authorities  *x509.CertPool
+	certificate  tls.Certificate
+	clients      clientVerifier
 	// authorityExpiry is when the first of authorities expires, and chainExpiry the first of certificate's chain.
 	authorityExpiry, chainExpiry time.Time
 }
@@ -115,21 +113,7 @@ func (c *Credentials) ServerConfig() *tls.Config {
 
 // verifyPeer accepts the chain of a client or a node.
 func (c *Credentials) verifyPeer(chain []*x509.Certificate) error {
-	return cmp.Or(c.current.Load().clients.verifyClient(chain), c.checkRevocations(chain))
-}
-
-// checkRevocations also covers the trusted authorities that have signed a certificate of chain, since a peer need not present those.
-func (c *Credentials) checkRevocations(chain []*x509.Certificate) error {
-	for _, authority := range c.current.Load().bundle {
-		isIssued := func(certificate *x509.Certificate) bool {
-			return bytes.Equal(certificate.RawIssuer, authority.RawSubject) && certificate.CheckSignatureFrom(authority) == nil
-		}
-		// A short number without an issuer may have been listed for a certificate of another authority.
-		if c.revocations.getSerials()[formatUniqueSerial(authority)] && slices.ContainsFunc(chain, isIssued) {
-			return c.revocations.checkChain([]*x509.Certificate{authority})
-		}
-	}
-	return c.revocations.checkChain(chain)
+	return cmp.Or(c.current.Load().clients.verifyClient(chain), c.revocations.checkChain(chain))
 }
 
 // DialConfig returns a new configuration that requires the server to have a node
@@ -142,7 +126,7 @@ func (c *Credentials) DialConfig(node string) *tls.Config {
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			return cmp.Or(verifyNodeChain(state.PeerCertificates, c.refreshMaterial().authorities, node),
-				c.checkRevocations(state.PeerCertificates))
+				c.revocations.checkChain(state.PeerCertificates))
 		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.current.Load().certificate, nil
@@ -165,7 +149,7 @@ func (c *Credentials) readFiles() error {
 	if err := errors.Join(c.revocations.update(), c.readKeyMaterial()); err != nil {
 		return err
 	}
-	return c.checkRevocations([]*x509.Certificate{c.current.Load().certificate.Leaf})
+	return c.revocations.checkChain([]*x509.Certificate{c.current.Load().certificate.Leaf})
 }
 
 func (c *Credentials) readKeyMaterial() error {
@@ -189,7 +173,7 @@ func (c *Credentials) readKeyMaterial() error {
 	if err != nil {
 		return err
 	}
-	material := &keyMaterial{fileContents: contents, authorities: newPool(authorities), bundle: authorities}
+	material := &keyMaterial{fileContents: contents, authorities: newPool(authorities)}
 	material.authorityExpiry, material.chainExpiry = findEarliestExpiry(authorities), findEarliestExpiry(chain)
 	material.clients.authorities = material.authorities
 	if material.certificate, err = tls.X509KeyPair(certPEM, keyPEM); err != nil {

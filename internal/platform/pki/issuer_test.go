@@ -98,28 +98,6 @@ func TestTrustedAuthorityCannotBeRevoked(t *testing.T) {
 	require.NoError(t, RevokeCertificate(directory, serial, ""))
 }
 
-func TestListedAuthorityOfTheBundleIsNotTrusted(t *testing.T) {
-	directory := t.TempDir()
-	root := writeChain(t, directory, "root", 1, time.Hour, nil)
-	bundle := writeChain(t, directory, AuthorityName, 2, time.Hour, root)
-	state := tls.ConnectionState{PeerCertificates: writeChain(t, directory, "reports", 3, time.Hour, bundle)[:1]}
-	writeChain(t, directory, "server", 4, time.Hour, root)
-	key, err := x509.MarshalPKCS8PrivateKey(chainKey)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(GetKeyPath(directory, "server"), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
-	server := loadByName(t, directory, "server")
-
-	server.AddRevocations([]string{"1", "2"}) // Without an issuer, these may stand for certificates of other authorities.
-	_, err = server.WatchPeer(state, func() {})
-	require.NoError(t, err)
-	require.Empty(t, server.RecheckPeers())
-
-	server.AddRevocations([]string{formatUniqueSerial(bundle[0])})
-	require.Len(t, server.RecheckPeers(), 1)
-	require.ErrorContains(t, server.ServerConfig().VerifyConnection(state), `"ca" with serial number 2 is revoked`)
-	require.NoError(t, server.Reload(), "the root's other certificates stay valid")
-}
-
 func TestNoCertificateOfAChainIsSkipped(t *testing.T) {
 	directory := t.TempDir()
 	chain := writeChain(t, directory, "reports", 2, time.Hour, writeChain(t, directory, AuthorityName, 1, time.Hour, nil))

@@ -48,7 +48,7 @@ func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func(
 // IsNodeRevoked reports whether the certificate of the last accepted connection with node has since been revoked.
 func (c *Credentials) IsNodeRevoked(node string) bool {
 	chain, isKnown := c.chainsByNode.Load(node)
-	return isKnown && c.checkRevocations(chain.([]*x509.Certificate)) != nil
+	return isKnown && c.revocations.checkChain(chain.([]*x509.Certificate)) != nil
 }
 
 // RecheckPeers closes the watched connections whose certificate is revoked, has
@@ -58,7 +58,7 @@ func (c *Credentials) RecheckPeers() (causes []error) {
 	authorities, now := c.current.Load().authorities, time.Now()
 	for key, value := range c.peers.Range {
 		peer := value.(*trustedPeer)
-		leaf, err := peer.chain[0], c.checkRevocations(peer.chain)
+		leaf, err := peer.chain[0], c.revocations.checkChain(peer.chain)
 		// Verifying a signature is expensive, so it is repeated only if the result can differ.
 		if err == nil && (peer.authorities != authorities || now.After(peer.expiry)) {
 			peer.authorities = authorities

@@ -6,7 +6,6 @@ import ssl
 from pathlib import Path
 
 VERSION_TAG = 0xA0
-MAX_SEQUENTIAL_SERIAL_BITS = 64
 
 Revocation = tuple[int, ...]
 """A serial number, and optionally the hash of the only issuer for which it is revoked."""
@@ -34,17 +33,13 @@ def read_revocations(path: Path, revocations: set[Revocation]) -> None:
 
 
 def check_chain(connection: ssl.SSLObject, revocations: set[Revocation]) -> None:
-    """Raises SSLCertVerificationError if the peer has sent a revoked certificate, or a trusted issuer is revoked."""
-    state = vars(connection)["_sslobj"]  # Its methods are public only from Python 3.13 on.
-    sent = state.get_unverified_chain()
-    for index, certificate in enumerate(sent + state.get_verified_chain()):
+    """Raises SSLCertVerificationError if the peer has sent a revoked certificate."""
+    # The method is public only from Python 3.13 on.
+    for certificate in vars(connection)["_sslobj"].get_unverified_chain():
         signed_part = _split_sequence(ssl.PEM_cert_to_DER_cert(certificate.public_bytes()))[0]
         number, _, issuer, *_ = (field for field in _split_sequence(signed_part) if field[0] != VERSION_TAG)
         serial = int.from_bytes(number[_locate_content(number)])
-        issuer_hash = int.from_bytes(hashlib.sha256(issuer).digest()[:8])
-        # A short number alone revokes no authority of the CA file, because it may be meant for another issuer.
-        needs_issuer = index >= len(sent) and serial.bit_length() <= MAX_SEQUENTIAL_SERIAL_BITS
-        if (serial, issuer_hash) in revocations or ((serial,) in revocations and not needs_issuer):
+        if (serial,) in revocations or (serial, int.from_bytes(hashlib.sha256(issuer).digest()[:8])) in revocations:
             raise ssl.SSLCertVerificationError(1, f"certificate {serial:X} is revoked")
 
 

@@ -44,7 +44,6 @@ import javax.net.ssl.TrustManagerFactory;
 /** The content of the TLS files, and of the revocation list beside the CA file. */
 final class Credentials {
   private static final String NODE_UNIT = "OU=meridian-node";
-  private static final int MAX_SEQUENTIAL_SERIAL_BITS = 64;
   private static final Pattern PRIVATE_KEY =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
   private static final Pattern KEY_BLOCK =
@@ -58,7 +57,6 @@ final class Credentials {
   record Revocation(BigInteger serial, BigInteger issuerHash) {}
 
   private final SSLContext context;
-  private final Certificate[] bundle;
   private final Set<Revocation> revokedSerials;
 
   Credentials(ClientConfig.TlsFiles files) throws IOException {
@@ -69,8 +67,7 @@ final class Credentials {
       KeyStore identity = KeyStore.getInstance("JKS");
       authorities.load(null, null);
       identity.load(null, null);
-      bundle = readCertificates(files.caFile());
-      for (Certificate authority : bundle) {
+      for (Certificate authority : readCertificates(files.caFile())) {
         authorities.setCertificateEntry("authority-" + authorities.size(), authority);
       }
       Certificate[] chain = readCertificates(files.certFile());
@@ -153,34 +150,17 @@ final class Credentials {
       throw new SSLPeerUnverifiedException(description + " is not a node certificate");
     }
     for (Certificate element : secured.getSession().getPeerCertificates()) {
-      if (isRevoked((X509Certificate) element, false)) {
-        String serial = ((X509Certificate) element).getSerialNumber().toString(16);
-        throw new SSLPeerUnverifiedException("certificate " + serial + " is revoked");
-      }
-      for (Certificate authority : bundle) {
-        if (isRevoked((X509Certificate) authority, true) && isSignedBy(element, authority)) {
-          throw new SSLPeerUnverifiedException("an authority of " + description + " is revoked");
-        }
-      }
+      checkRevocation((X509Certificate) element);
     }
     return secured;
   }
 
-  /** A short number alone revokes no trusted authority: it may be meant for another issuer. */
-  private boolean isRevoked(X509Certificate certificate, boolean isTrusted) {
+  private void checkRevocation(X509Certificate certificate) throws SSLPeerUnverifiedException {
     BigInteger serial = certificate.getSerialNumber();
     byte[] digest = Digests.computeSha256(certificate.getIssuerX500Principal().getEncoded());
-    boolean needsIssuer = isTrusted && serial.bitLength() <= MAX_SEQUENTIAL_SERIAL_BITS;
-    return revokedSerials.contains(new Revocation(serial, new BigInteger(1, digest, 0, 8)))
-        || (!needsIssuer && revokedSerials.contains(new Revocation(serial, null)));
-  }
-
-  private static boolean isSignedBy(Certificate certificate, Certificate authority) {
-    try {
-      certificate.verify(authority.getPublicKey());
-      return true;
-    } catch (GeneralSecurityException error) {
-      return false;
+    if (revokedSerials.contains(new Revocation(serial, null))
+        || revokedSerials.contains(new Revocation(serial, new BigInteger(1, digest, 0, 8)))) {
+      throw new SSLPeerUnverifiedException("certificate " + serial.toString(16) + " is revoked");
     }
   }
 
