@@ -1,4 +1,4 @@
-# A locked command could not read the terminal in a command substitution
+# A locked command cannot read the terminal in a command substitution (open)
 
 **Found by** a model-run review of the supervisor, and reproduced with an interactive bash.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A command whose output is no terminal gets the foreground when SIGTTIN stops it. An interactive bash ignores that signal in a command substitution, and the command inherited that.
 
-**Fix.** If the supervisor has the foreground and keeps it at first, the command starts with the default action for SIGTTIN. A background job's command still inherits the ignored signal.
+**Failed.** The command got the default action for SIGTTIN if the supervisor had the foreground and kept it at first. An independent model-run test found a worse bug, so that is undone.
+A background job inside a command substitution is in the shell's own process group, so it looks like the foreground. Its command then took the terminal, and the user's shell exited at its next read.
 
-**Tests.** `TestCommandSubstitutionGetsTerminal`, `TestNestedCommandConfiguresTerminalWithIgnoredSIGTTIN` and `TestBackgroundCommandInheritsIgnoredSIGTTIN`.
+**Test.** `TestLockedCommandReadsTheTerminalInACommandSubstitution`, an expected failure. The nested case has none of its own.

@@ -58,6 +58,15 @@ func TestPagerReadsTheTerminalAfterALockedCommand(t *testing.T) {
 	expectFailure(t, word == "[key]", "the pager reads its key, and the job is not stopped")
 }
 
+// An interactive bash ignores SIGTTIN in a command substitution.
+func TestLockedCommandReadsTheTerminalInACommandSubstitution(t *testing.T) {
+	t.Parallel()
+	terminal := startCluster(t, devcluster.Options{Regions: oneRegion}).startInteractiveShell()
+	const command = `echo "line=[$("$MERIDIAN" lock us-east/job --wait-for-availability -- sh -c 'echo started; head -n 1' | tr -d '\n')]"`
+	word := terminal.typeAndWait(command+"\nfirst\n", `^line=\[started\w*\]$`)
+	expectFailure(t, word == "line=[startedfirst]", "the command reads its line (%s)", word)
+}
+
 func TestSuspendedPipelineStopsItsLockedCommand(t *testing.T) {
 	t.Parallel()
 	terminal := startCluster(t, devcluster.Options{Regions: oneRegion}).startInteractiveShell()

@@ -25,8 +25,6 @@ type instruction struct {
 	HasTerminal bool
 	// Foreground starts the command in the foreground of the terminal on stdin.
 	Foreground bool
-	// StopOnRead starts the command with the default action for SIGTTIN, so that it can ask for the foreground.
-	StopOnRead bool
 	// IgnoreInterrupt starts the command with SIGINT ignored.
 	IgnoreInterrupt bool
 	// Arguments is the command, in the first instruction only. In the watchdog's argv, it would

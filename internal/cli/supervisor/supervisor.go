@@ -142,7 +142,6 @@ func superviseWatchdog(options Options, reaper *os.Process, terminal *terminal, 
 		TTL:             options.TTL,
 		HasTerminal:     terminal.descriptor >= 0,
 		Foreground:      terminal.hasPassedForeground,
-		StopOnRead:      !terminal.hasPassedForeground && isForeground(terminal.descriptor),
 		IgnoreInterrupt: wasInterruptIgnored,
 	}
 	extendDeadline := func() {

@@ -295,17 +295,6 @@ func TestNestedCommandInPipelineGetsTerminal(t *testing.T) {
 	})
 }
 
-// An interactive bash ignores SIGTTIN in a command substitution.
-func TestCommandSubstitutionGetsTerminal(t *testing.T) {
-	runInTerminal(t, [][2]string{{`echo "[$($SUPERVISE head -n 1 2>&1)]"` + "\nfirst\n", "[first]"}})
-}
-
-func TestNestedCommandConfiguresTerminalWithIgnoredSIGTTIN(t *testing.T) {
-	runInTerminal(t, [][2]string{
-		{`sh -c 'trap "" TTIN; $SUPERVISE $SUPERVISE sh -c "stty sane && echo done" | tr a-z A-Z'` + "\n", "DONE"},
-	})
-}
-
 func TestBackgroundCommandInheritsIgnoredSIGTTIN(t *testing.T) {
 	runInTerminal(t, [][2]string{{`sh -c 'trap "" TTIN; $SUPERVISE head -n 1; echo "code=$?"' &` + "\n", "code=1"}})
 }

@@ -76,9 +76,6 @@ func (w *watchdog) runCommand() outcome {
 		if received.IgnoreInterrupt {
 			signal.Ignore(unix.SIGINT) // The launcher inherits it, and then the command.
 		}
-		if received.StopOnRead {
-			signal.Notify(make(chan os.Signal, 1), unix.SIGTTIN) // A child inherits an ignored signal, but not a handler.
-		}
 		w.lease = received
 		for _, argument := range received.Arguments {
 			arguments = append(arguments, string(argument))
