@@ -9,8 +9,10 @@
 **Fix.** `init` requires `--token-floor` for a backup whose limit was ahead of the clock at its `created_at`, by the rule of the warning `tokens_ahead_of_clock`.
 The time of the restore would not do: the clock can have passed the backup's limit, but not a later range.
 
+An independent model-run test of that fix took a backup during the wait after `init`, which has the floor only in `recovery.token_floor`, and got repeated tokens. The rule now covers that field.
+
 **Rejected.** A fixed margin above that limit bounds no number of later assignments.
 
 **Cost.** Such a backup needs the flag however old it is. A backup from before the lead [shows nothing](tokens-ahead-of-the-clock.md).
 
-**Test.** `TestBackupOfTokensAheadOfTheClockRequiresTokenFloor`.
+**Test.** `TestBackupOfTokensAheadOfTheClockRequiresTokenFloor`, and `TestBackupDuringARecoveryWithAHighFloorRequiresTokenFloor`.

@@ -103,9 +103,11 @@ func (f *restoreFlags) readBackup(cfg *config.Config, hasTokenFloor bool) (*meri
 	if err != nil {
 		return nil, err
 	}
-	if !hasTokenFloor && (&delegation.State{Directory: saved}).AreTokensAheadOfClock(createdAt.UnixNano()) {
-		return nil, fmt.Errorf(`the backup's token_limit (%d) was ahead of the wall clock at created_at (%s), so tokens that were issued later may exceed both
-Add --token-floor with a value that no earlier token exceeds`, saved.TokenLimit, createdAt.Format(time.RFC3339))
+	// During a recovery, the next ranges start at its floor.
+	bound := &meridianv1.Directory{Generation: saved.Generation, TokenLimit: max(saved.TokenLimit, saved.Recovery.GetTokenFloor())}
+	if !hasTokenFloor && (&delegation.State{Directory: bound}).AreTokensAheadOfClock(createdAt.UnixNano()) {
+		return nil, fmt.Errorf(`the backup's token limit (%d) was ahead of the wall clock at created_at (%s), so tokens that were issued later may exceed both
+Add --token-floor with a value that no earlier token exceeds`, bound.TokenLimit, createdAt.Format(time.RFC3339))
 	}
 	return saved, checkOmittedMembers(cfg, saved, f.destroyedNodes)
 }

@@ -100,6 +100,13 @@ func TestBackupOfTokensAheadOfTheClockRequiresTokenFloor(t *testing.T) {
 	}
 }
 
+func TestBackupDuringARecoveryWithAHighFloorRequiresTokenFloor(t *testing.T) {
+	for lead, expectedCode := range map[time.Duration]int{0: 0, 24 * time.Hour: exitFailure} {
+		f := newInitFixture(t, 0)
+		f.runInit(expectedCode, f.writeBackup("exchange", &meridianv1.Directory{Recovery: &meridianv1.Recovery{TokenFloor: time.Now().Add(lead).UnixNano()}}))
+	}
+}
+
 func TestRejectedInitFormatsNoStore(t *testing.T) {
 	for emptyStore, existingStore := range map[string]string{"global": "regional", "regional": "global"} {
 		f := newInitFixture(t, 0)
