@@ -70,4 +70,4 @@ With twelve clusters and the simulator on three CPUs, seven expected failures fa
 | The flood did not overload the group, also in one of three runs alone | From the second round, the followers run for only 10 of every 160 ms |
 | Two tests of gRPC and HTTP calls missed their trigger | Their bugs were then fixed |
 
-Four more tests could miss their trigger, and now pass unexpectedly only if three attempts do. A script that inherits an ignored SIGINT, as in a background job, would have passed too. It now gets the default action.
+Four more tests could miss their trigger, and now pass unexpectedly only if five attempts do, like those that had three. A script that inherits an ignored SIGINT, as in a background job, would have passed too. It now gets the default action.

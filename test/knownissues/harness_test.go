@@ -187,7 +187,7 @@ func isMetWithin(timeout time.Duration, condition func() bool) bool {
 
 // passesEveryAttempt repeats a scenario whose trigger a busy machine can miss, until it returns false.
 func passesEveryAttempt(runScenario func() bool) bool {
-	const attemptCount = 3
+	const attemptCount = 5
 	for range attemptCount {
 		if !runScenario() {
 			return false

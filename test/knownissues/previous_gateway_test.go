@@ -27,10 +27,7 @@ func isDeletionReportedCorrectly(t *testing.T, binary string) bool {
 	c := startCluster(t, devcluster.Options{Regions: twoRegions, SeparateGateways: 1, Binary: installedBinary})
 	installBinary(t, binary, installedBinary)
 	require.NoError(t, c.Restart(c.ctx, "us-east-gateway-1"))
-	connection, err := c.Connect(c.ctx, euCentral)
-	require.NoError(t, err)
-	defer connection.Close()
-	session, err := connection.NewSession()
+	session, err := c.newClientOf(euCentral).NewSession()
 	require.NoError(t, err)
 	require.NoError(t, c.Slow(euCentral, "", wanproxy.Conditions{Delay: linkDelay}))
 	for delay := linkDelay; ; delay += linkDelay {
