@@ -3,10 +3,12 @@ package replication
 import (
 	"fmt"
 	"hash/fnv"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/consensus/recovery"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
@@ -14,7 +16,10 @@ import (
 // the state at foundingIndex from its own configuration file, so members compare
 // a hash of it before they take part in Raft.
 
-const foundingIndex = recovery.FoundingIndex
+const (
+	foundingIndex          = recovery.FoundingIndex
+	conflictReportInterval = time.Minute
+)
 
 // computeFoundingHash never returns 0, which stands for an empty disk.
 func computeFoundingHash(founders *peerpb.Membership, state []byte) uint64 {
@@ -25,7 +30,7 @@ func computeFoundingHash(founders *peerpb.Membership, state []byte) uint64 {
 
 // checkFoundingHash reports whether the node called from, which sent reply,
 // can be in this member's group. If not, a replica joins the other group once that has a leader.
-// Otherwise a member that has no entry yet stops, or founds the group again.
+// Otherwise a member that has no entry yet stops, or founds the group again. A voter with entries stops once the other group has a leader.
 func (m *Member) checkFoundingHash(from string, reply *peerpb.RecoveryReply) bool {
 	own, other := m.Membership().FoundingHash, reply.Membership.GetFoundingHash()
 	if own == other || own == 0 || other == 0 {
@@ -35,15 +40,47 @@ func (m *Member) checkFoundingHash(from string, reply *peerpb.RecoveryReply) boo
 	case isReplica && reply.IsLeader:
 		m.observeOtherInitialization()
 	case isReplica && reply.Membership.GetLineage() != 0: // That store has run, so it is not that of a fellow founder.
-	case m.node.LastPosition().Index != foundingIndex:
+		m.reportOtherInitialization(from)
+	case m.node.LastPosition().Index != foundingIndex && !reply.IsLeader:
+		m.reportOtherInitialization(from)
+		if isReplica && reply.LastIndex == uint64(foundingIndex) {
+			m.observeOtherFounder(from)
+		}
 	case m.options.IsFoundingFinal != nil && !m.options.IsFoundingFinal():
 		m.observeOtherInitialization()
 	default:
+		restoreAdvice := ""
+		if !reply.IsLeader && reply.Membership.GetLineage() != 0 {
+			restoreAdvice = fmt.Sprintf("; if only %s has missed a restore, stop it and repeat the restore there", from)
+		}
 		m.fail(fmt.Errorf("this node and %s were initialized from different configuration or backup files; "+
-			"to join a running group, remove %s and start without init; to found one, initialize every member again from the same files",
-			from, m.options.Directory))
+			"to join a running group, remove %s and start without init; to found one, initialize every member again from the same files%s",
+			from, m.options.Directory, restoreAdvice))
 	}
 	return false
+}
+
+// foundingConflicts has, by node, the last evidence of a store from another initialization.
+type foundingConflicts struct{ reportedAt, foundingAt map[string]clock.Instant }
+
+func (m *Member) reportOtherInitialization(from string) {
+	if now := m.environment.Now(); m.conflicts.reportedAt[from] == 0 || now.Sub(m.conflicts.reportedAt[from]) >= conflictReportInterval {
+		m.conflicts.reportedAt[from] = now
+		m.environment.Logger().Warn("another node's store is from a different initialization, so its replies do not count; "+
+			"if the group stays leaderless, stop the node that has missed a restore, and repeat the restore there", "other_node", from)
+	}
+}
+
+// observeOtherFounder gives up a log whose voters have mostly been initialized again. It can elect no leader, and they await this node.
+func (m *Member) observeOtherFounder(from string) {
+	now := m.environment.Now()
+	m.conflicts.foundingAt[from] = now
+	isFounding := func(node string) bool {
+		return m.conflicts.foundingAt[node] != 0 && now.Sub(m.conflicts.foundingAt[node]) <= recovery.MissingMemberTimeout
+	}
+	if m.recoveryMembership.HasMajority(isFounding) {
+		m.observeOtherInitialization()
+	}
 }
 
 // isOtherLineage reports whether a node's log is from another initialization. Such logs
@@ -58,7 +95,9 @@ func (m *Member) isOtherLineage(lineage uint64) bool {
 func (m *Member) checkLineage(from string, reply *peerpb.RecoveryReply) bool {
 	isOther := m.isOtherLineage(reply.Membership.GetLineage())
 	switch {
-	case !isOther || !reply.IsLeader:
+	case !isOther:
+	case !reply.IsLeader:
+		m.reportOtherInitialization(from)
 	case m.options.Role == meridianv1.Role_ROLE_REPLICA:
 		m.observeOtherInitialization()
 	default:

@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
@@ -37,4 +39,57 @@ func TestReplicaInitializedFromAnotherFileJoinsTheRunningGroup(t *testing.T) {
 	followers[0].initializeWithFounders(followers[0].name, leader.name)
 	g.runFor(30 * time.Second)
 	require.Equal(t, "x", followers[0].state)
+}
+
+// initializeFromOtherState gives nodes the same founders, but another founding hash.
+func (g *testGroup) initializeFromOtherState(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.fs = vfs.NewMemory()
+		require.NoError(g.t, Initialize(n.fs, "/store", storage.Identity{Group: testGroupName, Node: n.name}, testNodeNames, []byte("restored ")))
+		n.startMember()
+	}
+	g.inFlight = nil
+}
+
+func TestReplicaThatMissedARestoreLetsTheOthersFoundTheGroup(t *testing.T) {
+	g, stale, founders := startGroup(t)
+	stale.commit("old")
+	stale.restartMember()
+	isStoreNeeded := true
+	stale.member.options.IsStoreNeeded = func() bool { return isStoreNeeded }
+	g.initializeFromOtherState(founders...)
+	g.runFor(30 * time.Second)
+	require.False(t, stale.member.IsEmpty())
+
+	isStoreNeeded = false
+	g.runFor(30 * time.Second)
+	g.waitForLeader().commit("new")
+	g.runFor(10 * time.Second)
+	require.Equal(t, "restored new", stale.state)
+}
+
+func TestMinorityOfOtherFoundersDiscardsNoStore(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	leader.commit("old")
+	leader.isIsolated = true
+	g.initializeFromOtherState(followers[0])
+	g.runFor(30 * time.Second)
+	require.False(t, followers[1].member.IsEmpty())
+}
+
+func TestVoterThatMissedARestoreStopsOnceTheOthersHaveALeader(t *testing.T) {
+	g, stale, founders := startGroup(t)
+	stale.commit("old")
+	earlierDisk := stale.fs.Clone()
+	g.initializeFromOtherState(append(founders, stale)...)
+	g.waitForLeader().commit("new")
+	stale.fs = earlierDisk
+	stale.startMember()
+	for index := range g.config.Nodes {
+		g.config.Nodes[index].Voter = true
+	}
+	var failures []error
+	stale.member.options.Role, stale.OnFail = meridianv1.Role_ROLE_VOTER, func(err error) { failures = append(failures, err) }
+	g.runFor(10 * time.Second)
+	require.ErrorContains(t, errors.Join(failures...), "remove /store and start without init")
 }

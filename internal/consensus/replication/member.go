@@ -139,6 +139,7 @@ type Member struct {
 	receiver    snapshotReceiver
 	changes     changeState
 	fences      fenceState
+	conflicts   foundingConflicts
 	hardware    hardwareState
 	tickets     map[uint64]*ticket
 	counters    counters

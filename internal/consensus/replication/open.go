@@ -9,6 +9,7 @@ import (
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/consensus/recovery"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -58,6 +59,7 @@ func Open(options Options) (*Member, error) {
 	}
 
 	m := &Member{options: options, environment: environment, store: store, peers: map[uint64]*peer{}}
+	m.conflicts = foundingConflicts{map[string]clock.Instant{}, map[string]clock.Instant{}}
 	m.node = raftadapter.New(raftadapter.Options{
 		Host: raftHost{m}, Environment: environment, ElectionTimeout: options.ElectionTimeout, CampaignsLast: options.CampaignsLast,
 	}, recovered.HardState)

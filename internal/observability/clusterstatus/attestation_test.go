@@ -65,3 +65,13 @@ func TestPartlyAcceptedAttestationIsNoRejection(t *testing.T) {
 	require.ErrorIs(t, err, clientcore.ErrUnavailable)
 	require.NotErrorIs(t, err, clientcore.ErrFailedPrecondition)
 }
+
+func TestStatusAdvisesNoStartOfAnAwaitedNodeThatRuns(t *testing.T) {
+	cluster := newFakeCluster()
+	cluster.getReplica("b1").Consensus = &meridianv1.ConsensusStatus{State: "recovering", AwaitedNodes: []string{"b2"}}
+	cluster.getReplica("b2").Consensus = &meridianv1.ConsensusStatus{State: "recovering", AwaitedNodes: []string{"b1"}}
+	report, err := BuildReport(t.Context(), cluster)
+	require.NoError(t, err)
+	require.Equal(t, "recovery_blocked", report.Warnings[0].Code)
+	require.Contains(t, report.Warnings[0].Action, "missed a restore")
+}
