@@ -185,6 +185,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [An idle prefix watch reported neither a change nor `stale`](idle-prefix-watch-not-stale.md)
 - [An ignored SIGINT cancelled `--min-hold`](ignored-interrupt-cancelled-min-hold.md)
 - [Ctrl-C killed a command whose caller ignored SIGINT](ignored-interrupt-killed-the-command.md)
+- [A locked command cannot read the terminal in a command substitution (open)](ignored-sigttin.md)
 - [With inherited open files, process groups outlived their lock](inherited-descriptors-hid-process-groups.md)
 - [Intermediates that expired without an alert](intermediate-expiry.md)
 - [Ctrl-C is lost after a locked command has ended (open)](interrupt-after-the-command.md)
@@ -198,26 +199,32 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Java leaders were told of a loss late, or never](java-stop-notices.md)
 - [A replica that never caught up](lagging-replicas.md)
 - [A large drift bound terminated commands without any fault](large-drift-ended-commands.md)
+- [Idle connections excluded every client when exactly one descriptor was free](last-free-descriptor.md)
 - [A pipelined flood gets its rejections late](late-rejections-of-pipelined-floods.md)
-- [A replacement that has yielded does not lead again](late-stop-of-a-restored-replica.md)
+- [A replacement that had yielded did not lead again](late-stop-of-a-restored-replica.md)
 - [Watches named former leaders as current](late-watches-not-stale.md)
 - [A global election restarted the wait after an attestation](leader-change-after-an-attestation.md)
+- [`group add` fired `MeridianLeaseRunningOut`](lease-alert-after-group-add.md)
 - [Where Meridian promises less than its requirements](limits-of-the-promises.md)
 - [A list change discarded the Go elector's standbys](list-change-discards-standbys.md)
 - [Live clients lost their locks](live-clients-lose-locks.md)
 - [Tests that excused too much](loosened-tests.md)
+- [`meridian lock` reported a command that it had not started as terminated](loss-before-the-command.md)
 - [A lock that was lost during `--min-hold` let its job run twice, silently](loss-during-min-hold.md)
 - [A lowered drift bound that did not apply](lowered-clock-drift.md)
 - [Undoing a migration gave two holders](marker-expiry.md)
 - [Undoing a migration from 0.5.0 gave two holders](markers-without-expiry.md)
+- [Thousands of campaign threads learned of a loss after their successors had started](mass-loss-of-campaign-threads.md)
 - [`member remove` returned while the node still voted](member-removal-returned-early.md)
 - [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
 - [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
 - [A move timed out just after a recovery](move-timeout-after-a-recovery.md)
 - [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)
+- [A step back of the wall clocks stopped moves](moves-after-a-clock-setback.md)
 - [A multi-lock acquisition with a backoff starved on a slow link](multi-lock-retry-starves.md)
 - [A multi-lock waiter that froze after one probe blocked a free lock](multi-lock-waiter-frozen-after-probe.md)
 - [Nested `meridian lock` commands lost Ctrl-C, and stopped in a pipeline](nested-lock-lost-the-terminal.md)
+- [A node that had missed a restore blocked its group](nodes-that-missed-a-restore.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
 - [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
@@ -229,14 +236,16 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A restore waited twice if its backup awaited the placeholder group](placeholder-in-a-backup.md)
 - [Pods that are recreated on other machines lose their locks, and elect no leader](pods-on-other-machines.md)
 - [An election poll could name another identity's session](poll-names-foreign-session.md)
+- [A power failure during a rejoin needs an attestation (open)](power-failure-during-a-rejoin.md)
 - [A prefix watch never started on a slow link](prefix-watch-never-starts.md)
-- [The command line of 0.5.0 reports an aborted deletion as done](previous-cli-reports-aborted-deletion.md)
+- [The command line of 0.5.0 reported an aborted deletion as done](previous-cli-reports-aborted-deletion.md)
 - [A move's source renewed a session that was closed at the next owner](previous-owner-renewed-a-closed-session.md)
 - [A previous owner reported a live session as expired](previous-owner-reports-expiry.md)
 - [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
 - [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
 - [The Python fence accepted a stale token under a name of type `bytes`](python-fence-bytes-name.md)
 - [A forked asyncio child freed its parent's locks](python-fork-closes-parent-session.md)
+- [A program with the blocking Python client never exited](python-hang-at-exit.md)
 - [Thousands of idle Python threads starved the renewals](python-idle-threads-starve-renewals.md)
 - [A KeyboardInterrupt dropped an update of a blocking Python watch](python-interrupted-watch-read.md)
 - [The cleanup and the workers of a lost asyncio campaign outlive its term](python-lost-campaign-workers.md)
@@ -249,6 +258,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Which assumptions of recovery remain](recovery-assumptions.md)
 - [A recovery never ended with only a group's replacements](recovery-with-only-replacements.md)
 - [A recreated namespace reported the crashed set of the deleted one](recreated-namespace-inherits-crashed-set.md)
+- [`certs --reissue` replaced a certificate that it could not revoke](reissue-without-revocation.md)
 - [A renewal that dropped host names](reissued-host-names.md)
 - [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)
 - [Rejected revocations, resignations and tries took effect](rejected-election-calls-take-effect.md)
@@ -258,10 +268,12 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
 - [Reports of abandoned calls multiplied writes](reports-multiplied-writes.md)
 - [Reports of abandoned calls removed live multi-lock waiters](reports-removed-multi-lock-waiters.md)
+- [Reports of a killed caller stalled its group](reports-stalled-the-group.md)
 - [A long-lived gRPC or HTTP session exhausted its gateways' request IDs](request-id-blocks.md)
 - [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
 - [A restarted acquisition prolonged lost locks on a 0.5.0 group](restart-renewed-ended-session.md)
 - [A released `Acquire` took its lock again through a delayed copy](restarted-acquire-acted-later.md)
+- [A restore lowered tokens that `--token-floor` had put ahead of the clock](restore-below-the-token-floor.md)
 - [A restore that omits members of the backup](restore-with-omitted-members.md)
 - [A restored drain left a namespace without an owner](restored-drain-left-no-owner.md)
 - [One gateway pause turned release on exit off for good](return-to-the-agent.md)
@@ -290,12 +302,14 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A shorter delegation duration ended electors at their next loss](shorter-delegation-ended-electors.md)
 - [A shutdown freed a revoked election before its deadline](shutdown-frees-revoked-election.md)
 - [One late poll stopped a leaving leader before its successor had prepared](shutdown-with-late-successor.md)
+- [Ctrl-Z in a pipeline, and ignored signals, miss a locked command (open)](signals-that-miss-the-command.md)
 - [Old images gave two holders](silent-nodes-in-recovery.md)
 - [A missed probe for one lock exempted later multi-lock acquisitions](single-lock-miss-exempts-multi-lock.md)
 - [Revoking one identity revoked its intermediate](skipped-pem-blocks.md)
 - [Elections on slow disks](slow-disk-elections.md)
 - [Slow links without datagram copies](slow-links-without-copies.md)
 - [New seeds exceeded the simulator's liveness timeout](slow-seeds-of-the-simulator.md)
+- [Three small defects of the clients and of gRPC](small-client-defects.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
 - [A watch named a former holder while its group's disks stalled](stall-hides-release-from-watch.md)
 - [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)
@@ -324,4 +338,6 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A restore beside unlisted nodes gave two holders](unlisted-nodes-in-recovery.md)
 - [Suspected bugs that were tried on the real programs](unsettled-reports.md)
 - [Untrue answers to operators and HTTP callers](untrue-answers.md)
+- [Untrue reports about a failing audit log](untrue-audit-health.md)
+- [Callers that were adapted before the upgrade failed at gateways of 0.5.0](upgrade-steps-for-http-callers.md)
 - [Ordinary faults that need an attestation](waits-for-attestations.md)
