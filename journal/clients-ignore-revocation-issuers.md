@@ -6,4 +6,7 @@ They now apply Go's rule to the gateway's chain. Python and Node expose no encod
 
 The Go client kept revocations for each result of `LoadTLS`, so a program that called it again forgot a removed line. They are now kept for each path.
 
-Tests: the conformance scenario `RevocationMatchesIssuerAndChain`, and `TestConnectWithMutualTLS`.
+A later independent model-run test found a regression of that change: Node completes a chain from the CA file, so only the TypeScript client rejected a trusted intermediate
+whose number 0.5.0 had listed for a client. Its chain now ends before any authority in that file.
+
+Tests: the conformance scenario `RevocationMatchesIssuerAndChain`, `revocations.test.ts`, and `TestConnectWithMutualTLS`.

@@ -26,14 +26,22 @@ export function readRevocations(file: string): Set<string> {
   return revocations;
 }
 
-/** Returns the serial number of leaf, or of one of its intermediate authorities, if that is revoked. */
-export function findRevokedSerial(revocations: Set<string>, leaf: DetailedPeerCertificate): string | undefined {
-  const chain = new Set([leaf]);
+/**
+ * Returns the serial number of leaf, or of one of its intermediate authorities, if that is revoked. The chain ends
+ * before an authority in caText, which is the content of the CA file.
+ */
+export function findRevokedSerial(
+  revocations: Set<string>,
+  leaf: DetailedPeerCertificate,
+  caText: string,
+): string | undefined {
+  const [chain, trusted] = [new Set([leaf]), caText.replace(/\s/g, "")];
   for (const { raw, serialNumber, issuerCertificate } of chain) {
     const matches = [[serialNumber], [serialNumber, hashIssuer(raw)]];
     if (matches.some((fields) => revocations.has(formatRevocation(fields)))) return serialNumber;
     const issuer = issuerCertificate as DetailedPeerCertificate | undefined;
-    if (issuer && issuer.issuerCertificate !== issuer) chain.add(issuer);
+    if (!issuer || issuer.issuerCertificate === issuer) continue;
+    if (!trusted.includes(issuer.raw.toString("base64"))) chain.add(issuer);
   }
   return undefined;
 }

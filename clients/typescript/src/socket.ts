@@ -34,7 +34,7 @@ export function loadSocketWrapper(files: TlsFiles | undefined): SocketWrapper {
     throw new Error(`${files.keyFile} is not the key of ${files.certFile}`);
   const secureContext = tls.createSecureContext({ ca, cert, key, minVersion: "TLSv1.3" });
   const checkServerIdentity = (host: string, certificate: tls.PeerCertificate) => {
-    const serial = findRevokedSerial(revocations, certificate as tls.DetailedPeerCertificate);
+    const serial = findRevokedSerial(revocations, certificate as tls.DetailedPeerCertificate, ca);
     return serial
       ? new CertificateError(`the certificate of ${host} with serial number ${serial} is revoked`)
       : checkNodeCertificate(host, certificate);
