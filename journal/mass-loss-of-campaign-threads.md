@@ -24,3 +24,9 @@ The runs had two CPUs, which the server and the successor shared.
 
 Tests: `test_waiting_threads_make_a_grant_end_earlier` and `manyTermsMakeGrantsEndEarlier`. `test_mass_loss_ends_every_wait_on_time` is the expected failure.
 A variant that modeled the resumptions by holding the interpreter lock was not deterministic on a loaded machine. Only the scenario above shows the gain of the two other Java changes.
+
+## The same burst delays renewals
+
+The same test revoked an elector's session with 12,000 blocking campaigns, and another session of that client lost its lock. One iteration of the event loop ends all terms, and their threads
+then compete for the interpreter lock. This stays open, as `test_mass_loss_leaves_time_for_renewals`. Pacing a loss like a handover was rejected without a run: a paced close of 12,000 takes about 10 s,
+during which the lost campaigns would work beside their successors.

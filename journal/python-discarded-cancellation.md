@@ -14,4 +14,4 @@ The cost is that in 3.11 the client reads private attributes of asyncio, and run
 
 Tests: `test_lost_campaign_stops_in_wait_for_and_finishes_its_cleanup` and `test_work_is_canceled_exactly_once_at_every_step`.
 
-The repetition for tasks that the campaign cancels later is [undone](python-lost-campaign-workers.md#python-311s-wait_for), because it aborted their cleanup.
+Before `shutdown_timeout`, this repetition is [undone](python-lost-campaign-workers.md#python-311s-wait_for), because it aborted cleanup.

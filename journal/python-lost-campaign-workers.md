@@ -68,13 +68,14 @@ so the count does not tell a library from a cleanup (`lead_with_cleanup_after_un
 ### Python 3.11's `wait_for`
 
 [Its repetition](python-discarded-cancellation.md) also aborted cleanup, which this comparison found. A loop on `stop_cause`, `is_valid()` or a flag of its own survives a discarded
-cancellation in 0.5.0, and the repetition then reached its `finally`. Now `stop_cause` stays `None` until the repetition, and there is none if `wait_for` has raised an error, if `is_valid()` has
-reported the loss, or in a child that the campaign cancels later. What remains equals a cancellation of 0.5.0 that comes one step later.
+cancellation in 0.5.0, and the repetition then reached its `finally`. A narrower repetition spared errors, `is_valid()`, `stop_cause` and children, on the argument that the rest
+equals a cancellation of 0.5.0 that comes one step later. An independent model-run check refuted that: a program that sets its own flag and then closes the client orders the two itself, and always lost its cleanup.
+So the first cancellation is a plain `Task.cancel`. Only those at `shutdown_timeout` are repeated at once, because a busy loop around `wait_for` would discard each of them.
 
 ### Measurements
 
 Two instances ran as processes, with a TTL of 3 s. The leader was paused until 5 s after its successor had started. The tables give the seconds for which its callback or worker then ran, observed for 26 s.
-Each cell is one run, on Python 3.11 unless noted, with aiohttp 3.14 and uvloop 0.24.
+Each cell is one run, on Python 3.11 unless noted, with aiohttp 3.14 and uvloop 0.24. From Python 3.12 on, the rows for `wait_for` with `is_valid()` or an error are races that 0.5.0 loses too.
 
 | The campaign | 0.5.0 | Every 2 s | Present | Present, Python 3.13 | Present, uvloop |
 |---|---|---|---|---|---|
@@ -90,7 +91,7 @@ Each cell is one run, on Python 3.11 unless noted, with aiohttp 3.14 and uvloop 
 | Drains a queue in its cleanup, and then stops a worker | 0.7 | 0.7 | 0.7 | 0.7 | 0.7 |
 | Awaits its workers after reading `stop_cause` | 0.0 | 0.3 | 0.0 | 0.0 | 0.0 |
 | Starts a shared pool's task, which must survive | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 |
-| Loops around `wait_for` | **> 26** | 0.0 | 0.0 | 0.0 | 0.0 |
+| Loops around `wait_for` | **> 26** | 0.1 | 20.2 | 0.0 | 20.0 |
 | The same in a child of a `TaskGroup` | **> 26** | 0.0 | 20.2 | 0.0 | 20.0 |
 | Loops on `stop_cause` around `wait_for`, and flushes in `finally` | 1.0 | **> 26** | 1.0 | 1.0 | 1.0 |
 | The same on `is_valid()` | 1.0 | **> 26** | 1.0 | 1.0 | 1.0 |
@@ -136,6 +137,7 @@ The cases of `test_lost_terms.py`, without their prefix `lead_`. In `while_valid
 ### Costs
 
 - Two kinds of program remain worse off than in 0.5.0: a cleanup that lasts beyond `shutdown_timeout`, and one that blocks the loop for a tenth of the TTL between two reads of `stop_cause` and then awaits before it stops its workers.
+- In Python 3.11, a loop around `wait_for` that checks no flag can miss a handover, as in 0.5.0.
 - A campaign that discards its cancellation and ignores `stop_cause` works for 20 s, where the heuristics often stopped it after 2 s, and 0.5.0 never did.
 - As in 0.5.0, the cancellation aborts a cleanup that `is_valid()` has started, and the first read of `stop_cause` after a pause can return `None`.
 

@@ -1,4 +1,4 @@
-"""An asyncio campaign receives exactly one cancellation, although wait_for in Python 3.11 can discard it."""
+"""Cancellations of an asyncio campaign that is in wait_for, which can discard one in Python 3.11."""
 
 import asyncio
 import contextlib
@@ -70,10 +70,18 @@ RUNNERS = [
 ]
 
 
+def request_stop(task):
+    state = CampaignState(Mock(), "a", TIMEOUT)
+    state.callback_task = task
+    state.request_stop(HandoverError("the election is assigned to another instance"))
+
+
+@pytest.mark.parametrize("cancel", [request_stop, cancel_task], ids=["first", "at_shutdown_timeout"])
 @pytest.mark.parametrize("run_work", RUNNERS)
-def test_work_is_canceled_exactly_once_at_every_step(run_work, request):
-    if sys.version_info < (3, 12) and run_work in (run_in_wait_for, run_in_task_group, run_in_worker):
-        reason = "wait_for discards a cancellation that the campaign passes to a child"
+def test_work_is_canceled_exactly_once_at_every_step(run_work, cancel, request):
+    is_indirect = run_work in (run_in_wait_for, run_in_task_group, run_in_worker)
+    if sys.version_info < (3, 12) and (cancel is request_stop or is_indirect):
+        reason = "wait_for discards the cancellation"
         request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
     async def run_scenario(operation_step_count, delay_step_count):
@@ -92,7 +100,7 @@ def test_work_is_canceled_exactly_once_at_every_step(run_work, request):
 
         task = asyncio.create_task(run_work(work))
         await run_steps(delay_step_count)
-        cancel_task(task)
+        cancel(task)
         await run_steps(200)
         is_over = True
         assert (task.cancelled(), running_count) == (True, 0), (operation_step_count, delay_step_count)
@@ -137,7 +145,7 @@ def test_loop_on_a_stop_flag_finishes_its_cleanup_at_every_step(flag):
         asyncio.run(run_scenario(*step_counts))
 
 
-@pytest.mark.parametrize("exit_cause", ["is_valid", "error"])
+@pytest.mark.parametrize("exit_cause", ["is_valid", "error", "result"])
 def test_discarded_cancellation_is_not_repeated_in_cleanup(exit_cause):
     async def run_scenario():
         leadership = Leadership(CampaignState(Mock(), "a", TIMEOUT), Mock(get_remaining=lambda: 0))
@@ -146,7 +154,7 @@ def test_discarded_cancellation_is_not_repeated_in_cleanup(exit_cause):
         async def work():
             try:
                 await asyncio.wait_for(operation, TIMEOUT)
-                assert not leadership.is_valid()
+                assert exit_cause == "result" or not leadership.is_valid()
             finally:
                 await run_steps(3)
                 has_cleaned_up.set()
@@ -157,7 +165,7 @@ def test_discarded_cancellation_is_not_repeated_in_cleanup(exit_cause):
             operation.set_exception(OSError())
         else:
             operation.set_result(None)
-        cancel_task(task)
+        request_stop(task)
         with contextlib.suppress(OSError, asyncio.CancelledError):
             await task
         operation.exception()

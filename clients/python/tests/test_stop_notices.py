@@ -15,6 +15,7 @@ from meridian import ElectorConfig
 from meridian._blocking.elector import THREAD_STARTS_PER_ITERATION
 from meridian._blocking.latch import Latch
 from meridian._core.deadline import EXPIRY_MARGIN
+from meridian._elector.campaign import CampaignState
 from tests.polling import TIMEOUT, wait_until
 
 
@@ -185,3 +186,26 @@ def test_mass_loss_ends_every_wait_on_time(client, path):
         waits = [pool.submit(wait_for_loss) for _ in range(thread_count)]
         end_times = [wait.result() for wait in waits]
     assert max(end_times) - min(end_times) <= EXPIRY_MARGIN
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one iteration of the event loop ends all terms")
+def test_mass_loss_leaves_time_for_renewals(client, path, monkeypatch):
+    elections = [str(index) for index in range(4 * THREAD_STARTS_PER_ITERATION)]
+    grants, batch_sizes, handle_grant_end = [], [0], CampaignState._handle_grant_end
+
+    def run_campaign(campaign):
+        grants.append(campaign.wait_for_leadership()._leadership._grant)
+        campaign.wait_for_stop()
+
+    def count_grant_end(state, cause):
+        batch_sizes[-1] += 1
+        client._thread._loop.call_soon(batch_sizes.append, 0)
+        handle_grant_end(state, cause)
+
+    monkeypatch.setattr(CampaignState, "_handle_grant_end", count_grant_end)
+    with client.start_elector(ElectorConfig(path, elections, label="worker"), run_campaign):
+        wait_until(lambda: len(grants) >= len(elections))
+        client._thread.run_function(lambda: grants[-1]._namespace_session.end(meridian.LockLostError("revoked")))
+        wait_until(lambda: sum(batch_sizes) >= len(elections))
+        largest_batch_size = max(batch_sizes)
+    assert largest_batch_size <= 2 * THREAD_STARTS_PER_ITERATION

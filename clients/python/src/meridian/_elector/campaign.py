@@ -8,7 +8,7 @@ from typing import Any, Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
-from meridian._elector.cancellation import cancel_task, has_discarded_cancellation, list_canceled_tasks, skip_repetition
+from meridian._elector.cancellation import cancel_task, list_canceled_tasks
 from meridian._fork import ForkDetector, create_fork_error
 from meridian._log import log_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
@@ -70,19 +70,14 @@ class CampaignState:
         now = time.monotonic()
         if self._report_deadline is None:
             self._report_deadline = now + REPORT_DELAY_TTL_SHARE * self._owner.get_ttl()
-            self._loop.call_soon(self._clear_report_deadline)
         return cause if now >= self._report_deadline else None
-
-    def _clear_report_deadline(self) -> None:
-        self._report_deadline = None
 
     def _is_cancellation_pending(self) -> bool:
         """Returns whether the caller runs on the event loop, ahead of the cancellation."""
         try:
-            loop, task = asyncio.get_running_loop(), asyncio.current_task()
+            return not self.stop_cause and asyncio.get_running_loop() is self._loop
         except RuntimeError:
             return False
-        return loop is self._loop and (not self.stop_cause or (task is not None and has_discarded_cancellation(task)))
 
     async def wait_for_grant(self) -> Grant:
         if not self.stop_cause:
@@ -99,7 +94,7 @@ class CampaignState:
         self.stop_cause = cause
         for task in (self._acquisition, self.callback_task):
             if task:
-                cancel_task(task)
+                task.cancel()
 
     def revoke_grant(self) -> None:
         """Releases the grant at the last deadline that the application can have read."""
@@ -168,10 +163,7 @@ class Leadership:
     def get_remaining(self) -> float:
         """Returns the seconds that the term lasts if no further renewal succeeds, or 0 if it has ended."""
         remaining = self._grant.get_remaining()  # In this order, no renewal after a revocation can count.
-        if remaining > 0 and not self._state.is_revoked:
-            return remaining
-        skip_repetition()  # The caller may now start its cleanup.
-        return 0.0
+        return 0.0 if self._state.is_revoked else remaining
 
     async def proclaim(self, value: str | bytes) -> None:
         """Replaces the election's value and keeps the term."""

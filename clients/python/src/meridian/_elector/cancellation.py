@@ -1,11 +1,10 @@
-"""Delivering a cancellation to a task, and finding the canceled tasks that it awaits.
+"""Canceling a lost campaign that has exceeded shutdown_timeout, and finding the canceled tasks that it awaits.
 
-In Python 3.11, asyncio.wait_for discards a cancellation if its inner future is done; cancel_task repeats that one at
-once. asyncio has no public interface for the futures that a task awaits.
+In Python 3.11, asyncio.wait_for discards a cancellation if its inner future is done, which in a busy loop it always is.
+cancel_task repeats that one at once. asyncio has no public interface for the futures that a task awaits.
 """
 
 import asyncio
-import contextlib
 import gc
 import inspect
 import sys
@@ -21,28 +20,9 @@ _scheduled_checks: WeakKeyDictionary[asyncio.Task[Any], asyncio.Future[Any] | No
 
 
 def cancel_task(task: asyncio.Task[Any]) -> None:
-    """Also covers the tasks to which Task.cancel propagates, as through gather.
-
-    A child that is canceled later, as by TaskGroup, may obey a stop flag, and a repetition would abort its cleanup.
-    """
+    """Can abort cleanup. It also covers the tasks to which Task.cancel propagates, as through gather."""
     if task.cancel() and CAN_DISCARD_CANCELLATIONS:
         _track_cancellation(task)
-
-
-def has_discarded_cancellation(task: asyncio.Task[Any]) -> bool:
-    """Returns whether wait_for has returned a result instead of raising the cancellation, in the current step of task.
-
-    If it has raised the inner future's exception, task may be cleaning up, so that cancellation is not repeated.
-    """
-    inner = _scheduled_checks.get(task)
-    return inner is not None and inner.done() and not inner.cancelled() and inner.exception() is None
-
-
-def skip_repetition() -> None:
-    """Keeps a cancellation that the current task has just discarded from being repeated. Any thread may call it."""
-    with contextlib.suppress(RuntimeError):  # The thread may have no event loop.
-        if (task := asyncio.current_task()) and task in _scheduled_checks:
-            _scheduled_checks[task] = None
 
 
 def list_canceled_tasks(root: asyncio.Task[Any]) -> set[asyncio.Task[Any]]:
@@ -92,9 +72,8 @@ def _track_cancellation(future: object) -> None:
 
 
 def _repeat_if_discarded(task: asyncio.Task[Any]) -> None:
-    is_discarded = has_discarded_cancellation(task)
-    inner = _read_local(task, asyncio.wait_for, "fut")
-    if _scheduled_checks.pop(task) is inner or not is_discarded:
+    previous_inner, inner = _scheduled_checks.pop(task), _read_local(task, asyncio.wait_for, "fut")
+    if previous_inner is None or inner is previous_inner or not previous_inner.done() or previous_inner.cancelled():
         return
     if isinstance(inner, asyncio.Task) and _is_unstarted(inner):
         inner.cancel()  # If it finishes in its first step, wait_for discards every cancellation.
