@@ -61,6 +61,7 @@ func init() {
 		{"FOREIGN_REJOIN", "consensus/recovery/rounds.go", "!m.isActive && !m.IsStoreVerified(local, now)", "false"},
 		{"attestation-expiry", "consensus/recovery/attestation.go", "now < m.attestedUntil[node]", "0 < m.attestedUntil[node]"},
 		{"majority-of-other-founders", "consensus/replication/founding.go", "m.recoveryMembership.HasMajority(isFounding)", "isFounding(from)"},
+		{"replaced-by-leader", "consensus/replication/founding.go", "isMember(m.environment.Node().Name) ||", "true ||"},
 		{"disowned-store", "consensus/recovery/machine.go", "m.disownReplacedStore(&local)", ""},
 		{"ACTIVATION_PROMISE", "lease/acceptor/acceptor.go", "a.restartPromises(now)", ""},
 		{"ACTIVATION_INTERRUPTS", "lease/acceptor/promises.go", "entry.isInterrupted = true", ""},

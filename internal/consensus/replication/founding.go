@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"hash/fnv"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -30,7 +31,7 @@ func computeFoundingHash(founders *peerpb.Membership, state []byte) uint64 {
 
 // checkFoundingHash reports whether the node called from, which sent reply,
 // can be in this member's group. If not, a replica joins the other group once that has a leader.
-// Otherwise a member that has no entry yet stops, or founds the group again. A voter with entries stops once the other group has a leader.
+// Otherwise a member that has no entry yet stops, or founds the group again. A voter with entries stops once the other group has replaced its own.
 func (m *Member) checkFoundingHash(from string, reply *peerpb.RecoveryReply) bool {
 	own, other := m.Membership().FoundingHash, reply.Membership.GetFoundingHash()
 	if own == other || own == 0 || other == 0 {
@@ -41,7 +42,7 @@ func (m *Member) checkFoundingHash(from string, reply *peerpb.RecoveryReply) boo
 		m.observeOtherInitialization()
 	case isReplica && reply.Membership.GetLineage() != 0: // That store has run, so it is not that of a fellow founder.
 		m.reportOtherInitialization(from)
-	case m.node.LastPosition().Index != foundingIndex && !reply.IsLeader:
+	case m.node.LastPosition().Index != foundingIndex && !m.isReplacedByLeader(reply):
 		m.reportOtherInitialization(from)
 		if isReplica && reply.LastIndex == uint64(foundingIndex) {
 			m.observeOtherFounder(from)
@@ -58,6 +59,15 @@ func (m *Member) checkFoundingHash(from string, reply *peerpb.RecoveryReply) boo
 			from, m.options.Directory, restoreAdvice))
 	}
 	return false
+}
+
+// isReplacedByLeader reports whether reply is from the leader of a group that has this node, or most of its voters.
+// Any other leader may be one node that was initialized by mistake.
+func (m *Member) isReplacedByLeader(reply *peerpb.RecoveryReply) bool {
+	isMember := func(node string) bool {
+		return slices.ContainsFunc(reply.Membership.GetMembers(), func(member *peerpb.Member) bool { return member.Node == node })
+	}
+	return reply.IsLeader && (isMember(m.environment.Node().Name) || m.recoveryMembership.HasMajority(isMember))
 }
 
 // foundingConflicts has, by node, the last evidence of a store from another initialization.
@@ -91,15 +101,15 @@ func (m *Member) isOtherLineage(lineage uint64) bool {
 }
 
 // checkLineage reports whether reply is from this member's own group. If the other group has a leader, a replica joins
-// it. A voter stops instead, because its store may have the only copy of the directory.
+// it. A voter whose group it has replaced stops instead, because its store may have the only copy of the directory.
 func (m *Member) checkLineage(from string, reply *peerpb.RecoveryReply) bool {
 	isOther := m.isOtherLineage(reply.Membership.GetLineage())
 	switch {
 	case !isOther:
-	case !reply.IsLeader:
-		m.reportOtherInitialization(from)
-	case m.options.Role == meridianv1.Role_ROLE_REPLICA:
+	case reply.IsLeader && m.options.Role == meridianv1.Role_ROLE_REPLICA:
 		m.observeOtherInitialization()
+	case !m.isReplacedByLeader(reply):
+		m.reportOtherInitialization(from)
 	default:
 		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations of the group; remove %s and start without init",
 			from, m.options.Directory))

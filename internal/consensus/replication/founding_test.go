@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 func (n *testNode) initializeWithFounders(founders ...string) {
@@ -92,4 +94,27 @@ func TestVoterThatMissedARestoreStopsOnceTheOthersHaveALeader(t *testing.T) {
 	stale.member.options.Role, stale.OnFail = meridianv1.Role_ROLE_VOTER, func(err error) { failures = append(failures, err) }
 	g.runFor(10 * time.Second)
 	require.ErrorContains(t, errors.Join(failures...), "remove /store and start without init")
+}
+
+func TestVoterStopsOnlyForALeaderWhoseGroupReplacesItsOwn(t *testing.T) {
+	for _, hasEqualHash := range []bool{false, true} {
+		for nodes, isStopExpected := range map[string]bool{"c": false, "c d": false, "a c": true, "b c": true} {
+			g, leader, _ := startGroup(t)
+			leader.commit("old")
+			g.runFor(time.Second)
+			voter, hasStopped := g.nodes["a"], false
+			voter.member.options.Role, voter.OnFail = meridianv1.Role_ROLE_VOTER, func(error) { hasStopped = true }
+			own := voter.member.Membership()
+			other := &peerpb.Membership{FoundingHash: own.FoundingHash, Lineage: own.Lineage + 2}
+			if !hasEqualHash {
+				other.FoundingHash += 2
+			}
+			for node := range strings.FieldsSeq(nodes) {
+				other.Members = append(other.Members, &peerpb.Member{Node: node})
+			}
+			reply := &peerpb.RecoveryReply{IsLeader: true, Membership: other}
+			require.False(t, voter.member.checkFoundingHash("c", reply) && voter.member.checkLineage("c", reply))
+			require.Equal(t, isStopExpected, hasStopped, "nodes %q, hasEqualHash %t", nodes, hasEqualHash)
+		}
+	}
 }
