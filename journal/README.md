@@ -217,6 +217,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Thousands of campaign threads learned of a loss after their successors had started](mass-loss-of-campaign-threads.md)
 - [`member remove` returned while the node still voted](member-removal-returned-early.md)
 - [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
+- [One node that was initialized by mistake stopped every healthy voter](misinitialized-voter.md)
 - [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
 - [A move timed out just after a recovery](move-timeout-after-a-recovery.md)
 - [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)
