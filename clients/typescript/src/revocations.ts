@@ -3,6 +3,7 @@ import { readFileSync, statSync } from "node:fs";
 import type { DetailedPeerCertificate } from "node:tls";
 
 const VERSION_TAG = 0xa0;
+export const CERTIFICATE_BLOCK = /^-----BEGIN CERTIFICATE-----\s[\sA-Za-z0-9+/=]+-----END/gm;
 
 /** Every revocation that each list has had since the process started, as a result of formatRevocation. */
 const revocationsByFile = new Map<string, Set<string>>();
@@ -35,7 +36,8 @@ export function findRevokedSerial(
   leaf: DetailedPeerCertificate,
   caText: string,
 ): string | undefined {
-  const [chain, trusted] = [new Set([leaf]), caText.replace(/\s/g, "")];
+  const chain = new Set([leaf]);
+  const trusted = (caText.match(CERTIFICATE_BLOCK) ?? []).map((block) => block.replace(/-----[A-Z ]+(-----)?|\s/g, ""));
   for (const { raw, serialNumber, issuerCertificate } of chain) {
     const matches = [[serialNumber], [serialNumber, hashIssuer(raw)]];
     if (matches.some((fields) => revocations.has(formatRevocation(fields)))) return serialNumber;

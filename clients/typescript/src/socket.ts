@@ -4,11 +4,10 @@ import type { Socket } from "node:net";
 import path from "node:path";
 import tls from "node:tls";
 import type { TlsFiles } from "./config.js";
-import { findRevokedSerial, readRevocations } from "./revocations.js";
+import { CERTIFICATE_BLOCK, findRevokedSerial, readRevocations } from "./revocations.js";
 
 const NODE_ORGANIZATIONAL_UNIT = "meridian-node";
 const SERVER_AUTHENTICATION_OID = "1.3.6.1.5.5.7.3.1";
-const CERTIFICATE_BLOCK = /^-----BEGIN CERTIFICATE-----\s[\sA-Za-z0-9+/=]+-----END/gm;
 
 /** Returns the stream to use on a TCP socket to host. */
 export type SocketWrapper = (socket: Socket, host: string) => Socket;
