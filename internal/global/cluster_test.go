@@ -273,7 +273,7 @@ func (c *testCluster) findNamespace(region, name string) *meridianv1.Namespace {
 // returns the first reply.
 func (c *testCluster) callAdmin(request *meridianv1.AdminRequest) *meridianv1.Response {
 	c.t.Helper()
-	return c.sendAdminCall(&peerpb.AdminCall{Id: c.random.Uint64(), Gateway: "e", Request: request})
+	return c.sendAdminCall(&peerpb.AdminCall{Id: c.random.Uint64(), Gateway: "e", Request: request, AwaitsOutcome: request.GetDeleteNamespace() != nil})
 }
 
 func (c *testCluster) sendAdminCall(call *peerpb.AdminCall) *meridianv1.Response {

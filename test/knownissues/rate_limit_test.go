@@ -16,10 +16,10 @@ import (
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
-func TestRateLimitBoundsUnneededReleasesOfManyHTTPSessions(t *testing.T) {
+func TestRateLimitBoundsUnneededRenewalsOfManyHTTPSessions(t *testing.T) {
 	t.Parallel()
-	// maxRate is over twice the limit plus one connection's reserve of eight.
-	const rateLimit, maxRate, sessionCount = 10, 40, 30
+	// maxRate is over the sum of the limit, one connection's reserve of eight, and one needed renewal per session.
+	const rateLimit, maxRate, sessionCount = 10, 80, 30
 	c := startCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: func(cfg *config.Config) {
 		cfg.Limits = []config.IdentityLimits{{Identity: devcluster.ClientIdentity, MaxRequestsPerSecond: rateLimit}}
 	}})
@@ -38,7 +38,7 @@ func TestRateLimitBoundsUnneededReleasesOfManyHTTPSessions(t *testing.T) {
 					time.Sleep(100 * time.Millisecond)
 					continue
 				}
-				switch _, err := service.Release(ctx, &meridianv1.ReleaseRequest{Session: session, Lock: "us-east/free", Token: 5}); {
+				switch _, err := service.RenewSessions(ctx, &meridianv1.RenewSessionsRequest{Sessions: []string{session}}); {
 				case err == nil:
 					admittedCount.Add(1)
 				case connect.CodeOf(err) == connect.CodeResourceExhausted:
@@ -56,5 +56,5 @@ func TestRateLimitBoundsUnneededReleasesOfManyHTTPSessions(t *testing.T) {
 	isExceeded := isMetWithin(stepTimeout, func() bool {
 		return float64(admittedCount.Load()-initialCount) > maxRate*(time.Since(startedAt).Seconds()+3)
 	})
-	expectFailure(t, !isExceeded, "at most %d unneeded releases per second pass a limit of %d", maxRate, rateLimit)
+	expectFailure(t, !isExceeded, "at most %d renewals per second pass a limit of %d", maxRate, rateLimit)
 }

@@ -28,6 +28,7 @@ func init() {
 		{"abandoned-reservation", "regional/lockstate/abandoned_waiters.go", "(len(siblings) == 1 || t.isGrantable(siblings))", "true"},
 		{"ended-session-reserve", "gateway/rpcadapter/reserves.go", "case hasEnded:", "case hasEnded && false:"},
 		{"registered-leader-in-a-spike", "gateway/routing/leader.go", `!g.isUnregistered && g.leader != ""`, "!g.isUnregistered && !g.isSearching()"},
+		{"unneeded-command-reserve", "gateway/rpcadapter/reserves.go", "reserve.unneededCount++", ""},
 		{"http-half-close", "server/httpapi/disconnects.go", "errors.Is(err, context.Canceled)", "false"},
 	}...)
 }

@@ -92,7 +92,7 @@ func (d *PriorityDeficit) applyRefunds(quota Quota, items []byte) {
 		var response meridianv1.Response
 		_ = response.UnmarshalVTUnsafe(message) // A node has encoded it.
 		switch reserveCount, isPending := d.pendingRefunds[response.Id]; {
-		case !isPending || !mayHaveBeenNeeded(&response):
+		case !isPending || !MayHaveBeenNeeded(&response):
 		case reserveCount != nil:
 			*reserveCount--
 		default:
@@ -104,8 +104,8 @@ func (d *PriorityDeficit) applyRefunds(quota Quota, items []byte) {
 	quota.Close()
 }
 
-// mayHaveBeenNeeded is also true for a failure that is not the sender's fault.
-func mayHaveBeenNeeded(response *meridianv1.Response) bool {
+// MayHaveBeenNeeded is also true for a failure that is not the sender's fault.
+func MayHaveBeenNeeded(response *meridianv1.Response) bool {
 	switch response.Status {
 	case meridianv1.Status_STATUS_OK:
 		return !response.Redundant

@@ -90,6 +90,7 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 		startedAt:  router.now,
 		sentAt:     router.now.Add(-adminRetryInterval),
 	}
+	call.message.AwaitsOutcome = action.GetDeleteNamespace() != nil
 	response := a.resolveRecipients(call)
 	if response == nil && !protocol.IsAdminQuery(request) && !request.RequestTicket && request.Ticket == 0 {
 		response = newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT,

@@ -2764,7 +2764,9 @@ type AdminCall struct {
 	Forwarded bool                   `protobuf:"varint,4,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	// A member answers an action with a new ticket if this is 0, and does nothing else.
 	// The gateway sets it once. See internal/consensus/replication/tickets.go.
-	Ticket        uint64 `protobuf:"fixed64,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket uint64 `protobuf:"fixed64,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Set for a deletion by a gateway that withholds its OK until the outcome, as one of release 0.5.0 does not. Never stored.
+	AwaitsOutcome bool `protobuf:"varint,6,opt,name=awaits_outcome,json=awaitsOutcome,proto3" json:"awaits_outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2832,6 +2834,13 @@ func (x *AdminCall) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *AdminCall) GetAwaitsOutcome() bool {
+	if x != nil {
+		return x.AwaitsOutcome
+	}
+	return false
 }
 
 type AdminReply struct {
@@ -3111,13 +3120,14 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"chunkCount\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x13\n" +
 	"\x04full\x18\x96\x01 \x01(\bR\x04full\x12\x19\n" +
-	"\aversion\x18\x97\x01 \x01(\rR\aversion\"\xa0\x01\n" +
+	"\aversion\x18\x97\x01 \x01(\rR\aversion\"\xc7\x01\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x123\n" +
 	"\arequest\x18\x03 \x01(\v2\x19.meridian.v1.AdminRequestR\arequest\x12\x1c\n" +
 	"\tforwarded\x18\x04 \x01(\bR\tforwarded\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\x06R\x06ticket\"g\n" +
+	"\x06ticket\x18\x05 \x01(\x06R\x06ticket\x12%\n" +
+	"\x0eawaits_outcome\x18\x06 \x01(\bR\rawaitsOutcome\"g\n" +
 	"\n" +
 	"AdminReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +

@@ -945,6 +945,7 @@ func (m *AdminCall) CloneVT() *AdminCall {
 	r.Gateway = m.Gateway
 	r.Forwarded = m.Forwarded
 	r.Ticket = m.Ticket
+	r.AwaitsOutcome = m.AwaitsOutcome
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.AdminRequest }); ok {
 			r.Request = vtpb.CloneVT()
@@ -2735,6 +2736,9 @@ func (this *AdminCall) EqualVT(that *AdminCall) bool {
 		return false
 	}
 	if this.Ticket != that.Ticket {
+		return false
+	}
+	if this.AwaitsOutcome != that.AwaitsOutcome {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5447,6 +5451,16 @@ func (m *AdminCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsOutcome {
+		i--
+		if m.AwaitsOutcome {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Ticket != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
@@ -6745,6 +6759,9 @@ func (m *AdminCall) SizeVT() (n int) {
 	}
 	if m.Ticket != 0 {
 		n += 9
+	}
+	if m.AwaitsOutcome {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12367,6 +12384,26 @@ func (m *AdminCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsOutcome", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsOutcome = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18191,6 +18228,26 @@ func (m *AdminCall) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsOutcome", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsOutcome = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
