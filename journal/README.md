@@ -269,6 +269,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
 - [Reports of abandoned calls multiplied writes](reports-multiplied-writes.md)
 - [Reports of abandoned calls removed live multi-lock waiters](reports-removed-multi-lock-waiters.md)
+- [Reports of abandoned calls skip a live caller whose repetition is delayed (open)](reports-skip-delayed-repetitions.md)
 - [Reports of a killed caller stalled its group](reports-stalled-the-group.md)
 - [A long-lived gRPC or HTTP session exhausted its gateways' request IDs](request-id-blocks.md)
 - [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
