@@ -279,6 +279,8 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A restore that omits members of the backup](restore-with-omitted-members.md)
 - [A restored drain left a namespace without an owner](restored-drain-left-no-owner.md)
 - [One gateway pause turned release on exit off for good](return-to-the-agent.md)
+- [A replica that missed a restore still blocks its group if another was destroyed](returned-replica-beside-a-destroyed-one.md)
+- [A voter that missed a restore stops the only replica of its group](returned-voter-with-the-only-replica.md)
 - [`election-set revoke --to` let another instance lead](revocation-ignores-successor.md)
 - [Serial numbers of several issuers](revocation-issuers.md)
 - [A leader change dropped a revocation, or prolonged a forced release](revocations-across-leader-changes.md)
@@ -312,6 +314,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Slow links without datagram copies](slow-links-without-copies.md)
 - [New seeds exceeded the simulator's liveness timeout](slow-seeds-of-the-simulator.md)
 - [Three small defects of the clients and of gRPC](small-client-defects.md)
+- [A sole voter that missed a restore takes the restored cluster's groups](sole-voter-returns-after-a-restore.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
 - [A watch named a former holder while its group's disks stalled](stall-hides-release-from-watch.md)
 - [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)

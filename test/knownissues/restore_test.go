@@ -1,0 +1,19 @@
+package knownissues
+
+import (
+	"testing"
+
+	"github.com/cinderholt/meridian/test/simulation"
+)
+
+func TestLockSurvivesTheReturnOfASoleVoterAfterARestore(t *testing.T) {
+	expectSimulatedFailure(t, simulation.ReturnOfSoleVoter)
+}
+
+func TestRestoreEndsWithOneReturnedAndOneDestroyedReplica(t *testing.T) {
+	expectSimulatedFailure(t, simulation.ReturnBesideDestroyedReplica)
+}
+
+func TestRestoreEndsWithAReturnedVoterThatHasTheOnlyReplica(t *testing.T) {
+	expectSimulatedFailure(t, simulation.ReturnOfVoterWithTheOnlyReplica)
+}
