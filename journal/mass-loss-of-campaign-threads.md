@@ -30,3 +30,10 @@ A variant that modeled the resumptions by holding the interpreter lock was not d
 The same test revoked an elector's session with 12,000 blocking campaigns, and another session of that client lost its lock. One iteration of the event loop ends all terms, and their threads
 then compete for the interpreter lock. This stays open, as `test_mass_loss_leaves_time_for_renewals`. Pacing a loss like a handover was rejected without a run: a paced close of 12,000 takes about 10 s,
 during which the lost campaigns would work beside their successors.
+
+## The reserved time ignores the round trip
+
+An independent model-run test of the fix used a TTL of 3 s and a round trip of 1.6 s. A Python elector led only about 800 of 900 elections, a Java one 2,564 of 3,000, and on a busy machine both repeatedly lost all terms.
+Release 0.5.0 keeps them all. The validity, less the round trip and the reserved time, was below TTL/5, so a grant counted as nearly expired. The default TTL needs a round trip of 5 s for that.
+
+This stays open, as `test_reserved_time_leaves_room_for_a_slow_renewal`, which checks the Python client's arithmetic. Reserving only spare time was not tried. It would let lost campaigns work beside their successors again on such a link.
