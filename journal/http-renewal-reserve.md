@@ -17,6 +17,7 @@ Each live session's reserve is refilled every second, and nothing bounded their 
 until one of its commands is needed. The same run then gave 57. `TestRateLimitBoundsUnneededReleasesOfManySessions` and `TestSessionsThatRepeatUnneededCommandsShareAReserve` show it.
 
 Sharing after the first unneeded command was rejected, because a correct caller's retry is one. The cost: while others flood that reserve, such a session's needed release can be rejected. It can still renew and close.
+An independent model-run test measured delays of 1 to over 20 s. `TestRateLimitDelaysNoNeededReleaseAfterUnneededOnes` is the expected failure. Letting such a session use its own reserve every few seconds was not tried.
 
 **Open.** Each live session still gets eight unneeded renewals per second, which write nothing to the log. The same rule for renewals was rejected without a trial: a session in the shared reserve
 could miss a needed renewal and lose its locks. `TestRateLimitBoundsUnneededRenewalsOfManyHTTPSessions` is the expected failure.

@@ -2,7 +2,9 @@ package knownissues
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -57,4 +59,65 @@ func TestRateLimitBoundsUnneededRenewalsOfManyHTTPSessions(t *testing.T) {
 		return float64(admittedCount.Load()-initialCount) > maxRate*(time.Since(startedAt).Seconds()+3)
 	})
 	expectFailure(t, !isExceeded, "at most %d renewals per second pass a limit of %d", maxRate, rateLimit)
+}
+
+func TestRateLimitDelaysNoNeededReleaseAfterUnneededOnes(t *testing.T) {
+	t.Parallel()
+	const holderCount, unneededCount, flooderCount, releaseTimeout = 16, 9, 16, 2 * time.Second
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: func(cfg *config.Config) {
+		cfg.Limits = []config.IdentityLimits{{Identity: devcluster.ClientIdentity, MaxRequestsPerSecond: 10}}
+	}})
+	service := c.newHTTPServiceWithTransport(usEast, &http.Transport{ForceAttemptHTTP2: true, MaxConnsPerHost: 1})
+	ctx, cancel := context.WithCancel(c.ctx)
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer cancel()
+	// The first session floods, and the others hold a lock each.
+	releases := make([]*meridianv1.ReleaseRequest, 1+holderCount)
+	sendUnneededRelease := func(index int) error {
+		_, err := service.Release(ctx, &meridianv1.ReleaseRequest{Session: releases[index].Session, Lock: usEast + "/free", Token: releases[index].Token})
+		return err
+	}
+	for index := range releases {
+		require.True(t, isMetWithin(stepTimeout, func() bool {
+			opened, _ := service.OpenSession(ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
+			releases[index] = &meridianv1.ReleaseRequest{Session: opened.GetSession(), Lock: fmt.Sprintf("%s/lock-%d", usEast, index)}
+			return opened != nil
+		}))
+		require.True(t, isMetWithin(stepTimeout, func() bool {
+			acquired, _ := service.Acquire(ctx, &meridianv1.AcquireRequest{Session: releases[index].Session, Lock: releases[index].Lock, AcquireId: 1})
+			releases[index].Token = acquired.GetToken()
+			return releases[index].Token != 0
+		}))
+		callers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Second) {
+				_, _ = service.RenewSessions(ctx, &meridianv1.RenewSessionsRequest{Sessions: []string{releases[index].Session}})
+			}
+		})
+	}
+	for index := range releases {
+		for range unneededCount {
+			_ = sendUnneededRelease(index)
+		}
+	}
+	var isLimited atomic.Bool
+	for range flooderCount {
+		callers.Go(func() {
+			for ctx.Err() == nil {
+				if connect.CodeOf(sendUnneededRelease(0)) == connect.CodeResourceExhausted {
+					isLimited.Store(true)
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+		})
+	}
+	require.True(t, isMetWithin(2*stepTimeout, isLimited.Load), "the identity's allowance was not used up")
+
+	isRejected := slices.ContainsFunc(releases[1:], func(release *meridianv1.ReleaseRequest) bool {
+		return !isMetWithin(releaseTimeout, func() bool {
+			_, err := service.Release(ctx, release)
+			return connect.CodeOf(err) != connect.CodeResourceExhausted
+		})
+	})
+	expectFailure(t, !isRejected, "each holder can free its lock within %s", releaseTimeout)
 }
