@@ -27,3 +27,6 @@ Still open: the last of those stages starts seconds after `isValid` fails (`Test
 ## Cost
 
 Each client has one more thread. An error in the client's own work ends all of its grants.
+
+**The margin at 10,000 stages is about zero.** On an idle machine with 32 cores, the original script failed three of four runs, before and after the change for campaign threads, with 591 to 2,266 notices late by up to 0.8 s.
+The documents said that the reserved time covers 10,000, and now say about 7,000. The bug stays open.
