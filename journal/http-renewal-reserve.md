@@ -10,7 +10,7 @@ owners skip its waiters. `TestEachConnectionHasItsOwnRenewalReserve` shows it.
 A live session has its own reserve, the ended ones share a second, and those without a response yet share a third. Unneeded requests thus stay bounded by the live sessions.
 A reserve for every named session was rejected, because invented handles would then bypass the limit. `TestHTTPHolderSurvivesAFloodOnASharedConnection` and `TestOnlyALiveSessionHasItsOwnReserve` show it.
 
-**Cost and limit.** About 60 bytes for each session that such a connection has used recently. A caller that keeps inventing handles can still exhaust the third reserve, and so delay a session's first renewal on that connection.
+**Cost and limit.** About 60 bytes for each session that such a connection has used recently. A caller that keeps inventing handles can still exhaust the third reserve, and so [delay a session's first renewal](invented-handles-delay-a-renewal.md) on that connection.
 
 **Many sessions.** An independent model-run test of that fix sent 1,600 unneeded releases per second through a limit of 50, with 200 sessions on one connection. Release 0.5.0 admits 58.
 Each live session's reserve is refilled every second, and nothing bounded their sum. After eight unneeded commands in a row, a session's releases and cancellations now use a fourth, shared reserve,

@@ -28,7 +28,7 @@ So a `pinned` namespace, or any in a cluster of one group, waits. Counting attes
 It was rejected: one false attestation would then override both the configured and the recorded majority, even outside a global recovery. Starting the nodes again, on any disk, ends the wait.
 
 **Cost.** A safeguard against a false `attest stopped` is gone during a global recovery, which accepts the same attestation for the recorded voters. An independent model-run test let a replaced replica
-return from an old image and yield. It then cut off the serving replica, rebooted the voter, and attested that replica as stopped. The old one granted a held lock 30 s later; before this fix it granted nothing.
+return from an old image and yield. It then cut off the serving replica, rebooted the voter, and attested that replica as stopped. The old one [granted a held lock](false-attestation-in-a-recovery.md) 30 s later; before this fix it granted nothing.
 No local rule separates that case from the one above. The fix stays, because the [guarantees](../docs/guarantees.md#assumptions) assume true attestations.
 
 **Tests.** `TestReplacementServesAfterALateStopOfTheRestoredReplica`, the scenario `late-stop-of-restored-replica`, which forces the yield, and `TestYieldedMemberResumesOnlyOnceItsPreferredLeaderIsAttested`.

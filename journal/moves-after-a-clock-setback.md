@@ -9,7 +9,7 @@
 **Fix.** Each voter remembers the highest median that it has computed or applied from the log. A range that fits below that one's bound needs no wait.
 A value over 2 min ahead is discarded, because one wrong reading in the log would otherwise end all waits. No entry is applied differently.
 
-**Cost.** An independent model-run test found that such a move gets only 2^24 tokens, because the present clock sizes the range. It grows once the clock has caught up.
+**Cost.** An independent model-run test found that such a move [gets only 2^24 tokens](small-range-after-a-clock-setback.md), because the present clock sizes the range. It grows once the clock has caught up.
 If the global majority is lost before that, the range lasts 93 s at 180,000 operations/s.
 
 **Open.** The tokens below the highest median may be used up: for 24 s after a recovery, or after a few moves. The wait is then needed.

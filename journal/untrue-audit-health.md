@@ -10,6 +10,7 @@
 
 The probe shows a fault of the volume, a quota or a limit on file sizes. A fault that only the log's own writes meet shows at the first action, as does any fault that starts while the gateway is idle.
 That stays open, with the expected failure `TestStatusReportsAFailingAuditLogBeforeAnAction`: only a write to the log itself shows every fault, and a probe each second would sync the replicas' volume as often.
+So a restart still clears the warning of such a fault, which `TestReopenedAuditLogStillReportsItsFailure` shows as an expected failure.
 
 **Rejected.** Writing to the log and truncating it would make log shippers read the whole file again, and fails on an append-only file. A line at each start would reach every reader that expects a request in each line.
 

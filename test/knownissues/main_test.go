@@ -52,7 +52,7 @@ func TestReadmeListsEveryExpectedFailure(t *testing.T) {
 	paths, err := filepath.Glob("*_test.go")
 	require.NoError(t, err)
 	var expectedNames []string
-	for _, path := range append(paths, "../deploy/known_issues_test.go") {
+	for _, path := range append(paths, "../deploy/known_issues_test.go", "../../internal/gateway/rpcadapter/known_issues_test.go") {
 		for function := range strings.SplitSeq(readText(path), "\nfunc ") {
 			if path != "main_test.go" && strings.HasPrefix(function, "Test") {
 				require.Regexp(t, `\n\t(expect|expectSimulated|expectSeeded|knownissuetest\.Expect)Failure\(`, function)

@@ -21,6 +21,7 @@ var (
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, PowerFailureDuringRejoin, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup, ReturnOfSoleVoter, ReturnBesideDestroyedReplica, ReturnOfVoterWithTheOnlyReplica,
+		FalseAttestationInRecovery, ReturnOfOutdatedReplica, MistakenInitOfMostReplicas, RevocationDuringLeaderChange, TokenRangeAfterClockSetback,
 	}
 )
 

@@ -1,0 +1,27 @@
+package knownissues
+
+import (
+	"testing"
+
+	"github.com/cinderholt/meridian/test/simulation"
+)
+
+func TestFalseAttestationOverridesNoMajorityInAGlobalRecovery(t *testing.T) {
+	expectSimulatedFailure(t, simulation.FalseAttestationInRecovery)
+}
+
+func TestRestoreEndsWithAReturnedReplicaOfThePreviousRelease(t *testing.T) {
+	expectSimulatedFailure(t, simulation.ReturnOfOutdatedReplica)
+}
+
+func TestStatusAdvisesNoRestoreAfterAMistakenInit(t *testing.T) {
+	expectSimulatedFailure(t, simulation.MistakenInitOfMostReplicas)
+}
+
+func TestRevocationTakesOneTTLDespiteALeaderChange(t *testing.T) {
+	expectSimulatedFailure(t, simulation.RevocationDuringLeaderChange)
+}
+
+func TestMoveAfterAClockSetbackGetsAFullTokenRange(t *testing.T) {
+	expectSimulatedFailure(t, simulation.TokenRangeAfterClockSetback)
+}

@@ -1,0 +1,147 @@
+package simulation
+
+import (
+	"strings"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/directory"
+)
+
+// These scenarios are elements of KnownIssues in which an operator's command has an unexpected outcome.
+var (
+	FalseAttestationInRecovery   = Scenario{"false-attestation-in-recovery", func(s *simulation) { s.runFalseAttestation(true) }}
+	ReturnOfOutdatedReplica      = Scenario{"return-of-outdated-replica", runReturnOfOutdatedReplica}
+	MistakenInitOfMostReplicas   = Scenario{"mistaken-init-of-most-replicas", func(s *simulation) { s.runMistakenInit(2) }}
+	RevocationDuringLeaderChange = Scenario{"revocation-during-leader-change", func(s *simulation) { s.runRevocation(true) }}
+	TokenRangeAfterClockSetback  = Scenario{"token-range-after-clock-setback", func(s *simulation) { s.runMoveOfTokenRange(true) }}
+)
+
+// runFalseAttestation replaces the only replica of a group. The replaced one returns to an old image, and yields. Its
+// replacement then serves behind a split, and is falsely attested as stopped, during a global recovery if areVotersRebooted.
+//
+// Expected: the replaced replica does not grant the lock, because it is neither the configured nor the recorded majority.
+func (s *simulation) runFalseAttestation(areVotersRebooted bool) {
+	s.configureScript(1, 1, 1)
+	s.policies, s.needsWallClocks, s.hasSpares = []string{"pinned"}, true, true
+	s.startScript()
+	g, image := s.groups[0], s.saveClusterImage()
+	replaced, replacement := g.nodes[0], g.getSpare()
+	s.addSpare(g)
+	s.waitForCondition("the new member votes", func() bool { return g.isVoting(replacement) })
+	s.removeMembers(g, []*node{replaced})
+	s.runFor(scriptDuration)
+	s.rollBackDisks([]*node{replaced}, image, true)
+	replaced.config = s.buildConfigWithoutNodes(replacement)
+	s.runFor(3 * scriptDuration)
+	replaced.config = s.config
+	s.waitForCondition("the replaced replica yields", func() bool { return replaced.roles[g.slot].member.GetStatus().State != "leader" })
+	s.runFor(scriptDuration)
+
+	held := s.holdLock("a", scriptDuration)
+	s.isolateNodes(newNodeSet(append(s.listGateways("a"), replacement)...))
+	s.discardGrantHistory()
+	waiter := s.addWaiter("b")
+	if s.moveOperator("b"); areVotersRebooted {
+		s.rebootNodes(s.global.nodes...)
+	}
+	s.runFor(2 * scriptDuration)
+	s.attestStopped(replacement)
+	s.runFor(s.getRecoveryTime())
+	if s.requireHeld(held); waiter.grant != nil {
+		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
+	}
+}
+
+// runReturnOfOutdatedReplica restores a cluster while one of three replicas is powered off. That one then boots with
+// release 0.5.0. The file adds a replica, so the others have a new founding hash.
+//
+// Expected: the cluster serves before that replica is upgraded.
+func runReturnOfOutdatedReplica(s *simulation) {
+	s.configureScript(3, 1)
+	s.policies, s.needsWallClocks, s.hasSpares = []string{"pinned"}, true, true
+	s.startScript()
+	missing := s.groups[0].nodes[2]
+	s.restoreWithout(missing, false)
+	missing.discardsRecoveryReplies = true
+	missing.start()
+	s.startRepairs()
+	waiter, timeout := s.addWaiter("a"), 2*s.getRecoveryTime()
+	if s.runFor(timeout); waiter.grant != nil {
+		return
+	}
+	missing.kill(s.now + exchangeTime)
+	missing.discardsRecoveryReplies = false
+	s.runFor(s.getRecoveryTime())
+	s.waitForGrant(waiter)
+	s.failCheck(CheckKnownIssue, "there was no grant within %s of the return of %s", timeout, missing)
+}
+
+// runMistakenInit empties replicaCount of three replicas, and runs init on them. The file has one replica more than the group's founders.
+//
+// Expected: status does not advise a restore of the only node that has the group's log.
+func (s *simulation) runMistakenInit(replicaCount int) {
+	s.configureScript(3, 1)
+	s.policies, s.needsWallClocks, s.hasSpares = []string{"pinned"}, true, true
+	s.startScript()
+	s.reinitializeNodes(s.groups[0].nodes[:replicaCount], nil)
+	s.runFor(s.getRecoveryTime())
+	for _, warning := range s.buildStatusReport().Warnings {
+		if strings.Contains(warning.Action, "repeat the restore") {
+			s.failCheck(CheckKnownIssue, "without any restore, status advises: %s; %s", warning.Message, warning.Action)
+		}
+	}
+}
+
+// runRevocation revokes a term whose work hangs, and whose token is never validated.
+//
+// Expected: the election has a new term within one TTL and the time of the handover.
+func (s *simulation) runRevocation(doesLeaderChange bool) {
+	s.configureScript(3, 1)
+	s.startScript()
+	_, followers := s.splitMembers(s.groups[0])
+	f := &electionFleet{simulation: s, stoppedAt: map[string]time.Duration{}, region: "a"}
+	f.numberElections(0, 1)
+	holder := f.addMember("")
+	s.waitUntil(f.newStabilityCheck())
+	successor := f.addMember("")
+	s.waitUntil(f.newStabilityCheck())
+
+	revoked, election := holder.grants[0], f.elections[0]
+	revoked.isRevoked, holder.terms[election].hangsUntil = true, s.now+2*holder.ttl
+	move := &meridianv1.ElectionMove{Election: election, Revoke: true}
+	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_MOVE_ELECTION, Namespace: scriptNamespace, Name: fleetSetName, Token: revoked.token, ElectionMove: move}
+	s.operator.runStep(func() { s.operator.sendQuery(request, func(_ *clientcore.Query, err error) { s.requireNoError(err) }) })
+	revokedAt, timeout := s.now, holder.ttl+3*exchangeTime
+	if s.runFor(holder.ttl / 10); doesLeaderChange {
+		s.transferLeadership(s.groups[0], followers[0])
+	}
+	s.waitForInstant("the successor leads", func() bool { return len(successor.grants) > 0 })
+	duration := s.now - revokedAt
+	f.stopMembers()
+	s.finishKnownIssue(duration <= timeout, "the revocation took %s, with a TTL of %s", duration, holder.ttl)
+}
+
+// runMoveOfTokenRange moves a namespace of a new cluster after the voters' wall clocks have stepped back, if hasSetback.
+//
+// Expected: the new owner gets half of the 2^32 tokens for which a move waits.
+func (s *simulation) runMoveOfTokenRange(hasSetback bool) {
+	const minTokenCount = 1 << 31
+	s.configureScript(1, 1, 1)
+	s.clusterAge, s.needsWallClocks = 0, true
+	s.startScript()
+	s.runFor(time.Minute) // The clocks pass their values from before the start's random steps.
+	if hasSetback {
+		// A range may end 17 s after the wall clock, so this leaves no tokens.
+		wallTime := time.Unix(0, s.getScriptNamespace().TokenLimit).Add(-20 * time.Second)
+		for _, n := range s.global.nodes {
+			n.wallClockError = wallTime.Sub(runStartTime.Add(s.now))
+		}
+	}
+	s.runFor(scriptDuration)
+	s.startMove("b")
+	s.waitForOwner("b")
+	floor, limit := directory.GetTokenRange(s.getScriptNamespace())
+	s.finishKnownIssue(limit-floor >= minTokenCount, "the new owner got %d tokens, expected at least %d", limit-floor, minTokenCount)
+}
