@@ -20,7 +20,7 @@ type browser struct {
 }
 
 func startBrowser(t *testing.T) *browser {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.DisableGPU,
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.DisableGPU, chromedp.WSURLReadTimeout(stepTimeout),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-proxy-server", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE *.localhost"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	ctx, stopProcess := chromedp.NewExecAllocator(t.Context(), options...)
@@ -47,11 +47,12 @@ func (b *browser) requireValue(expected, script string) {
 	require.Equal(b.t, expected, b.evaluateScript(b.t, script), script)
 }
 
-// waitForText waits until the element is displayed with text that matches pattern.
+// waitForText waits until the document has loaded, with its style sheet, and the element is
+// displayed with text that matches pattern.
 func (b *browser) waitForText(selector, pattern string) {
 	b.t.Helper()
 	waitUntil(b.t, func(t *assert.CollectT) {
-		require.Regexp(t, pattern, b.evaluateScript(t, fmt.Sprintf("$(%[1]q).checkVisibility() && $(%[1]q).innerText", selector)))
+		require.Regexp(t, pattern, b.evaluateScript(t, fmt.Sprintf(`document.readyState == "complete" && $(%[1]q).checkVisibility() && $(%[1]q).innerText`, selector)))
 	})
 }
 

@@ -68,7 +68,6 @@ func TestHelmRolloutWaitsForAFailedMachineWhosePodIsReady(t *testing.T) {
 	r := createOutdatedPods(t, "True")
 	r.unreachableAddresses.Store("192.0.2.3:7403", true)
 	r.grantToDeployer("get,list,create", "statefulsets,pods,pods/eviction")
-	waitUntil(t, func(t *assert.CollectT) { require.NoError(t, r.newCommand("kubectl get pods --as deployer").Run()) })
 	rollout := startProcess(t, r.newCommand("bash rollout.sh meridian us-east --as deployer"))
 	requireNoEviction := func(expectedMessage string) {
 		rollout.waitUntil(t, func(t *assert.CollectT) { require.Regexp(t, expectedMessage+"|evicted", readFile(t, rollout.logPath)) })
@@ -158,6 +157,8 @@ func (r *release) grantToDeployer(verbs, resources string) {
 	role := strings.ToLower(rand.Text())
 	r.runCommand(fmt.Sprintf("kubectl create role %s --verb %s --resource %s", role, verbs, resources))
 	r.runCommand(fmt.Sprintf("kubectl create rolebinding %[1]s --role %[1]s --user deployer", role))
+	// The authorizer's cache learns of a binding asynchronously. Each test's first role allows this request.
+	waitUntil(r.t, func(t *assert.CollectT) { require.NoError(t, r.newCommand("kubectl get pods --as deployer").Run()) })
 }
 
 func createOutdatedPods(t *testing.T, readiness string) *release {

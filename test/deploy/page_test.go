@@ -77,8 +77,9 @@ func checkLookup(page *browser) {
 		{"missing/batch", `(?m)^Namespace "missing"`},
 		{"us-east/batch ", fmt.Sprintf(`(?s)is renewing.* or use meridian force-release\n.*Waiters \(%d\)`, waiterCount)},
 	} {
-		page.evaluateScript(page.t, `$("input").value = ""`)
-		page.runActions(chromedp.SendKeys(chromedp.CSS("input"), test.input+"\r"))
+		// The form loads a new document, which invalidates the node IDs that chromedp.SendKeys uses.
+		page.requireValue("true", `$("input").value = "", $("input").focus(), document.activeElement == $("input")`)
+		page.runActions(chromedp.KeyEvent(test.input + "\r"))
 		page.waitForText("#lock", test.expected)
 	}
 }
