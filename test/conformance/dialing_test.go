@@ -2,6 +2,7 @@ package conformance_test
 
 import (
 	"io"
+	"math"
 	"net"
 	"strings"
 	"time"
@@ -120,7 +121,11 @@ func checkOtherAuthorityEndsCalls(f *fixture) {
 	b.switchAuthority()
 	connection.client.Close()
 	acquisition.requireError("UNAVAILABLE")
-	watch.callMethod(command.ReadWatch).requireError("UNAVAILABLE")
+	read := watch.callMethod(command.ReadWatch)
+	if read.waitForResult().Stale { // The eight rejected handshakes can take longer than a watch stays current.
+		read = watch.callMethod(command.ReadWatch)
+	}
+	read.requireError("UNAVAILABLE")
 	b.relaysAll.Store(true)
 	b.otherCluster.Store(nil)
 	// One handshake with the other authority may still be in progress, and fail this call.
@@ -128,15 +133,20 @@ func checkOtherAuthorityEndsCalls(f *fixture) {
 	b.fixture.completeRoundTrip()
 }
 
-// A client without a session has no timer that could deliver the error.
+// A client without a session has no timer that could deliver the error. The watch
+// becomes stale first, because that update would otherwise race the eight rejected handshakes.
 func checkOtherAuthorityEndsWatch(f *fixture) {
 	b := f.startBalancer(1)
 	connection := b.relayUntilDone(f.sendQuery(command.Get, f.path), nil)
 	watch := f.sendQuery(command.Watch, f.path).requireSuccess()
 	watch.callMethod(command.ReadWatch).requireSuccess()
+	b.remainingClosures.Store(math.MaxInt64)
+	connection.client.Close()
+	require.True(f.t, watch.callMethod(command.ReadWatch).requireSuccess().result.Stale)
+
 	read := watch.callMethod(command.ReadWatch)
 	b.switchAuthority()
-	connection.client.Close()
+	b.remainingClosures.Store(0)
 	read.requireError("UNAVAILABLE")
 }
 
