@@ -6,3 +6,4 @@
 - **Cause.** One reply from any leader of another initialization stopped a voter.
 - **Fix.** It stops only if that leader's group has this node, or most of its voters. Otherwise it logs the conflict and ignores the reply.
 - **Test.** `TestVoterStopsOnlyForALeaderWhoseGroupReplacesItsOwn`.
+- The healthy voters then kept running, but the regional groups still [changed to that node's log](sole-voter-returns-after-a-restore.md).

@@ -20,4 +20,4 @@ If most replicas have missed the restore, the group still waits for the operator
 After a mistaken `init --replica-only` on two of three replicas, without a restore, the new advice [points at the only true store](restore-advice-after-a-mistaken-init.md).
 
 **Still open.** A returned replica blocks its group [if another was destroyed](returned-replica-beside-a-destroyed-one.md), or [if it runs 0.5.0](returned-replica-of-the-previous-release.md).
-[A sole voter with its old file](sole-voter-returns-after-a-restore.md) does not stop.
+[A sole voter with its old file](sole-voter-returns-after-a-restore.md) does not stop, and the groups ignore its log.

@@ -58,6 +58,7 @@ func startViewTestNode(t *testing.T) (*viewTestNode, *meridianv1.Directory) {
 	const pinned = meridianv1.Policy_POLICY_PINNED
 	serving := &meridianv1.Directory{
 		Version: directory.LatestVersion, LogId: 1, BranchId: 10, Index: 5, DurationMs: 120_000, LongestDurationMs: 120_000, TokenLimit: 1 << 62,
+		Voters:     []*meridianv1.Voter{{Node: "a"}},
 		Groups:     []*meridianv1.Group{{Name: "east", LogId: replica.state.LogID(), Leases: []*meridianv1.Lease{{Policy: pinned}}}, {Name: "west"}},
 		Namespaces: []*meridianv1.Namespace{{Name: "vault", Group: "east", Policy: pinned, Epoch: 1, TableId: 3}},
 	}
@@ -69,7 +70,7 @@ func startViewTestNode(t *testing.T) (*viewTestNode, *meridianv1.Directory) {
 func TestGroupLeavesItsLogOnlyForAConfirmedOneAndReportsWhatItKnew(t *testing.T) {
 	n, serving := startViewTestNode(t)
 	next := &meridianv1.Directory{
-		Version: directory.LatestVersion, LogId: 2, Index: 2, Groups: []*meridianv1.Group{{Name: "east"}}, Namespaces: serving.Namespaces,
+		Version: directory.LatestVersion, LogId: 2, Index: 2, Groups: []*meridianv1.Group{{Name: "east"}}, Namespaces: serving.Namespaces, Voters: serving.Voters,
 		Recovery: &meridianv1.Recovery{Id: 2, Groups: []*meridianv1.RecoveryGroup{{Name: "east"}}},
 	}
 	oldTable := n.replica.state.Tables()[0]
@@ -85,6 +86,16 @@ func TestGroupLeavesItsLogOnlyForAConfirmedOneAndReportsWhatItKnew(t *testing.T)
 	require.Equal(t, serving.LongestDurationMs, n.lastReport.Recovery.WaitMs)
 	require.NotNil(t, directory.FindRecoveryGroup(n.lastReport.Recovery, "west"))
 	require.True(t, n.replica.isForAnotherLog(&peerpb.Envelope{GlobalLogId: 1, Body: &peerpb.Envelope_ImportChunk{}}))
+}
+
+func TestRestartedGroupStaysOffALogWithoutTheConfiguredVoters(t *testing.T) {
+	n, serving := startViewTestNode(t)
+	n.confirmed = &meridianv1.Directory{
+		Version: directory.LatestVersion, LogId: 2, Index: 2, Groups: []*meridianv1.Group{{Name: "east"}}, Voters: []*meridianv1.Voter{{Node: "other"}},
+	}
+	n.replica.directory = directory.NewFollower(n) // As after a restart.
+	n.pushDirectory(n.confirmed)
+	require.Equal(t, directory.GetPosition(serving), directory.GetPosition(n.replica.state.View()))
 }
 
 func TestGroupContradictsALogThatLacksItsHistory(t *testing.T) {

@@ -6,10 +6,6 @@ import (
 	"github.com/cinderholt/meridian/test/simulation"
 )
 
-func TestLockSurvivesTheReturnOfASoleVoterAfterARestore(t *testing.T) {
-	expectSimulatedFailure(t, simulation.ReturnOfSoleVoter)
-}
-
 func TestRestoreEndsWithOneReturnedAndOneDestroyedReplica(t *testing.T) {
 	expectSimulatedFailure(t, simulation.ReturnBesideDestroyedReplica)
 }

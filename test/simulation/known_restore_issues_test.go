@@ -6,7 +6,6 @@ import "testing"
 func TestRestoredClusterServesAfterTheReturnOfANode(t *testing.T) {
 	t.Parallel()
 	for _, scenario := range []Scenario{
-		{"sole-voter-with-current-config", func(s *simulation) { s.runReturnOfSoleVoter(true) }},
 		{"replica-beside-no-destroyed-one", func(s *simulation) { s.runReturnOfReplica(false, false) }},
 		{"attested-replica", func(s *simulation) { s.runReturnOfReplica(true, true) }},
 		{"only-replica-without-voter", func(s *simulation) { s.runReturnOfOnlyReplica(false) }},
