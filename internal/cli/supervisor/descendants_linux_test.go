@@ -68,7 +68,7 @@ func TestKilledSupervisorAndWatchdogEndEveryDescendant(t *testing.T) {
 }
 
 func TestStoppedSupervisorAndWatchdogEndGroupBeforeDeadline(t *testing.T) {
-	script := startScript(t, ignoreTerminationScript)
+	script := startScriptIgnoringTermination(t)
 	script.stopSupervisorAndWatchdog()
 	script.requireGroupEndsWithinTTL()
 	script.signalSupervisor(unix.SIGCONT)

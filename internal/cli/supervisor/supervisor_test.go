@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -36,9 +37,6 @@ const (
 	// Signals that control the lease of a supervisor process.
 	stopRenewalsSignal = unix.SIGALRM
 	loseLeaseSignal    = unix.SIGVTALRM
-
-	// The shell and its background child both survive SIGTERM.
-	ignoreTerminationScript = `trap '' TERM; sleep 60 & trap 'echo terminated' TERM; echo $$ $PPID; wait; wait`
 )
 
 func TestMain(m *testing.M) {
@@ -106,6 +104,8 @@ type supervisedScript struct {
 	output     *bufio.Reader
 	group      int
 	watchdog   int
+	// fifoDescriptor reads a FIFO that only the processes of group have open for writing.
+	fifoDescriptor int
 }
 
 // startScript supervises script, whose first line of output must hold the IDs of
@@ -113,6 +113,21 @@ type supervisedScript struct {
 func startScript(t *testing.T, script string) *supervisedScript {
 	t.Parallel()
 	return startSupervisor(t, newTestCommand(t, os.Args[0], superviseArgument, "bash", "-c", script))
+}
+
+// startScriptIgnoringTermination supervises a shell and its background child, which both survive SIGTERM.
+func startScriptIgnoringTermination(t *testing.T) *supervisedScript {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "fifo")
+	require.NoError(t, unix.Mkfifo(path, 0o600))
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = unix.Close(descriptor) })
+	script := startSupervisor(t, newTestCommand(t, os.Args[0], superviseArgument, "bash", "-c",
+		`exec 9>"$0"; trap '' TERM; sleep 60 & trap 'echo terminated' TERM; echo $$ $PPID; wait; wait`, path))
+	script.fifoDescriptor = descriptor
+	require.False(t, script.hasGroupExited())
+	return script
 }
 
 func startSupervisor(t *testing.T, supervisor *exec.Cmd) *supervisedScript {
@@ -130,10 +145,20 @@ func (s *supervisedScript) signalSupervisor(sent syscall.Signal) {
 	require.NoError(s.t, s.supervisor.Process.Signal(sent))
 }
 
+// hasGroupExited reports whether the FIFO has no writer. Unlike signalGroup, it does not count zombies.
+func (s *supervisedScript) hasGroupExited() bool {
+	_, err := unix.Read(s.fifoDescriptor, make([]byte, 1))
+	return err == nil
+}
+
+// requireGroupEndsWithinTTL needs startScriptIgnoringTermination. The TTL does not bound the
+// reaping of the exited processes, which follows a scan of all processes of the host.
 func (s *supervisedScript) requireGroupEndsWithinTTL() {
 	start := time.Now()
-	require.Eventually(s.t, func() bool { return !signalGroup(s.group, 0) }, testTTL, time.Millisecond)
-	s.t.Logf("the process group ended after %s", time.Since(start))
+	require.Eventually(s.t, s.hasGroupExited, testTTL, time.Millisecond)
+	exitDelay := time.Since(start)
+	require.Eventually(s.t, func() bool { return !signalGroup(s.group, 0) }, testTimeout, time.Millisecond)
+	s.t.Logf("the process group exited after %s, and was reaped after %s", exitDelay, time.Since(start))
 }
 
 // requireExit returns the remaining output.
@@ -200,7 +225,7 @@ func TestRenewedLeaseOutlastsTTL(t *testing.T) {
 }
 
 func TestUnrenewedLeaseEndsGroupBeforeDeadline(t *testing.T) {
-	script := startScript(t, ignoreTerminationScript)
+	script := startScriptIgnoringTermination(t)
 	script.signalSupervisor(stopRenewalsSignal)
 	script.requireGroupEndsWithinTTL()
 	require.Equal(t, "terminated\n", script.requireExit(exitLeaseLost))
@@ -213,21 +238,21 @@ func TestChildFinishesCleanupAfterCommandIsTerminated(t *testing.T) {
 }
 
 func TestLostLeaseKillsGroupWithoutGracePeriod(t *testing.T) {
-	script := startScript(t, ignoreTerminationScript)
+	script := startScriptIgnoringTermination(t)
 	script.signalSupervisor(loseLeaseSignal)
 	script.requireGroupEndsWithinTTL()
 	require.Empty(t, script.requireExit(exitLeaseLost))
 }
 
 func TestKilledSupervisorEndsGroupBeforeDeadline(t *testing.T) {
-	script := startScript(t, ignoreTerminationScript)
+	script := startScriptIgnoringTermination(t)
 	script.signalSupervisor(unix.SIGKILL)
 	script.requireGroupEndsWithinTTL()
 	script.requireExit(-1)
 }
 
 func TestStoppedSupervisorEndsGroupBeforeDeadline(t *testing.T) {
-	script := startScript(t, ignoreTerminationScript)
+	script := startScriptIgnoringTermination(t)
 	script.signalSupervisor(unix.SIGSTOP)
 	script.requireGroupEndsWithinTTL()
 	script.signalSupervisor(unix.SIGCONT)
@@ -235,14 +260,14 @@ func TestStoppedSupervisorEndsGroupBeforeDeadline(t *testing.T) {
 }
 
 func TestStoppedWatchdogIsResumed(t *testing.T) {
-	script := startScript(t, ignoreTerminationScript)
+	script := startScriptIgnoringTermination(t)
 	require.NoError(t, unix.Kill(script.watchdog, unix.SIGSTOP))
 	script.signalSupervisor(loseLeaseSignal)
 	script.requireExit(exitLeaseLost)
 }
 
 func TestKilledWatchdogEndsGroup(t *testing.T) {
-	script := startScript(t, ignoreTerminationScript)
+	script := startScriptIgnoringTermination(t)
 	require.NoError(t, unix.Kill(script.watchdog, unix.SIGKILL))
 	script.requireGroupEndsWithinTTL()
 	require.Contains(t, script.requireExit(exitOtherError), "watchdog process ended")
