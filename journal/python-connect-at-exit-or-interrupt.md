@@ -1,10 +1,10 @@
-# The blocking Python `connect` can hang at exit, or leak its thread
+# The blocking Python `connect` hung at exit, and can leak its thread
 
-**Status.** Open. **Found by** an independent model-run test of the fixes for [the hang at exit](python-hang-at-exit.md) and [an interrupted start](small-client-defects.md).
+**Found by** an independent model-run test of the fixes for [the hang at exit](python-hang-at-exit.md) and [an interrupted start](small-client-defects.md).
 
-| Symptom | Cause | Proposed fix | Expected failure |
-|---|---|---|---|
-| On Python 3.11, a process whose `__del__` connects at exit never ends. 3.12 and 3.13 raise an error | `Thread.start` waits for a thread that cannot run during finalization | Check `sys.is_finalizing()` first | `test_program_exits_although_a_finalizer_connects` |
-| An interrupted `connect` rarely leaves its thread | The interrupt arrives after `LoopThread` has started it, and before the `try` in `connect` | Start the thread inside that `try` | `test_connect_that_is_interrupted_after_its_thread_has_started_leaves_no_thread` |
+**The hang.** On Python 3.11, a process whose `__del__` connected at exit never ended. `Thread.start` waited for a thread that cannot run during finalization.
+`connect` now raises `ClosedError` first, as every other call does. `test_program_exits_although_a_finalizer_connects` shows it.
 
-Both tests pass with a prototype of those changes, which has had no other test.
+**Open.** An interrupted `connect` rarely leaves its thread, if the interrupt arrives after `LoopThread` has started it and before the `try` in `connect`.
+`test_connect_that_is_interrupted_after_its_thread_has_started_leaves_no_thread` is the expected failure. It passes with a prototype that starts the thread inside that `try`.
+A complete fix must also stop a thread that may never have started, without waiting for it. That was not tried.

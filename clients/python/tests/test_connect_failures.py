@@ -20,31 +20,19 @@ class Reporter:
         self.connect(self.config).close()
 
     def __del__(self):
-        print("finalizing", flush=True)
         self.connect(self.config)
 
 reporter = Reporter()
 """
-HANGS_AT_EXIT = sys.version_info < (3, 12)
-# The expected failures never end, so a slow machine cannot change their outcome.
+# A leaked thread never ends, so a slow machine cannot change that test's outcome.
 HANG_TIMEOUT = 2
 
 
-@pytest.mark.xfail(
-    HANGS_AT_EXIT,
-    strict=True,
-    raises=subprocess.TimeoutExpired,
-    reason="Thread.start waits for a thread that never runs",
-)
 def test_program_exits_although_a_finalizer_connects(server):
     command = [sys.executable, "-c", PROGRAM, server.config.endpoints[0]]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
-        try:
-            assert process.stdout
-            assert process.stdout.readline() == b"finalizing\n"
-            assert process.wait(HANG_TIMEOUT if HANGS_AT_EXIT else TIMEOUT) == 0
-        finally:
-            process.kill()
+    result = subprocess.run(command, capture_output=True, timeout=TIMEOUT)
+    assert result.returncode == 0
+    assert b"ClosedError: the interpreter is exiting" in result.stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the thread starts before the try block")

@@ -13,7 +13,7 @@ export interface AcquisitionOptions extends CallOptions {
   acquireId: bigint;
   wait: boolean;
   value: Uint8Array | undefined;
-  /** Returns the session's current namespace session for the namespace, or throws CLOSED. */
+  /** Returns the session's current namespace session for the namespace, or throws CLOSED or the signal's reason. */
   getNamespaceSession(): NamespaceSession;
   resolve(grant: Grant): void;
   reject(reason: unknown): void;

@@ -108,7 +108,7 @@ export class Session {
         wait,
         value: value === undefined ? undefined : encodeValue(value),
         acquireId: channel.allocateId(),
-        getNamespaceSession: () => this.#getNamespaceSession(names.namespace),
+        getNamespaceSession: () => this.#getNamespaceSession(names.namespace, options.signal),
         resolve,
         reject,
       }).start();
@@ -124,9 +124,10 @@ export class Session {
     this.#options.ttlMs = ttlMs;
   }
 
-  #getNamespaceSession(namespace: string): NamespaceSession {
+  #getNamespaceSession(namespace: string, signal: AbortSignal | undefined): NamespaceSession {
     // After a pause, the server could still grant on a namespace session that is past its deadline here.
     this.#sessionsByNamespace.get(namespace)?.checkDeadline();
+    signal?.throwIfAborted(); // It may depend on a grant that this check has ended.
     if (this.#closeCause) throw this.#closeCause;
     this.client.closed.throwIfAborted();
     const existing = this.#sessionsByNamespace.get(namespace);

@@ -145,3 +145,15 @@ await test("RESOURCE_EXHAUSTED needs no CANCEL, and is repeated without a reques
   await assert.rejects(session.tryAcquire("orders/second"), { code: "RESOURCE_EXHAUSTED" });
   assert.equal(mock.callCount(), 1);
 });
+
+await test("an acquisition rejects if its own deadline check aborts its signal", LINUX_ONLY, async (context) => {
+  const channel = new FakeChannel({ endpoints: [] });
+  const session = createSession(channel);
+  context.after(() => session.close());
+  const outer = await session.tryAcquire("orders/outer");
+  const signal = AbortSignal.any([outer.signal]);
+  simulateSuspend(context);
+  const { mock } = context.mock.method(channel, "sendRequest");
+  await assert.rejects(session.tryAcquire("orders/inner", { signal }), { code: "LOCK_LOST" });
+  assert(!mock.calls.some((call) => call.arguments[0].name === "inner"));
+});

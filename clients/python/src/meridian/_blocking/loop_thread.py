@@ -27,6 +27,7 @@ class LoopThread:
     """It has no mutex, because a signal handler may make a call while its thread is inside another."""
 
     def __init__(self) -> None:
+        _reject_finalization()
         self._loop = asyncio.new_event_loop()
         self._loop.set_exception_handler(_log_loop_error)
         self._fork_detector = ForkDetector()
@@ -134,8 +135,7 @@ class LoopThread:
             raise create_fork_error()
         if self._is_stopped:
             raise ClosedError("the client is closed")
-        if sys.is_finalizing():  # A daemon thread never runs again.
-            raise ClosedError("the interpreter is exiting")
+        _reject_finalization()
         self._callbacks.append(callback)
         # A signal can interrupt a thread before its own wakeup, so a thread relies only on those of others.
         if self._waking_thread_id in (None, thread_id := threading.get_ident()):
@@ -166,6 +166,11 @@ class LoopThread:
                 runner.run(serve_calls())
         finally:
             self._exited.set()
+
+
+def _reject_finalization() -> None:
+    if sys.is_finalizing():  # A daemon thread never runs again.
+        raise ClosedError("the interpreter is exiting")
 
 
 def _log_loop_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
