@@ -19,3 +19,19 @@ because that client delivers either of a waiting state and a waiting error first
 
 With the same delay, each passes 10 of 10 runs for each client. The first scenario was added for a Go dial loop that did not run the completions of
 failed calls. With that line reverted, both its earlier and its current form pass, so neither guards that line.
+
+## A probe in place of a grant event
+
+`LateEventIsNotDelivered` failed once for Java: the stopped client never became the holder. A grant to a waiter that has sent nothing for 250 to 500 ms is
+tentative, and a stopped process answers no probe, so the server was right to skip it. The set-up had that long for a first `GET` in a new JVM and a release.
+A sleep of 600 ms before the stop failed it for three of the four clients.
+
+The set-up now reads whether the release has granted the lock. If not, it resumes the client, releases its grant and starts again. The steps and assertions after it are unchanged, and run once.
+With that sleep in its first two attempts, it passes 10 of 10 runs for each client. A release by the waiter's own session needs no probe, but its response could
+end the expired session before the client reads the event, which would hide a missing check there.
+
+## A new connection during a slow response
+
+With the servers paused for 0.2 to 0.4 s about every 3 s, `SlowResponseIsUsed` failed in one of three runs: the Go client had sent its `GET` again. A client may replace its connection
+when a `PING` is late or its gateway redirects it, and must then repeat its requests. The scenario relayed both to a real gateway for 4 s. It is now the vector `slow_responses`,
+whose gateway answers `PING` itself. That has the same delay and result, and also requires that no request arrives meanwhile.

@@ -68,7 +68,6 @@ var scenarios = map[string]func(*fixture){
 	"OtherAuthorityEndsCalls":          checkOtherAuthorityEndsCalls,
 	"IdleNamespaceSessionIsNotRenewed": checkIdleNamespaceSessionIsNotRenewed,
 	"OutageIsReported":                 checkOutageIsReported,
-	"SlowResponseIsUsed":               checkSlowResponseIsUsed,
 	"UnansweredRequestIsSentAgain":     checkUnansweredRequestIsSentAgain,
 	"RepeatedExpiryIsReported":         checkRepeatedExpiryIsReported,
 }

@@ -3,7 +3,6 @@ package conformance_test
 import (
 	"math"
 	"strings"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -98,16 +97,6 @@ func checkLaterIncarnationEndsGrants(f *fixture) {
 		restarted.requireSuccess()
 		require.Zero(f.t, grant.getRemaining(), status)
 	}
-}
-
-// A second transmission would reach the gateway, and supersede the slow response.
-func checkSlowResponseIsUsed(f *fixture) {
-	request := f.startInterceptor().interceptNextRequest(meridianv1.Operation_OPERATION_GET)
-	read := f.sendQuery(command.Get, f.path)
-	request.waitForArrival()
-	time.Sleep(4 * time.Second)
-	request.sendResponse(&meridianv1.Response{Status: meridianv1.Status_STATUS_PERMISSION_DENIED})
-	read.requireError("PERMISSION_DENIED")
 }
 
 func checkUnansweredRequestIsSentAgain(f *fixture) {
