@@ -12,3 +12,12 @@ then reads every process of the host to find other descendants, and only then re
 
 The command now holds a FIFO open, and the tests require that it has no writer within the same 10 s. They still require that the group is reaped.
 With SIGKILL moved to 0.5 s after the deadline, all three fail.
+
+## A repetition that could not succeed
+
+`TestDatagramsBypassStalledTCPWithoutDuplicates` failed in 1 of 33 runs: the envelope of the bulk lane did not arrive in 60 s, although the test repeated it every 3 s.
+
+The test was wrong. On a link without loss, copies are sent only for 1 s after a late acknowledgement on the control or data lane. The bulk lane's own acknowledgements
+do not count, by design. The test relied on reaching that lane within this second, and its repetitions used only that lane. A sleep of 1.2 s before the bulk lane reproduced the failure.
+
+Each repetition now includes a control envelope. With the same sleep, the test passed 10 of 10 runs. Its assertions are unchanged.

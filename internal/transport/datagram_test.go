@@ -88,6 +88,8 @@ func TestDatagramsBypassStalledTCPWithoutDuplicates(t *testing.T) {
 		var sentAt time.Time
 		polltest.WaitUntil(t, testTimeout, func() bool {
 			if time.Since(sentAt) > 3*time.Second {
+				// Only a late acknowledgement on another lane starts the copies of the bulk lane.
+				nodes[0].sendData(nodes[1], controlLane, nil)
 				sent, sentAt = append(sent, nodes[0].sendData(nodes[1], lane, bytes.Repeat(confidentialText, 1000))), time.Now()
 			}
 			return slices.ContainsFunc(sent, nodes[1].hasReceived)
