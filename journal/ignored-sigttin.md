@@ -10,3 +10,5 @@
 A background job inside a command substitution is in the shell's own process group, so it looks like the foreground. Its command then took the terminal, and the user's shell exited at its next read.
 
 **Test.** `TestLockedCommandReadsTheTerminalInACommandSubstitution`, an expected failure. The nested case has none of its own.
+
+**Also open, with no test.** `x=$(exec >/dev/tty; meridian lock L -- sleep 3 </dev/tty &)` ends an interactive bash, as with 0.5.0. An independent model-run test of that undo found it.

@@ -103,6 +103,9 @@ func (o *certsOptions) initializeDirectory() error {
 	path := pki.GetCertificatePath(o.directory, pki.AuthorityName)
 	switch err := pki.CreateAuthority(o.directory); {
 	case errors.Is(err, fs.ErrExist):
+		if _, err := os.Lstat(path); err != nil {
+			return fmt.Errorf("directory %s has the authority's key, but not its certificate; copy that back from a node: %w", o.directory, err)
+		}
 		fmt.Fprintln(o.output, "kept", path)
 	case err != nil:
 		return err

@@ -124,3 +124,12 @@ func TestReissueReplacesNothingUnlessItCanRevoke(t *testing.T) {
 	}
 	require.NoFileExists(t, pki.GetRevocationPath(directory))
 }
+
+func TestCertsInitRejectsAnAuthorityKeyWithoutItsCertificate(t *testing.T) {
+	directory := t.TempDir()
+	runCerts := newCertsRunner(directory)
+	require.NoError(t, runCerts("init"))
+	require.NoError(t, os.Remove(pki.GetCertificatePath(directory, pki.AuthorityName)))
+	require.ErrorContains(t, runCerts("init"), "has the authority's key, but not its certificate")
+	require.FileExists(t, pki.GetKeyPath(directory, pki.AuthorityName))
+}

@@ -25,3 +25,15 @@ func TestRevocationTakesOneTTLDespiteALeaderChange(t *testing.T) {
 func TestMoveAfterAClockSetbackGetsAFullTokenRange(t *testing.T) {
 	expectSimulatedFailure(t, simulation.TokenRangeAfterClockSetback)
 }
+
+func TestRestoredVotersSurviveTheReconnectionOfAnOldOne(t *testing.T) {
+	expectSimulatedFailure(t, simulation.ReconnectionOfOldVoter)
+}
+
+func TestRepeatedRestoreOfReturnedReplicasNeedsNoAttestation(t *testing.T) {
+	expectSeededFailure(t, simulation.RepeatedRestoreOfReplicas, 60) // About one seed in five fails.
+}
+
+func TestHTTPCallerKeepsItsTurnAfterAPlannedStopOfItsGateway(t *testing.T) {
+	expectSimulatedFailure(t, simulation.PlannedStopOfGateway)
+}

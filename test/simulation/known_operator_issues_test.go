@@ -10,6 +10,9 @@ func TestOperatorCommandsHaveTheExpectedOutcome(t *testing.T) {
 		{"mistaken-init-of-one-replica", func(s *simulation) { s.runMistakenInit(1) }},
 		{"revocation-under-one-leader", func(s *simulation) { s.runRevocation(false) }},
 		{"token-range-without-setback", func(s *simulation) { s.runMoveOfTokenRange(false) }},
+		{"reconnection-of-restored-voter", func(s *simulation) { s.runReconnectionOfVoter(true) }},
+		{"late-restore-of-replicas", func(s *simulation) { s.runLateRestoreOfReplicas(false) }},
+		{"crash-of-gateway", func(s *simulation) { s.runStopOfGateway(false) }},
 	} {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()

@@ -22,6 +22,7 @@ var (
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, PowerFailureDuringRejoin, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup, ReturnBesideDestroyedReplica, ReturnOfVoterWithTheOnlyReplica,
 		FalseAttestationInRecovery, ReturnOfOutdatedReplica, MistakenInitOfMostReplicas, RevocationDuringLeaderChange, TokenRangeAfterClockSetback,
+		ReconnectionOfOldVoter, RepeatedRestoreOfReplicas, PlannedStopOfGateway,
 	}
 )
 
