@@ -14,7 +14,7 @@ func TestFirstRegionSurvivesTheLossOfEachAddedRegion(t *testing.T) {
 	c := startReservedCluster(t, devcluster.Options{Regions: oneRegion, Timing: shortTiming})
 	cli, load := c.newCLI(usEast), c.startLoad(usEast, usEast)
 	for _, added := range []struct{ region, expectedPolicy string }{{euCentral, "majority"}, {saEast, "any-peer"}} {
-		require.NoError(t, c.AddRegion(c.ctx, added.region))
+		c.changeTopology(func() error { return c.AddRegion(c.ctx, added.region) })
 		cli.runCommand("member", "add", added.region+"-voter", "--global")
 		cli.runCommand("group", "add", added.region, "--region", added.region)
 		cli.runCommand("namespace", "create", added.region, "--region", added.region)

@@ -115,8 +115,9 @@ func (c *testCluster) acquireLock(target, path string, options ...client.Session
 }
 
 type acquireResult struct {
-	grant *client.Grant
-	err   error
+	grant      *client.Grant
+	err        error
+	returnedAt time.Time
 }
 
 func (r acquireResult) requireGrant(t *testing.T) *client.Grant {
@@ -129,7 +130,7 @@ func (c *testCluster) startAcquire(session *client.Session, paths ...string) <-c
 	result := make(chan acquireResult, 1)
 	go func() {
 		grant, err := session.AcquireAll(c.ctx, paths, client.WithWaitForAvailability())
-		result <- acquireResult{grant, err}
+		result <- acquireResult{grant, err, time.Now()}
 	}()
 	return result
 }

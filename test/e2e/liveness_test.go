@@ -61,8 +61,9 @@ func testFrozenHolderUnderLeaderChanges(t *testing.T, c *testCluster) {
 		require.NoError(t, c.Kill(leader))
 		c.recoverNodes(leader)
 	}
-	receiveValue(t, waiter).requireGrant(t)
-	regrantDelay := time.Since(frozenAt) - c.Config().Timing.MaxClockDrift.Stretch(client.DefaultTTL)
+	result := receiveValue(t, waiter) // The grant can precede the end of recoverNodes.
+	result.requireGrant(t)
+	regrantDelay := result.returnedAt.Sub(frozenAt) - c.Config().Timing.MaxClockDrift.Stretch(client.DefaultTTL)
 	t.Logf("the lock was regranted %s after TTL + drift", regrantDelay)
 	require.Less(t, regrantDelay, maxRegrantDelay)
 	require.NoError(t, liveGrant.Context().Err())

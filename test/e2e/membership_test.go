@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
@@ -19,9 +22,30 @@ func (c *testCluster) changeMember(verb string, node devcluster.NodeSpec) {
 	c.newCLI(usEast).runCommand("member", verb, node.Name, groupFlag)
 }
 
+// changeTopology calls change, and waits until the nodes that were running have reloaded their configuration.
+// A leader rejects a member or a group that its configuration does not have yet.
+func (c *testCluster) changeTopology(change func() error) {
+	c.t.Helper()
+	runningNodes := slices.DeleteFunc(c.ListNodes(), func(node devcluster.NodeInfo) bool { return node.State != devcluster.StateRunning })
+	require.NoError(c.t, change())
+	for _, node := range runningNodes {
+		role := meridianv1.Role_ROLE_REPLICA
+		if node.Gateway {
+			role = meridianv1.Role_ROLE_GATEWAY
+		} else if node.Voter {
+			role = meridianv1.Role_ROLE_VOTER
+		}
+		waitUntil(c.t, func(t *assert.CollectT) {
+			status, err := c.GetNodeStatus(c.ctx, node.Name, role)
+			require.NoError(t, err)
+			require.Equal(t, c.Config().HashTopology(), status.TopologyHash, node.Name)
+		})
+	}
+}
+
 func (c *testCluster) addMember(node devcluster.NodeSpec) {
 	c.t.Helper()
-	require.NoError(c.t, c.AddNodes(c.ctx, node))
+	c.changeTopology(func() error { return c.AddNodes(c.ctx, node) })
 	c.changeMember("add", node)
 }
 
@@ -85,12 +109,12 @@ func TestRegionAndGroupAreAddedUnderLoad(t *testing.T) {
 	for _, suffix := range []string{"-1", "-2", "-3"} {
 		replicas = append(replicas, devcluster.NodeSpec{Name: newGroup + suffix, Region: usEast, Group: newGroup})
 	}
-	require.NoError(t, c.AddNodes(c.ctx, replicas...))
+	c.changeTopology(func() error { return c.AddNodes(c.ctx, replicas...) })
 	cli.runCommand("group", "add", newGroup, "--region", usEast)
 	cli.runCommand("namespace", "move", usEast, "--to-group", newGroup)
 	load.requireNoLockLost()
 
-	require.NoError(t, c.AddRegion(c.ctx, apNortheast))
+	c.changeTopology(func() error { return c.AddRegion(c.ctx, apNortheast) })
 	c.changeMember("add", c.getNode("ap-northeast-1").NodeSpec)
 	cli.runCommand("group", "add", apNortheast, "--region", apNortheast)
 	cli.runCommand("namespace", "move", usEast, "--to", apNortheast)

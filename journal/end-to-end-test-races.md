@@ -1,0 +1,21 @@
+# Races in the end-to-end tests
+
+**Found by** repeated runs of `test/e2e`, with and without injected delays. No limit, workload or timing has changed.
+
+| Test | How it showed | Cause | Fix |
+|---|---|---|---|
+| The five tests that add a member, a group or a region | With a delay of 1 s before each reload, `member add` and `group add` were rejected in 4 of 4 runs | Adding a node only sends SIGHUP to the others. The start of the new process usually took longer than their reload | They wait until each running node reports the new topology |
+| `TestUnresponsiveClientsBlockNoLock`, with a frozen holder | Once, on saturated CPUs, it measured a regrant 26 s late | It read the clock after the killed leader had restarted and every gateway had reached every region. That can end after the grant | It uses the time at which the acquisition returned |
+
+## Unchanged
+
+These failed once each in 100 runs in which every role stalled for up to 700 ms, about every 3 s. They passed with stalls of up to 150 ms.
+
+| Test | Cause |
+|---|---|
+| `TestAbandonedHTTPWaiterIsSkipped` | Presumably a stall exceeded the 440 ms that a waiter has at its turn. No leader changed |
+| `TestCrashedElectionSetOutlastsItsGroupsLeader`, `TestCrashedElectionSetIsReportedAfterAMoveAndATakeover` | The leader changed seconds after the set's only member had started and crashed, presumably before a follower [had a copy of the set](crashed-set-forgotten.md). `status` then never reported it |
+
+Two idle groups beside a whole run of the package had no election in 700 s.
+
+On CPUs so overloaded that a server took 7 s or more to start, `TestAgent` and `TestAttestationAndLongerDurationLeaveNoLastingEffect` each lost a lock once. That run also had injected delays.
