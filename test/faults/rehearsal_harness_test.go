@@ -153,6 +153,28 @@ func (r *rehearsal) attemptCommand(t require.TestingT, arguments ...string) []by
 	return stdout
 }
 
+// changeConfig calls change, which sends SIGHUP, and waits until every running node has reloaded.
+// A leader rejects a group or member that its configuration does not have yet.
+func (r *rehearsal) changeConfig(change func() error) {
+	countReloads := func(t require.TestingT, logPath string) int {
+		log, err := os.ReadFile(logPath)
+		require.NoError(t, err)
+		return bytes.Count(log, []byte("handled a signal"))
+	}
+	initialCounts := map[string]int{}
+	for _, node := range r.cluster.ListNodes() {
+		if node.State == devcluster.StateRunning {
+			initialCounts[node.LogPath] = countReloads(r.t, node.LogPath)
+		}
+	}
+	require.NoError(r.t, change())
+	require.EventuallyWithT(r.t, func(t *assert.CollectT) {
+		for logPath, initialCount := range initialCounts {
+			require.Greater(t, countReloads(t, logPath), initialCount, logPath)
+		}
+	}, stepTimeout, 50*time.Millisecond)
+}
+
 // acquireLock waits in clientRegion for one lock of the namespace of homeRegion, and holds it until the step ends.
 func (r *rehearsal) acquireLock(clientRegion, homeRegion string) *client.Grant {
 	ctx, cancel := context.WithTimeout(r.t.Context(), stepTimeout)

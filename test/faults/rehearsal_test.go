@@ -92,7 +92,7 @@ func (r *rehearsal) drainRegion() {
 }
 
 func (r *rehearsal) addGroup() {
-	require.NoError(r.t, r.cluster.SetAdditionalGroups(r.t.Context(), operatorRegion, addedGroup))
+	r.changeConfig(func() error { return r.cluster.SetAdditionalGroups(r.t.Context(), operatorRegion, addedGroup) })
 	r.runCommand("group", "add", addedGroup, "--region", operatorRegion)
 	r.runCommand("namespace", "move", formatNamespace(operatorRegion), "--to-group", addedGroup)
 	r.waitForOwner(drainedRegion, drainedRegion)
@@ -103,7 +103,7 @@ func (r *rehearsal) replaceNode() {
 	const lost, replacement = drainedRegion + "-3", drainedRegion + "-6"
 	require.NoError(r.t, r.cluster.Kill(lost))
 	spec := devcluster.NodeSpec{Name: replacement, Region: drainedRegion, Group: drainedRegion, Gateway: true, Voter: true}
-	require.NoError(r.t, r.cluster.AddNodes(r.t.Context(), spec))
+	r.changeConfig(func() error { return r.cluster.AddNodes(r.t.Context(), spec) })
 	for _, scope := range []string{"--group=" + drainedRegion, "--global"} {
 		r.runCommand("member", "add", replacement, scope)
 		r.runCommand("member", "remove", lost, scope)

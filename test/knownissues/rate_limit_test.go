@@ -63,7 +63,14 @@ func TestRateLimitBoundsUnneededRenewalsOfManyHTTPSessions(t *testing.T) {
 
 func TestRateLimitDelaysNoNeededReleaseAfterUnneededOnes(t *testing.T) {
 	t.Parallel()
-	const holderCount, unneededCount, flooderCount, releaseTimeout = 16, 9, 16, 2 * time.Second
+	const releaseTimeout = 2 * time.Second
+	// The releases can all arrive between a refill of the shared reserve and the flood's next requests.
+	isAdmitted := passesEveryAttempt(func() bool { return isEveryNeededReleaseAdmitted(t, releaseTimeout) })
+	expectFailure(t, isAdmitted, "each holder can free its lock within %s", releaseTimeout)
+}
+
+func isEveryNeededReleaseAdmitted(t *testing.T, releaseTimeout time.Duration) bool {
+	const holderCount, unneededCount, flooderCount = 16, 9, 16
 	c := startCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: func(cfg *config.Config) {
 		cfg.Limits = []config.IdentityLimits{{Identity: devcluster.ClientIdentity, MaxRequestsPerSecond: 10}}
 	}})
@@ -113,11 +120,10 @@ func TestRateLimitDelaysNoNeededReleaseAfterUnneededOnes(t *testing.T) {
 	}
 	require.True(t, isMetWithin(2*stepTimeout, isLimited.Load), "the identity's allowance was not used up")
 
-	isRejected := slices.ContainsFunc(releases[1:], func(release *meridianv1.ReleaseRequest) bool {
+	return !slices.ContainsFunc(releases[1:], func(release *meridianv1.ReleaseRequest) bool {
 		return !isMetWithin(releaseTimeout, func() bool {
 			_, err := service.Release(ctx, release)
 			return connect.CodeOf(err) != connect.CodeResourceExhausted
 		})
 	})
-	expectFailure(t, !isRejected, "each holder can free its lock within %s", releaseTimeout)
 }
