@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,13 +10,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
 const (
 	readyTimeout = 3 * time.Minute
 	// probeLockName is only read, so a probe writes nothing and uses no token.
 	probeLockName = "readiness-probe"
+	// rateLimitDelay refills an identity's token bucket. After a shorter delay, the
+	// first request of each probe could take the only token, and the next be rejected.
+	rateLimitDelay = time.Second
 )
 
 // WaitUntilReady waits until every running replica and voter is a voting member
@@ -62,6 +68,9 @@ func (c *Cluster) checkMember(ctx context.Context, name string, role meridianv1.
 
 func (c *Cluster) checkGateway(ctx context.Context, name string) error {
 	if err := c.readNamespaces(ctx, name); err != nil {
+		if errors.Is(err, client.ErrResourceExhausted) {
+			retry.Sleep(ctx, rateLimitDelay)
+		}
 		return fmt.Errorf("gateway %s: %w", name, err)
 	}
 	return nil
