@@ -21,3 +21,16 @@ The test was wrong. On a link without loss, copies are sent only for 1 s after a
 do not count, by design. The test relied on reaching that lane within this second, and its repetitions used only that lane. A sleep of 1.2 s before the bulk lane reproduced the failure.
 
 Each repetition now includes a control envelope. With the same sleep, the test passed 10 of 10 runs. Its assertions are unchanged.
+
+## Failures that need a starved machine
+
+These occurred only with more than ten runnable threads for each CPU, and their tests are unchanged.
+
+| Failure | Cause |
+|---|---|
+| HTTP calls were rejected as unavailable | In-process servers had no leader for 3 s |
+| The waiter of `TestOwnerWaitsForTheHighestClockDrift` was removed from the queue | Probably a probe that it did not answer within 440 ms. Pauses of 500 ms did not reproduce it in 18 runs |
+| `lock` lost its lease in the race build | Its processes took several seconds to start |
+| `TestExpiredSessionEndsHolder` got the warning that a process has survived SIGKILL | The timer of that warning, 1 s, includes the scan of the host's processes, so the warning can be false |
+| `TestIdleConnectionsExcludeNoPeer` timed out | Its 4,097 connections took more than 14 s, against 1.2 s at best |
+| `TestLatencySpikeLosesNothing` lost an envelope | It counts its spike in sleeps of 10 ms, so the spike lasted several times the intended 2 s |
