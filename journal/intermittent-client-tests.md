@@ -35,3 +35,8 @@ end the expired session before the client reads the event, which would hide a mi
 With the servers paused for 0.2 to 0.4 s about every 3 s, `SlowResponseIsUsed` failed in one of three runs: the Go client had sent its `GET` again. A client may replace its connection
 when a `PING` is late or its gateway redirects it, and must then repeat its requests. The scenario relayed both to a real gateway for 4 s. It is now the vector `slow_responses`,
 whose gateway answers `PING` itself. That has the same delay and result, and also requires that no request arrives meanwhile.
+
+## Unchanged
+
+The vectors expect no failover that they have not caused, so the test process must answer a `PING` within 150 ms. With that process paused for up to 0.35 s, vectors failed in 6 of 6 runs.
+With all scenarios on five CPUs, its longest measured delay was 64 ms, and no vector failed. Pauses of up to 0.5 s failed no test of the Python, Java or TypeScript suites.
