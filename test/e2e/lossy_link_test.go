@@ -35,9 +35,10 @@ func (c *testCluster) measureReads(t require.TestingT, connection *client.Client
 }
 
 // Each limit is below what TCP alone can reach, and is retried so that a busy machine does not fail it.
+// This test is not parallel, because a node that other clusters saturate sends no datagram copies.
 func TestLossyLinks(t *testing.T) {
 	const lossRate = 0.1
-	c := startCluster(t, devcluster.Options{Regions: threeRegions})
+	c := startReservedCluster(t, devcluster.Options{Regions: threeRegions})
 	cli, connection, load := c.newCLI(usEast), c.newClient(usEast), c.startLoad(saEast, usEast, saEast)
 	roundTrip := devcluster.GetRoundTrip(usEast, saEast)
 
