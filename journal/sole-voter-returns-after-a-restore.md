@@ -7,10 +7,13 @@
   Release 0.5.0 loses the locks in the second case too; it was not run in the first.
 - **Cause.** That voter is a majority of its own voters, so it queries nobody, and never reaches `checkFoundingHash`. The current file still lists it, so it answers
   the linearizable read by which a node changes logs. The groups alternated between the two logs.
-- **Fix.** A node changes to another log only if that log's voters include a majority of its configured voters. A restarted node starts with the first directory that it receives, so
-  a group's leader applies the same rule to its view, and the majority's answer to a query replaces a minority's. A change of branch within one log is as before.
-  The rule only ignores answers, as the network may, so `spec/restore.pml` covers it unchanged.
-- **Cost.** A node whose file lists mostly other voters than a restored log has does not follow that log until it has the current file. It logs a warning every minute.
-- **Tests.** `TestLockSurvivesTheReturnOfASoleVoterAfterARestore`, `TestFollowerLeavesALogOnlyForOneWithMostConfiguredVoters` and `TestRestartedGroupStaysOffALogWithoutTheConfiguredVoters` fail without the fix.
-  The second test's script keeps both locks with it. Three older unit tests had directories without voters, and now name the configured one.
+- **Failed attempt.** A node never changed to a log without a majority of its configured voters. An independent model-run test found two regressions: a recovery never ended after the voters had returned to an
+  image from before their growth, and a group that kept running ignored a restore with fewer voters until a reload. It also showed that a restarted gateway could stay on the wrong log, if that one answered sooner.
+- **Fix.** The answers of such a minority log count only after 15 s of queries that no majority log has answered. A restarted node starts with the first directory that it receives. So a group's leader
+  applies the same rule to its view, and a node's first confirmation by a minority log waits 1 s. The rule only ignores answers, as the network may, so `spec/restore.pml` covers it unchanged.
+- **Cost.** Those two recoveries take 15 s longer. While the file lists twice the voters that the log has, a node's first confirmation takes 1 s longer.
+- **Open.** If the true global group does not answer for 15 s while the other log runs, the groups still change logs.
+- **Tests.** `TestLockSurvivesTheReturnOfASoleVoterAfterARestore`, `TestFollowerConfirmsNoMinorityLogWhileAMajorityLogAnswers` and `TestRestartedGroupStaysOffALogWithoutTheConfiguredVoters` fail without the fix.
+  `TestFollowerConfirmsAMinorityLogIfNoOtherAnswers` covers the regressions. The fixtures of older unit tests had directories without voters, and now name the configured ones.
   The simulator cannot run the second trigger: its agreement check rejects two states at one index of the global group, which the mistaken `init` creates.
+  `TestLockSurvivesASecondLogWhileTheGlobalGroupIsDown` is the expected failure for the open case.

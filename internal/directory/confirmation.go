@@ -3,11 +3,10 @@ package directory
 // A copy of the directory can route a request. It cannot prove that a namespace is
 // absent, or that its log is the current one: a delayed message or a forgotten voter
 // may be its source. A confirmation is a linearizable read, which needs a majority
-// of the log's voters after the query was sent. A voter that has an outdated configuration
-// can be the majority of a log of its own, so another log also needs most of the configured voters.
+// of its log's voters after the query was sent. minority.go decides between two such logs.
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -18,15 +17,12 @@ import (
 // minConfirmationInterval is the least time between two rounds of queries.
 const minConfirmationInterval = 200 * time.Millisecond
 
-const minorityWarningInterval = time.Minute
-
 // confirmationState is a Follower's progress in confirming its directory.
 type confirmationState struct {
 	bootID      uint64
 	requestedAt clock.Instant
 	// confirmedAt is the send time of the latest query that was answered.
-	confirmedAt   clock.Instant
-	nextWarningAt clock.Instant
+	confirmedAt clock.Instant
 }
 
 // IsConfirmedSince reports whether Current includes every change that the current
@@ -56,34 +52,16 @@ func (f *Follower) RequestConfirmation() {
 func (f *Follower) AcceptConfirmation(confirmation *peerpb.DirectoryConfirmation) (changed bool) {
 	state, sentAt := &f.confirmation, clock.Instant(confirmation.GetChallenge().GetSentAt())
 	changed = !Includes(f.current, GetPosition(confirmation.GetPosition()))
-	isOtherLog := f.current != nil && confirmation.GetPosition().GetLogId() != f.current.LogId
-	switch {
-	case confirmation.GetChallenge().GetBootId() != state.bootID || sentAt < state.confirmedAt || changed && confirmation.Directory == nil:
+	if confirmation.GetChallenge().GetBootId() != state.bootID || changed && confirmation.Directory == nil {
 		return false
-	case isOtherLog && !f.CheckVoterMajority(confirmation.Directory): // Guard minority-log.
+	}
+	if !f.admitAnswer(cmp.Or(confirmation.Directory, f.current)) || sentAt <= state.confirmedAt {
 		return false
-	case sentAt == state.confirmedAt && (!isOtherLog || f.CheckVoterMajority(f.current)):
-		return false // The first answer to a query stands, unless it was that of a minority.
 	}
 	if state.confirmedAt = sentAt; changed {
 		f.current = confirmation.Directory
 	}
 	return changed
-}
-
-// CheckVoterMajority reports whether the voters of candidate include a majority of the configured ones, and warns if not.
-func (f *Follower) CheckVoterMajority(candidate *meridianv1.Directory) bool {
-	configured := f.environment.Config().ListVoters()
-	missing := slices.DeleteFunc(slices.Clone(configured), func(name string) bool {
-		return slices.ContainsFunc(candidate.GetVoters(), func(voter *meridianv1.Voter) bool { return voter.Node == name })
-	})
-	hasMajority := 2*len(missing) < len(configured)
-	if now := f.environment.Now(); !hasMajority && now >= f.confirmation.nextWarningAt {
-		f.confirmation.nextWarningAt = now.Add(minorityWarningInterval)
-		f.environment.Logger().Warn("ignoring another global log, whose voters are no majority of the configured voters; "+
-			"this node or a voter of that log has an outdated configuration file", "configured_voters", configured, "missing_voters", missing)
-	}
-	return hasMajority
 }
 
 // NewConfirmation answers query with current, the result of a linearizable read.

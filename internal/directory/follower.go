@@ -25,6 +25,7 @@ type Follower struct {
 	local        sourceRotation
 	remote       sourceRotation
 	confirmation confirmationState
+	minority     minorityState
 	// nextBroadcastAt is 0 before the first tick.
 	nextBroadcastAt clock.Instant
 }
@@ -61,6 +62,7 @@ func (f *Follower) Accept(directory *meridianv1.Directory) (changed bool) {
 
 // Tick sends the queries that are due.
 func (f *Follower) Tick() {
+	f.queryMajorityLog()
 	if f.current == nil {
 		f.Refresh()
 		f.queryRemoteReplicas()

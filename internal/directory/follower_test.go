@@ -20,7 +20,7 @@ func deriveDirectory(parent *meridianv1.Directory, branchID uint64, index protoc
 }
 
 func TestFollowerChangesLogOrBranchOnlyOnConfirmation(t *testing.T) {
-	root := &meridianv1.Directory{LogId: 1, Index: 1}
+	root := &meridianv1.Directory{LogId: 1, Index: 1, Voters: []*meridianv1.Voter{{Node: "voter"}}}
 	lost := deriveDirectory(root, 10, 5)
 	for name, current := range map[string]*meridianv1.Directory{
 		"new log":        {LogId: 2, Index: 2, Voters: []*meridianv1.Voter{{Node: "voter"}}},
@@ -43,36 +43,6 @@ func TestFollowerChangesLogOrBranchOnlyOnConfirmation(t *testing.T) {
 		require.Same(t, current, follower.Current(), name)
 		require.Equal(t, current.LogId == lost.LogId, Lacks(current, GetPosition(lost)), name)
 	}
-}
-
-func TestFollowerLeavesALogOnlyForOneWithMostConfiguredVoters(t *testing.T) {
-	cfg := &config.Config{Nodes: []config.Node{{Name: "a", Voter: true}, {Name: "b", Voter: true}, {Name: "c", Voter: true}, {Name: "d", Voter: true}}}
-	majority := &meridianv1.Directory{LogId: 1, Index: 5, Voters: []*meridianv1.Voter{{Node: "b"}, {Node: "c"}, {Node: "d"}}}
-	half := &meridianv1.Directory{LogId: 2, Index: 9, Voters: []*meridianv1.Voter{{Node: "a"}, {Node: "b"}, {Node: "unlisted"}}}
-	for _, first := range []*meridianv1.Directory{majority, half} {
-		for _, answers := range [][]*meridianv1.Directory{{half, majority}, {majority, half}} {
-			now := clock.Instant(time.Hour)
-			environment := actortest.NewEnvironment("follower", cfg, &now, actortest.NewRandom())
-			follower := NewFollower(environment)
-			require.True(t, follower.Accept(first))
-			follower.RequestConfirmation()
-			for _, answer := range answers {
-				follower.AcceptConfirmation(NewConfirmation(environment.GetLastSent().GetDirectoryQuery(), answer))
-			}
-			require.Same(t, majority, follower.Current(), "first log %d, first answer %d", first.LogId, answers[0].LogId)
-		}
-	}
-}
-
-// The configuration lists new voters before `member add` does.
-func TestFollowerConfirmsItsOwnLogWithFewConfiguredVoters(t *testing.T) {
-	now, cfg := clock.Instant(time.Hour), &config.Config{Nodes: []config.Node{{Name: "a", Voter: true}, {Name: "b", Voter: true}, {Name: "c", Voter: true}}}
-	environment := actortest.NewEnvironment("follower", cfg, &now, actortest.NewRandom())
-	follower, current := NewFollower(environment), &meridianv1.Directory{LogId: 1, Index: 5, Voters: []*meridianv1.Voter{{Node: "a"}}}
-	require.True(t, follower.Accept(current))
-	follower.RequestConfirmation()
-	require.True(t, follower.AcceptConfirmation(NewConfirmation(environment.GetLastSent().GetDirectoryQuery(), deriveDirectory(current, 1, 6))))
-	require.True(t, follower.IsConfirmedSince(now-1))
 }
 
 func TestAncestorBeyondTheListIsNoContradiction(t *testing.T) {

@@ -30,7 +30,7 @@ func (r *Replica) applyDirectory() {
 	case newest.Version > 0 && r.state.Version() < lockstate.GlobalLogIDVersion:
 		return // A replica of an earlier release would ignore the log ID and the token ranges.
 	case directory.Includes(newest, view.queued):
-	case newest.LogId != view.queued.LogID && !r.directory.CheckVoterMajority(newest): // Guard minority-view.
+	case newest.LogId != view.queued.LogID && !r.directory.MayEnterLog(newest): // Guard minority-view.
 		return // After a restart, the follower starts with the first directory that it receives.
 	case !r.directory.IsConfirmedSince(r.leadership.startedAt): // Guard CONFIRMED_SWITCH.
 		r.directory.RequestConfirmation()

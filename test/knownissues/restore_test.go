@@ -6,6 +6,10 @@ import (
 	"github.com/cinderholt/meridian/test/simulation"
 )
 
+func TestLockSurvivesASecondLogWhileTheGlobalGroupIsDown(t *testing.T) {
+	expectSimulatedFailure(t, simulation.ReturnOfSoleVoterInOutage)
+}
+
 func TestRestoreEndsWithOneReturnedAndOneDestroyedReplica(t *testing.T) {
 	expectSimulatedFailure(t, simulation.ReturnBesideDestroyedReplica)
 }

@@ -65,6 +65,7 @@ func (f *fixture) receive(envelope *peerpb.Envelope) {
 func (f *fixture) buildDirectory(owners map[string]string) *meridianv1.Directory {
 	f.directoryIndex++
 	directory := &meridianv1.Directory{
+		Voters: []*meridianv1.Voter{{Node: "west-1", Region: "us-west"}, {Node: "east-2", Region: "us-east"}},
 		Index:  f.directoryIndex,
 		Groups: []*meridianv1.Group{{Name: "east", Region: "us-east"}, {Name: "west", Region: "us-west"}},
 	}
