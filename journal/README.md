@@ -155,15 +155,18 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Delay spikes reorder live waiters](delay-spikes-reorder-waiters.md)
 - [Store files that are deleted under a running node](deleted-store-files.md)
 - [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
+- [A distant HTTP waiter with calls at two gateways is skipped](distant-waiter-at-two-gateways.md)
 - [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
 - [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)
 - [Membership commands succeeded too early](early-membership-success.md)
 - [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
 - [After a namespace move, a live election set had "no members"](election-move-rejected-after-a-namespace-move.md)
 - [Dead or abandoned work kept its election](elections-held-by-dead-work.md)
+- [Races in the end-to-end tests](end-to-end-test-races.md)
 - [A closed or expired session took its lock again](ended-sessions-revive.md)
 - [Copies on machines with the original's hardware ID give two holders](equal-hardware-ids.md)
 - [A session that was reported as expired was alive again](expired-session-revives.md)
+- [One false attestation gives two holders during a global recovery](false-attestation-in-a-recovery.md)
 - [The fence ignored a table that had marks](fence-ignored-a-table-with-marks.md)
 - [The Go fence failed for a role without PL/pgSQL](fence-needed-plpgsql.md)
 - [A role with no right on the fence stopped all fenced writes](fence-stopped-by-another-role.md)
@@ -188,8 +191,12 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A locked command cannot read the terminal in a command substitution (open)](ignored-sigttin.md)
 - [With inherited open files, process groups outlived their lock](inherited-descriptors-hid-process-groups.md)
 - [Intermediates that expired without an alert](intermediate-expiry.md)
+- [Intermittent failures of the clients' tests](intermittent-client-tests.md)
+- [Intermittent failures of the expected failures and the rehearsal](intermittent-expected-failures.md)
+- [Intermittent failures of the unit tests](intermittent-unit-tests.md)
 - [Ctrl-C is lost after a locked command has ended (open)](interrupt-after-the-command.md)
 - [Invalid arguments left requests that were repeated indefinitely](invalid-names-leak-cancellations.md)
+- [Invented handles delay another session's first renewal on a connection](invented-handles-delay-a-renewal.md)
 - [A blocked log kept a Java election held](java-blocked-log.md)
 - [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
 - [Java's interruption of a lost campaign waited for the application's stages](java-interruption-behind-stages.md)
@@ -235,6 +242,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A reload that was applied, but logged as ignored](partly-failed-reload.md)
 - [An HTTP/1.1 client that had exited kept its locks](pipelined-wait-after-exit.md)
 - [A restore waited twice if its backup awaited the placeholder group](placeholder-in-a-backup.md)
+- [A planned stop of a gateway skips its live HTTP waiters](planned-stop-skips-http-waiters.md)
 - [Pods that are recreated on other machines lose their locks, and elect no leader](pods-on-other-machines.md)
 - [An election poll could name another identity's session](poll-names-foreign-session.md)
 - [A power failure during a rejoin needs an attestation (open)](power-failure-during-a-rejoin.md)
@@ -243,6 +251,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A move's source renewed a session that was closed at the next owner](previous-owner-renewed-a-closed-session.md)
 - [A previous owner reported a live session as expired](previous-owner-reports-expiry.md)
 - [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
+- [The blocking Python `connect` hung at exit, and can leak its thread](python-connect-at-exit-or-interrupt.md)
 - [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
 - [The Python fence accepted a stale token under a name of type `bytes`](python-fence-bytes-name.md)
 - [A forked asyncio child freed its parent's locks](python-fork-closes-parent-session.md)
@@ -256,6 +265,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A new process group outlived a killed watchdog](reaper-of-the-watchdog.md)
 - [The reboot of a move's destination gave two holders](rebooted-move-destination.md)
 - [A rebuilt group blocked another takeover, and `status` hid that](rebuilt-group-blocks-takeover.md)
+- [A reconnected old voter makes the restored voters exit](reconnected-voter-stops-restored-voters.md)
 - [Which assumptions of recovery remain](recovery-assumptions.md)
 - [A recovery never ended with only a group's replacements](recovery-with-only-replacements.md)
 - [A recreated namespace reported the crashed set of the deleted one](recreated-namespace-inherits-crashed-set.md)
@@ -267,6 +277,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)
 - [A released term was the holder again after a move](released-term-reappears-in-upgrade.md)
 - [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
+- [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
 - [Reports of abandoned calls multiplied writes](reports-multiplied-writes.md)
 - [Reports of abandoned calls removed live multi-lock waiters](reports-removed-multi-lock-waiters.md)
 - [Reports of abandoned calls skip a live caller whose repetition is delayed (open)](reports-skip-delayed-repetitions.md)
@@ -275,11 +286,13 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
 - [A restarted acquisition prolonged lost locks on a 0.5.0 group](restart-renewed-ended-session.md)
 - [A released `Acquire` took its lock again through a delayed copy](restarted-acquire-acted-later.md)
+- [`status` advises a restore after a mistaken `init --replica-only`](restore-advice-after-a-mistaken-init.md)
 - [A restore lowered tokens that `--token-floor` had put ahead of the clock](restore-below-the-token-floor.md)
 - [A restore that omits members of the backup](restore-with-omitted-members.md)
 - [A restored drain left a namespace without an owner](restored-drain-left-no-owner.md)
 - [One gateway pause turned release on exit off for good](return-to-the-agent.md)
 - [A replica that missed a restore still blocks its group if another was destroyed](returned-replica-beside-a-destroyed-one.md)
+- [A replica of 0.5.0 that missed a restore blocks its group](returned-replica-of-the-previous-release.md)
 - [A voter that missed a restore stops the only replica of its group](returned-voter-with-the-only-replica.md)
 - [`election-set revoke --to` let another instance lead](revocation-ignores-successor.md)
 - [Serial numbers of several issuers](revocation-issuers.md)
@@ -312,9 +325,11 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Revoking one identity revoked its intermediate](skipped-pem-blocks.md)
 - [Elections on slow disks](slow-disk-elections.md)
 - [Slow links without datagram copies](slow-links-without-copies.md)
+- [A leader change makes a revocation take over one TTL](slow-revocation-after-a-leader-change.md)
 - [New seeds exceeded the simulator's liveness timeout](slow-seeds-of-the-simulator.md)
 - [Three small defects of the clients and of gRPC](small-client-defects.md)
-- [A sole voter that missed a restore takes the restored cluster's groups](sole-voter-returns-after-a-restore.md)
+- [A move after a clock setback gets a small token range](small-range-after-a-clock-setback.md)
+- [A voter that led a log of its own took the cluster's groups](sole-voter-returns-after-a-restore.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
 - [A watch named a former holder while its group's disks stalled](stall-hides-release-from-watch.md)
 - [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)
@@ -324,6 +339,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [`status` and the alerts missed outages](status-and-alerts-miss-outages.md)
 - [`status` missed a cut that has no relay](status-misses-cut.md)
 - [Status and alerts omitted a leaderless election set](status-omits-election-sets.md)
+- [`TestStatusPage` failed now and then](status-page-test-races.md)
 - [Status queries ended another identity's locks](status-queries-stall-a-group.md)
 - [Replica stores from another founding](stores-of-other-foundings.md)
 - [`ResignTo` on a grant of several locks kept them](successor-of-several-locks.md)
@@ -332,6 +348,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)
 - [Two multi-lock acquisitions of one session starved](two-multi-lock-waiters-starve.md)
 - [A rebuilt node and its old process gave two holders](two-processes-with-one-name.md)
+- [A TypeScript acquisition ignored its aborted signal](typescript-acquire-missed-an-abort.md)
 - [A TypeScript prefix watch reported a former leader as current](typescript-late-prefix-update.md)
 - [A reentrant close kept a TypeScript client's locks](typescript-reentrant-close.md)
 - [Connections without a certificate excluded clients](unauthenticated-client-connections.md)
@@ -344,5 +361,6 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [Suspected bugs that were tried on the real programs](unsettled-reports.md)
 - [Untrue answers to operators and HTTP callers](untrue-answers.md)
 - [Untrue reports about a failing audit log](untrue-audit-health.md)
+- [Untrue statements about certificates](untrue-statements-about-certificates.md)
 - [Callers that were adapted before the upgrade failed at gateways of 0.5.0](upgrade-steps-for-http-callers.md)
 - [Ordinary faults that need an attestation](waits-for-attestations.md)
