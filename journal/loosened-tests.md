@@ -71,3 +71,26 @@ With twelve clusters and the simulator on three CPUs, seven expected failures fa
 | Two tests of gRPC and HTTP calls missed their trigger | Their bugs were then fixed |
 
 Four more tests could miss their trigger, and now pass unexpectedly only if five attempts do, like those that had three. A script that inherits an ignored SIGINT, as in a background job, would have passed too. It now gets the default action.
+
+## A third check of changed tests
+
+An independent model-run review checked the remaining changes. It found no wrong test.
+
+| Change | Verdict |
+|---|---|
+| The one-voter `upgrade-of-sole-voter` | Stricter: the earlier layout remains, and the lock must last one more TTL. It also passes 30 of 30 seeds without its correct wall clocks |
+| The overload's throttle, and five attempts instead of three | Stricter: the same limits must hold under a harder load, or more often |
+| The expected failures of a listed authority and of a command substitution | Right: each passes unexpectedly with its undone fix restored |
+| The expected failure of a delayed release | Right. It counts any other error as an admission, which can cause only an unexpected pass. Its cluster started in only 8 of 10 runs before [the probe's fix](intermittent-expected-failures.md), and in 12 of 12 after it |
+| The expected failures of restores and of the operator's commands | Right, and deterministic. Each simulated one violated only its own condition in 12 or 15 seeds |
+| The returned replica of 0.5.0, and the distant waiter's probe | Right, but each would miss some fixes. The first discards every reply, whatever it says. The second has its own copy of the 440 ms |
+| `reload-after-rollback`, `deleteServingMembers`, `reboot-during-maintenance`, `backup-with-stopped-replica` and `copied-disk` | Weaker in availability, as the product is: they now attest the stopped nodes. Three of them also require a wait until then |
+| `forceLeader`, the longer `maxAbsence`, and the simulated reports of unlisted nodes and first wall clock readings | As strict: none changes a checker or an assertion |
+| `returning-owner` has markers without an expiry | As strict: those were its original markers. It passes 30 of 30 seeds with an expiry too |
+| The tests of minority logs | Weaker than their first form, as the product is: such a log counts after 15 s. That case is an expected failure. The sole voter's return has the same assertion |
+| The supervisor's FIFO | As strict for running processes. Reaping has 1 min instead of the TTL |
+| `OtherAuthorityEndsWatch` and `OtherAuthorityEndsCalls` | The error is still required. It need not precede the stale state, which the protocol does not promise |
+| `LateEventIsNotDelivered`, and the vector `slow_responses` | As strict, and stricter. Only the set-up of the first is repeated |
+| The datagram test's control envelope | Weaker in one respect: the data lane need not start its own copies. `TestDatagramsAreRelayedAroundACut` uses only that lane |
+| `TestLossyLinks` runs alone | The same limits on a less loaded machine. The saturated case is [an expected failure](slow-links-without-copies.md) |
+| The waits for reloads, readiness, the status page and a role binding, and the time of a regrant | As strict: no assertion or limit has changed |
