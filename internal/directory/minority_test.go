@@ -29,7 +29,7 @@ type twoLogFollower struct {
 func newTwoLogFollower(first *meridianv1.Directory) *twoLogFollower {
 	cfg := &config.Config{Nodes: []config.Node{{Name: "a", Voter: true}, {Name: "b", Voter: true}, {Name: "c", Voter: true}, {Name: "d", Voter: true}}}
 	f := &twoLogFollower{now: clock.Instant(time.Hour)}
-	f.environment = actortest.NewEnvironment("follower", cfg, &f.now, actortest.NewRandom())
+	f.environment = actortest.NewEnvironment("d", cfg, &f.now, actortest.NewRandom())
 	f.Follower = NewFollower(f.environment)
 	f.Accept(first)
 	f.RequestConfirmation()
@@ -38,14 +38,19 @@ func newTwoLogFollower(first *meridianv1.Directory) *twoLogFollower {
 
 // runRound passes minConfirmationInterval. If hasMajorityLog, that log answers the query of three rounds before.
 func (f *twoLogFollower) runRound(hasMajorityLog bool) {
-	query := f.environment.GetLastSent().GetDirectoryQuery()
+	var query *peerpb.DirectoryQuery
+	for _, sent := range f.environment.Sent {
+		if sent.GetDirectoryQuery().GetChallenge() != nil {
+			query = sent.GetDirectoryQuery()
+		}
+	}
 	f.queries = append(f.queries, query)
 	if index := len(f.queries) - 4; hasMajorityLog && index >= 0 {
 		f.AcceptConfirmation(NewConfirmation(f.queries[index], majorityLog))
 	}
 	f.AcceptConfirmation(NewConfirmation(query, minorityLog))
 	f.now = f.now.Add(minConfirmationInterval)
-	f.queryMajorityLog()
+	f.Tick()
 }
 
 func TestFollowerConfirmsNoMinorityLogWhileAMajorityLogAnswers(t *testing.T) {
@@ -68,7 +73,7 @@ func TestFollowerConfirmsAMinorityLogIfNoOtherAnswers(t *testing.T) {
 		}
 		require.False(t, f.IsConfirmedSince(0))
 		f.runRound(false)
-		require.True(t, f.IsConfirmedSince(0))
+		require.True(t, f.IsConfirmedSince(f.now.Add(-2*minConfirmationInterval)), "the follower repeats its query by itself")
 		require.Same(t, minorityLog, f.Current())
 	}
 }
