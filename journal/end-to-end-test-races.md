@@ -15,7 +15,7 @@ These failed once each in 100 runs in which every role stalled for up to 700 ms,
 | Test | Cause |
 |---|---|
 | `TestAbandonedHTTPWaiterIsSkipped` | Presumably a stall exceeded the 440 ms that a waiter has at its turn. No leader changed |
-| `TestCrashedElectionSetOutlastsItsGroupsLeader`, `TestCrashedElectionSetIsReportedAfterAMoveAndATakeover` | The leader changed seconds after the set's only member had started and crashed, presumably before a follower [had a copy of the set](crashed-set-forgotten.md). `status` then never reported it |
+| `TestCrashedElectionSetOutlastsItsGroupsLeader`, `TestCrashedElectionSetIsReportedAfterAMoveAndATakeover` | The leader changed seconds after the set's only member had started and crashed, presumably before a follower [had a copy of the set](crashed-set-forgotten.md). `status` then never reported it. The simulator [confirms that case](new-election-set-crashes-with-the-leader.md) |
 
 Two idle groups beside a whole run of the package had no election in 700 s.
 

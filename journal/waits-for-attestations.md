@@ -11,3 +11,4 @@
 **Open.** In each case the running nodes have the same disks and messages as in a split that gave two holders under 0.5.0. `status` prints the `attest stopped` that ends the wait.
 
 **Rejected.** Trusting a store of 0.5.0 that records no hardware ID: an image of it would stay trusted on any machine.
+A later test waited for an attestation on such images, which the runbook had not mentioned. It now does.
