@@ -232,6 +232,7 @@ vocabulary of its time, and a later entry may replace its decision. The [archite
 - [A multi-lock acquisition with a backoff starved on a slow link](multi-lock-retry-starves.md)
 - [A multi-lock waiter that froze after one probe blocked a free lock](multi-lock-waiter-frozen-after-probe.md)
 - [Nested `meridian lock` commands lost Ctrl-C, and stopped in a pipeline](nested-lock-lost-the-terminal.md)
+- [A new election set that crashes with its group's leader is never reported](new-election-set-crashes-with-the-leader.md)
 - [A node that had missed a restore blocked its group](nodes-that-missed-a-restore.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
 - [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)

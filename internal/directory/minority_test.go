@@ -77,3 +77,15 @@ func TestFollowerConfirmsAMinorityLogIfNoOtherAnswers(t *testing.T) {
 		require.Same(t, minorityLog, f.Current())
 	}
 }
+
+func TestFollowerLeavesAConfirmedMinorityLogForASlowerMajorityLog(t *testing.T) {
+	f := newTwoLogFollower(minorityLog)
+	for range 10 {
+		f.runRound(false)
+	}
+	require.True(t, f.IsConfirmedSince(0))
+	for range 10 {
+		f.runRound(true)
+	}
+	require.Same(t, majorityLog, f.Current())
+}
