@@ -13,7 +13,7 @@ UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go lis
 RACE_PACKAGES := ./client ./fence/... $(addprefix ./internal/,actor cli consensus/storage devcluster/wanproxy gateway gateway/access platform/pki platform/vfs server/httpapi transport)
 
 .NOTPARALLEL:
-.PHONY: build lint generate release bench-build bench-compare bench-scenarios check-faults simulate mutation
+.PHONY: build lint generate indexes release bench-build bench-compare bench-scenarios check-faults simulate mutation
 .PHONY: test test-unit test-spec test-cluster test-bench test-rehearsal test-race
 
 build:
@@ -71,6 +71,9 @@ generate: $(NODE_MODULES) $(VIRTUALENV)
 	$(TOOL) buf generate
 	$(TOOL) buf generate --template $(TYPESCRIPT)/buf.gen.yaml
 	$(PYTHON)/tools/generate.sh
+
+indexes:
+	go run ./scripts/indexes
 
 bench-build:
 	cd bench && go build -o ../bin/meridian-bench ./cmd/meridian-bench

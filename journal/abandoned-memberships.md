@@ -9,7 +9,7 @@ Nine seeds of `random-rollbacks` left a group without a leader or a member witho
 | 4081813 | After a detected rollback, the recovery waited for every replica | [The fencing quorum](fencing-quorum.md) deleted that rule |
 | 2110317, not replayed | An added group was founded twice, and the conflict stopped the whole server | A replica moves its store aside. A voter still stops, because its store may be the only copy of the directory |
 
-Seeds 1110023 and 2200060 no longer failed, and were [diagnosed later](mixed-image-seeds.md). New batches gave more failures:
+Seeds 1110023 and 2200060 no longer failed, and were [diagnosed later](bugs/mixed-image-seeds.md). New batches gave more failures:
 
 | Cause | Fix |
 |---|---|

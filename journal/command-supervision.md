@@ -65,7 +65,7 @@ beside the next holder. A foreground job that calls `setsid`, as `runuser` does,
 
 | Option | Result |
 |---|---|
-| PID namespace | Exact, but without privilege it needs a user namespace, which breaks `sudo` and changes file owners and process IDs. See [the prototypes](reaper-of-the-watchdog.md#still-open) |
+| PID namespace | Exact, but without privilege it needs a user namespace, which breaks `sudo` and changes file owners and process IDs. See [the prototypes](bugs/reaper-of-the-watchdog.md#still-open) |
 | `ptrace` with `PTRACE_O_EXITKILL` | Exact, but disables setuid programs and debuggers. The same |
 | `cgroup.kill` | Needs a delegated cgroup, and a surviving process to write it. Not built |
 | A pipe with `O_ASYNC`, `F_SETOWN` and `F_SETSIG` = SIGKILL | Chosen. The kernel kills one process group when the watchdog's descriptors close. The command sees nothing |

@@ -24,7 +24,7 @@ jobs now read their configuration from a hook object, which each upgrade empties
 - **Probes have their own plaintext port.** Making the client certificate optional on the HTTPS port was less code, but would have exposed
   the HTTP/2 parser to anyone. An exec probe would start a process every 2 s.
 - **Markers are in an `emptyDir`.** A host path would also survive the recreation of a pod, but the baseline security standard forbids it. Losing a
-  marker is safe, and a rolling restart loses only one at a time. The default has [since changed](shared-marker-directory.md).
+  marker is safe, and a rolling restart loses only one at a time. The default has [since changed](bugs/shared-marker-directory.md).
 - **One headless Service lists unready pods too.** Peers must reach a node before it can be ready, and clients then get the cause of an
   outage from a gateway instead of a DNS error.
 

@@ -29,7 +29,7 @@ Rules such as "one of three replicas is down" miss the cases that matter here, w
 other blocks both takeovers. So the report instead removes each node and each region in turn, and evaluates the servers' own quorum
 functions on what is left. The same model gives the blocker of a takeover. Namespaces are first reduced to classes, so the cost does not grow with their number.
 
-The model knows only who answered one gateway. It does not see a cut between two other regions that has no relay (see [status-misses-cut.md](status-misses-cut.md)), and it treats a reboot as a failure.
+The model knows only who answered one gateway. It does not see a cut between two other regions that has no relay (see [status-misses-cut.md](bugs/status-misses-cut.md)), and it treats a reboot as a failure.
 
 The countdown could not come from the global leader: its voter is usually no acceptor, and acceptors report only whether a promise has lapsed. Replicas
 now list their promises in their status. A silent node makes a report take 2 s, which is subtracted. On the dev cluster, reports 2 s apart read

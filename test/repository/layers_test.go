@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"client/meridiantest", "internal/testserver"},
 	{"internal/cli"},
 	{"cmd/...", "internal/testutil/..."},
-	{"clients/benchmark", "examples/...", "test/..."},
+	{"clients/benchmark", "examples/...", "scripts/...", "test/..."},
 	{"bench/..."},
 }
 

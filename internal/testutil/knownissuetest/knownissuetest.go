@@ -1,4 +1,4 @@
-// Package knownissuetest marks the expected failures of "Known issues" in the README.
+// Package knownissuetest marks the expected failures of docs/known-issues.
 package knownissuetest
 
 import (
@@ -12,7 +12,7 @@ func ExpectFailure(t *testing.T, isCorrect bool, format string, values ...any) {
 	t.Helper()
 	description := fmt.Sprintf(format, values...)
 	if isCorrect {
-		t.Fatalf("unexpected pass: %s. If the issue is fixed, make this an ordinary test and delete its row in README.md", description)
+		t.Fatalf("unexpected pass: %s. If the issue is fixed, make this an ordinary test and delete its page in docs/known-issues", description)
 	}
 	t.Log("expected failure:", description)
 }

@@ -6,6 +6,6 @@
 a rejected connection more slowly while another identity needs its processor.
 
 **Attempt.** Without that pause, the p99 on three cores fell from 1.7 s to 1.1 s, in one run each, and the other identity had no protection. A delay of 100 ms with
-that many requests in flight needs about ten million answers per second. Only the sender can bound its requests, as the [client libraries do](overload.md).
+that many requests in flight needs about ten million answers per second. Only the sender can bound its requests, as the [client libraries do](../overload.md).
 
 `TestOverloadIsRejectedPromptly` is the expected failure.

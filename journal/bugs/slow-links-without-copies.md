@@ -13,5 +13,5 @@ A review found that the datagram tests turn off the saturation meter, and that n
 
 In the last row, each lost packet stalls the one TCP stream for 2.4 s, and a second loss for 4.8 s more. A few of those exceed a TTL of 10 s. The emulator models TCP's retransmission timeout, and no fast retransmit.
 
-Open. A saturated node sends no copies because they [kept it saturated](lossy-links.md#a-saturated-machine-kept-itself-saturated), and lost locks; the variants that failed are listed there.
+Open. A saturated node sends no copies because they [kept it saturated](../lossy-links.md#a-saturated-machine-kept-itself-saturated), and lost locks; the variants that failed are listed there.
 Copies on several TCP connections would be a new transport, and were not tried. Tests: the expected failures `TestBusyGatewayHidesDelaySpikes` and `TestRemoteLocksSurviveASlowLinkWithoutUDP`, which lost its first lock after 8 to 51 s in eight runs.

@@ -13,7 +13,7 @@ A value over 2 min ahead is discarded, because one wrong reading in the log woul
 If the global majority is lost before that, the range lasts 93 s at 180,000 operations/s.
 
 **Open.** The tokens below the highest median may be used up: for 24 s after a recovery, or after a few moves. The wait is then needed.
-Any further range would be outside what a restore exceeds, although the clocks had met the [assumption](../docs/guarantees.md#assumptions).
+Any further range would be outside what a restore exceeds, although the clocks had met the [assumption](../../docs/guarantees.md#assumptions).
 Advancing the highest median by the monotonic clock was rejected for that reason: tokens would stay ahead by the whole step, for ever.
 
 The highest median is only in memory, so a voter that starts from a snapshot may lack it. Of 1,000 new `random` seeds, one still fails with this rejection, as it did before the fix: 5842. Its cause was not traced.

@@ -12,7 +12,7 @@
 **Fix.** While its directory records other voters, a member also lets that report expire on a tick. It omits recorded voters from the configured majority if they are attested,
 unresponsive and not in its own membership. It then starts an unproven history.
 
-That history has no more rights than the one that it had before it yielded: it is unregistered, and registers only under the [record of members](restored-markers-and-memberships.md).
+That history has no more rights than the one that it had before it yielded: it is unregistered, and registers only under the [record of members](../restored-markers-and-memberships.md).
 `spec/history.pml` already lets any majority of a member's own voters recover at any time.
 
 **Real processes**, with three replicas of each kind, stopped 3 s after the replacements had yielded:
@@ -29,7 +29,7 @@ It was rejected: one false attestation would then override both the configured a
 
 **Cost.** A safeguard against a false `attest stopped` is gone during a global recovery, which accepts the same attestation for the recorded voters. An independent model-run test let a replaced replica
 return from an old image and yield. It then cut off the serving replica, rebooted the voter, and attested that replica as stopped. The old one [granted a held lock](false-attestation-in-a-recovery.md) 30 s later; before this fix it granted nothing.
-No local rule separates that case from the one above. The fix stays, because the [guarantees](../docs/guarantees.md#assumptions) assume true attestations.
+No local rule separates that case from the one above. The fix stays, because the [guarantees](../../docs/guarantees.md#assumptions) assume true attestations.
 
 **Tests.** `TestReplacementServesAfterALateStopOfTheRestoredReplica`, the scenario `late-stop-of-restored-replica`, which forces the yield, and `TestYieldedMemberResumesOnlyOnceItsPreferredLeaderIsAttested`.
 `TestPinnedNamespaceServesAfterALateAttestationOfTheRestoredReplica` is the expected failure.

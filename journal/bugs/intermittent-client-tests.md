@@ -7,7 +7,7 @@
 `OtherAuthorityEndsWatch` failed in 10 of 11 runs, mostly for Java: its read returned a state, and not `UNAVAILABLE`.
 A client reports a certificate failure after eight passes, whose delays add up to between 0.8 and 1.6 s, and marks a watch stale
 2 s after a disconnect. The scenario assumed that the failure comes first, which holds only if eight TLS handshakes are fast.
-The clients were right: the [protocol](../docs/design/protocol.md) requires both updates, and no order.
+The clients were right: the [protocol](../../docs/design/protocol.md) requires both updates, and no order.
 
 With 250 ms added to each rejected handshake, it failed for all four clients. `OtherAuthorityEndsCalls` then failed for Go in 5 of 9 runs,
 because that client delivers either of a waiting state and a waiting error first.

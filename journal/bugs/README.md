@@ -1,0 +1,251 @@
+<!-- Generated by `make indexes`. -->
+# Journal of bugs
+
+Each entry records one bug: how it showed, its cause, and the fixes that were tried. The
+[known issues](../../docs/known-issues/README.md) list those that are still open.
+
+- [Reports of abandoned calls skipped live waiters](abandonment-skipped-live-waiters.md)
+- [A move that its destination had stalled blamed the global leader](aborted-move-named-the-wrong-cause.md)
+- [Restarts elsewhere stopped a healthy region](acceptors-after-restarts.md)
+- [A namespace was deleted without a `requested` audit line](action-audited-as-prepared.md)
+- [The advice for a group with two leaders did not end the outage](advice-for-two-leaders.md)
+- [SIGHUP ended the host agent](agent-exited-on-sighup.md)
+- [One process's listings cost its neighbor behind the agent its locks](agent-neighbor-delayed-renewals.md)
+- [`attest stopped` failed while a witness ran 0.5.0](attestation-beside-an-old-witness.md)
+- [A rejected attestation advised a useless repetition](attestation-during-an-upgrade.md)
+- [An attestation expired between two rounds](attestation-expired-between-rounds.md)
+- [An administrator of one namespace could fill the data volume](audit-log-fills-the-volume.md)
+- [The simulator's balance check rejected an operator's moves](balance-check-and-moved-elections.md)
+- [Log readers that stall or exit](blocked-service-logs.md)
+- [Calls to a frozen namespace never returned](calls-to-a-frozen-namespace.md)
+- [Calls hung while a restored group lacked their table](calls-to-a-missing-table.md)
+- [A cancellation that omitted locks left them held](cancel-with-one-name.md)
+- [A restart of the host agent ended its clients' electors](changed-identity-ended-electors.md)
+- [The chart's markers broke restricted namespaces and upgrades](chart-default-and-marker-upgrade.md)
+- [The chart ignored an empty backup file](chart-ignored-an-empty-backup.md)
+- [The chart failed for a role that could not get its namespace](chart-needed-the-namespace.md)
+- [Clients accepted revoked gateways](clients-forget-revocations.md)
+- [Three clients compared only a gateway's own serial number](clients-ignore-revocation-issuers.md)
+- [A command that sends SIGINT to its own process group interrupts the calling script (open)](command-interrupts-its-calling-script.md)
+- [The command of `meridian lock` worked under the next grant](command-kill-depends-on-nothing.md)
+- [An oversized compressed request got a retryable error](compressed-request-limit.md)
+- [Corrupt snapshots in transfers](corrupt-snapshot-transfers.md)
+- [A leader change hid a crashed election set](crashed-set-forgotten.md)
+- [The elections of crashed instances counted toward a set's limits](crashed-set-rejects-new-instances.md)
+- [`init` accepted a damaged or foreign backup](damaged-backup.md)
+- [A damaged store of another member](damaged-foreign-store.md)
+- [A cut link while the best relays are down](dead-relay-candidates.md)
+- [Dead and abandoned waiters blocked locks](dead-waiters-block-locks.md)
+- [Delay spikes reorder live waiters](delay-spikes-reorder-waiters.md)
+- [Store files that are deleted under a running node](deleted-store-files.md)
+- [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
+- [A distant HTTP waiter with calls at two gateways is skipped](distant-waiter-at-two-gateways.md)
+- [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
+- [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)
+- [Membership commands succeeded too early](early-membership-success.md)
+- [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
+- [After a namespace move, a live election set had "no members"](election-move-rejected-after-a-namespace-move.md)
+- [Dead or abandoned work kept its election](elections-held-by-dead-work.md)
+- [Races in the end-to-end tests](end-to-end-test-races.md)
+- [A closed or expired session took its lock again](ended-sessions-revive.md)
+- [Copies on machines with the original's hardware ID give two holders](equal-hardware-ids.md)
+- [A session that was reported as expired was alive again](expired-session-revives.md)
+- [One false attestation gives two holders during a global recovery](false-attestation-in-a-recovery.md)
+- [The fence ignored a table that had marks](fence-ignored-a-table-with-marks.md)
+- [The Go fence failed for a role without PL/pgSQL](fence-needed-plpgsql.md)
+- [A role with no right on the fence stopped all fenced writes](fence-stopped-by-another-role.md)
+- [The fences failed on ordinary PostgreSQL set-ups](fences-on-ordinary-postgres-setups.md)
+- [Floods outside flow control ended other identities' locks](floods-outside-flow-control.md)
+- [A forced release after a move reported "not held"](forced-release-reported-not-held.md)
+- [A recovery forgot an unlisted node](forgotten-unlisted-nodes.md)
+- [Gateways follow a replaced replica](gateways-follow-a-replaced-replica.md)
+- [`group remove` dropped acceptors that a takeover still needed](group-removal-drops-acceptors.md)
+- [Process groups beyond the descriptor limit outlived their lock](groups-beyond-the-descriptor-limit.md)
+- [An HTTP Acquire was answered CANCELED, and took the lock](half-closed-call-reported-canceled.md)
+- [The Helm chart stopped a second server, and rejected a large backup](helm-rollout-with-a-pod-down.md)
+- [Planned moves ended live holders](holders-lost-in-moves.md)
+- [A flood of small HTTP calls ended other identities' locks](http-calls-fill-the-run-queue.md)
+- [HTTP bodies that are slow to decode ended other identities' locks](http-decoding-starves-a-node.md)
+- [One HTTP instance ended the locks of its identity's others](http-renewal-reserve.md)
+- [Hung preparations left small sets without a leader](hung-preparations-in-small-sets.md)
+- [Hung preparations left elections without a leader](hung-preparations.md)
+- [An idle prefix watch reported neither a change nor `stale`](idle-prefix-watch-not-stale.md)
+- [An ignored SIGINT cancelled `--min-hold`](ignored-interrupt-cancelled-min-hold.md)
+- [Ctrl-C killed a command whose caller ignored SIGINT](ignored-interrupt-killed-the-command.md)
+- [A locked command cannot read the terminal in a command substitution (open)](ignored-sigttin.md)
+- [With inherited open files, process groups outlived their lock](inherited-descriptors-hid-process-groups.md)
+- [Intermediates that expired without an alert](intermediate-expiry.md)
+- [Intermittent failures of the clients' tests](intermittent-client-tests.md)
+- [Intermittent failures of the expected failures and the rehearsal](intermittent-expected-failures.md)
+- [Intermittent failures of the unit tests](intermittent-unit-tests.md)
+- [Ctrl-C is lost after a locked command has ended (open)](interrupt-after-the-command.md)
+- [Invalid arguments left requests that were repeated indefinitely](invalid-names-leak-cancellations.md)
+- [Invented handles delay another session's first renewal on a connection](invented-handles-delay-a-renewal.md)
+- [A blocked log kept a Java election held](java-blocked-log.md)
+- [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
+- [Java's interruption of a lost campaign waited for the application's stages](java-interruption-behind-stages.md)
+- [In an isolated region, Java's loss notices followed the next grant](java-lead-time-in-isolation.md)
+- [A Java client never reconnected after its thread limit](java-reconnect-at-thread-limit.md)
+- [A stack overflow in `isValid()` ended every grant of a Java client](java-stack-overflow.md)
+- [Java leaders were told of a loss late, or never](java-stop-notices.md)
+- [A replica that never caught up](lagging-replicas.md)
+- [A large drift bound terminated commands without any fault](large-drift-ended-commands.md)
+- [Idle connections excluded every client when exactly one descriptor was free](last-free-descriptor.md)
+- [A pipelined flood gets its rejections late](late-rejections-of-pipelined-floods.md)
+- [A replacement that had yielded did not lead again](late-stop-of-a-restored-replica.md)
+- [Watches named former leaders as current](late-watches-not-stale.md)
+- [A global election restarted the wait after an attestation](leader-change-after-an-attestation.md)
+- [`group add` fired `MeridianLeaseRunningOut`](lease-alert-after-group-add.md)
+- [Where Meridian promises less than its requirements](limits-of-the-promises.md)
+- [A list change discarded the Go elector's standbys](list-change-discards-standbys.md)
+- [Live clients lost their locks](live-clients-lose-locks.md)
+- [Tests that excused too much](loosened-tests.md)
+- [`meridian lock` reported a command that it had not started as terminated](loss-before-the-command.md)
+- [A lock that was lost during `--min-hold` let its job run twice, silently](loss-during-min-hold.md)
+- [A lowered drift bound that did not apply](lowered-clock-drift.md)
+- [Undoing a migration gave two holders](marker-expiry.md)
+- [Undoing a migration from 0.5.0 gave two holders](markers-without-expiry.md)
+- [Thousands of campaign threads learned of a loss after their successors had started](mass-loss-of-campaign-threads.md)
+- [`member remove` returned while the node still voted](member-removal-returned-early.md)
+- [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
+- [One node that was initialized by mistake stopped every healthy voter](misinitialized-voter.md)
+- [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
+- [A move timed out just after a recovery](move-timeout-after-a-recovery.md)
+- [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)
+- [A step back of the wall clocks stopped moves](moves-after-a-clock-setback.md)
+- [A multi-lock acquisition with a backoff starved on a slow link](multi-lock-retry-starves.md)
+- [A multi-lock waiter that froze after one probe blocked a free lock](multi-lock-waiter-frozen-after-probe.md)
+- [Nested `meridian lock` commands lost Ctrl-C, and stopped in a pipeline](nested-lock-lost-the-terminal.md)
+- [A new election set that crashes with its group's leader is never reported](new-election-set-crashes-with-the-leader.md)
+- [A node that had missed a restore blocked its group](nodes-that-missed-a-restore.md)
+- [Old voters returned beside a restored cluster](old-voters-after-restore.md)
+- [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
+- [Late takeovers after a one-way cut](one-way-cuts.md)
+- [The order book example failed over in 3.2 s instead of 12 ms](orderbook-example-waited-for-expiry.md)
+- [A pager after `meridian lock` stops the job (open)](pager-stops-the-lock-holder.md)
+- [A surviving leader delayed a recovery](partial-power-failure.md)
+- [A reload that was applied, but logged as ignored](partly-failed-reload.md)
+- [An HTTP/1.1 client that had exited kept its locks](pipelined-wait-after-exit.md)
+- [A restore waited twice if its backup awaited the placeholder group](placeholder-in-a-backup.md)
+- [A planned stop of a gateway skips its live HTTP waiters](planned-stop-skips-http-waiters.md)
+- [Pods that are recreated on other machines lose their locks, and elect no leader](pods-on-other-machines.md)
+- [An election poll could name another identity's session](poll-names-foreign-session.md)
+- [A power failure during a rejoin needs an attestation (open)](power-failure-during-a-rejoin.md)
+- [A prefix watch never started on a slow link](prefix-watch-never-starts.md)
+- [The command line of 0.5.0 reported an aborted deletion as done](previous-cli-reports-aborted-deletion.md)
+- [A move's source renewed a session that was closed at the next owner](previous-owner-renewed-a-closed-session.md)
+- [A previous owner reported a live session as expired](previous-owner-reports-expiry.md)
+- [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
+- [The blocking Python `connect` hung at exit, and can leak its thread](python-connect-at-exit-or-interrupt.md)
+- [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
+- [The Python fence accepted a stale token under a name of type `bytes`](python-fence-bytes-name.md)
+- [A forked asyncio child freed its parent's locks](python-fork-closes-parent-session.md)
+- [A program with the blocking Python client never exited](python-hang-at-exit.md)
+- [Thousands of idle Python threads starved the renewals](python-idle-threads-starve-renewals.md)
+- [A KeyboardInterrupt dropped an update of a blocking Python watch](python-interrupted-watch-read.md)
+- [The cleanup and the workers of a lost asyncio campaign outlive its term](python-lost-campaign-workers.md)
+- [The blocking Python client hung in signal handlers and forked children](python-signal-handler-deadlock.md)
+- [Python campaigns outlived their terms](python-stop-notices.md)
+- [A duration that was raised soon after it was lowered](raised-duration.md)
+- [A new process group outlived a killed watchdog](reaper-of-the-watchdog.md)
+- [The reboot of a move's destination gave two holders](rebooted-move-destination.md)
+- [A rebuilt group blocked another takeover, and `status` hid that](rebuilt-group-blocks-takeover.md)
+- [A reconnected old voter makes the restored voters exit](reconnected-voter-stops-restored-voters.md)
+- [Which assumptions of recovery remain](recovery-assumptions.md)
+- [A recovery never ended with only a group's replacements](recovery-with-only-replacements.md)
+- [A recreated namespace reported the crashed set of the deleted one](recreated-namespace-inherits-crashed-set.md)
+- [`certs --reissue` replaced a certificate that it could not revoke](reissue-without-revocation.md)
+- [A renewal that dropped host names](reissued-host-names.md)
+- [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)
+- [Rejected revocations, resignations and tries took effect](rejected-election-calls-take-effect.md)
+- [A rejected list change ended terms](rejected-list-change.md)
+- [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)
+- [A released term was the holder again after a move](released-term-reappears-in-upgrade.md)
+- [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
+- [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
+- [Reports of abandoned calls multiplied writes](reports-multiplied-writes.md)
+- [Reports of abandoned calls removed live multi-lock waiters](reports-removed-multi-lock-waiters.md)
+- [Reports of abandoned calls skip a live caller whose repetition is delayed (open)](reports-skip-delayed-repetitions.md)
+- [Reports of a killed caller stalled its group](reports-stalled-the-group.md)
+- [A long-lived gRPC or HTTP session exhausted its gateways' request IDs](request-id-blocks.md)
+- [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
+- [A restarted acquisition prolonged lost locks on a 0.5.0 group](restart-renewed-ended-session.md)
+- [A released `Acquire` took its lock again through a delayed copy](restarted-acquire-acted-later.md)
+- [`status` advises a restore after a mistaken `init --replica-only`](restore-advice-after-a-mistaken-init.md)
+- [A restore lowered tokens that `--token-floor` had put ahead of the clock](restore-below-the-token-floor.md)
+- [A restore that omits members of the backup](restore-with-omitted-members.md)
+- [A restored drain left a namespace without an owner](restored-drain-left-no-owner.md)
+- [One gateway pause turned release on exit off for good](return-to-the-agent.md)
+- [A replica that missed a restore still blocks its group if another was destroyed](returned-replica-beside-a-destroyed-one.md)
+- [A replica of 0.5.0 that missed a restore blocks its group](returned-replica-of-the-previous-release.md)
+- [A voter that missed a restore stops the only replica of its group](returned-voter-with-the-only-replica.md)
+- [`election-set revoke --to` let another instance lead](revocation-ignores-successor.md)
+- [Serial numbers of several issuers](revocation-issuers.md)
+- [A leader change dropped a revocation, or prolonged a forced release](revocations-across-leader-changes.md)
+- [A restarted node accepted a revoked certificate](revocations-across-restarts.md)
+- [The clients of a revoked host agent waited without an error](revoked-agent-left-clients-waiting.md)
+- [Revoked certificates that still acted at a server](revoked-connections.md)
+- [A revoked election passed on before a reported deadline](revoked-election-passes-on-early.md)
+- [Calls waited indefinitely when every gateway was revoked](revoked-gateways-not-reported.md)
+- [A rolling restart delays another region's takeover](rolling-restart-blocks-takeover.md)
+- [The rollout evicted a server just after a machine had failed](rollout-beside-a-failed-machine.md)
+- [The rollout replaced a restarting server with a revision that could not start](rollout-deleted-a-restarting-server.md)
+- [The rollout evicted a terminating pod again](rollout-evicted-a-terminating-pod.md)
+- [After a rollback, the rollout never replaced two pods that could not start](rollout-kept-broken-pods.md)
+- [A pod that stayed in Terminating blocked the rollout without an error](rollout-waited-for-a-terminating-pod.md)
+- [Two procedures of the runbook could not be completed](runbook-rebuild-and-region-removal.md)
+- [Two consecutive moves during an upgrade gave two holders](second-move-during-an-upgrade.md)
+- [One group's load expired the markers of the others](serial-store-loads.md)
+- [A session that was skipped on two locks lost both turns](session-skipped-on-several-locks.md)
+- [A restore lost a drain and a home region](settings-lost-in-a-restore.md)
+- [Pods deleted each other's markers, and had none by default](shared-marker-directory.md)
+- [A move just after a recovery got few tokens](short-range-after-recovery.md)
+- [A shorter delegation duration terminated every command under `meridian lock`](shorter-delegation-ended-commands.md)
+- [A shorter delegation duration ended electors at their next loss](shorter-delegation-ended-electors.md)
+- [A shutdown freed a revoked election before its deadline](shutdown-frees-revoked-election.md)
+- [One late poll stopped a leaving leader before its successor had prepared](shutdown-with-late-successor.md)
+- [Ctrl-Z in a pipeline, and ignored signals, miss a locked command (open)](signals-that-miss-the-command.md)
+- [Old images gave two holders](silent-nodes-in-recovery.md)
+- [A missed probe for one lock exempted later multi-lock acquisitions](single-lock-miss-exempts-multi-lock.md)
+- [Revoking one identity revoked its intermediate](skipped-pem-blocks.md)
+- [Elections on slow disks](slow-disk-elections.md)
+- [Slow links without datagram copies](slow-links-without-copies.md)
+- [A leader change makes a revocation take over one TTL](slow-revocation-after-a-leader-change.md)
+- [New seeds exceeded the simulator's liveness timeout](slow-seeds-of-the-simulator.md)
+- [Three small defects of the clients and of gRPC](small-client-defects.md)
+- [A move after a clock setback gets a small token range](small-range-after-a-clock-setback.md)
+- [A voter that led a log of its own took the cluster's groups](sole-voter-returns-after-a-restore.md)
+- [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
+- [A watch named a former holder while its group's disks stalled](stall-hides-release-from-watch.md)
+- [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)
+- [Stalled large frames made a healthy client lose its locks](stalled-large-frames.md)
+- [Groups that cannot commit](stalled-majority.md)
+- [Fault runs on two cores lost locks](starved-link-emulator.md)
+- [`status` and the alerts missed outages](status-and-alerts-miss-outages.md)
+- [`status` missed a cut that has no relay](status-misses-cut.md)
+- [Status and alerts omitted a leaderless election set](status-omits-election-sets.md)
+- [`TestStatusPage` failed now and then](status-page-test-races.md)
+- [Status queries ended another identity's locks](status-queries-stall-a-group.md)
+- [Replica stores from another founding](stores-of-other-foundings.md)
+- [`ResignTo` on a grant of several locks kept them](successor-of-several-locks.md)
+- [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
+- [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
+- [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)
+- [Two multi-lock acquisitions of one session starved](two-multi-lock-waiters-starve.md)
+- [A rebuilt node and its old process gave two holders](two-processes-with-one-name.md)
+- [A TypeScript acquisition ignored its aborted signal](typescript-acquire-missed-an-abort.md)
+- [A TypeScript prefix watch reported a former leader as current](typescript-late-prefix-update.md)
+- [A reentrant close kept a TypeScript client's locks](typescript-reentrant-close.md)
+- [Connections without a certificate excluded clients](unauthenticated-client-connections.md)
+- [An identity without rights filled a node's memory and disk](unbounded-input.md)
+- [Failed audit writes were not counted](uncounted-audit-records.md)
+- [A node stayed excluded after its revocation was undone](undone-revocation-excludes-node.md)
+- [A copied volume in a container gave two holders](unknown-machine-identity.md)
+- [A recovery ignored an unlisted node during an upgrade](unlisted-nodes-during-an-upgrade.md)
+- [A restore beside unlisted nodes gave two holders](unlisted-nodes-in-recovery.md)
+- [Suspected bugs that were tried on the real programs](unsettled-reports.md)
+- [Untrue answers to operators and HTTP callers](untrue-answers.md)
+- [Untrue reports about a failing audit log](untrue-audit-health.md)
+- [Untrue statements about certificates](untrue-statements-about-certificates.md)
+- [Callers that were adapted before the upgrade failed at gateways of 0.5.0](upgrade-steps-for-http-callers.md)
+- [Ordinary faults that need an attestation](waits-for-attestations.md)
