@@ -65,6 +65,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Liveness and relaying on peer links](peer-link-liveness.md)
 - [The write path between nodes](peer-write-path.md)
 - [The CPU of a pipelined operation](pipelined-throughput.md)
+- [The PostgreSQL fence uses one fixed table](postgres-fence-fixed-table.md)
 - [Fencing in PostgreSQL](postgres-fencing.md)
 - [The Raft driver](raft-driver.md)
 - [Reconnect storms](reconnect-storms.md)

@@ -34,7 +34,7 @@ which accepted a stale token.
 |---|---|
 | Always use `public.meridian_fence` | One round trip, but every correct deployment with another schema would need a migration, and since PostgreSQL 15 few roles can create tables there |
 | Fix only `CreateTable` | Leaves existing second tables, and temporary ones, in effect |
-| Find the table in the catalog on every `Check`, and fail if there are several | Chosen. It adds a round trip, before the row lock is taken. A role that can create a table of that name can stop fenced writes, but cannot let a stale one through |
+| Find the table in the catalog on every `Check`, and fail if there are several | Used up to 0.6.0. It adds a round trip. This entry claimed that another role could only stop fenced writes. That was wrong: the role could also let a stale write through, so [a fixed name replaced the lookup](postgres-fence-fixed-table.md) |
 
 A canceled replication wait is a successful `COMMIT` with a warning. pgx delivers warnings only to a handler that is fixed at connection
 time, so `Advance` reads the protocol messages of its commit itself. `client_min_messages = error` would hide the warning, so it sets that too.

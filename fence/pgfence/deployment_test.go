@@ -14,9 +14,6 @@ import (
 	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
 )
 
-// createShadowTable creates a table in the first schema of search_path, as version 0.1.0 did.
-const createShadowTable = `CREATE TABLE IF NOT EXISTS meridian_fence (lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL)`
-
 // runStatements returns the new connection on which statements ran.
 func (f fixture) runStatements(statements ...string) *pgx.Conn {
 	connection := f.openConnection()
@@ -46,119 +43,10 @@ func (f fixture) waitForRow(query string) {
 	})
 }
 
-func TestDatabaseHasOneTable(t *testing.T) {
-	t.Parallel()
-	url := postgrestest.StartForTest(t).URL
-	fixture{T: t, url: url}.runStatements("CREATE ROLE worker", "CREATE ROLE tenant", "CREATE SCHEMA AUTHORIZATION tenant")
-	// Each subtest starts with the mark 5 in public.meridian_fence.
-	runSubtest := func(name string, test func(f fixture, owner *pgx.Conn)) {
-		t.Run(name, func(t *testing.T) {
-			f := fixture{T: t, url: url}
-			owner := f.runStatements("DROP TABLE IF EXISTS public.meridian_fence, tenant.meridian_fence", pgfence.Schema,
-				"GRANT SELECT, INSERT, UPDATE ON meridian_fence TO worker, tenant")
-			require.NoError(f, f.advanceMark(owner, 5))
-			test(f, owner)
-		})
-	}
-	for name, setup := range map[string]string{
-		"role with its own schema":      "SET ROLE tenant",
-		"role with only table rights":   "SET ROLE worker",
-		"search_path without the table": "SET search_path = tenant",
-		"temporary table":               "SET search_path = pg_temp, public;" + createShadowTable,
-	} {
-		runSubtest(name, func(f fixture, _ *pgx.Conn) {
-			connection := f.runStatements(setup)
-			f.requireMark(connection, 5)
-			require.NoError(f, pgfence.CreateTable(f.Context(), connection))
-			f.requireMark(connection, 5)
-		})
-	}
-	runSubtest("new table is not temporary", func(f fixture, owner *pgx.Conn) {
-		connection := f.runStatements("DROP TABLE meridian_fence", `CREATE SCHEMA "a.""B"`, `SET search_path = pg_temp, "a.""B"`)
-		defer f.runStatements(`DROP SCHEMA "a.""B" CASCADE`)
-		require.NoError(f, pgfence.CreateTable(f.Context(), connection))
-		require.NoError(f, f.advanceMark(connection, 7))
-		f.requireMark(owner, 7)
-	})
-	runSubtest("existing shadow table is merged", func(f fixture, owner *pgx.Conn) {
-		require.NoError(f, pgfence.Advance(f.Context(), owner, "other", 3))
-		tenant := f.runStatements("SET ROLE tenant", createShadowTable, "INSERT INTO meridian_fence VALUES ('other', 9), ('"+f.Name()+"', 2)")
-		const bothTables = "public.meridian_fence, tenant.meridian_fence"
-		require.ErrorContains(f, f.advanceMark(tenant, 4), bothTables)
-		require.ErrorContains(f, pgfence.Advance(f.Context(), owner, "other", 8), bothTables)
-		require.ErrorContains(f, pgfence.CreateTable(f.Context(), f.runStatements("SET ROLE worker")), "merge tenant.meridian_fence")
-
-		require.NoError(f, pgfence.CreateTable(f.Context(), tenant))
-		f.requireMark(tenant, 5)
-		require.ErrorIs(f, pgfence.Advance(f.Context(), owner, "other", 8), fence.ErrStaleToken)
-	})
-	runSubtest("merge keeps a logged table", func(f fixture, owner *pgx.Conn) {
-		f.runStatements("ALTER TABLE meridian_fence SET SCHEMA tenant", "CREATE UNLOGGED TABLE public.meridian_fence (LIKE tenant.meridian_fence INCLUDING ALL)")
-		require.NoError(f, pgfence.CreateTable(f.Context(), owner))
-		f.requireMark(owner, 5)
-	})
-	runSubtest("partitioned table is rejected", func(f fixture, owner *pgx.Conn) {
-		f.runStatements("DROP TABLE meridian_fence", createShadowTable+" PARTITION BY LIST (lock_name)", "CREATE TABLE marks PARTITION OF meridian_fence DEFAULT")
-		require.ErrorContains(f, pgfence.CreateTable(f.Context(), owner), "is partitioned")
-		require.ErrorContains(f, f.advanceMark(owner, 5), "is partitioned")
-	})
-	runSubtest("table with other columns is ignored", func(f fixture, owner *pgx.Conn) {
-		f.runStatements("CREATE TABLE tenant.meridian_fence (note text)")
-		require.NoError(f, pgfence.CreateTable(f.Context(), owner))
-		f.requireMark(owner, 5)
-	})
-	runSubtest("role without rights stops only itself", func(f fixture, _ *pgx.Conn) {
-		tenant := f.runStatements("REVOKE ALL ON meridian_fence FROM tenant", "SET ROLE tenant", createShadowTable)
-		f.requireMark(f.runStatements("SET ROLE worker"), 5)
-		require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
-	})
-	// Only a table that the caller could have used as its fence can have its marks.
-	for name, revocation := range map[string]string{
-		"SELECT": "SELECT ON meridian_fence", "INSERT": "INSERT ON meridian_fence", "UPDATE": "UPDATE ON meridian_fence", "USAGE": "USAGE ON SCHEMA tenant",
-	} {
-		runSubtest("foreign table without "+name+" is ignored", func(f fixture, _ *pgx.Conn) {
-			f.runStatements("REVOKE ALL ON meridian_fence FROM tenant", "SET ROLE tenant", createShadowTable,
-				"GRANT ALL ON meridian_fence TO PUBLIC", "GRANT USAGE ON SCHEMA tenant TO PUBLIC")
-			worker := f.runStatements("SET ROLE worker")
-			require.ErrorContains(f, f.advanceMark(worker, 5), "several mark tables")
-			f.runStatements("SET ROLE tenant", "REVOKE "+revocation+" FROM PUBLIC")
-			require.NoError(f, pgfence.CreateTable(f.Context(), worker))
-			f.requireMark(worker, 5)
-		})
-	}
-	// A restore can create the tables in another order, which has the effect of this rename.
-	runSubtest("older empty foreign table is ignored", func(f fixture, owner *pgx.Conn) {
-		f.runStatements("DROP TABLE meridian_fence", "SET ROLE tenant", pgfence.Schema, "ALTER TABLE meridian_fence RENAME TO report", "RESET ROLE",
-			pgfence.Schema, "GRANT ALL ON meridian_fence TO worker")
-		require.NoError(f, f.advanceMark(owner, 5))
-		tenant := f.runStatements("SET ROLE tenant", "ALTER TABLE report RENAME TO meridian_fence")
-		require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
-		require.ErrorContains(f, pgfence.CreateTable(f.Context(), tenant), "merge tenant.meridian_fence")
-		f.requireMark(f.runStatements("SET ROLE worker"), 5)
-	})
-	runSubtest("marks count for a role that cannot read them", func(f fixture, _ *pgx.Conn) {
-		tenant := f.runStatements("REVOKE ALL ON meridian_fence FROM tenant", "SET ROLE tenant", createShadowTable, "INSERT INTO meridian_fence VALUES ('other', 9)")
-		worker := f.runStatements("SET ROLE worker")
-		require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
-		require.ErrorContains(f, pgfence.Advance(f.Context(), worker, "other", 8), "several mark tables")
-		f.runStatements(pgfence.Schema)
-		f.requireMark(worker, 5)
-		require.ErrorIs(f, pgfence.Advance(f.Context(), worker, "other", 8), fence.ErrStaleToken)
-	})
-	runSubtest("first mark goes to the oldest table", func(f fixture, _ *pgx.Conn) {
-		tenant := f.runStatements("TRUNCATE meridian_fence", "REVOKE ALL ON meridian_fence FROM tenant", "SET ROLE tenant", createShadowTable)
-		require.ErrorContains(f, f.advanceMark(tenant, 4), "several mark tables")
-		require.NoError(f, f.advanceMark(f.runStatements("SET ROLE worker"), 5))
-	})
-	runSubtest("unlogged table is rejected", func(f fixture, _ *pgx.Conn) {
-		require.ErrorContains(f, f.advanceMark(f.runStatements("ALTER TABLE meridian_fence SET UNLOGGED"), 5), "SET LOGGED")
-	})
-}
-
 func TestHolderNeedsNoProceduralLanguage(t *testing.T) {
 	t.Parallel()
 	f := fixture{T: t, url: postgrestest.StartForTest(t).URL}
-	worker := f.runStatements(pgfence.Schema, "CREATE ROLE worker", "GRANT SELECT, INSERT, UPDATE ON meridian_fence TO worker",
+	worker := f.runStatements(pgfence.Schema, "CREATE ROLE worker", "GRANT SELECT, INSERT, UPDATE ON meridian.meridian_fence TO worker",
 		"REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC", "SET ROLE worker")
 	require.NoError(t, f.advanceMark(worker, 5))
 	err := pgx.BeginFunc(t.Context(), worker, func(tx pgx.Tx) error { return pgfence.Check(t.Context(), tx, t.Name(), 4) })
@@ -184,7 +72,7 @@ func TestAdvanceWaitsForSynchronousStandby(t *testing.T) {
 		for index, setting := range []string{"on", "off"} {
 			require.NoError(t, f.advanceMark(f.runStatements("SET synchronous_commit = "+setting), int64(index+1)))
 			var mark int
-			require.NoError(t, reader.QueryRow(t.Context(), "SELECT token FROM meridian_fence").Scan(&mark))
+			require.NoError(t, reader.QueryRow(t.Context(), "SELECT token FROM meridian.meridian_fence").Scan(&mark))
 			require.Equal(t, index+1, mark)
 		}
 	})
@@ -216,7 +104,7 @@ func TestLockNameHasOneMarkInEveryEncoding(t *testing.T) {
 			for index, other := range []*pgx.Conn{unicode, connection} {
 				token := int64(10 * (index + 1))
 				require.NoError(t, pgfence.Advance(t.Context(), connection, lock, token))
-				result, err := other.Exec(t.Context(), "UPDATE meridian_fence SET token = token + 1 WHERE lock_name = $1 AND token = $2", lock, token)
+				result, err := other.Exec(t.Context(), "UPDATE meridian.meridian_fence SET token = token + 1 WHERE lock_name = $1 AND token = $2", lock, token)
 				require.NoError(t, err)
 				require.EqualValues(t, 1, result.RowsAffected())
 				require.ErrorIs(t, pgfence.Advance(t.Context(), connection, lock, token), fence.ErrStaleToken)

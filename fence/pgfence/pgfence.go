@@ -1,14 +1,15 @@
 // Package pgfence fences PostgreSQL transactions. It keeps each lock's high-water
-// mark in the table meridian_fence. A database has one such table, in any schema,
-// and every role uses it regardless of search_path.
+// mark in the table meridian.meridian_fence, whatever the role and its search_path.
 package pgfence
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/cinderholt/meridian/fence"
 )
@@ -17,8 +18,14 @@ import (
 // the token is unchanged: above READ COMMITTED, that is what fails a successor
 // whose snapshot predates this transaction's commit. Its second result detects a
 // savepoint, in which a row gets another ID than the transaction's 32 low bits.
-const raiseMark = `INSERT INTO %s AS mark (lock_name, token) VALUES ($1, $2) ` + keepHigherMark + `
-	RETURNING token, xmin::text::bigint <> mod(txid_current(), 4294967296)`
+// Its third detects an unlogged table.
+const raiseMark = `INSERT INTO meridian.meridian_fence AS mark (lock_name, token) VALUES ($1, $2)
+ON CONFLICT (lock_name) DO UPDATE SET token = GREATEST(mark.token, EXCLUDED.token)
+RETURNING token, xmin::text::bigint <> mod(txid_current(), 4294967296),
+	(SELECT relpersistence = 'u' FROM pg_catalog.pg_class WHERE oid = 'meridian.meridian_fence'::regclass::oid)`
+
+// undefinedTable is the SQLSTATE for a missing table, also if its schema is missing.
+const undefinedTable = "42P01"
 
 // unpreparedMode leaves no prepared statement on the server connection, which a
 // pooler in transaction mode shares among clients.
@@ -47,34 +54,35 @@ func Check(ctx context.Context, tx pgx.Tx, lock string, token int64) (err error)
 	if err := fence.CompareToken(lock, token, 0); err != nil {
 		return err
 	}
-	table, err := findTable(ctx, tx)
-	if err != nil {
-		return err
-	}
 	encodings, err := listNameEncodings(ctx, tx, lock)
 	if err != nil {
 		return fmt.Errorf("convert lock %q to the database's encoding: %w", lock, err)
 	}
 	for _, encoding := range encodings {
-		if err := checkMark(ctx, tx, table, lock, encoding, token); err != nil {
+		if err := checkMark(ctx, tx, lock, encoding, token); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func checkMark(ctx context.Context, tx pgx.Tx, table, lock, encoding string, token int64) error {
+func checkMark(ctx context.Context, tx pgx.Tx, lock, encoding string, token int64) error {
 	statement, arguments := raiseMark, []any{unpreparedMode, lock, token}
 	if encoding != "" {
 		statement, arguments = strings.Replace(raiseMark, "$1", "convert_from($1, $3)", 1), []any{unpreparedMode, []byte(lock), token, encoding}
 	}
 	var mark int64
-	var isInSavepoint bool
-	if err := tx.QueryRow(ctx, fmt.Sprintf(statement, table), arguments...).Scan(&mark, &isInSavepoint); err != nil {
+	var isInSavepoint, isUnlogged bool
+	err := tx.QueryRow(ctx, statement, arguments...).Scan(&mark, &isInSavepoint, &isUnlogged)
+	switch failure, ok := errors.AsType[*pgconn.PgError](err); {
+	case ok && failure.Code == undefinedTable:
+		return fmt.Errorf("the table of marks is missing; call pgfence.CreateTable: %w", err)
+	case err != nil:
 		return fmt.Errorf("raise the high-water mark of lock %q to %d: %w", lock, token, err)
-	}
-	if isInSavepoint {
+	case isInSavepoint:
 		return fmt.Errorf("%w: tx must not be inside a savepoint, whose rollback would undo the check", fence.ErrInvalidArgument)
+	case isUnlogged:
+		return errors.New("a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED")
 	}
 	return fence.CompareToken(lock, token, mark)
 }

@@ -11,7 +11,7 @@ import (
 // The Java and Python fences run the files in sql/. This package cannot embed them,
 // because Schema is a constant.
 func TestOtherLanguagesRunTheSameStatements(t *testing.T) {
-	for name, expected := range map[string]string{"schema.sql": Schema, "select_tables.sql": selectTables, "raise_mark.sql": raiseMark} {
+	for name, expected := range map[string]string{"schema.sql": Schema, "raise_mark.sql": raiseMark} {
 		statement, err := os.ReadFile(filepath.Join("sql", name))
 		require.NoError(t, err)
 		require.Equal(t, expected+"\n", string(statement), name)

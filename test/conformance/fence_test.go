@@ -56,6 +56,7 @@ func runFenceScenario(t *testing.T, arguments ...string) {
 	d := startFenceDriver(t, arguments)
 	d.requireResult("check l 1", "FAILED_PRECONDITION")
 	d.executeLines("ROLLBACK", "create", "create", "CREATE TABLE ledger (token bigint)", "COMMIT")
+	d.checkOnlyTheFixedTableIsUsed()
 	d.checkMarksAreShared()
 	d.checkTransactionsAreSerialized()
 	d.checkUnsafeUseIsRejected()
@@ -82,6 +83,16 @@ func runFenceScenario(t *testing.T, arguments ...string) {
 		d.requireResult("pipeline l 1", "INVALID_ARGUMENT")
 		d.executeLines("BEGIN", "pipeline l 1", "ROLLBACK")
 	}
+}
+
+func (d *fenceDriver) checkOnlyTheFixedTableIsUsed() {
+	const objectNotInPrerequisiteState = "55000"
+	d.executeLines("advance moved 6", "ALTER TABLE meridian.meridian_fence SET SCHEMA public", "COMMIT")
+	d.requireResult("create", objectNotInPrerequisiteState)
+	d.executeLines("ALTER TABLE public.meridian_fence SET SCHEMA meridian",
+		"CREATE TABLE public.meridian_fence AS SELECT 'moved' AS lock_name, 1 AS token", "COMMIT")
+	d.requireResult("advance moved 5", "STALE_TOKEN")
+	d.executeLines("advance moved 6", "DROP TABLE public.meridian_fence", "COMMIT", "create")
 }
 
 func (d *fenceDriver) checkFailureInSavepointIsFinal() {
@@ -144,9 +155,9 @@ func (d *fenceDriver) checkTransactionsAreSerialized() {
 
 func (d *fenceDriver) checkUnsafeUseIsRejected() {
 	for statement, expected := range map[string]string{
-		"SAVEPOINT nested":                        "INVALID_ARGUMENT",
-		"ALTER TABLE meridian_fence SET UNLOGGED": "FAILED_PRECONDITION",
-		"CREATE SCHEMA other CREATE TABLE meridian_fence (LIKE public.meridian_fence)": "FAILED_PRECONDITION",
+		"SAVEPOINT nested": "INVALID_ARGUMENT",
+		"ALTER TABLE meridian.meridian_fence SET UNLOGGED":      "FAILED_PRECONDITION",
+		"ALTER TABLE meridian.meridian_fence SET SCHEMA public": "FAILED_PRECONDITION",
 	} {
 		d.executeLines(statement)
 		d.requireResult("check l 1", expected)

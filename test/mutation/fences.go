@@ -7,9 +7,12 @@ func init() {
 		{"fence-own-transaction", "../fence/pgfence/transaction.go", ", BeginQuery: beginOwnTransaction", ""},
 		{"fence-converted-name", "../fence/pgfence/encoding.go", "{unicodeEncoding, clientEncoding}", "{clientEncoding}"},
 		{"fence-misread-name", "../fence/pgfence/encoding.go", "{unicodeEncoding, clientEncoding}", "{unicodeEncoding}"},
-		{"fence-logged-merge", "../fence/pgfence/table.go", "ORDER BY is_unlogged, ", "ORDER BY "},
-		{"fence-oldest-table", "../fence/pgfence/table.go", "oid = primary_table OR ", "oid <> primary_table AND "},
-		{"fence-nonempty-table", "../fence/pgfence/table.go", " OR pg_catalog.pg_relation_size(oid) > 0", ""},
-		{"fence-usable-table", "../fence/pgfence/table.go", "has_schema_privilege(relnamespace, 'USAGE')", "false"},
+		{"fence-unlogged-table", "../fence/pgfence/pgfence.go", "case isUnlogged:", "case isUnlogged && false:"},
+		{"fence-schema-owner", "../fence/pgfence/table.go", "fence_schema.nspowner <> ALL (trusted_roles) OR ", ""},
+		{"fence-table-owner", "../fence/pgfence/table.go", " OR fence_table.relowner <> ALL (trusted_roles)", ""},
+		{"fence-older-table", "../fence/pgfence/table.go", "oid IS DISTINCT FROM fence_table.oid", "oid <> fence_table.oid"},
+		{"fence-restored-table", "../fence/pgfence/table.go", "pg_relation_size(older_table.name) > 0", "false"},
+		{"fence-foreign-table", "../fence/pgfence/table.go", "EXIT WHEN older_table.relowner <> ALL (trusted_roles);", ""},
+		{"fence-search-path", "../fence/pgfence/table.go", "SET LOCAL search_path = pg_catalog, pg_temp;", ""},
 	}...)
 }

@@ -3,8 +3,6 @@ package main
 // These guards are outside the simulated actors, so their packages' tests must fail.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"one-mark-table", "../fence/pgfence/table.go", "len(tables) > 1", "false"},
-		{"no-temporary-mark-table", "../fence/pgfence/table.go", " AND relpersistence <> 't'", ""},
 		{"replicated-mark", "../fence/pgfence/commit.go", `message.SeverityUnlocalized == "WARNING"`, "false"},
 		{"locked-uses-acquire-id", "regional/lockstate/commands.go", "c.version >= lockedEndsIDVersion", "false"},
 		{"proclaim-sequence", "regional/lockstate/commands.go", "request.ValueSequence > held.valueSequence", "true"},

@@ -1,50 +1,71 @@
 DO $$
 DECLARE
-	tables text[];
-	defect text;
-	duplicate text;
+	caller_search_path constant text := pg_catalog.current_setting('search_path');
+	fence_schema pg_catalog.pg_namespace;
+	fence_table pg_catalog.pg_class;
+	trusted_roles oid[];
+	older_table record;
+	create_schema text := 'CREATE SCHEMA meridian; GRANT USAGE ON SCHEMA meridian TO PUBLIC; ';
 BEGIN
+	-- No function of another role may run with the caller's privileges.
+	SET LOCAL search_path = pg_catalog, pg_temp;
 	IF current_setting('transaction_isolation') <> 'read committed' THEN
-		RAISE 'transaction_isolation (%) must be read committed, because an older snapshot can miss tables and marks',
+		RAISE 'transaction_isolation (%) must be read committed, because an older snapshot can miss tables',
 			current_setting('transaction_isolation');
 	END IF;
-	-- Serializes concurrent calls. The key is "meridian" in ASCII.
+	-- Serializes concurrent calls, also with those of version 0.6.0. The key is "meridian" in ASCII.
 	PERFORM pg_advisory_xact_lock(x'6d6572696469616e'::bigint);
-	SELECT * INTO tables, defect FROM (WITH candidate AS (
-		SELECT class.oid, relowner, relnamespace, nspname, format('%I.%I', nspname, relname) AS name,
-			relpersistence = 'u' AS is_unlogged, relkind = 'p' AS is_partitioned,
-			first_value(class.oid) OVER (ORDER BY pg_catalog.pg_relation_size(class.oid) = 0, class.oid) AS primary_table
-		FROM pg_catalog.pg_class class JOIN pg_catalog.pg_namespace namespace ON namespace.oid = relnamespace
+	SELECT * INTO fence_schema FROM pg_namespace WHERE nspname = 'meridian';
+	SELECT * INTO fence_table FROM pg_class WHERE relnamespace = fence_schema.oid AND relname = 'meridian_fence';
+	IF fence_schema.oid IS NOT NULL THEN
+		create_schema := '';
+	END IF;
+
+	-- The owner of the schema or the table can erase marks. A superuser is a member of every role.
+	SELECT array_agg(pg_roles.oid) INTO trusted_roles FROM pg_roles, pg_database
+	WHERE datname = current_database()
+		AND (rolname IN (current_user, 'pg_database_owner') OR pg_has_role(pg_roles.oid, datdba, 'MEMBER'));
+	IF fence_schema.nspowner <> ALL (trusted_roles) OR fence_table.relowner <> ALL (trusted_roles) THEN
+		RAISE insufficient_privilege USING MESSAGE = format(
+			'schema meridian (owner %s) and its table meridian_fence (owner %s) must belong to the caller (%I), '
+			'the owner of the database or a superuser, because their owners can erase marks. '
+			'Change the owner if you trust the present one, and otherwise rename the schema',
+			fence_schema.nspowner::regrole, coalesce(fence_table.relowner::regrole::text, 'none'), current_user);
+	END IF;
+
+	-- Versions up to 0.6.0 kept their marks in any schema.
+	FOR older_table IN
+		SELECT oid::regclass AS name, relowner FROM pg_class
 		WHERE relname = 'meridian_fence' AND relkind IN ('r', 'p') AND relpersistence <> 't'
-			AND (SELECT count(*) FROM pg_catalog.pg_attribute WHERE attrelid = class.oid AND attname IN ('lock_name', 'token')) = 2)
-	SELECT array_agg(name ORDER BY is_unlogged, is_partitioned, nspname <> 'public', oid), CASE
-		WHEN bool_and(is_unlogged) THEN
-			format('table %s is unlogged, so a crash would erase its marks; run ALTER TABLE %s SET LOGGED', min(name), min(name))
-		WHEN bool_and(is_unlogged OR is_partitioned) THEN
-			format('table %s is partitioned; replace it with an ordinary table that has its rows', min(name) FILTER (WHERE is_partitioned))
-		END
-	FROM candidate
-	WHERE (is_partitioned OR pg_catalog.pg_relation_size(oid) > 0
-		OR oid = primary_table OR has_any_column_privilege(relowner, primary_table, 'INSERT, UPDATE')
-		OR has_schema_privilege(relnamespace, 'USAGE') AND has_any_column_privilege(oid, 'SELECT')
-			AND has_any_column_privilege(oid, 'INSERT') AND has_any_column_privilege(oid, 'UPDATE')) IS NOT FALSE) AS found_tables;
-	IF defect IS NOT NULL THEN
-		RAISE USING MESSAGE = defect;
-	END IF;
-	IF tables IS NULL THEN
-		EXECUTE format('CREATE TABLE %I.meridian_fence (lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))',
-			coalesce((SELECT name FROM unnest(current_schemas(false)) name WHERE name !~ '^pg_' LIMIT 1), 'public'));
-		RETURN;
-	END IF;
-	FOREACH duplicate IN ARRAY tables[2:] LOOP
-		BEGIN
-			EXECUTE format('LOCK TABLE %s', duplicate);
-			EXECUTE format('INSERT INTO %s AS mark (lock_name, token) SELECT lock_name, token FROM %s ON CONFLICT (lock_name) DO UPDATE SET token = GREATEST(mark.token, EXCLUDED.token)',
-				tables[1], duplicate);
-			EXECUTE format('DROP TABLE %s', duplicate);
-		EXCEPTION WHEN insufficient_privilege THEN
-			RAISE insufficient_privilege USING MESSAGE = format(
-				'to merge %s into %s, use a role that owns the first and can write the second: %s', duplicate, tables[1], SQLERRM);
-		END;
+			AND oid IS DISTINCT FROM fence_table.oid
+			AND (SELECT count(*) FROM pg_attribute
+				WHERE attrelid = pg_class.oid AND attname IN ('lock_name', 'token')) = 2
+		ORDER BY relowner <> ALL (trusted_roles), oid
+	LOOP
+		IF fence_table.oid IS NULL THEN
+			RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+				'table %1$s (owner %2$s) may have the marks of an older version. If your holders use it, run: '
+				'BEGIN; %3$sALTER TABLE %1$s SET SCHEMA meridian; COMMIT; Otherwise rename it',
+				older_table.name, older_table.relowner::regrole, create_schema);
+		END IF;
+		-- Another role's table must neither stop nor delay the caller, and pg_relation_size takes a lock.
+		EXIT WHEN older_table.relowner <> ALL (trusted_roles);
+		IF pg_relation_size(older_table.name) > 0 THEN
+			RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+				'table %1$s may have marks that meridian.meridian_fence lacks. To keep them, run: '
+				'BEGIN; LOCK %1$s; INSERT INTO meridian.meridian_fence AS mark SELECT lock_name, token FROM %1$s '
+				'ON CONFLICT (lock_name) DO UPDATE SET token = GREATEST(mark.token, EXCLUDED.token); '
+				'DROP TABLE %1$s; COMMIT; Otherwise rename it', older_table.name);
+		END IF;
 	END LOOP;
+
+	IF fence_table.oid IS NULL THEN
+		EXECUTE create_schema || 'CREATE TABLE meridian.meridian_fence '
+			'(lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))';
+	ELSIF fence_table.relkind <> 'r' THEN
+		RAISE 'meridian.meridian_fence is partitioned or is not a table; replace it with an ordinary table';
+	ELSIF fence_table.relpersistence = 'u' THEN
+		RAISE 'a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED';
+	END IF;
+	PERFORM set_config('search_path', caller_search_path, true);
 END $$

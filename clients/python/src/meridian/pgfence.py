@@ -1,4 +1,4 @@
-"""Fences PostgreSQL transactions on psycopg 3, with the same table meridian_fence as the Go and Java fences."""
+"""Fences PostgreSQL transactions on psycopg 3, with the table meridian.meridian_fence of the Go and Java fences."""
 
 import contextlib
 from collections.abc import Iterator
@@ -22,7 +22,6 @@ def _read_statement(name: str) -> str:
 SCHEMA = _read_statement("schema")
 """The statement that create_table runs, for use in a migration tool."""
 
-_SELECT_TABLES = _read_statement("select_tables")
 _RAISE_MARK = _read_statement("raise_mark")
 _READ_COMMITTED = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED"
 _REQUIRE_REPLICATION = "SET LOCAL synchronous_commit = remote_apply; SET LOCAL client_min_messages = warning"
@@ -42,9 +41,10 @@ def check_token(connection: Connection[Any], lock: str, token: int) -> None:
         try:
             _sync_pipeline(connection)
             _check_arguments(connection, lock, token)
-            # A pooler in transaction mode would share prepared statements among clients.
-            statement = _format_raise_mark(*next(cursor.execute(_SELECT_TABLES, prepare=False)))
-            _compare_token(lock, token, *next(cursor.execute(statement, (lock, token), prepare=False)))
+            with _explain_missing_table():
+                # A pooler in transaction mode would share prepared statements among clients.
+                row = next(cursor.execute(_RAISE_MARK, (lock, token), prepare=False))
+            _compare_token(lock, token, *row)
         except BaseException:
             with contextlib.suppress(psycopg.Error):
                 _sync_pipeline(connection)
@@ -63,8 +63,9 @@ async def check_token_async(connection: AsyncConnection[Any], lock: str, token: 
         try:
             await _sync_pipeline_async(connection)
             _check_arguments(connection, lock, token)
-            statement = _format_raise_mark(*await anext(await cursor.execute(_SELECT_TABLES, prepare=False)))
-            _compare_token(lock, token, *await anext(await cursor.execute(statement, (lock, token), prepare=False)))
+            with _explain_missing_table():
+                row = await anext(await cursor.execute(_RAISE_MARK, (lock, token), prepare=False))
+            _compare_token(lock, token, *row)
         except BaseException:
             with contextlib.suppress(psycopg.Error):
                 await _sync_pipeline_async(connection)
@@ -99,7 +100,11 @@ async def advance_mark_async(connection: AsyncConnection[Any], lock: str, token:
 
 
 def create_table(connection: Connection[Any]) -> None:
-    """Leaves the database with exactly one table meridian_fence. Concurrent calls are safe."""
+    """Creates the table meridian.meridian_fence and its schema, unless they exist. Concurrent calls are safe.
+
+    It fails if either belongs to a role other than the caller, the database's owner or a superuser. It also fails while
+    the marks of version 0.6.0 or older may be in another schema; the error has the statement that moves them.
+    """
     _require_idle(connection)
     with connection.transaction():
         connection.execute(f"{_READ_COMMITTED}; {SCHEMA}", prepare=False)
@@ -161,19 +166,21 @@ def _check_integer(token: object) -> None:
         raise InvalidArgumentError(f"token ({token!r}) must be an int, because other types round it")
 
 
-def _format_raise_mark(tables: list[str | bytes] | None, defect: str | bytes | None) -> str | bytes:
-    """With client_encoding SQL_ASCII, psycopg returns text as bytes."""
-    if not tables or len(tables) > 1:
-        raise FailedPreconditionError(f"the database needs one table meridian_fence, not {tables}; call create_table")
-    if defect:
-        raise FailedPreconditionError(defect.decode(errors="replace") if isinstance(defect, bytes) else defect)
-    (table,) = tables
-    return _RAISE_MARK.encode() % table if isinstance(table, bytes) else _RAISE_MARK % table
+@contextlib.contextmanager
+def _explain_missing_table() -> Iterator[None]:
+    try:
+        yield
+    except psycopg.errors.UndefinedTable as error:
+        raise FailedPreconditionError("table meridian.meridian_fence does not exist; call create_table") from error
 
 
-def _compare_token(lock: str, token: int, mark: int, is_in_savepoint: bool) -> None:
+def _compare_token(lock: str, token: int, mark: int, is_in_savepoint: bool, is_unlogged: bool) -> None:
     if is_in_savepoint:
         raise InvalidArgumentError("connection must not be inside a savepoint, whose rollback would undo the check")
+    if is_unlogged:
+        raise FailedPreconditionError(
+            "a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED"
+        )
     if token < mark:
         raise StaleTokenError(f"token {token} for lock {lock!r} is below the high-water mark {mark}")
 

@@ -7,24 +7,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
-import java.util.List;
 
 /**
- * Fences PostgreSQL transactions over JDBC, with the same table {@code meridian_fence} as the Go
- * and Python fences.
+ * Fences PostgreSQL transactions over JDBC, with the same table {@code meridian.meridian_fence} as
+ * the Go and Python fences.
  */
 public final class PostgresFence {
   /** The statement that {@link #createTable} runs, for use in a migration tool. */
   public static final String SCHEMA = readStatement("schema.sql");
 
-  private static final String SELECT_TABLES = readStatement("select_tables.sql");
+  private static final String UNDEFINED_TABLE = "42P01";
   private static final String RAISE_MARK =
       readStatement("raise_mark.sql").replaceAll("\\$\\d", "?");
 
@@ -101,8 +99,12 @@ public final class PostgresFence {
   }
 
   /**
-   * Leaves the database with exactly one table {@code meridian_fence}. Concurrent calls are safe.
-   * {@code connection} must be in auto-commit mode.
+   * Creates the table {@code meridian.meridian_fence} and its schema, unless they exist. Concurrent
+   * calls are safe. {@code connection} must be in auto-commit mode.
+   *
+   * @throws SQLException if either belongs to a role other than the caller, the database's owner or
+   *     a superuser; or, with the statement that moves them, while the marks of version 0.6.0 or
+   *     older may be in another schema
    */
   public static void createTable(Connection connection) throws SQLException {
     runTransaction(connection, statement -> statement.execute(SCHEMA));
@@ -136,12 +138,17 @@ public final class PostgresFence {
       throws SQLException {
     Arguments.check(!lock.isEmpty(), "lock must not be empty");
     Arguments.checkRange("token", token, 1, Long.MAX_VALUE);
-    try (PreparedStatement statement =
-        connection.prepareStatement(RAISE_MARK.formatted(findTable(connection)))) {
+    try (PreparedStatement statement = connection.prepareStatement(RAISE_MARK)) {
       statement.setString(1, lock);
       statement.setLong(2, token);
       ResultSet row = statement.executeQuery();
       row.next();
+      if (row.getBoolean(3)) {
+        throw new MeridianException(
+            Code.FAILED_PRECONDITION,
+            "a crash would erase the unlogged marks;"
+                + " run ALTER TABLE meridian.meridian_fence SET LOGGED");
+      }
       Arguments.check(
           !row.getBoolean(2),
           "connection must not be inside a savepoint, whose rollback would undo the check");
@@ -152,26 +159,13 @@ public final class PostgresFence {
             "token %s for lock \"%s\" is below the high-water mark %s"
                 .formatted(token, lock, mark));
       }
-    }
-  }
-
-  /** Returns the quoted, schema-qualified name of the only mark table. */
-  private static String findTable(Connection connection) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      ResultSet row = statement.executeQuery(SELECT_TABLES);
-      row.next();
-      Array names = row.getArray(1);
-      List<String> tables = names == null ? List.of() : List.of((String[]) names.getArray());
-      if (tables.size() != 1) {
+    } catch (SQLException error) {
+      if (UNDEFINED_TABLE.equals(error.getSQLState())) {
         throw new MeridianException(
             Code.FAILED_PRECONDITION,
-            "the database needs one table meridian_fence, not " + tables + "; call createTable");
+            "table meridian.meridian_fence does not exist; call createTable");
       }
-      String defect = row.getString(2);
-      if (defect != null) {
-        throw new MeridianException(Code.FAILED_PRECONDITION, defect);
-      }
-      return tables.get(0);
+      throw error;
     }
   }
 
