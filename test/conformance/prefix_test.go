@@ -34,7 +34,15 @@ func checkPrefixWatchResumes(f *fixture) {
 	poll.sendResponse(&meridianv1.Response{PrefixUpdate: &meridianv1.PrefixUpdate{Cursor: "from another gateway"}})
 	update.requireSuccess()
 	first.callMethod(command.Release).requireSuccess()
-	require.Equal(f.t, "restart,complete", watch.callMethod(command.ReadPrefix).requireSuccess().result.Text)
+	restart := watch.callMethod(command.ReadPrefix).requireSuccess().result.Text
+	if restart != "restart,complete" { // A client that polls ahead can have the restart before the release.
+		require.Contains(f.t, []string{
+			"restart," + formatState(f.path, 0) + ",complete", "restart," + formatState(f.path, first.requireToken()) + ",complete",
+		}, restart)
+		if !strings.Contains(restart, "=0,") {
+			require.Equal(f.t, formatState(f.path, 0)+",complete", watch.callMethod(command.ReadPrefix).requireSuccess().result.Text)
+		}
+	}
 
 	poll = gateway.interceptNextRequest(meridianv1.Operation_OPERATION_POLL_PREFIX)
 	update = watch.callMethod(command.ReadPrefix)

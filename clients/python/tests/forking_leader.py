@@ -16,13 +16,13 @@ async def fork_and_exit():
 async def run_leader(endpoint, path):
     terms: asyncio.Queue[aio.Leadership] = asyncio.Queue()
 
-    async def run_campaign(campaign):
-        terms.put_nowait(await campaign.wait_for_leadership())
-        await asyncio.Event().wait()
+    async def lead(leadership, _):
+        terms.put_nowait(leadership)
+        await leadership.wait_for_stop()
 
     async with await aio.Client.connect(Config([endpoint])) as client:
         grant = await client.create_session().acquire(path)
-        await client.start_elector(ElectorConfig(path, ["a"], label="worker"), run_campaign)
+        await client.start_elector(ElectorConfig(path, ["a"], label="worker"), lead=lead)
         leadership = await terms.get()
         await asyncio.create_task(fork_and_exit())
         assert (await client.get(path)).token == grant.token

@@ -95,7 +95,8 @@ def test_watch_continues_after_a_timeout(client, path):
     assert list(watch) == []
 
 
-def test_prefix_update_that_is_taken_late_is_stale(client, path):
+def test_prefix_update_that_is_taken_late_is_stale_beyond_the_unread_limit(client, path, monkeypatch):
+    monkeypatch.setattr("meridian._core.watch.MAX_UNREAD_SIZE", 1)
     grant = client.create_session().acquire(path + "/a")
     with client.watch_prefix(path) as watch:
         wait_until(lambda: watch._watch._call._pending)
@@ -105,15 +106,27 @@ def test_prefix_update_that_is_taken_late_is_stale(client, path):
         assert [state.held for state in next(update for update in watch if update.locks).locks] == [False]
 
 
-def test_idle_prefix_watch_is_stale_at_a_timeout(client, path):
+def test_unread_prefix_updates_are_merged(client, path):
+    session = client.create_session()
+    kept, released = session.acquire(path + "/a"), session.acquire(path + "/b")
+    with client.watch_prefix(path) as watch:
+        wait_until(lambda: watch._watch._call._pending)
+        released.release()
+        added = session.acquire(path + "/c")
+        wait_until(lambda: len(watch._watch._call._pending.locks) == 3)
+        update = next(watch)
+    assert (update.restart, update.complete) == (True, True)
+    assert [state.token for state in update.locks] == [kept.token, 0, added.token]
+
+
+def test_idle_prefix_watch_has_a_change_or_is_stale_at_a_timeout(client, path):
     with client.watch_prefix(path) as watch:
         was_stale = next(watch).stale
+        client.create_session().acquire(path + "/a")
         time.sleep(2)
-        assert was_stale or watch.read_next(timeout=0).stale
-        wait_until(lambda: not next(watch).stale)
+        assert was_stale or (update := watch.read_next(timeout=0)).stale or update.locks
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no poll is in flight until the read after an update")
 def test_prefix_watch_that_is_read_once_per_second_is_not_stale(client, path):
     with client.watch_prefix(path) as watch:
         wait_until(lambda: watch._watch._call._pending)

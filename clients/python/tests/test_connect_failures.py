@@ -1,14 +1,16 @@
 """The blocking Client.connect ends, and leaves no thread, wherever it is called or interrupted."""
 
+import errno
 import subprocess
 import sys
+import threading
 from unittest import mock
 
 import pytest
 
 import meridian
 from meridian._blocking.loop_thread import LoopThread
-from tests.polling import TIMEOUT
+from tests.polling import TIMEOUT, wait_until
 
 PROGRAM = """
 import sys
@@ -24,8 +26,6 @@ class Reporter:
 
 reporter = Reporter()
 """
-# A leaked thread never ends, so a slow machine cannot change that test's outcome.
-HANG_TIMEOUT = 2
 
 
 def test_program_exits_although_a_finalizer_connects(server):
@@ -35,20 +35,37 @@ def test_program_exits_although_a_finalizer_connects(server):
     assert b"ClosedError: the interpreter is exiting" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the thread starts before the try block")
-def test_connect_that_is_interrupted_after_its_thread_has_started_leaves_no_thread(server):
-    loop_threads, initialize = [], LoopThread.__init__
+@pytest.mark.parametrize("method", ["__init__", "start"])
+def test_connect_that_is_interrupted_after_its_thread_has_started_leaves_no_thread(server, method):
+    loop_threads, original = [], getattr(LoopThread, method)
 
-    def initialize_and_interrupt(loop_thread):
-        initialize(loop_thread)
+    def call_and_interrupt(loop_thread):
+        original(loop_thread)
         loop_threads.append(loop_thread)
         raise KeyboardInterrupt
 
-    with mock.patch.object(LoopThread, "__init__", initialize_and_interrupt), pytest.raises(KeyboardInterrupt):
+    with mock.patch.object(LoopThread, method, call_and_interrupt), pytest.raises(KeyboardInterrupt):
         meridian.Client.connect(server.config)
-    (loop_thread,) = loop_threads
-    try:
-        loop_thread._thread.join(HANG_TIMEOUT)
-        assert not loop_thread._thread.is_alive()
-    finally:
-        loop_thread.stop()
+    wait_until(lambda: not loop_threads[0]._thread.is_alive())
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+def test_connect_that_is_interrupted_in_the_start_of_its_thread_leaves_no_thread(server, has_started):
+    threads_before, start_thread = set(threading.enumerate()), threading.Thread.start
+
+    def start_and_interrupt(thread):
+        is_main_thread = threading.current_thread() is threading.main_thread()
+        if has_started or not is_main_thread:
+            start_thread(thread)
+        if is_main_thread:
+            raise KeyboardInterrupt
+
+    with mock.patch.object(threading.Thread, "start", start_and_interrupt), pytest.raises(KeyboardInterrupt):
+        meridian.Client.connect(server.config)
+    wait_until(lambda: set(threading.enumerate()) <= threads_before)
+
+
+def test_connect_at_the_descriptor_limit_raises_the_cause(server):
+    failure = OSError(errno.EMFILE, "Too many open files")
+    with mock.patch("asyncio.new_event_loop", side_effect=failure), pytest.raises(OSError, match="Too many"):
+        meridian.Client.connect(server.config)

@@ -1,10 +1,8 @@
-"""After a loss, the workers of an asyncio campaign stop, wherever the cancellation reaches the campaign."""
+"""The asyncio elector stops a lost term's work, and then runs its cleanup in full."""
 
 import asyncio
 import contextlib
-import contextvars
 import time
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
@@ -20,379 +18,283 @@ async def wait_forever():
     await asyncio.Event().wait()
 
 
-async def discard_first_cancellation():
-    """Behaves like aiohttp when a cancellation coincides with its timeout."""
-    with contextlib.suppress(asyncio.CancelledError):
-        await wait_forever()
-    task = asyncio.current_task()
-    assert task
-    task.uncancel()
-    await wait_forever()
+async def wait_for_condition(condition):
+    async with asyncio.timeout(TIMEOUT):
+        while not condition():  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
 
 
-class Term:
-    """Each lead method is the work of one election. It must end with worker canceled."""
+class Book:
+    """Each lead method is the work of one election. None may write after the pause that loses its term."""
 
-    def __init__(self, campaign, leadership):
-        self.campaign, self.leadership = campaign, leadership
-        self.task: Any = asyncio.current_task()
-        # Like a thread, this worker stops only if the cleanup finishes.
-        self.worker = asyncio.create_task(wait_forever(), context=contextvars.Context())
-        self.other_task = asyncio.create_task(wait_forever())
+    leadership: aio.Leadership
 
-    async def stop_worker(self, delay):
-        await asyncio.sleep(delay)
-        self.worker.cancel()
+    def __init__(self, election, pause):
+        self.election, self._pause = election, pause
+        self.late_write_count = self.worker_count = 0
+        self.has_started = self.has_cleaned_up = False
 
-    async def lead_with_handover_cleanup(self):
-        self.worker = self.other_task
+    async def write_orders(self):
+        self.worker_count += 1
+        try:
+            while True:
+                await asyncio.sleep(0)
+                self.late_write_count += self._pause.is_set()
+        finally:
+            self.worker_count -= 1
+
+    async def write_after_discarding(self):
+        """Behaves like aiohttp when a cancellation coincides with its timeout."""
+        with contextlib.suppress(asyncio.CancelledError):
+            await wait_forever()
+        task: Any = asyncio.current_task()
+        task.uncancel()
+        await self.write_orders()
+
+    async def lead_without_checks(self):
+        await self.write_orders()
+
+    async def lead_with_a_handover_drain(self):
+        await self.leadership.wait_for_stop()
+        await self.write_orders()
+
+    async def lead_with_slow_cleanup_before_its_worker_stops(self):
+        worker = self.leadership.create_task(self.write_orders())
         try:
             await wait_forever()
         finally:
-            await self.stop_worker(2 * TIMEOUT)
+            await asyncio.sleep(2 * TIMEOUT)
+            worker.cancel()
 
     async def lead_with_cleanup_after_an_error(self):
-        self.worker = self.other_task
+        self.leadership.create_task(self.write_orders())
         try:
             raise OSError
         finally:
-            await self.stop_worker(2 * TIMEOUT)
+            await asyncio.sleep(2 * TIMEOUT)
 
     async def lead_with_cleanup_outside_a_handler(self):
-        self.worker = self.other_task
+        self.leadership.create_task(self.write_orders())
         with contextlib.suppress(asyncio.CancelledError):
             await wait_forever()
-        await self.stop_worker(2 * TIMEOUT)
-
-    async def lead_with_cleanup_after_a_caught_cancellation(self):
-        with contextlib.suppress(asyncio.CancelledError):
-            await wait_forever()
-        await self.stop_worker(3)
-
-    async def lead_with_cleanup_in_a_child(self):
-        await asyncio.gather(self.lead_with_cleanup_outside_a_handler())
+        await asyncio.sleep(2 * TIMEOUT)
 
     async def lead_while_valid(self):
-        self.worker = self.other_task
+        worker = self.leadership.create_task(self.write_orders())
         while self.leadership.is_valid():  # noqa: ASYNC110
             await asyncio.sleep(0)
-        await self.stop_worker(2 * TIMEOUT)
+        await worker
 
     async def lead_until_stop_cause(self):
-        while not self.campaign.stop_cause:  # noqa: ASYNC110
-            await asyncio.sleep(0)
-        await self.stop_worker(0.05)
-
-    async def lead_until_invalid(self):
-        while self.leadership.is_valid():  # noqa: ASYNC110
-            await asyncio.sleep(0)
-        await self.stop_worker(0.05)
-
-    async def poll_stop_cause(self):
-        while not self.campaign.stop_cause:  # noqa: ASYNC110
+        self.leadership.create_task(self.write_orders())
+        while not self.leadership.stop_cause:  # noqa: ASYNC110
             await asyncio.sleep(0)
 
-    async def lead_with_finally_after_a_read_of_the_loss(self, step_count=30):
+    async def lead_in_an_error_handler(self):
         try:
-            await self.poll_stop_cause()
-        finally:
-            for _ in range(step_count):
-                await asyncio.sleep(0.1)
-                assert self.campaign.stop_cause
-            self.worker.cancel()
+            raise OSError
+        except OSError:
+            await self.write_after_discarding()
 
-    async def lead_with_finally_after_several_reads_in_a_helper(self):
-        def is_stopping():
-            return self.campaign.stop_cause is not None
+    async def lead_with_a_discarding_child(self):
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.write_after_discarding())
 
-        try:
-            while sum(is_stopping() for _ in range(3)) == 0:  # noqa: ASYNC110
-                await asyncio.sleep(0)
-        finally:
-            for _ in range(15):
-                await asyncio.sleep(0.1)
-                assert is_stopping()
-            self.worker.cancel()
+    async def lead_with_a_discarding_child_of_gather(self):
+        await asyncio.gather(self.write_after_discarding(), wait_forever())
 
-    async def lead_with_awaits_between_the_read_and_finally(self):
-        try:
-            await self.poll_stop_cause()
-            for _ in range(20):
-                await asyncio.sleep(0)
-        finally:
-            await self.stop_worker(1.5)
-
-    async def lead_with_a_loop_that_reads_the_loss_elsewhere(self):
-        self.worker = self.task
-        await self.poll_stop_cause()
-        await self.lead_with_finally_in_a_loop_that_ignores_the_loss()
-
-    async def lead_with_aexit_after_a_read_of_the_loss(self):
-        async with contextlib.AsyncExitStack() as stack:
-            stack.push_async_callback(self.stop_worker, 3)
-            await self.poll_stop_cause()
-
-    async def lead_with_finally_after_a_caught_cancellation(self):
+    async def lead_with_a_discarding_worker(self):
+        worker = asyncio.create_task(self.write_after_discarding())
         try:
             await wait_forever()
-        except asyncio.CancelledError:
-            pass
         finally:
-            await self.stop_worker(3)
-
-    async def lead_with_finally_in_a_child(self):
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self.lead_with_finally_after_a_caught_cancellation())
-
-    async def lead_with_a_child_that_reads_the_loss(self):
-        await asyncio.gather(self.lead_with_finally_after_a_read_of_the_loss(step_count=10))
-
-    async def lead_with_a_task_group_after_finally(self):
-        async with contextlib.AsyncExitStack() as stack:
-            self.worker = (await stack.enter_async_context(asyncio.TaskGroup())).create_task(wait_forever())
-            try:
-                await self.poll_stop_cause()
-            finally:
-                await asyncio.sleep(0.5)
+            worker.cancel()
+            await asyncio.wait([worker])
 
     async def lead_with_finally_in_a_retry_loop(self):
-        self.worker = self.task
         with contextlib.suppress(asyncio.CancelledError):
             await wait_forever()
         while True:
             try:
                 await asyncio.sleep(0)
             finally:
-                await asyncio.sleep(0.7)
-
-    async def lead_with_finally_that_awaits_the_worker(self):
-        try:
-            while self.leadership.is_valid():  # noqa: ASYNC110
-                await asyncio.sleep(0)
-        finally:
-            assert self.campaign.stop_cause
-            await self.worker
-
-    async def lead_with_finally_in_a_loop_that_ignores_the_loss(self):
-        self.worker = self.task
-        while True:
-            try:
-                _ = self.campaign.stop_cause
-            finally:
-                await asyncio.sleep(0)
-
-    async def lead_with_await_in_a_loop_condition(self):
-        self.worker = self.task
-        with contextlib.suppress(asyncio.CancelledError):
-            await wait_forever()
-        while await asyncio.sleep(0.1, result=True):  # CPython compiles this await twice, too.
-            pass
+                await self.write_orders()
 
     async def lead_with_cleanup_under_anext(self):
         async def read_orders():
             try:
                 yield await wait_forever()
             finally:
-                await self.stop_worker(2.5)
+                await self.write_orders()
 
         await anext(read_orders(), None)
 
-    async def lead_with_cleanup_in_a_new_task(self):
-        try:
+    async def lead_with_retries_after_timeouts(self):
+        while True:
+            with contextlib.suppress(Exception):
+                async with asyncio.timeout(0.001):
+                    await wait_forever()
+            self.late_write_count += self._pause.is_set()
+
+
+ELECTIONS = [name for name in vars(Book) if name.startswith("lead_")]
+
+
+@pytest.fixture(scope="module")
+def lost_books(server):
+    """Loses one term of each election, and returns the books as they were when their cleanup had ended."""
+    books: dict[str, Book] = {}
+    pause = asyncio.Event()
+
+    async def prepare(election):
+        if election in books:
             await wait_forever()
-        finally:
-            try:
-                raise OSError
-            except OSError:
-                await asyncio.shield(self.stop_worker(2.5))
+        return books.setdefault(election, Book(election, pause))
 
-    async def lead_in_an_error_handler(self):
-        try:
-            raise OSError
-        except OSError:
-            await discard_first_cancellation()
-        finally:
-            self.worker.cancel()
+    async def lead(leadership, book):
+        book.leadership, book.has_started = leadership, True
+        await getattr(book, book.election)()
 
-    async def lead_with_a_discarding_child(self):
-        async with asyncio.TaskGroup() as group:
-            self.other_task = group.create_task(self.lead_in_an_error_handler())
-
-    async def lead_with_a_discarding_worker(self):
-        self.worker = asyncio.create_task(discard_first_cancellation())
-        try:
-            await wait_forever()
-        finally:
-            self.worker.cancel()
-            await asyncio.wait([self.worker])
-
-    async def lead_with_cleanup_after_uncancel(self):
-        with contextlib.suppress(asyncio.CancelledError):
-            await wait_forever()
-        self.task.uncancel()
-        await self.stop_worker(3)
-
-    async def lead_with_checks_before_each_write(self):
-        try:
-            while not self.campaign.stop_cause:
-                self.leadership.is_valid()
-                await asyncio.sleep(0)
-        finally:
-            await self.stop_worker(1.5)
-
-    async def lead_with_short_cleanup(self):
-        try:
-            await wait_forever()
-        finally:
-            await self.stop_worker(0)
-
-
-ELECTIONS = [name for name in vars(Term) if name.startswith("lead_")]
-DISCARDING_ELECTIONS = [
-    "lead_in_an_error_handler",
-    "lead_with_a_discarding_child",
-    "lead_with_finally_in_a_retry_loop",
-    "lead_with_await_in_a_loop_condition",
-]
-SLOW_CLEANUP_ELECTIONS = [
-    "lead_with_handover_cleanup",
-    "lead_with_cleanup_in_a_child",
-    "lead_with_cleanup_outside_a_handler",
-]
-KNOWN_FAILURES = {
-    **dict.fromkeys(DISCARDING_ELECTIONS, "a cancellation is repeated only after shutdown_timeout"),
-    **dict.fromkeys(SLOW_CLEANUP_ELECTIONS, "the worker runs until the cleanup stops it"),
-    "lead_with_a_discarding_worker": "the elector cannot tell that the worker has been canceled",
-    "lead_with_cleanup_after_an_error": "the cancellation aborts the cleanup",
-    "lead_while_valid": "the cancellation aborts the cleanup",
-    "lead_until_invalid": "the cancellation aborts the cleanup",
-    "lead_until_stop_cause": "the cancellation skips cleanup that is outside finally",
-    "lead_with_finally_that_awaits_the_worker": "is_valid reports the loss before stop_cause does",
-}
-
-
-def lose_terms(server, set_path, elections, known_failures, shutdown_timeout):
-    """Loses a term of each election. Returns whether its task, worker and other_task have ended."""
-    terms: dict[str, Term] = {}
-
-    async def run_campaign(campaign):
-        leadership = await campaign.wait_for_leadership()
-        if campaign.election in terms:
-            await wait_forever()
-        terms[campaign.election] = Term(campaign, leadership)
-        await getattr(terms[campaign.election], campaign.election)()
+    async def clean_up(book):
+        had_workers = book.worker_count > 0
+        await asyncio.sleep(0.3)
+        book.has_cleaned_up = not had_workers
 
     async def run_scenario():
-        config = meridian.ElectorConfig(set_path, elections, label="a", ttl=TTL, shutdown_timeout=shutdown_timeout)
+        config = meridian.ElectorConfig("test/lost-terms", ELECTIONS, label="a", ttl=TTL)
         async with await aio.Client.connect(server.config) as client:
-            elector = await client.start_elector(config, run_campaign)
-            async with asyncio.timeout(TIMEOUT):
-                while len(terms) < len(elections):  # noqa: ASYNC110
-                    await asyncio.sleep(0.01)
-            await elector.set_elections(set(elections) - {"lead_with_handover_cleanup"})
-            await asyncio.sleep(0.1)
+            elector = await client.start_elector(config, prepare=prepare, lead=lead, clean_up=clean_up)
+            await wait_for_condition(lambda: sum(book.has_started for book in books.values()) == len(ELECTIONS))
+            await elector.set_elections(set(ELECTIONS) - {"lead_with_a_handover_drain"})
+            await wait_for_condition(lambda: books["lead_with_a_handover_drain"].worker_count)
             time.sleep(TTL)  # noqa: ASYNC251
-            tasks = {name: (term.task, term.worker, term.other_task) for name, term in terms.items()}
-            for names, timeout in ((tasks.keys() - set(known_failures), TIMEOUT), (tasks.keys(), 2)):
-                await asyncio.wait([task for name in names for task in tasks[name][:2]], timeout=timeout)
-            return {name: [not task.cancel() for task in tasks[name]] for name in tasks}
+            pause.set()
+            with contextlib.suppress(TimeoutError):
+                await wait_for_condition(lambda: all(book.has_cleaned_up for book in books.values()))
+            return {name: (book.late_write_count, book.has_cleaned_up) for name, book in books.items()}
 
     return asyncio.run(run_scenario())
 
 
-@pytest.fixture(scope="module")
-def outcomes(server):
-    return lose_terms(server, "test/lost-terms", ELECTIONS, KNOWN_FAILURES, shutdown_timeout=4 * TIMEOUT)
-
-
 @pytest.mark.parametrize("election", ELECTIONS)
-def test_callback_and_worker_stop(outcomes, election, request):
-    if reason := KNOWN_FAILURES.get(election):
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
-    assert outcomes[election][:2] == [True, True]
+def test_lost_term_writes_nothing_and_finishes_its_cleanup(lost_books, election):
+    assert lost_books[election] == (0, True)
 
 
-def test_campaign_that_discards_its_cancellation_stops_at_shutdown_timeout(server, path):
-    outcomes = lose_terms(server, path, DISCARDING_ELECTIONS, known_failures=(), shutdown_timeout=1)
-    assert [election for election, outcome in outcomes.items() if not all(outcome[:2])] == []
-
-
-def test_other_tasks_of_a_callback_that_returns_on_time_continue(outcomes):
-    assert outcomes["lead_with_short_cleanup"] == [True, True, False]
-
-
-@pytest.mark.parametrize("reader", ["thread", "callback"])
-def test_workers_stop_promptly_after_a_read_of_the_loss(server, reader):
-    step_counts: asyncio.Queue[int] = asyncio.Queue()
-
-    async def run_campaign(campaign):
-        leadership, step_count = await campaign.wait_for_leadership(), 0
-        time.sleep(2 * TTL)  # noqa: ASYNC251
-        if reader == "callback":
-            leadership.is_valid()
-        else:
-            with ThreadPoolExecutor() as executor:
-                executor.submit(leadership.is_valid)
-        try:
-            while True:
-                await asyncio.sleep(0)
-                step_count += 1
-        finally:
-            step_counts.put_nowait(step_count)
-
-    async def run_scenario():
-        config = meridian.ElectorConfig(f"test/read-by-{reader}", ["a"], label="a", ttl=TTL)
-        async with await aio.Client.connect(server.config) as client:
-            await client.start_elector(config, run_campaign)
-            return await asyncio.wait_for(step_counts.get(), TIMEOUT)
-
-    assert asyncio.run(run_scenario()) < 20
-
-
-def run_first_term(server, path, lead):
-    """Returns the result of lead for the first term of an election."""
+def run_first_term(server, path, work):
+    """Returns the result of work for the first term of an election."""
 
     async def run_scenario():
         result = asyncio.get_running_loop().create_future()
 
-        async def run_campaign(campaign):
-            await campaign.wait_for_leadership()
-            if result.done():
-                await wait_forever()
-            result.set_result(await lead(campaign))
+        async def lead(leadership, election):
+            assert election == leadership.election == "a"
+            if not result.done():
+                result.set_result(work(leadership))
 
         async with await aio.Client.connect(server.config) as client:
-            await client.start_elector(meridian.ElectorConfig(path, ["a"], label="a", ttl=TTL), run_campaign)
+            await client.start_elector(meridian.ElectorConfig(path, ["a"], label="a", ttl=TTL), lead=lead)
             return await asyncio.wait_for(result, TIMEOUT)
 
     return asyncio.run(run_scenario())
 
 
-def test_stop_cause_ends_a_loop_that_never_yields(server, path):
-    async def lead(campaign):
-        wait_until(lambda: campaign.stop_cause)
-        return campaign.stop_cause
-
-    assert isinstance(run_first_term(server, path, lead), meridian.LockLostError)
-
-
-def test_cancellation_precedes_the_result_of_a_thread_that_has_read_the_loss(server, path):
-    async def lead(campaign):
-        with ThreadPoolExecutor() as executor:
-            result = asyncio.get_running_loop().run_in_executor(executor, wait_until, lambda: campaign.stop_cause)
-        try:
-            await result
-        except asyncio.CancelledError:
-            return True
-        return False
-
-    assert run_first_term(server, path, lead)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="on the event loop, the cancellation comes first")
 def test_first_read_of_stop_cause_reports_the_loss(server, path):
-    async def lead(campaign):
-        time.sleep(2 * TTL)  # noqa: ASYNC251
-        return campaign.stop_cause
+    def work(leadership):
+        wait_until(lambda: not leadership.is_valid())
+        return leadership.stop_cause
 
-    assert run_first_term(server, path, lead)
+    assert isinstance(run_first_term(server, path, work), meridian.LockLostError)
+
+
+def test_handover_cancels_no_work_and_releases_after_the_cleanup(server, path):
+    async def run_scenario():
+        events: list[object] = []
+
+        async def work():
+            try:
+                await wait_forever()
+            finally:
+                events.append("worker canceled")
+
+        async def lead(leadership, _):
+            leadership.create_task(work())
+            events.append("leading")
+            await leadership.wait_for_stop()
+            await leadership.proclaim("draining")
+            events.append(type(leadership.stop_cause))
+
+        async def clean_up(election):
+            await asyncio.sleep(0.2)
+            events.append((await client.get(f"{path}/{election}")).value)
+
+        async with await aio.Client.connect(server.config) as client:
+            config = meridian.ElectorConfig(path, ["a"], label="a")
+            elector = await client.start_elector(config, lead=lead, clean_up=clean_up)
+            await wait_for_condition(lambda: events)
+            await elector.set_elections([])
+            await elector.close()
+            assert events == ["leading", meridian.HandoverError, "worker canceled", b"draining"]
+            assert not (await client.get(path + "/a")).held
+
+    asyncio.run(run_scenario())
+
+
+def test_failed_task_ends_its_term_and_is_logged(server, path, caplog):
+    async def run_scenario():
+        tokens = set()
+
+        async def fail():
+            raise KeyError("missing book")
+
+        async def lead(leadership, _):
+            tokens.add(leadership.token)
+            leadership.create_task(fail())
+            await leadership.wait_for_stop()
+
+        async with await aio.Client.connect(server.config) as client:
+            await client.start_elector(meridian.ElectorConfig(path, ["a"], label="a"), lead=lead)
+            await wait_for_condition(lambda: len(tokens) >= 2 and "missing book" in caplog.text)
+
+    asyncio.run(run_scenario())
+
+
+def test_stop_cancels_a_preparation_and_cleans_up_after_a_standby(server, path):
+    async def run_scenario():
+        events = []
+
+        async def prepare(election):
+            events.append(f"prepare {election}")
+            if election == "slow":
+                await wait_forever()
+            return election
+
+        async def lead(*_):
+            events.append("lead")
+
+        async def clean_up(election):
+            events.append(f"clean up {election}")
+
+        async with await aio.Client.connect(server.config) as client:
+            await client.create_session().acquire(path + "/held")
+            config = meridian.ElectorConfig(path, ["held", "slow"], label="a")
+            async with await client.start_elector(config, prepare=prepare, lead=lead, clean_up=clean_up):
+                await wait_for_condition(lambda: len(events) == 2)
+        assert sorted(events) == ["clean up held", "prepare held", "prepare slow"]
+
+    asyncio.run(run_scenario())
+
+
+def test_program_of_the_previous_release_fails_with_its_upgrade_step(server, path):
+    async def run_scenario():
+        config, run_campaign = meridian.ElectorConfig(path, ["a"], label="a"), Any
+        async with await aio.Client.connect(server.config) as client:
+            start_elector: Any = client.start_elector
+            with pytest.raises(TypeError, match=r"lead\(leadership, prepared\)"):
+                await start_elector(config, run_campaign)
+            with pytest.raises(TypeError, match=r"lead\(leadership, prepared\)"):
+                await start_elector(config, run_campaign=run_campaign)
+
+    asyncio.run(run_scenario())
+    with pytest.raises(ImportError, match=r"lead\(leadership, prepared\)"):
+        exec("from meridian.aio import Campaign")

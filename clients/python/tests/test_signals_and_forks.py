@@ -78,13 +78,14 @@ def interrupt_after(target, method_name):
         yield
 
 
-@pytest.mark.parametrize("interrupted_method", ["_wait_for_item", "remove_waiter"])
+@pytest.mark.parametrize("interrupted_method", ["_wait_for_item", "discard"])
 @pytest.mark.parametrize("kind", ["watch", "watch_prefix"])
 def test_interrupted_read_loses_no_item(client, kind, interrupted_method):
     path = f"test/interrupted/{kind}/{interrupted_method}"
     watch = getattr(client, kind)(path)
     watch.read_next(timeout=TIMEOUT)
     grant = client.create_session().acquire(path)
+    client._thread._callers = type("PatchableSet", (set,), {})()
     target = client._thread if interrupted_method == "_wait_for_item" else client._thread._callers
     with interrupt_after(target, interrupted_method):
         watch.read_next(timeout=TIMEOUT)
@@ -105,3 +106,16 @@ def test_interrupted_start_stops_the_elector(client, path):
         client.start_elector(meridian.ElectorConfig(path, ["a"], label="interrupted"), run_campaign)
     wait_until(lambda: not client._client._electors)
     assert not client.get(f"{path}/a").held
+
+
+def test_restored_prefix_update_is_merged_with_a_later_one(client, path):
+    session = client.create_session()
+    first = session.acquire(path + "/a")
+    with client.watch_prefix(path) as watch:
+        interrupted, call = next(watch), watch._watch._call
+        second = session.acquire(path + "/b")
+        wait_until(lambda: call._pending)
+        client._thread.run_function(lambda: call.restore_item(interrupted))
+        update = next(watch)
+    assert update.restart
+    assert [state.token for state in update.locks] == [first.token, second.token]

@@ -12,23 +12,8 @@ import pytest
 
 import meridian
 from meridian import ElectorConfig
-from meridian._blocking.elector import THREAD_STARTS_PER_ITERATION
 from meridian._blocking.latch import Latch
-from meridian._core.deadline import EXPIRY_MARGIN
-from meridian._elector.campaign import CampaignState
-from tests.polling import TIMEOUT, wait_until
-
-
-@contextlib.contextmanager
-def block_loop_thread(client):
-    is_blocked, may_continue = threading.Event(), threading.Event()
-    client._thread._loop.call_soon_threadsafe(is_blocked.set)
-    client._thread._loop.call_soon_threadsafe(may_continue.wait)
-    try:
-        assert is_blocked.wait(TIMEOUT)
-        yield
-    finally:
-        may_continue.set()
+from tests.polling import TIMEOUT, block_loop_thread, wait_until
 
 
 @contextlib.contextmanager
@@ -61,7 +46,7 @@ def test_campaign_stops_without_the_loop_thread(client, path):
         assert isinstance(campaign.stop_cause, meridian.LockLostError)
 
 
-def test_only_some_waiting_threads_poll_and_all_see_a_loss(client, path, monkeypatch):
+def test_no_waiting_thread_polls_and_all_see_a_loss(client, path, monkeypatch):
     thread_count, timeouts_by_thread = 300, {}
 
     class RecordingQueue(SimpleQueue[Any]):
@@ -75,18 +60,18 @@ def test_only_some_waiting_threads_poll_and_all_see_a_loss(client, path, monkeyp
 
     grant, session = client.create_session(ttl=5).acquire(path), client.create_session()
     with ThreadPoolExecutor(thread_count) as pool, session, monkeypatch.context() as patch:
-        patch.setattr("meridian._blocking.loop_thread.SimpleQueue", RecordingQueue)
+        patch.setattr("queue.SimpleQueue", RecordingQueue)
         for _ in range(thread_count):
             pool.submit(session.acquire, path)
-        assert count_polling_threads() < thread_count
+        assert count_polling_threads() == 0
     timeouts_by_thread.clear()
-    monkeypatch.setattr("meridian._blocking.latch.SimpleQueue", RecordingQueue)
     with ThreadPoolExecutor(thread_count) as pool:
+        monkeypatch.setattr("queue.SimpleQueue", RecordingQueue)
         causes = [pool.submit(grant.wait_until_ended) for _ in range(thread_count)]
         polling_count = count_polling_threads()
         with block_loop_thread(client):
             assert all(isinstance(cause.result(TIMEOUT), meridian.LockLostError) for cause in causes)
-    assert polling_count < thread_count
+    assert polling_count == 0
 
 
 def test_loss_replaces_the_cause_of_a_handover(client, path):
@@ -134,78 +119,45 @@ def test_blocked_log_handler_blocks_no_campaign(client, path):
             logging.getLogger("meridian").removeHandler(handler)
 
 
-def test_campaign_threads_wake_in_batches(client, path, monkeypatch):
-    elections = [str(index) for index in range(4 * THREAD_STARTS_PER_ITERATION)]
-    latches, batch_sizes, set_latch = set(), [0], Latch.set
+@pytest.mark.parametrize("is_loss", [False, True])
+def test_campaign_threads_wake_in_batches_off_the_event_loop(client, path, monkeypatch, is_loss):
+    elections = [str(index) for index in range(256)]
+    latches, grants, woken, batch_sizes, set_latch, sleep = set(), [], set(), [0], Latch.set, time.sleep
 
     def run_campaign(campaign):
-        campaign.wait_for_leadership()
+        grants.append(campaign.wait_for_leadership()._leadership._grant)
         latches.add(campaign._stop_requested)
         campaign.wait_for_stop()
 
     def count_wakeup(latch):
-        if latch in latches:
+        if latch in latches and threading.current_thread().name == "meridian-waker":
             batch_sizes[-1] += 1
-            client._thread._loop.call_soon(batch_sizes.append, 0)
+            woken.add(latch)
         set_latch(latch)
 
+    def end_batch(delay):
+        if threading.current_thread().name == "meridian-waker":
+            batch_sizes.append(0)
+        sleep(delay)
+
     monkeypatch.setattr(Latch, "set", count_wakeup)
+    monkeypatch.setattr(time, "sleep", end_batch)
     with client.start_elector(ElectorConfig(path, elections, label="worker"), run_campaign):
         wait_until(lambda: len(latches) >= len(elections))
-    assert 0 < max(batch_sizes) <= 2 * THREAD_STARTS_PER_ITERATION
+        if is_loss:
+            client._thread.run_function(lambda: grants[-1]._namespace_session.end(meridian.LockLostError("revoked")))
+    wait_until(lambda: len(woken) >= len(elections))
+    assert max(batch_sizes) <= 32
 
 
-def test_handover_wakes_a_waiting_campaign_only_through_its_latch(client, path):
-    with lead_election(client, path, ttl=10) as (elector, campaign):
-        elector.set_elections([])
-        assert campaign.wait_for_stop(TIMEOUT)
-        assert campaign._get_remaining() > 0
-
-
-def test_waiting_threads_make_a_grant_end_earlier(client, path):
-    thread_count, session = 500, client.create_session(ttl=10)
+def test_waiting_threads_shorten_no_grant(client, path):
+    """With a TTL of 3 s and a round trip of 1.6 s, 900 waiting threads once left no time for a renewal."""
+    thread_count, session = 900, client.create_session(ttl=10)
     grant = session.acquire(path)
     with ThreadPoolExecutor(thread_count) as pool, session:
         for _ in range(thread_count):
             pool.submit(grant.wait_until_ended)
         wait_until(lambda: len(grant._ended._waiters) == thread_count)
-        time.sleep(1)  # The next extension of the deadline is then longer than the reserved time.
-        assert session.acquire(path + "/other").get_remaining() <= 9.5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="threads resume one at a time")
-def test_mass_loss_ends_every_wait_on_time(client, path):
-    thread_count = 3000
-    grant = client.create_session(ttl=5).acquire(path)
-
-    def wait_for_loss():
-        grant.wait_until_ended()
-        return time.monotonic()
-
-    with ThreadPoolExecutor(thread_count) as pool, block_loop_thread(client):
-        waits = [pool.submit(wait_for_loss) for _ in range(thread_count)]
-        end_times = [wait.result() for wait in waits]
-    assert max(end_times) - min(end_times) <= EXPIRY_MARGIN
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one iteration of the event loop ends all terms")
-def test_mass_loss_leaves_time_for_renewals(client, path, monkeypatch):
-    elections = [str(index) for index in range(4 * THREAD_STARTS_PER_ITERATION)]
-    grants, batch_sizes, handle_grant_end = [], [0], CampaignState._handle_grant_end
-
-    def run_campaign(campaign):
-        grants.append(campaign.wait_for_leadership()._leadership._grant)
-        campaign.wait_for_stop()
-
-    def count_grant_end(state, cause):
-        batch_sizes[-1] += 1
-        client._thread._loop.call_soon(batch_sizes.append, 0)
-        handle_grant_end(state, cause)
-
-    monkeypatch.setattr(CampaignState, "_handle_grant_end", count_grant_end)
-    with client.start_elector(ElectorConfig(path, elections, label="worker"), run_campaign):
-        wait_until(lambda: len(grants) >= len(elections))
-        client._thread.run_function(lambda: grants[-1]._namespace_session.end(meridian.LockLostError("revoked")))
-        wait_until(lambda: sum(batch_sizes) >= len(elections))
-        largest_batch_size = max(batch_sizes)
-    assert largest_batch_size <= 2 * THREAD_STARTS_PER_ITERATION
+        time.sleep(1)  # An earlier deadline must not account for the result.
+        sent_at = time.monotonic()
+        assert session.acquire(path + "/other").get_remaining() + time.monotonic() - sent_at > 9.5

@@ -15,15 +15,19 @@ Message = dict[str, Any]
 
 
 class Term:
-    """A campaign that leads. Its callback returns only on the command finishTerm."""
+    """A campaign that leads. It ends only on the command finishTerm."""
 
-    def __init__(self, campaign: aio.Campaign, leadership: aio.Leadership) -> None:
-        self.campaign, self.token, self.get_remaining = campaign, leadership.token, leadership.get_remaining
+    def __init__(self, leadership: aio.Leadership) -> None:
+        self.leadership, self.token, self.get_remaining = leadership, leadership.token, leadership.get_remaining
         self.stop_requested, self.finished = asyncio.Event(), asyncio.Event()
 
     async def wait_until_ended(self) -> MeridianError | None:
         await self.stop_requested.wait()
-        return self.campaign.stop_cause
+        return self.leadership.stop_cause
+
+    async def report_stop(self) -> None:
+        await self.leadership.wait_for_stop()
+        self.stop_requested.set()
 
 
 class ElectorHandle:
@@ -31,17 +35,20 @@ class ElectorHandle:
 
     def __init__(self) -> None:
         self.terms: asyncio.Queue[Term] = asyncio.Queue()
+        self._running_terms: dict[str, Term] = {}
 
     async def start(self, client: aio.Client, config: ElectorConfig) -> "ElectorHandle":
-        self.elector = await client.start_elector(config, self.run_campaign)
+        self.elector = await client.start_elector(config, lead=self.lead, clean_up=self.clean_up)
         return self
 
-    async def run_campaign(self, campaign: aio.Campaign) -> None:
-        term = Term(campaign, await campaign.wait_for_leadership())
+    async def lead(self, leadership: aio.Leadership, election: str) -> None:
+        term = self._running_terms[election] = Term(leadership)
         self.terms.put_nowait(term)
-        try:
-            await term.finished.wait()
-        finally:
+        leadership.create_task(term.report_stop())
+        await term.finished.wait()
+
+    async def clean_up(self, election: str) -> None:
+        if term := self._running_terms.pop(election, None):
             term.stop_requested.set()
             await term.finished.wait()
 
@@ -53,7 +60,7 @@ def describe_output(output: object) -> Message:
         case aio.Grant():
             return {"token": str(output.token)}
         case Term():
-            return {"token": str(output.token), "text": output.campaign.election}
+            return {"token": str(output.token), "text": output.leadership.election}
         case LockState(token=token, value=value, label=label, stale=stale):
             return {"token": str(token), "text": value.decode(), "label": label, "stale": stale}
         case PrefixUpdate():

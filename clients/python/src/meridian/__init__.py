@@ -2,6 +2,7 @@
 
 from meridian._blocking.client import Client, Watch
 from meridian._blocking.elector import Campaign, Elector, Leadership
+from meridian._blocking.listener import Candidacy, ElectionListener
 from meridian._blocking.session import Grant, Session
 from meridian._core.read import LockState
 from meridian._core.watch import PrefixUpdate
@@ -26,9 +27,11 @@ from meridian.errors import (
 
 __all__ = [
     "Campaign",
+    "Candidacy",
     "Client",
     "ClosedError",
     "Config",
+    "ElectionListener",
     "Elector",
     "ElectorConfig",
     "FailedPreconditionError",

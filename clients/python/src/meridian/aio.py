@@ -2,25 +2,39 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from typing import Self
+from typing import TYPE_CHECKING, Any, Self
 
 from meridian._clock import read_clock
 from meridian._core.grant import Grant
 from meridian._core.read import LockState, Read
 from meridian._core.session import DEFAULT_TTL, ClientState, Session, wait_for_all
 from meridian._core.watch import InactivityMonitor, LockWatchCall, PrefixUpdate, PrefixWatchCall, Watch
-from meridian._elector.campaign import Campaign, Leadership
+from meridian._elector.async_campaign import CampaignCallbacks, Leadership
 from meridian._elector.config import ElectorConfig
-from meridian._elector.elector import Elector, ElectorState
+from meridian._elector.elector import CampaignCallback, Elector, ElectorState
 from meridian._generated import wire_pb2 as wire
 from meridian._link.link import Link
 from meridian._wire import MAX_TOKEN, check_range, parse_path
 from meridian.config import Config
 from meridian.errors import ClosedError, UnavailableError
 
-__all__ = ["Campaign", "Client", "Elector", "Grant", "Leadership", "Session", "Watch"]
+__all__ = ["Client", "Elector", "Grant", "Leadership", "Session", "Watch"]
 
 _CLOSE_TIMEOUT = 2.0
+_UPGRADE_STEP = (
+    "the asyncio elector no longer takes run_campaign, which could work on after a loss. Call "
+    "start_elector(config, prepare=..., lead=..., clean_up=...): move the code before wait_for_leadership into "
+    "prepare(election), the work into lead(leadership, prepared), and cleanup that awaits into clean_up(prepared). "
+    "Start workers with leadership.create_task, and return from lead once leadership.stop_cause is set. "
+    "See docs/using/python-client.md"
+)
+
+if not TYPE_CHECKING:  # A type checker would accept every name.
+
+    def __getattr__(name):
+        if name == "Campaign":
+            raise ImportError(f"meridian.aio.Campaign was removed: {_UPGRADE_STEP}")
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
 
 
 class Client:
@@ -94,15 +108,31 @@ class Client:
     async def start_elector(
         self,
         config: ElectorConfig,
-        run_campaign: Callable[[Campaign], Awaitable[None]],
+        run_campaign: None = None,
         *,
+        prepare: Callable[[str], Awaitable[Any]] | None = None,
+        lead: Callable[[Leadership, Any], Awaitable[object]] | None = None,
+        clean_up: Callable[[Any], Awaitable[object]] | None = None,
         timeout: float | None = None,
     ) -> Elector:
-        """Joins an election set, and runs run_campaign in a task for each election that is assigned to this instance.
+        """Joins an election set, and runs one campaign at a time for each election that is assigned to this instance.
 
-        A callback that returns or raises unasked resigns. Calls for one election never overlap.
+        prepare(election) runs while the previous leader still works, and is canceled if the campaign must stop.
+        Its result, or without it the election's name, is the argument prepared of the other two.
+        lead(leadership, prepared) works, and must return once leadership.stop_cause is set. Returning or raising
+        unasked resigns. After a loss, each of its awaits raises CancelledError.
+        clean_up(prepared) follows every successful prepare, after the term's tasks have ended. It is never canceled.
+
+        run_campaign exists only to reject a program of release 0.6.0, with its upgrade step.
         """
-        elector = ElectorState(self._state, config, self._link.region, run_campaign)
+        if run_campaign is not None:
+            raise TypeError(_UPGRADE_STEP)
+        if lead is None:
+            raise TypeError("start_elector needs the keyword argument lead")
+        return await self._start_elector(config, CampaignCallbacks(prepare, lead, clean_up).run_campaign, timeout)
+
+    async def _start_elector(self, config: ElectorConfig, callback: CampaignCallback, timeout: float | None) -> Elector:
+        elector = ElectorState(self._state, config, self._link.region, callback)
         self._electors.add(elector)
         elector.result.add_done_callback(lambda _: self._electors.discard(elector))
         try:

@@ -8,6 +8,7 @@ from typing import Generic, Self
 
 from meridian import aio
 from meridian._blocking.elector import THREAD_STARTS_PER_ITERATION, Campaign, Elector, run_on_thread
+from meridian._blocking.listener import ElectionListener, run_with_listener
 from meridian._blocking.loop_thread import LoopThread
 from meridian._blocking.session import Session
 from meridian._clock import read_clock
@@ -15,6 +16,7 @@ from meridian._core.read import LockState
 from meridian._core.session import DEFAULT_TTL
 from meridian._core.watch import Item, PrefixUpdate
 from meridian._elector.config import ElectorConfig
+from meridian._elector.elector import CampaignCallback
 from meridian.config import Config
 from meridian.errors import ClosedError
 
@@ -68,6 +70,7 @@ class Client:
         """Returns once one endpoint has answered. config defaults to Config.from_environment()."""
         thread = LoopThread()
         try:
+            thread.start()
             connect = partial(aio.Client.connect, config, timeout=timeout, wait_for_availability=wait_for_availability)
             return cls(thread, thread.run_coroutine(connect))
         except BaseException:
@@ -119,14 +122,27 @@ class Client:
         return Watch(self._thread, start)
 
     def start_elector(
-        self, config: ElectorConfig, run_campaign: Callable[[Campaign], None], *, timeout: float | None = None
+        self,
+        config: ElectorConfig,
+        run_campaign: Callable[[Campaign], None] | ElectionListener,
+        *,
+        timeout: float | None = None,
     ) -> Elector:
-        """Joins an election set, and calls run_campaign on a new thread for each election assigned to this instance.
+        """Joins an election set, and runs one campaign at a time for each election that is assigned to this instance.
 
-        A callback that returns or raises unasked resigns. Calls for one election never overlap.
+        A function runs on a new thread for each campaign, and resigns if it returns or raises unasked. An
+        ElectionListener needs no such threads, so it learns of a loss in time however many terms end together.
         """
-        callback = partial(run_on_thread, self._thread, asyncio.Semaphore(THREAD_STARTS_PER_ITERATION), run_campaign)
-        start = partial(self._client.start_elector, config, callback, timeout=timeout)
+        callback: CampaignCallback
+        if isinstance(run_campaign, ElectionListener):
+            self._thread.run_function(self._thread.listeners.start)
+            callback = partial(run_with_listener, self._thread, run_campaign)
+        elif callable(run_campaign):
+            starts = asyncio.Semaphore(THREAD_STARTS_PER_ITERATION)
+            callback = partial(run_on_thread, self._thread, starts, run_campaign)
+        else:
+            raise TypeError(f"run_campaign ({run_campaign!r}) must be a function or an ElectionListener")
+        start = partial(self._client._start_elector, config, callback, timeout)
         elector = self._thread.run_coroutine(start, discard=lambda started: started._state.stop(None))
         return Elector(self._thread, elector)
 

@@ -9,26 +9,25 @@ from typing import Self
 from meridian import aio
 from meridian._blocking.latch import Latch
 from meridian._blocking.loop_thread import LoopThread
+from meridian._elector.campaign import CampaignState, Term
 from meridian._threads import start_thread
 from meridian.errors import ClosedError, MeridianError
 
 THREAD_STARTS_PER_ITERATION = 64
-"""Starting or waking thousands of threads in one iteration of the event loop would delay renewals by seconds."""
-LEADERSHIP_POLL_INTERVAL = 1.0
-"""How often wait_for_stop checks whether another thread's wait_for_leadership has returned."""
+"""Starting thousands of threads in one iteration of the event loop would delay renewals by seconds."""
 
 
 class Leadership:
-    """The grant of a campaign. The elector releases it after the campaign's callback has returned."""
+    """The grant of a campaign. The elector releases it once the campaign has returned or finished."""
 
-    def __init__(self, thread: LoopThread, leadership: aio.Leadership) -> None:
+    def __init__(self, thread: LoopThread, leadership: Term) -> None:
         self.token = leadership.token
         """The term, which is the fencing token."""
         self.path = leadership.path
         self._thread, self._leadership = thread, leadership
 
     def is_valid(self) -> bool:
-        """Reads the clock. Leadership stays valid during a handover, until the callback returns."""
+        """Reads the clock. Leadership stays valid during a handover, until the elector releases it."""
         return self._leadership.is_valid()
 
     def get_remaining(self) -> float:
@@ -43,10 +42,11 @@ class Leadership:
 class Campaign:
     """The argument of an elector's callback, which prepares, waits for leadership, and works until it must stop."""
 
-    def __init__(self, thread: LoopThread, campaign: aio.Campaign, stop_requested: Latch) -> None:
-        self.election = campaign.election
-        self._thread, self._campaign, self._stop_requested = thread, campaign, stop_requested
-        self._leadership: aio.Leadership | None = None
+    def __init__(self, thread: LoopThread, state: CampaignState) -> None:
+        """Runs on the event loop."""
+        self.election = state.election
+        self._thread, self._state, self._stop_requested = thread, state, Latch()
+        state.add_stop_listener(lambda: thread.waker.report_stop(state, self._stop_requested.set))
 
     @property
     def stop_cause(self) -> MeridianError | None:
@@ -54,52 +54,38 @@ class Campaign:
 
         It reads the clock, so the result is correct even if the client's thread cannot run.
         """
-        if not self._campaign.stop_cause:
+        if not self._state.read_stop_cause():
             self._thread.sleep_if_starved()
-        return self._campaign.stop_cause
+        return self._state.read_stop_cause()
 
     def wait_for_stop(self, timeout: float | None = None) -> bool:
         """Returns True once the callback must return, or False after timeout seconds."""
-        deadline = self._leadership._grant._namespace_session.deadline if self._leadership else None
-        if not self._campaign.stop_cause:
-            self._stop_requested.wait(timeout, self._get_remaining, deadline)
+        self._stop_requested.wait(timeout, lambda: self._state.read_stop_cause() is not None)
         return self.stop_cause is not None
 
     def wait_for_leadership(self) -> Leadership:
         """Declares this instance ready, and waits until it leads. It may raise stop_cause: let that propagate."""
-        self._leadership = self._thread.run_coroutine(self._campaign.wait_for_leadership)
-        if cause := self._campaign.stop_cause:  # This thread may have resumed late.
+        term = self._thread.run_coroutine(self._wait_for_term)
+        if cause := self._state.read_stop_cause():  # This thread may have resumed late.
             raise copy.copy(cause)
-        return Leadership(self._thread, self._leadership)
+        return Leadership(self._thread, term)
 
-    def _get_remaining(self) -> float:
-        """A valid term waits for its latch, which is paced. Threads that leave by polling wake each other at once."""
-        if self._leadership:
-            return self._leadership.get_remaining()
-        return 0.0 if self._campaign.stop_cause else LEADERSHIP_POLL_INTERVAL
+    async def _wait_for_term(self) -> Term:
+        grant = await self._state.wait_for_grant()
+        self._thread.waker.watch_grant_from_loop(grant, self._stop_requested.set)
+        return Term(self._state, grant)
 
 
 async def run_on_thread(
-    thread: LoopThread, starts: asyncio.Semaphore, run_campaign: Callable[[Campaign], None], campaign: aio.Campaign
+    thread: LoopThread, starts: asyncio.Semaphore, run_campaign: Callable[[Campaign], None], state: CampaignState
 ) -> None:
-    """Turns the elector's cancellations into a request to stop, and waits for run_campaign to return."""
-    stop_requested = Latch()
     async with starts:
         await asyncio.sleep(0)
-        outcome = start_thread(
-            f"meridian-campaign-{campaign.election}", lambda: run_campaign(Campaign(thread, campaign, stop_requested))
-        )
-    with contextlib.suppress(asyncio.CancelledError):
-        await asyncio.wait([outcome])
-    with contextlib.suppress(asyncio.CancelledError):
-        async with starts:
-            await asyncio.sleep(0)
-    stop_requested.set()
-    while not outcome.done():
-        if thread.is_exiting:  # The client is closed, so it can no longer release the election.
+        if state.stop_cause:
             return
-        with contextlib.suppress(asyncio.CancelledError):
-            await asyncio.wait([outcome])
+        campaign = Campaign(thread, state)
+        outcome = start_thread(f"meridian-campaign-{state.election}", lambda: run_campaign(campaign))
+    await asyncio.wait([outcome])
     if isinstance(error := outcome.result(), Exception):
         raise error
     if isinstance(error, BaseException) and not isinstance(error, SystemExit):

@@ -1,50 +1,24 @@
-"""Waiting for the event loop's thread, without a mutex that it needs."""
+"""Waiting for the client's threads, without a mutex that they need."""
 
 import contextlib
 import math
+import queue
 import threading
 from collections.abc import Callable
-from queue import Empty, SimpleQueue
-from typing import Any
-from weakref import WeakKeyDictionary
 
-from meridian._clock import add_jitter, read_clock
-from meridian._core.deadline import Deadline
+from meridian._clock import read_clock
 
-MIN_JITTERED_WAIT = 0.25
+MAIN_THREAD_POLL_INTERVAL = 0.5
 MAX_WAIT = 3600.0
-MAX_TIMED_WAITERS = 256
 
 
-class WaiterGroup:
-    """Threads that poll one condition. MAX_TIMED_WAITERS have a timeout, and each that leaves wakes another.
+def get_poll_interval() -> float:
+    """Only the main thread polls, because only it survives the fork of a signal handler.
 
-    A thread that waits for the global interpreter lock retries every 5 ms. If thousands of timeouts expire during one
-    garbage collection, those retries use all CPU time, and the process does not recover.
+    A thread that waits for the global interpreter lock retries every 5 ms. If thousands of timeouts expired during one
+    garbage collection, those retries would use all CPU time, and the process would not recover.
     """
-
-    def __init__(self) -> None:
-        self._timed: set[SimpleQueue[Any]] = set()
-        self._untimed: set[SimpleQueue[Any]] = set()
-
-    def add_waiter(self, waiter: SimpleQueue[Any]) -> bool:
-        """Returns whether waiter must poll. Call it before each sleep."""
-        self._untimed.add(waiter)  # This comes first, so that a thread that leaves meanwhile finds it.
-        is_main_thread = threading.get_ident() == threading.main_thread().ident  # Only it survives a handler's fork.
-        if waiter in self._timed or len(self._timed) < MAX_TIMED_WAITERS or is_main_thread:
-            self._timed.add(waiter)
-            self._untimed.discard(waiter)
-        return waiter in self._timed
-
-    def remove_waiter(self, waiter: SimpleQueue[Any]) -> None:
-        self._timed.discard(waiter)
-        self._untimed.discard(waiter)
-        if len(self._timed) < MAX_TIMED_WAITERS:
-            with contextlib.suppress(KeyError):
-                self._untimed.pop().put(None)
-
-
-_groups_by_deadline: WeakKeyDictionary[Deadline, WaiterGroup] = WeakKeyDictionary()
+    return MAIN_THREAD_POLL_INTERVAL if threading.get_ident() == threading.main_thread().ident else MAX_WAIT
 
 
 class Latch:
@@ -52,40 +26,21 @@ class Latch:
 
     def __init__(self) -> None:
         self.is_set = False
-        self._waiters: set[SimpleQueue[None]] = set()
+        self._waiters: set[queue.SimpleQueue[None]] = set()
 
     def set(self) -> None:
         self.is_set = True
         for waiter in self._waiters.copy():
             waiter.put(None)
 
-    def wait(
-        self,
-        timeout: float | None = None,
-        get_remaining: Callable[[], float] = lambda: MAX_WAIT,
-        deadline: Deadline | None = None,
-    ) -> bool:
-        """Returns True once the latch is set or get_remaining() is 0 seconds, or False after timeout seconds.
-
-        get_remaining must return 0 once deadline has passed.
-        """
-        group = _groups_by_deadline.setdefault(deadline, WaiterGroup()) if deadline else WaiterGroup()
+    def wait(self, timeout: float | None, is_done: Callable[[], bool]) -> None:
+        """Returns once the latch is set, or after timeout seconds. It does not sleep while is_done returns True."""
         timeout_at = math.inf if timeout is None else read_clock() + timeout
-        waiter: SimpleQueue[None] = SimpleQueue()
+        waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
         try:
             self._waiters.add(waiter)
-            if deadline:
-                deadline.waiters.add(waiter)
-            while not self.is_set and (remaining := get_remaining()) > 0:
-                if (until_timeout := timeout_at - read_clock()) <= 0:
-                    return False
-                # Thousands of threads can share a deadline. If all woke at once, they would delay its renewal.
-                delay = add_jitter(remaining) if remaining > MIN_JITTERED_WAIT else remaining
-                with contextlib.suppress(Empty):
-                    waiter.get(timeout=min(delay if group.add_waiter(waiter) else MAX_WAIT, until_timeout))
-            return True
+            while not self.is_set and not is_done() and (remaining := timeout_at - read_clock()) > 0:
+                with contextlib.suppress(queue.Empty):
+                    waiter.get(timeout=min(get_poll_interval(), remaining))
         finally:
             self._waiters.discard(waiter)
-            if deadline:
-                deadline.waiters.discard(waiter)
-            group.remove_waiter(waiter)

@@ -2,22 +2,23 @@
 
 import asyncio
 import contextlib
+import queue
 import sys
 import threading
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
-from queue import Empty, SimpleQueue
 from typing import Any, TypeVar
 
-from meridian._blocking.latch import Latch, WaiterGroup
+from meridian._blocking.latch import Latch, get_poll_interval
+from meridian._blocking.notifier import Notifier
 from meridian._fork import ForkDetector, create_fork_error
 from meridian._log import log_error
 from meridian.errors import ClosedError
 
 Result = TypeVar("Result")
 
-_WAKEUP_RETRY_SECONDS = 0.5
+_WAKEUPS_PER_BATCH = 32
 _HEARTBEAT_INTERVAL = 0.25
 _MAX_HEARTBEAT_DELAY = 0.1
 _MAX_STARVATION_SLEEP = 1.0
@@ -27,35 +28,37 @@ class LoopThread:
     """It has no mutex, because a signal handler may make a call while its thread is inside another."""
 
     def __init__(self) -> None:
+        """Owns no thread or descriptor until start."""
         _reject_finalization()
-        self._loop = asyncio.new_event_loop()
-        self._loop.set_exception_handler(_log_loop_error)
+        self.waker = Notifier("meridian-waker", _WAKEUPS_PER_BATCH)
+        """Wakes the threads that wait for a grant's end or a campaign's stop. It runs no code of the application."""
+        self.listeners = Notifier("meridian-listener")
+        """Calls the application's listeners. The loop starts it for the first one."""
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._fork_detector = ForkDetector()
-        self._is_stopped = False
+        self._is_stopped = self._has_started = False
         self._callbacks: deque[Callable[[], object]] = deque()
         self._waking_thread_id: int | None = None
         """The thread whose wakeup of the loop is pending. It covers the callbacks of other threads."""
         self._tasks: set[asyncio.Task[object]] = set()
         self._stop_requested = asyncio.Event()
         self._exited = Latch()
-        self._callers = WaiterGroup()
+        self._exit_error: Exception | None = None
+        self._callers: set[queue.SimpleQueue[Any]] = set()
         self._heartbeat_due_at = time.monotonic()
+        self._thread_id: int | None = None
         self._thread = threading.Thread(target=self._run_loop, name="meridian", daemon=True)
-        try:
-            self._thread.start()
-        except BaseException:  # After a KeyboardInterrupt, the thread may be running.
-            self._schedule_callback(self._stop_requested.set)
-            raise
 
-    @property
-    def is_exiting(self) -> bool:
-        return self._stop_requested.is_set()
+    def start(self) -> None:
+        """The caller must call stop even if this raises: after a KeyboardInterrupt, the thread may be running."""
+        self._thread.start()
+        self._has_started = True
 
     def run_coroutine(
         self, start: Callable[[], Awaitable[Result]], discard: Callable[[Result], object] | None = None
     ) -> Result:
         """Awaits start() on the loop. After a KeyboardInterrupt it is canceled, or discard gets its result."""
-        finished: SimpleQueue[asyncio.Task[Result] | None] = SimpleQueue()
+        finished: queue.SimpleQueue[asyncio.Task[Result] | None] = queue.SimpleQueue()
         task: asyncio.Task[Result] | None = None
 
         async def run_call() -> Result:
@@ -63,7 +66,7 @@ class LoopThread:
 
         def start_task() -> None:
             nonlocal task
-            self._tasks.add(task := self._loop.create_task(run_call()))
+            self._tasks.add(task := asyncio.create_task(run_call()))
             task.add_done_callback(finish_task)
 
         def finish_task(done: asyncio.Task[Result]) -> None:
@@ -78,16 +81,17 @@ class LoopThread:
 
         try:
             try:
-                self._schedule_callback(start_task)
+                self._callers.add(finished)
+                self.schedule_callback(start_task)
                 outcome = self._wait_for_item(finished)
             finally:
-                self._callers.remove_waiter(finished)
+                self._callers.discard(finished)
             if not outcome.cancelled() and not outcome.exception():
                 return outcome.result()  # Inside try, because a signal handler can raise after any of these calls.
         except BaseException:
             with contextlib.suppress(ClosedError):
                 # The task takes its first step before the cancellation, so that a release or a close still starts.
-                self._schedule_callback(lambda: self._loop.call_soon(cancel_task))
+                self.schedule_callback(lambda: asyncio.get_running_loop().call_soon(cancel_task))
             raise
         if outcome.cancelled():
             raise ClosedError("the client is closed")
@@ -110,27 +114,24 @@ class LoopThread:
         if self._fork_detector.is_in_child or sys.is_finalizing():
             return
         with contextlib.suppress(ClosedError):
-            self._schedule_callback(self._stop_requested.set)
+            self.schedule_callback(self._stop_requested.set)
         self._is_stopped = True
         self._wake_loop()
-        if threading.get_ident() != self._thread.ident:
-            self._exited.wait()
+        if self._has_started and threading.get_ident() != self._thread_id:
+            self._exited.wait(None, lambda: self._fork_detector.is_in_child)
 
-    def _wait_for_item(self, queue: SimpleQueue[Result | None]) -> Result:
-        while not (self._exited.is_set and queue.empty()):
+    def _wait_for_item(self, items: "queue.SimpleQueue[Result | None]") -> Result:
+        while not (self._exited.is_set and items.empty()):
             if self._fork_detector.is_in_child:  # A signal handler has forked.
                 raise create_fork_error()
-            if threading.get_ident() == self._thread.ident:
+            if threading.get_ident() == self._thread_id:
                 raise RuntimeError("a finalizer on the client's thread cannot wait for a call of that client")
-            try:
-                if item := queue.get(timeout=_WAKEUP_RETRY_SECONDS if self._callers.add_waiter(queue) else None):
+            with contextlib.suppress(queue.Empty):
+                if item := items.get(timeout=get_poll_interval()):
                     return item
-            except Empty:
-                if self._callbacks:  # A KeyboardInterrupt may have canceled another thread's wakeup.
-                    self._wake_loop()
-        raise ClosedError("the client is closed")
+        raise self._exit_error or ClosedError("the client is closed")
 
-    def _schedule_callback(self, callback: Callable[[], object]) -> None:
+    def schedule_callback(self, callback: Callable[[], object]) -> None:
         if self._fork_detector.is_in_child:
             raise create_fork_error()
         if self._is_stopped:
@@ -143,29 +144,42 @@ class LoopThread:
             self._wake_loop()
 
     def _wake_loop(self) -> None:
-        with contextlib.suppress(RuntimeError):  # The loop has already run the callbacks, and closed.
-            self._loop.call_soon_threadsafe(self._run_callbacks)
+        if self._loop:  # Otherwise the first heartbeat runs the callbacks.
+            with contextlib.suppress(RuntimeError):  # The loop has already run the callbacks, and closed.
+                self._loop.call_soon_threadsafe(self._run_callbacks)
 
     def _run_callbacks(self) -> None:
         self._waking_thread_id = None
         while self._callbacks:
-            self._loop.call_soon(self._callbacks.popleft())
+            asyncio.get_running_loop().call_soon(self._callbacks.popleft())
 
     def _record_heartbeat(self) -> None:
         self._heartbeat_due_at = time.monotonic() + _HEARTBEAT_INTERVAL
-        self._loop.call_later(_HEARTBEAT_INTERVAL, self._record_heartbeat)
+        asyncio.get_running_loop().call_later(_HEARTBEAT_INTERVAL, self._record_heartbeat)
+        self._run_callbacks()  # A KeyboardInterrupt may have canceled the wakeup that other threads rely on.
 
     def _run_loop(self) -> None:
         async def serve_calls() -> None:
+            self._loop = asyncio.get_running_loop()
+            self._loop.set_exception_handler(_log_loop_error)
             self._record_heartbeat()
             await self._stop_requested.wait()
             await asyncio.gather(*self._tasks, return_exceptions=True)
 
+        self._thread_id = threading.get_ident()
         try:
-            with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            self.waker.start()
+            with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
                 runner.run(serve_calls())
+        except Exception as error:  # The process is at its limit of threads or descriptors.
+            self._exit_error = error
         finally:
+            self.listeners.stop()
+            self.waker.stop()
+            self.waker.join()
             self._exited.set()
+            for caller in self._callers.copy():
+                caller.put(None)
 
 
 def _reject_finalization() -> None:

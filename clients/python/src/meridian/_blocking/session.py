@@ -23,7 +23,8 @@ class Grant:
         """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
         self._thread, self._grant = thread, grant
         self._ended = Latch()
-        grant.add_end_callback(lambda _: self._ended.set())
+        self._is_awaited = False
+        grant.add_end_callback(self._handle_end)
 
     @property
     def paths(self) -> list[str]:
@@ -52,8 +53,36 @@ class Grant:
 
     def wait_until_ended(self, timeout: float | None = None) -> MeridianError | None:
         """Returns LockLostError, NotHeldError after a release, or ClosedError. Returns None after timeout."""
-        self._ended.wait(timeout, self.get_remaining, self._grant._namespace_session.deadline)
+        if self.is_valid():
+            if not self._is_awaited:
+                self._is_awaited = True  # This comes first, so that the waker learns of an end in either order.
+                try:
+                    self._thread.waker.watch_grant(self._grant, self._ended.set)
+                except BaseException:  # A KeyboardInterrupt. Other threads may already rely on the flag.
+                    self._thread.waker.watch_grant(self._grant, self._ended.set)
+                    raise
+            self._ended.wait(timeout, lambda: not self.is_valid())
         return copy.copy(self._grant.read_end_cause())
+
+    def add_end_listener(self, listener: Callable[[MeridianError], object]) -> None:
+        """Calls listener once with the result of wait_until_ended, on the client's listener thread.
+
+        It must not block, because all listeners share that thread. Raises ClosedError if the client is closed.
+        """
+
+        def call_listener() -> None:
+            if cause := self._grant.read_end_cause():
+                listener(copy.copy(cause))
+
+        def add_listener() -> None:
+            self._thread.listeners.start()
+            self._thread.listeners.watch_grant_from_loop(self._grant, call_listener)
+
+        self._thread.run_function(add_listener)
+
+    def _handle_end(self, _: MeridianError) -> None:
+        if self._is_awaited:
+            self._thread.waker.report_end(self._grant)
 
     def proclaim(self, value: str | bytes) -> None:
         """Replaces the lock's value and keeps the token."""

@@ -7,8 +7,6 @@ from meridian._fork import ForkDetector
 
 EXPIRY_MARGIN = 0.02
 """A deadline passes this long before the protocol's, to absorb timer latency."""
-THREAD_WAKEUP_TIME = 0.001
-MAX_LEAD_TTL_SHARE = 0.3
 
 
 class Deadline:
@@ -19,8 +17,6 @@ class Deadline:
     """
 
     def __init__(self) -> None:
-        self.waiters: set[object] = set()
-        """One entry for each thread that waits for the deadline."""
         self._ends_at = math.inf
         self._is_provisional = True
         self._has_passed = False
@@ -42,12 +38,8 @@ class Deadline:
         """Sets the provisional deadline, which covers no grant."""
         self._ends_at = read_clock() + ttl - EXPIRY_MARGIN
 
-    def extend(self, valid_until: float, ttl: float) -> None:
-        """Moves the deadline forward, or replaces the provisional one, which ignored the delegation lease.
-
-        Waiters resume one at a time under the global interpreter lock, so it passes earlier for each of them.
-        """
-        lead_time = min(len(self.waiters) * THREAD_WAKEUP_TIME, ttl * MAX_LEAD_TTL_SHARE)
-        ends_at = valid_until - EXPIRY_MARGIN - lead_time
+    def extend(self, valid_until: float) -> None:
+        """Moves the deadline forward, or replaces the provisional one, which ignored the delegation lease."""
+        ends_at = valid_until - EXPIRY_MARGIN
         if self.get_remaining() > 0 and (self._is_provisional or ends_at > self._ends_at):
             self._ends_at, self._is_provisional = ends_at, False

@@ -242,7 +242,7 @@ class NamespaceSession:
 
     def _extend_deadline(self, sent_at: float, validity_ms: int) -> None:
         self._extended_at = max(self._extended_at, sent_at)
-        self.deadline.extend(sent_at + min(validity_ms / 1000, self.ttl), self.ttl)
+        self.deadline.extend(sent_at + min(validity_ms / 1000, self.ttl))
 
     def _record_notifications(self, count: int, delivered_count: int) -> None:
         """Takes the server's count from a message that delivers delivered_count notifications, and repairs any gap."""

@@ -102,9 +102,6 @@ class Session:
         """Records that the cluster has accepted the TTL, or that the session's elector has been a spare."""
         self._may_reduce_ttl = True
 
-    def get_ttl(self) -> float:
-        return self._settings.ttl_ms / 1000
-
     def handle_ttl_rejection(self, namespace_session: NamespaceSession) -> None:
         """After allow_ttl_reduction, restarts the acquisitions with four fifths of the rejected TTL."""
         if self._may_reduce_ttl and namespace_session.ttl > MIN_TTL:

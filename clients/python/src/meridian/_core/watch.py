@@ -18,6 +18,9 @@ from meridian._wire import LockNames, create_response_error
 from meridian.errors import MeridianError
 
 INTERRUPTION_TIMEOUT = 2.0
+POLL_AHEAD_DELAY = 0.5
+"""With the gateway's wait of 1 s, the response still comes within INTERRUPTION_TIMEOUT."""
+MAX_UNREAD_SIZE = 256 << 10
 INACTIVITY_TICK = 0.25
 # The tick that has input is not counted, so these are at most 1.5 s and 3 s.
 PING_TICKS = 5
@@ -71,7 +74,7 @@ class InactivityMonitor:
 
 
 class WatchCall(Call, Generic[Item]):
-    """What both kinds of watch share. It stores only the latest item that the application has not taken."""
+    """What both kinds of watch share. It stores one item, which covers all that the application has not taken."""
 
     def __init__(self, monitor: InactivityMonitor, names: LockNames, wait_for_availability: bool) -> None:
         super().__init__(monitor.channel)
@@ -92,6 +95,9 @@ class WatchCall(Call, Generic[Item]):
 
     @abstractmethod
     def _create_repetition(self, item: Item) -> Item: ...
+
+    def _merge_items(self, earlier: Item, later: Item) -> Item:
+        return later
 
     async def take_item(self) -> Item | None:
         """Returns None once the watch is closed."""
@@ -116,9 +122,9 @@ class WatchCall(Call, Generic[Item]):
             raise
 
     def restore_item(self, item: Item | None) -> None:
-        """Undoes the read of an item that has not reached the application, unless a later one replaces it."""
+        """Undoes the read of an item that has not reached the application, unless a later one has."""
         if item and self._repetition and self._repetition.revision == item.revision:
-            self._pending, self._repetition = self._pending or item, None
+            self._pending, self._repetition = self._merge_items(item, self._pending) if self._pending else item, None
             self._changed.set()
 
     def _take_stored_item(self, *, check_age: bool) -> Item | None:
@@ -202,7 +208,11 @@ class LockWatchCall(WatchCall[LockState]):
 
 
 class PrefixWatchCall(WatchCall[PrefixUpdate]):
+    """It polls ahead of a slow reader, until MAX_UNREAD_SIZE bytes are unread."""
+
     _cursor = ""
+    _unread_size = 0
+    _poll_timer: asyncio.TimerHandle | None = None
 
     def build_request(self) -> wire.Request:
         poll = wire.PrefixPoll(prefix=self._names.name, cursor=self._cursor)
@@ -213,12 +223,26 @@ class PrefixWatchCall(WatchCall[PrefixUpdate]):
         self.park()
         if response.HasField("prefix_update"):
             self._cursor, locks = update.cursor, tuple(map(LockState.from_message, update.locks))
-            self._pending = PrefixUpdate(update.restart, locks, update.complete, update.revision)
-            # No later change arrives until the application has taken this update, and reads again.
+            item = PrefixUpdate(update.restart, locks, update.complete, update.revision)
+            self._unread_size = update.ByteSize() + (self._unread_size if self._pending else 0)
+            self._pending = self._merge_items(self._pending, item) if self._pending else item
             self._pending_stale_at = read_clock() + INTERRUPTION_TIMEOUT
+            if self._poll_timer:
+                self._poll_timer.cancel()
+            self._poll_timer = self.channel.loop.call_later(POLL_AHEAD_DELAY, self._poll_ahead)
         else:
             self._pending_stale_at = math.inf
             self._request_items()
+
+    def _poll_ahead(self) -> None:
+        if not self.is_finished and (not self._pending or self._unread_size < MAX_UNREAD_SIZE):
+            self._request_items()
+
+    def _merge_items(self, earlier: PrefixUpdate, later: PrefixUpdate) -> PrefixUpdate:
+        if later.restart:
+            return later
+        states = {state.name: state for state in (*earlier.locks, *later.locks)}
+        return replace(later, restart=earlier.restart, locks=tuple(states.values()))
 
     def _create_repetition(self, item: PrefixUpdate) -> PrefixUpdate:
         return replace(item, restart=False, locks=())

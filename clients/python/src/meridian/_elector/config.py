@@ -33,7 +33,7 @@ class ElectorConfig:
     """Among equal priorities, instances whose gateway is in this region lead."""
     ttl: float = DEFAULT_TTL
     shutdown_timeout: float = 20.0
-    """Bounds Elector.close, which awaits successors for half of it, and an asyncio campaign's cleanup after a loss."""
+    """Bounds Elector.close, which awaits successors for half of it."""
     release_on_exit: bool = False
     """That of the elector's session. See Client.create_session."""
 

@@ -8,7 +8,7 @@ from typing import Self
 from meridian._core.call import settle_future
 from meridian._core.grant import Grant
 from meridian._core.session import ClientState, Session
-from meridian._elector.campaign import Campaign, CampaignState
+from meridian._elector.campaign import CampaignState
 from meridian._elector.config import ElectorConfig, sort_elections
 from meridian._elector.poll import Poll
 from meridian._generated.election_pb2 import ElectionAssignment, ElectionSetPoll
@@ -18,9 +18,9 @@ from meridian.errors import (
     ClosedError,
     HandoverError,
     InvalidArgumentError,
+    LockLostError,
     MeridianError,
     NotFoundError,
-    NotHeldError,
     PermissionDeniedError,
     ShutdownTimeoutError,
 )
@@ -29,7 +29,8 @@ REPORT_DELAY = 0.02
 """Lets one poll report a burst of grants or releases."""
 DECLINE_DURATION = 1.0
 
-CampaignCallback = Callable[[Campaign], Awaitable[None]]
+CampaignCallback = Callable[[CampaignState], Awaitable[None]]
+"""Runs one campaign. The elector never cancels it, and releases the election once it has returned."""
 
 
 class ElectorState:
@@ -107,9 +108,6 @@ class ElectorState:
                 self.session.allow_ttl_reduction()
             self._apply_assignment(assignment)
 
-    def get_ttl(self) -> float:
-        return self.session.get_ttl()
-
     def report_change(self) -> None:
         self._poll.send_within(REPORT_DELAY)
 
@@ -134,15 +132,15 @@ class ElectorState:
             successor = successors.get(self._poll.indexes.get(election, -1))
             campaign.successor = successor or ""
             if campaign.grant and campaign.grant.token in revoked_tokens:
-                campaign.revoke_grant()
+                campaign.revoke_grant(LockLostError("an operator has revoked the election"))
             elif successor is not None if campaign.grant else election not in assigned:
                 campaign.request_stop(HandoverError("the election is assigned to another instance"))
 
     def _start_campaign(self, election: str) -> None:
         async def run_callback() -> None:
-            await self._callback(Campaign(campaign))
+            await self._callback(campaign)
 
-        campaign = self._campaigns[election] = CampaignState(self, election, self._config.shutdown_timeout)
+        campaign = self._campaigns[election] = CampaignState(self, election)
         campaign.callback_task = asyncio.create_task(run_callback())
         campaign.callback_task.add_done_callback(lambda outcome: self._finish_campaign(campaign, outcome))
 
@@ -150,7 +148,7 @@ class ElectorState:
         election, error = campaign.election, None if outcome.cancelled() else outcome.exception()
         if error is not None and type(error) not in (type(campaign.stop_cause), type(campaign.read_stop_cause())):
             log_error("The campaign for election %r has failed", election, error=error)
-        if not campaign.stop_cause and (not campaign.grant or campaign.grant.is_valid()):
+        if (campaign.has_failed or not campaign.stop_cause) and (not campaign.grant or campaign.grant.is_valid()):
             self._declined.add(election)
             self._loop.call_later(DECLINE_DURATION, self._declined.discard, election)
         if campaign.revocation_deadline:
@@ -161,8 +159,7 @@ class ElectorState:
 
     def _remove_campaign(self, campaign: CampaignState) -> None:
         del self._campaigns[campaign.election]
-        campaign.request_stop(NotHeldError("the campaign's callback has returned"))
-        campaign.release_grant()
+        campaign.finish()
         self.report_change()
         self._close_if_idle()
 

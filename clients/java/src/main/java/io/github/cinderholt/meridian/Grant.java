@@ -2,6 +2,7 @@ package io.github.cinderholt.meridian;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A held lock, several that were acquired together, or a won election. It belongs to no thread. */
 public interface Grant extends Lease, AutoCloseable {
@@ -12,9 +13,18 @@ public interface Grant extends Lease, AutoCloseable {
 
   /**
    * Returns why the grant ends: {@code LOCK_LOST} just before its deadline, {@code NOT_HELD} after
-   * a release, or {@code CLOSED}.
+   * a release, or {@code CLOSED}. Its stages may block, so each may need a new thread, and
+   * thousands of them can start late. Use {@link #addEndListener} to stop work in time.
    */
   CompletableFuture<MeridianException> onEnd();
+
+  /**
+   * Calls {@code listener} once with the result of {@link #onEnd}. All listeners of a client share
+   * one thread, so it must not block: pass blocking work to an executor.
+   */
+  default void addEndListener(Consumer<MeridianException> listener) {
+    onEnd().thenAccept(listener);
+  }
 
   /**
    * Ends the grant at once, and returns when the release is durable. A repeated call has the result

@@ -82,6 +82,9 @@ public interface MeridianClient extends AutoCloseable {
    */
   Elector startElector(ElectorConfig config, Campaign.Handler handler) throws InterruptedException;
 
+  /** Like {@link #startElector(ElectorConfig, Campaign.Handler)}, without campaign threads. */
+  Elector startElector(ElectorConfig config, ElectionListener listener) throws InterruptedException;
+
   /**
    * Closes every session and elector, and then the connection, within 2 s. After a failure, the
    * remaining locks expire.

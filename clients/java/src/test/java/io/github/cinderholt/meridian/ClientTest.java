@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -124,61 +123,70 @@ class ClientTest extends ServerFixture {
   }
 
   @Test
-  void prefixUpdateThatIsTakenLateIsStale() throws Exception {
-    // A slow server can deliver the update during the sleep, so the watch may have to be repeated.
-    waitUntil(
-        () -> {
-          try (Watch<PrefixUpdate> watch = client.watchPrefix(path)) {
-            Thread.sleep(2500);
-            boolean isStale = watch.take().stale();
-            waitUntil(() -> !isStale || !watch.take().stale());
-            return isStale;
-          }
-        });
-  }
-
-  @Test
-  void idlePrefixWatchIsStaleAtTimeout() throws Exception {
-    try (Watch<PrefixUpdate> watch = client.watchPrefix(path)) {
-      boolean wasStale = watch.take().stale();
-      Thread.sleep(2100);
-      assertTrue(watch.poll(Duration.ZERO).map(PrefixUpdate::stale).orElse(wasStale));
+  void prefixUpdateThatIsTakenLateIsStaleBeyondTheUnreadLimit() throws Exception {
+    try (Session session = client.createSession();
+        Watch<PrefixUpdate> watch = client.watchPrefix(path)) {
+      for (int index = 0; index < 600; index++) {
+        session.campaign(path + index, new byte[1000], CallOptions.DEFAULT);
+      }
+      Thread.sleep(3500);
+      assertTrue(watch.take().stale());
       waitUntil(() -> !watch.take().stale());
     }
   }
 
   @Test
-  void manyEndNoticesMakeGrantsEndEarlier() throws Exception {
+  void unreadPrefixUpdatesAreMerged() throws Exception {
+    Session session = client.createSession();
+    Grant kept = session.acquire(path + "/a");
+    Grant released = session.acquire(path + "/b");
+    try (Watch<PrefixUpdate> watch = client.watchPrefix(path)) {
+      Thread.sleep(500);
+      released.release();
+      Grant added = session.acquire(path + "/c");
+      Thread.sleep(3000);
+      PrefixUpdate update = watch.take();
+      assertTrue(update.restart() && update.complete());
+      assertEquals(
+          List.of(kept.getToken(), added.getToken()),
+          update.locks().stream().filter(LockState::held).map(LockState::token).toList());
+    }
+  }
+
+  @Test
+  void prefixWatchThatIsReadOncePerSecondIsNotStale() throws Exception {
+    try (Watch<PrefixUpdate> watch = client.watchPrefix(path)) {
+      for (int index = 0; index < 3; index++) {
+        Thread.sleep(1100);
+        assertFalse(watch.poll(Duration.ZERO).map(PrefixUpdate::stale).orElse(false));
+      }
+    }
+  }
+
+  @Test
+  void idlePrefixWatchHasChangeOrIsStaleAtTimeout() throws Exception {
+    try (Watch<PrefixUpdate> watch = client.watchPrefix(path)) {
+      boolean wasStale = watch.take().stale();
+      client.createSession().acquire(path);
+      Thread.sleep(2100);
+      assertTrue(
+          watch
+              .poll(Duration.ZERO)
+              .map(update -> update.stale() || !update.locks().isEmpty())
+              .orElse(wasStale));
+    }
+  }
+
+  @Test
+  void manyEndNoticesShortenNoGrant() throws Exception {
     try (Session session = client.createSession()) {
       IntStream.range(0, 2000)
           .mapToObj(index -> session.acquireAsync(List.of(path + index), CallOptions.DEFAULT))
           .toList()
           .forEach(grant -> grant.join().onEnd());
-      assertTrue(measureValidityMs() <= 9400);
-    }
-    waitUntil(() -> measureValidityMs() > 9400);
-  }
-
-  @Test
-  void manyTermsMakeGrantsEndEarlier() throws Exception {
-    List<String> elections = IntStream.range(0, 500).mapToObj(String::valueOf).toList();
-    Semaphore terms = new Semaphore(0);
-    Elector elector =
-        client.startElector(
-            ElectorConfig.builder(path + "-set", "worker").elections(elections).build(),
-            campaign -> {
-              campaign.awaitLeadership();
-              terms.release();
-              campaign.awaitStop();
-            });
-    terms.acquire(elections.size());
-    assertTrue(measureValidityMs() <= 9850);
-    elector.close();
-  }
-
-  private long measureValidityMs() throws InterruptedException {
-    try (Session session = client.createSession()) {
-      return session.acquire(path).getRemaining().toMillis();
+      long sentAt = System.nanoTime();
+      Duration remaining = client.createSession().acquire(path).getRemaining();
+      assertTrue(remaining.plusNanos(System.nanoTime() - sentAt).toMillis() > 9500);
     }
   }
 

@@ -3,6 +3,7 @@ package io.github.cinderholt.meridian.internal;
 import io.github.cinderholt.meridian.CallOptions;
 import io.github.cinderholt.meridian.Campaign;
 import io.github.cinderholt.meridian.ClientConfig;
+import io.github.cinderholt.meridian.ElectionListener;
 import io.github.cinderholt.meridian.Elector;
 import io.github.cinderholt.meridian.ElectorConfig;
 import io.github.cinderholt.meridian.LockState;
@@ -100,7 +101,15 @@ public final class ConnectedClient implements MeridianClient {
   @Override
   public Elector startElector(ElectorConfig config, Campaign.Handler handler)
       throws InterruptedException {
-    return startCall(() -> addElector(config, handler)).await();
+    scheduler.getWaker().startThread();
+    return joinSet(() -> new SetMember(state, config, link.getRegion(), handler));
+  }
+
+  @Override
+  public Elector startElector(ElectorConfig config, ElectionListener listener)
+      throws InterruptedException {
+    scheduler.getListeners().startThread();
+    return joinSet(() -> new SetMember(state, config, link.getRegion(), listener));
   }
 
   @Override
@@ -113,6 +122,7 @@ public final class ConnectedClient implements MeridianClient {
             watchdog.stop();
             link.close();
             state.finishClose();
+            scheduler.releaseThreads();
           });
     }
   }
@@ -124,8 +134,11 @@ public final class ConnectedClient implements MeridianClient {
     link.reconnect(failure.toString());
   }
 
-  private Outcome<Elector> addElector(ElectorConfig config, Campaign.Handler handler) {
-    SetMember elector = new SetMember(state, config, link.getRegion(), handler);
+  private Elector joinSet(Supplier<SetMember> createElector) throws InterruptedException {
+    return startCall(() -> addElector(createElector.get())).await();
+  }
+
+  private Outcome<Elector> addElector(SetMember elector) {
     Outcome<Elector> joined = elector.join();
     electors.add(elector);
     elector.getTermination().addListener((value, error) -> electors.remove(elector));

@@ -19,7 +19,15 @@ final class CallbackPool {
   /** Interrupts campaigns, which must not wait for a stage even at the thread limit. */
   static final CallbackPool INTERRUPTIONS = new CallbackPool("interrupter");
 
-  private static final long IDLE_TIMEOUT_SECONDS = 60;
+  private static final long IDLE_TIMEOUT_MS = 60_000;
+
+  /** An idle worker pins the class loader of an application that has closed its clients. */
+  private static final long IDLE_TIMEOUT_WITHOUT_CLIENTS_MS = 100;
+
+  /** Ends the worker that takes it, unless a client is open. */
+  private static final Runnable EXIT = () -> {};
+
+  private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
   private static final int MAX_STARTING_WORKERS = 16;
 
   private final String threadName;
@@ -35,6 +43,17 @@ final class CallbackPool {
     this.threadName = threadName;
   }
 
+  static void addClient() {
+    CLIENT_COUNT.incrementAndGet();
+  }
+
+  static void removeClient() {
+    if (CLIENT_COUNT.decrementAndGet() == 0) {
+      COMPLETIONS.endIdleWorkers();
+      INTERRUPTIONS.endIdleWorkers();
+    }
+  }
+
   void execute(Runnable task) {
     Watchdog.retryUntilMemoryIsFree(addTask, task);
     startWorker(1);
@@ -44,6 +63,12 @@ final class CallbackPool {
   void reserveWorker() {
     isWorkerReserved.set(true);
     startWorker(1);
+  }
+
+  private void endIdleWorkers() {
+    for (int count = idleCount.get(); count > 0; count--) {
+      tasks.add(EXIT);
+    }
   }
 
   /** Starts one worker if fewer than {@code minIdleCount} are idle, and a thread can start. */
@@ -75,9 +100,12 @@ final class CallbackPool {
     try {
       Runnable task;
       do {
-        task = tasks.poll(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      } while (task == null && idleCount.get() == 1 && isWorkerReserved.getAndSet(false));
-      return task;
+        long timeoutMs = CLIENT_COUNT.get() > 0 ? IDLE_TIMEOUT_MS : IDLE_TIMEOUT_WITHOUT_CLIENTS_MS;
+        task = tasks.poll(timeoutMs, TimeUnit.MILLISECONDS);
+      } while (task == EXIT
+          ? CLIENT_COUNT.get() > 0
+          : task == null && idleCount.get() == 1 && isWorkerReserved.getAndSet(false));
+      return task == EXIT ? null : task;
     } catch (InterruptedException error) {
       return null;
     } finally {

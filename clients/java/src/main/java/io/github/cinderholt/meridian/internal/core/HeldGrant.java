@@ -6,6 +6,7 @@ import io.github.cinderholt.meridian.MeridianException.Code;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,7 +31,6 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   private final Queue<Proclamation> proclamations = new ArrayDeque<>(0);
 
   private volatile MeridianException endCause;
-  private volatile boolean isNoticeCounted;
   private Outcome<Void> release;
 
   HeldGrant(NamespaceSession namespaceSession, LockNames names, long token) {
@@ -89,25 +89,24 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
     return namespaceSession.getEndCause() != null || namespaceSession.getRemainingMs() == 0;
   }
 
-  public void addEndListener(Consumer<MeridianException> listener) {
+  /** Calls {@code listener} under the mutex. */
+  public void addLockedEndListener(Consumer<MeridianException> listener) {
     ended.addListener((cause, error) -> listener.accept(cause));
   }
 
-  /** Reserves time to wake a thread at the grant's end. The caller holds the mutex. */
-  public void reserveWakeupTime() {
-    CompletableFuture<Void> notice = new CompletableFuture<>();
-    EndNotices.countNotice(notice);
-    addEndListener(cause -> notice.complete(null));
+  @Override
+  public void addEndListener(Consumer<MeridianException> listener) {
+    Objects.requireNonNull(listener, "listener");
+    Notifier listeners = scheduler.getListeners();
+    listeners.startThread();
+    Consumer<MeridianException> postNotice =
+        cause -> listeners.postNotice(() -> listener.accept(new MeridianException(cause)));
+    scheduler.runLocked(() -> addLockedEndListener(postNotice));
   }
 
   @Override
   public CompletableFuture<MeridianException> onEnd() {
-    CompletableFuture<MeridianException> notice = ended.toFuture();
-    if (!isNoticeCounted) {
-      isNoticeCounted = true;
-      notice = EndNotices.countNotice(notice);
-    }
-    return notice.thenApply(MeridianException::new);
+    return ended.toFuture().thenApply(MeridianException::new);
   }
 
   @Override

@@ -80,7 +80,6 @@ final class NamespaceSession {
   /** The deadline less the margin. Before confirmation it is provisional, and covers no grant. */
   private volatile long endsAt = NEVER;
 
-  private final EndNotices endNotices = new EndNotices();
   private long renewAt = NEVER;
   private long extendedAt = BootClock.now();
   private long notificationCount;
@@ -318,9 +317,7 @@ final class NamespaceSession {
 
   private void extendDeadline(long sentAt, Response response) {
     extendedAt = Math.max(extendedAt, sentAt);
-    long validityMs = getValidityMs(response);
-    long marginMs = EXPIRY_MARGIN_MS + endNotices.getLeadTimeMs(validityMs);
-    endsAt = Math.max(endsAt, sentAt + validityMs - marginMs);
+    endsAt = Math.max(endsAt, sentAt + getValidityMs(response) - EXPIRY_MARGIN_MS);
   }
 
   /**

@@ -19,6 +19,8 @@ public final class Scheduler {
   private final ReentrantLock mutex = new ReentrantLock();
   private final ScheduledThreadPoolExecutor timers =
       new ScheduledThreadPoolExecutor(1, task -> createThread("timer", task));
+  private final Notifier listeners = new Notifier(this, "listener");
+  private final Notifier waker = new Notifier(this, "waker");
   private List<Runnable> wakeups = List.of();
   private volatile Throwable failure;
 
@@ -89,9 +91,25 @@ public final class Scheduler {
     return timer;
   }
 
-  /** Runs {@code interruption}, which may block, on another thread after the mutex's release. */
-  public void deferInterruption(Runnable interruption) {
-    deferWakeup(() -> CallbackPool.INTERRUPTIONS.execute(interruption));
+  /** Runs {@code interruption}, which may block, on another thread. Needs no mutex. */
+  public static void startInterruption(Runnable interruption) {
+    CallbackPool.INTERRUPTIONS.execute(interruption);
+  }
+
+  /** Returns what calls the application's listeners. Needs no mutex. */
+  public Notifier getListeners() {
+    return listeners;
+  }
+
+  /** Returns what wakes campaign threads. It runs no code of the application. Needs no mutex. */
+  public Notifier getWaker() {
+    return waker;
+  }
+
+  /** Lets the notifiers' threads end, after the client's close. */
+  public void releaseThreads() {
+    listeners.releaseThread();
+    waker.releaseThread();
   }
 
   /** Returns a task that passes whatever {@code task} throws to the {@link Watchdog}. */

@@ -43,6 +43,15 @@ public final class Watchdog {
   }
 
   private void runChecks() {
+    CallbackPool.addClient();
+    try {
+      checkUntilStopped();
+    } finally {
+      CallbackPool.removeClient();
+    }
+  }
+
+  private void checkUntilStopped() {
     while (!isStopped) {
       Throwable failure = scheduler.takeFailure();
       try {

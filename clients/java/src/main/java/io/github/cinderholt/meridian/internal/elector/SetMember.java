@@ -2,6 +2,7 @@ package io.github.cinderholt.meridian.internal.elector;
 
 import io.github.cinderholt.meridian.CallOptions;
 import io.github.cinderholt.meridian.Campaign;
+import io.github.cinderholt.meridian.ElectionListener;
 import io.github.cinderholt.meridian.Elector;
 import io.github.cinderholt.meridian.ElectorConfig;
 import io.github.cinderholt.meridian.Grant;
@@ -38,7 +39,7 @@ public final class SetMember implements Elector {
       Set.of(Code.INVALID_ARGUMENT, Code.PERMISSION_DENIED, Code.NOT_FOUND);
 
   private final ElectorConfig config;
-  private final Campaign.Handler handler;
+  private final RunningCampaign.Factory factory;
   private final Channel channel;
   private final Scheduler scheduler;
   private final LockNames set;
@@ -52,8 +53,18 @@ public final class SetMember implements Elector {
 
   public SetMember(
       ClientState client, ElectorConfig config, String region, Campaign.Handler handler) {
+    this(client, config, region, createFactory(Objects.requireNonNull(handler, "handler")));
+  }
+
+  public SetMember(
+      ClientState client, ElectorConfig config, String region, ElectionListener listener) {
+    this(client, config, region, createFactory(Objects.requireNonNull(listener, "listener")));
+  }
+
+  private SetMember(
+      ClientState client, ElectorConfig config, String region, RunningCampaign.Factory factory) {
     this.config = config;
-    this.handler = Objects.requireNonNull(handler, "handler");
+    this.factory = factory;
     channel = client.getChannel();
     scheduler = channel.getScheduler();
     set = LockNames.parsePath(config.setPath());
@@ -193,7 +204,7 @@ public final class SetMember implements Elector {
 
   void finishCampaign(RunningCampaign campaign) {
     String election = campaign.getElection();
-    if (!campaign.isStopping()) {
+    if (campaign.hasResigned()) {
       declineElection(election);
     }
     campaigns.remove(election, campaign);
@@ -201,6 +212,16 @@ public final class SetMember implements Elector {
     campaign.releaseGrant();
     reportChange();
     closeIfIdle();
+  }
+
+  private static RunningCampaign.Factory createFactory(Campaign.Handler handler) {
+    return (member, scheduler, election) ->
+        new ThreadCampaign(member, scheduler, election, handler);
+  }
+
+  private static RunningCampaign.Factory createFactory(ElectionListener listener) {
+    return (member, scheduler, election) ->
+        new ListenerCampaign(member, scheduler, election, listener);
   }
 
   private static MeridianException createClosedError() {
@@ -221,8 +242,12 @@ public final class SetMember implements Elector {
       applyAssignment(ElectionAssignment.getDefaultInstance());
       poll.sendWithin(0);
       long timeoutMs = config.shutdownTimeout().toMillis();
-      scheduler.schedule(timeoutMs / 2, () -> stop(null));
-      scheduler.schedule(timeoutMs, this::abandonSession);
+      List<Scheduler.Timer> timers =
+          List.of(
+              scheduler.schedule(timeoutMs / 2, () -> stop(null)),
+              scheduler.schedule(timeoutMs, this::abandonSession));
+      // They would keep the timer thread of a closed client.
+      result.addListener((value, error) -> timers.forEach(Scheduler.Timer::cancel));
     }
   }
 
@@ -256,7 +281,7 @@ public final class SetMember implements Elector {
       return;
     }
     try {
-      RunningCampaign campaign = new RunningCampaign(this, scheduler, election, handler);
+      RunningCampaign campaign = factory.createCampaign(this, scheduler, election);
       campaigns.put(election, campaign);
       campaign.start();
     } catch (OutOfMemoryError error) { // The process may have reached its limit of threads.

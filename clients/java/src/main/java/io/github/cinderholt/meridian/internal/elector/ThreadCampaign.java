@@ -1,0 +1,186 @@
+package io.github.cinderholt.meridian.internal.elector;
+
+import io.github.cinderholt.meridian.Campaign;
+import io.github.cinderholt.meridian.Lease;
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.internal.core.Outcome;
+import io.github.cinderholt.meridian.internal.core.Scheduler;
+import io.github.cinderholt.meridian.internal.core.Watchdog;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** A campaign whose handler has a thread. The methods of {@link Campaign} need no mutex. */
+final class ThreadCampaign extends RunningCampaign implements Campaign {
+  /** Starting thousands of threads under the mutex would delay renewals by seconds. */
+  private static final ThreadPoolExecutor THREAD_STARTER =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          task -> Scheduler.createThread("campaign-starter", task));
+
+  /** How often awaitStop checks whether the term has started. */
+  private static final long LEADERSHIP_POLL_INTERVAL_MS = 1000;
+
+  private static final long WAIT_SLACK_DIVISOR = 10;
+
+  private final Thread thread;
+  private final CountDownLatch stopRequested = new CountDownLatch(1);
+  private final Object interruptionLock = new Object();
+  private final AtomicBoolean isInterruptionPending = new AtomicBoolean();
+  private final AtomicBoolean isStartDecided = new AtomicBoolean();
+  private final Consumer<RunningCampaign> finish;
+  private final Outcome<Lease> leadership;
+  private volatile boolean isThreadAwaitingStop;
+
+  ThreadCampaign(SetMember member, Scheduler scheduler, String election, Handler handler) {
+    super(member, scheduler, election);
+    leadership = new Outcome<>(scheduler);
+    finish = campaign -> scheduler.runLocked(campaign::handleReturn);
+    thread = Scheduler.createThread("campaign-" + election, () -> runHandler(handler));
+  }
+
+  @Override
+  void start() {
+    Runnable start = this::startThread;
+    try {
+      THREAD_STARTER.execute(start);
+    } catch (OutOfMemoryError error) {
+      // The task stays queued if the starter's thread fails, and would run without its member.
+      if (isStartDecided.compareAndSet(false, true)) {
+        THREAD_STARTER.remove(start);
+        throw error;
+      }
+    }
+  }
+
+  @Override
+  public Lease awaitLeadership() throws InterruptedException {
+    scheduler.runLocked(this::startAcquisition);
+    try {
+      takeInterruption();
+      return leadership.await();
+    } finally {
+      takeInterruption();
+    }
+  }
+
+  @Override
+  public Optional<MeridianException> getStopCause() {
+    MeridianException cause = readStopCause();
+    takeInterruption();
+    return Optional.ofNullable(cause);
+  }
+
+  @Override
+  public MeridianException awaitStop() {
+    boolean isOwnThread = Thread.currentThread() == thread;
+    if (isOwnThread) {
+      isThreadAwaitingStop = true;
+    }
+    try {
+      while (readStopCause() == null) {
+        awaitStopRequest();
+      }
+    } finally {
+      if (isOwnThread) {
+        isThreadAwaitingStop = false;
+      }
+    }
+    if (isOwnThread) {
+      synchronized (interruptionLock) {
+        isInterruptionPending.set(false);
+      }
+    }
+    Thread.interrupted();
+    // If that has cleared the interruption for a loss, the mutex makes the loss visible. After a
+    // loss, thousands of threads could queue for it.
+    if (!isLost()) {
+      scheduler.runLocked(() -> {});
+    }
+    return readStopCause();
+  }
+
+  @Override
+  void handleTermStart(Term term) {
+    leadership.succeed(term);
+  }
+
+  @Override
+  void prepareStopNotice(MeridianException cause) {
+    // Waking thousands of threads takes seconds, which the thread that renews does not have.
+    scheduler.getWaker().postNotice(this::wakeThread);
+    isInterruptionPending.set(true);
+    leadership.settle(cause);
+  }
+
+  private void awaitStopRequest() {
+    Term term = getTerm();
+    long waitMs = term == null ? LEADERSHIP_POLL_INTERVAL_MS : term.getRemaining().toMillis();
+    try {
+      // Thousands of threads can share a deadline, and would starve the timer that ends their
+      // grants. So they wake after it, but well before the next term.
+      long slackMs = Scheduler.addJitter(waitMs / WAIT_SLACK_DIVISOR);
+      stopRequested.await(waitMs + slackMs + 1, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException error) {
+      // Only a stop cause ends the wait.
+    }
+  }
+
+  private void wakeThread() {
+    boolean needsInterruption = !isThreadAwaitingStop && !hasReturned();
+    stopRequested.countDown();
+    if (needsInterruption) {
+      // An interruption waits for the thread's current operation on a FileChannel.
+      Scheduler.startInterruption(this::deliverInterruption);
+    }
+  }
+
+  private void deliverInterruption() {
+    synchronized (interruptionLock) {
+      if (isInterruptionPending.getAndSet(false)) {
+        thread.interrupt();
+      }
+    }
+  }
+
+  /** Keeps a late interruption out of the cleanup of a handler that has seen its stop cause. */
+  private void takeInterruption() {
+    if (isStopping() && Thread.currentThread() == thread) {
+      deliverInterruption();
+    }
+  }
+
+  private void startThread() {
+    try {
+      if (isStartDecided.compareAndSet(false, true)) {
+        thread.start();
+      }
+    } catch (OutOfMemoryError error) { // The process has reached its limit of threads.
+      Watchdog.retryUntilMemoryIsFree(finish, this);
+      logFailure(error);
+    }
+  }
+
+  private void runHandler(Handler handler) {
+    try {
+      if (!isStopping()) { // An interruption before the thread's start may have no effect.
+        handler.runCampaign(this);
+      }
+    } catch (Exception error) {
+      boolean isStop = error instanceof InterruptedException || error instanceof MeridianException;
+      if (!isStop || !isStopping()) {
+        logFailure(error);
+      }
+    } finally {
+      Watchdog.retryUntilMemoryIsFree(finish, this);
+    }
+  }
+}
