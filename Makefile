@@ -6,35 +6,66 @@ TEST_FLAGS := -timeout 60m
 # These packages start server processes. They run one at a time, so that they do
 # not starve each other, and uncached, because the go command cannot see that
 # they depend on the server's sources.
-CLUSTER_PACKAGES := ./examples/orderbook ./examples/settlement ./test/install ./test/deploy ./test/conformance ./test/e2e ./test/faults ./test/knownissues
+PACKAGING_PACKAGES := ./examples/orderbook ./examples/settlement ./test/install ./test/deploy
+CLUSTER_PACKAGES := $(PACKAGING_PACKAGES) ./test/conformance ./test/e2e ./test/faults ./test/knownissues
 CLUSTER_TEST_FLAGS := $(TEST_FLAGS) -p 1 -count 1
 UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go list ./...))
+# One process test for each main feature and each kind of fault.
+SMOKE_TESTS := Tutorial LockFeatures ElectionSets PrefixWatch Agent Security BadInputIsRejected \
+	FiveRegionsWithDefaultTiming BothSidesOfSplitServeTheirOwnNamespaces NamespaceOperationsUnderLoad \
+	RollingRestartLosesNoLock ReplicaRecoversFromDiskFaults VoterRecoversFromDiskFaults \
+	RestoredClusterExceedsEveryIssuedToken UnresponsiveClientsBlockNoLock
 # These packages share memory between goroutines.
 RACE_PACKAGES := ./client ./fence/... $(addprefix ./internal/,actor cli consensus/storage devcluster/wanproxy gateway gateway/access platform/pki platform/vfs server/httpapi transport)
 
 .NOTPARALLEL:
 .PHONY: build lint generate indexes release bench-build bench-compare bench-scenarios check-faults simulate mutation
-.PHONY: test test-unit test-spec test-cluster test-bench test-rehearsal test-race
+.PHONY: test-quick test-merge test
+.PHONY: $(addprefix test-,unit spec race smoke e2e faults rehearsal conformance known-issues packaging bench)
 
 build:
 	go build -o bin/meridian ./cmd/meridian
 
 include clients/clients.mk
 
-test: test-unit clients-test test-spec test-cluster test-bench test-rehearsal
+# The three tiers: after an edit, before a merge, and everything.
+test-quick:
+	@go test $(TEST_FLAGS) $(filter-out %/test/simulation,$(UNIT_PACKAGES))
+
+test-merge: build clients-build
+	@scripts/run-lanes.sh '6 test-smoke test-conformance test-spec' '5 clients-test lint' '5 test-unit test-race'
+
+test: build clients-build
+	@scripts/run-lanes.sh \
+		'6 test-e2e test-faults test-bench' \
+		'5 clients-test test-conformance test-known-issues test-packaging test-spec' \
+		'5 test-unit test-race test-rehearsal'
 
 test-unit:
 	@go test $(TEST_FLAGS) $(UNIT_PACKAGES)
 
+# Each job needs up to 1 GiB.
 test-spec:
 ifneq ($(CHECK_SPEC),)
-	spec/check.sh
+	JOBS=$${JOBS:-$$(($$(nproc) < 8 ? $$(nproc) : 8))} spec/check.sh
 else
 	@echo "Skipping $@: the model checker spin is not installed."
 endif
 
-test-cluster:
-	go test $(CLUSTER_TEST_FLAGS) -skip TestRehearsal $(CLUSTER_PACKAGES)
+test-smoke:
+	go test $(CLUSTER_TEST_FLAGS) -run "^Test($$(echo $(SMOKE_TESTS) | tr ' ' '|'))$$" ./test/e2e
+
+test-e2e test-conformance: test-%:
+	go test $(CLUSTER_TEST_FLAGS) ./test/$*
+
+test-faults:
+	go test $(CLUSTER_TEST_FLAGS) -skip TestRehearsal ./test/faults
+
+test-known-issues:
+	go test $(CLUSTER_TEST_FLAGS) ./test/knownissues
+
+test-packaging:
+	go test $(CLUSTER_TEST_FLAGS) $(PACKAGING_PACKAGES)
 
 test-bench:
 	cd bench && go test $(CLUSTER_TEST_FLAGS) ./...

@@ -19,14 +19,14 @@ CLIENT_LANGUAGES := $(if $(filter true,$(CI)),$(ALL_CLIENT_LANGUAGES),$(shell \
 	command -v npm >/dev/null && echo typescript))
 SKIPPED_LANGUAGES := $(filter-out $(CLIENT_LANGUAGES),$(ALL_CLIENT_LANGUAGES))
 
-.PHONY: list-client-languages clients-lint clients-test clients-benchmark-build
+.PHONY: list-client-languages clients-build clients-lint clients-test clients-benchmark-build
 .PHONY: $(foreach step,build lint test,$(ALL_CLIENT_LANGUAGES:=-$(step)))
 
 list-client-languages:
 	@echo $(CLIENT_LANGUAGES)
 
 # The main Makefile runs one recipe at a time, so a separate make runs the languages at once.
-clients-lint clients-test: clients-%:
+clients-build clients-lint clients-test: clients-%:
 	$(if $(CLIENT_LANGUAGES),$(MAKE) --no-print-directory --file clients/clients.mk --jobs 3 --old-file build $(CLIENT_LANGUAGES:=-$*))
 	@$(if $(SKIPPED_LANGUAGES),echo "Skipping the clients for $(SKIPPED_LANGUAGES): docs/operating/install.md lists their tools.",:)
 
@@ -49,9 +49,8 @@ typescript-build: $(TYPESCRIPT_BUILD)
 typescript-lint: $(NODE_MODULES)
 	cd $(TYPESCRIPT) && npm run --silent lint
 
-typescript-test: $(NODE_MODULES)
-	cd $(TYPESCRIPT) && npm run --silent test
-	touch $(TYPESCRIPT_BUILD)
+typescript-test: $(TYPESCRIPT_BUILD)
+	cd $(TYPESCRIPT) && node --test dist/test/*.test.js
 
 $(VIRTUALENV): $(PYTHON)/requirements-dev.txt $(PYTHON)/pyproject.toml
 	cd $(PYTHON) && python3 -m venv .venv && .venv/bin/pip install --quiet --disable-pip-version-check -r requirements-dev.txt
@@ -74,6 +73,6 @@ java-build: $(JAVA_BUILD)
 java-lint:
 	$(MAVEN) checkstyle:check
 
-java-test:
-	$(MAVEN) $(JAVA_GOALS)
-	touch $(JAVA_BUILD)
+# This goal leaves the archives alone, which a running test may be using.
+java-test: $(JAVA_BUILD)
+	$(MAVEN) test
