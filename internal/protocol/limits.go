@@ -35,6 +35,8 @@ const (
 	AnyIncarnation = 1<<63 - 1
 	// MinSessionTTL is the shortest TTL. The longest is the delegation duration.
 	MinSessionTTL = time.Second
+	// MaxMinHold bounds the minimum hold of an acquisition.
+	MaxMinHold = 24 * time.Hour
 	// RenewalsPerTTL is how often a client renews a session. Less frequent renewals cause log writes.
 	RenewalsPerTTL = 5
 	// MaxValidity bounds the validity in any response. A global log that may have lost entries

@@ -137,7 +137,14 @@ func validateSession(request *meridianv1.Request) error {
 
 // validateOperands checks the fields that are particular to one operation.
 func validateOperands(request *meridianv1.Request) error {
+	if request.MinHoldMs != 0 && request.Operation != meridianv1.Operation_OPERATION_ACQUIRE {
+		return fmt.Errorf("%s must not set min_hold_ms", request.Operation)
+	}
 	switch request.Operation {
+	case meridianv1.Operation_OPERATION_ACQUIRE:
+		if int64(request.MinHoldMs) > MaxMinHold.Milliseconds() {
+			return fmt.Errorf("min_hold_ms (%d) must not exceed %d", request.MinHoldMs, MaxMinHold.Milliseconds())
+		}
 	case meridianv1.Operation_OPERATION_RELEASE:
 		if request.Successor != "" && len(request.AdditionalNames) > 0 {
 			return errors.New("successor must not be set together with additional_names")

@@ -391,7 +391,10 @@ type AcquireRequest struct {
 	// fails with DEADLINE_EXCEEDED. The caller must repeat it or call Cancel. Once the
 	// acquisition was aborted, canceled or released, a call with its ID fails with
 	// CANCELED.
-	AcquireId     uint64 `protobuf:"varint,6,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
+	AcquireId uint64 `protobuf:"varint,6,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
+	// Nobody else is granted the locks until this long after the grant, even after Release, Cancel,
+	// the end of the session or a takeover. At most 24 hours.
+	MinHoldMs     uint32 `protobuf:"varint,7,opt,name=min_hold_ms,json=minHoldMs,proto3" json:"min_hold_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +467,13 @@ func (x *AcquireRequest) GetValue() []byte {
 func (x *AcquireRequest) GetAcquireId() uint64 {
 	if x != nil {
 		return x.AcquireId
+	}
+	return 0
+}
+
+func (x *AcquireRequest) GetMinHoldMs() uint32 {
+	if x != nil {
+		return x.MinHoldMs
 	}
 	return 0
 }
@@ -1287,7 +1297,7 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\aexpired\x18\x02 \x01(\bR\aexpired\"/\n" +
 	"\x13CloseSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\"\x16\n" +
-	"\x14CloseSessionResponse\"\xb7\x01\n" +
+	"\x14CloseSessionResponse\"\xd7\x01\n" +
 	"\x0eAcquireRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04lock\x18\x02 \x01(\tR\x04lock\x12)\n" +
@@ -1295,7 +1305,8 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"acquire_id\x18\x06 \x01(\x04R\tacquireId\"g\n" +
+	"acquire_id\x18\x06 \x01(\x04R\tacquireId\x12\x1e\n" +
+	"\vmin_hold_ms\x18\a \x01(\rR\tminHoldMs\"g\n" +
 	"\x0fAcquireResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x03R\x05token\x12\x1f\n" +
 	"\vvalidity_ms\x18\x02 \x01(\rR\n" +

@@ -163,6 +163,7 @@ func (m *AcquireRequest) CloneVT() *AcquireRequest {
 	r.Lock = m.Lock
 	r.WaitMs = m.WaitMs
 	r.AcquireId = m.AcquireId
+	r.MinHoldMs = m.MinHoldMs
 	if rhs := m.AdditionalLocks; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -647,6 +648,9 @@ func (this *AcquireRequest) EqualVT(that *AcquireRequest) bool {
 		return false
 	}
 	if this.AcquireId != that.AcquireId {
+		return false
+	}
+	if this.MinHoldMs != that.MinHoldMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1337,6 +1341,11 @@ func (m *AcquireRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinHoldMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinHoldMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.AcquireId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcquireId))
@@ -2211,6 +2220,9 @@ func (m *AcquireRequest) SizeVT() (n int) {
 	}
 	if m.AcquireId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcquireId))
+	}
+	if m.MinHoldMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinHoldMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3312,6 +3324,25 @@ func (m *AcquireRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AcquireId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinHoldMs", wireType)
+			}
+			m.MinHoldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinHoldMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5809,6 +5840,25 @@ func (m *AcquireRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AcquireId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinHoldMs", wireType)
+			}
+			m.MinHoldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinHoldMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

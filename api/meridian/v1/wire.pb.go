@@ -243,6 +243,8 @@ const (
 	Status_STATUS_ALREADY_EXISTS      Status = 10
 	Status_STATUS_PERMISSION_DENIED   Status = 11
 	Status_STATUS_FAILED_PRECONDITION Status = 12
+	// Only in gRPC and HTTP: the acquisition was aborted, canceled or released, and its acquire_id is used up.
+	Status_STATUS_ACQUISITION_ENDED Status = 13
 )
 
 // Enum value maps for Status.
@@ -261,6 +263,7 @@ var (
 		10: "STATUS_ALREADY_EXISTS",
 		11: "STATUS_PERMISSION_DENIED",
 		12: "STATUS_FAILED_PRECONDITION",
+		13: "STATUS_ACQUISITION_ENDED",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":                  0,
@@ -276,6 +279,7 @@ var (
 		"STATUS_ALREADY_EXISTS":      10,
 		"STATUS_PERMISSION_DENIED":   11,
 		"STATUS_FAILED_PRECONDITION": 12,
+		"STATUS_ACQUISITION_ENDED":   13,
 	}
 )
 
@@ -304,6 +308,63 @@ func (x Status) Number() protoreflect.EnumNumber {
 // Deprecated: Use Status.Descriptor instead.
 func (Status) EnumDescriptor() ([]byte, []int) {
 	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{2}
+}
+
+// ErrorReason distinguishes the causes of one Status that a client must treat differently.
+// A client treats an unknown reason as unspecified.
+type ErrorReason int32
+
+const (
+	ErrorReason_ERROR_REASON_UNSPECIFIED ErrorReason = 0
+	// PERMISSION_DENIED: another identity opened the namespace session.
+	ErrorReason_ERROR_REASON_FOREIGN_SESSION ErrorReason = 1
+	// INVALID_ARGUMENT: attach.ttl_ms exceeds the longest TTL of the namespace.
+	ErrorReason_ERROR_REASON_TTL_TOO_LONG ErrorReason = 2
+	// LOCKED: a minimum hold keeps the lock from being granted for retry_after_ms.
+	ErrorReason_ERROR_REASON_MINIMUM_HOLD ErrorReason = 3
+)
+
+// Enum value maps for ErrorReason.
+var (
+	ErrorReason_name = map[int32]string{
+		0: "ERROR_REASON_UNSPECIFIED",
+		1: "ERROR_REASON_FOREIGN_SESSION",
+		2: "ERROR_REASON_TTL_TOO_LONG",
+		3: "ERROR_REASON_MINIMUM_HOLD",
+	}
+	ErrorReason_value = map[string]int32{
+		"ERROR_REASON_UNSPECIFIED":     0,
+		"ERROR_REASON_FOREIGN_SESSION": 1,
+		"ERROR_REASON_TTL_TOO_LONG":    2,
+		"ERROR_REASON_MINIMUM_HOLD":    3,
+	}
+)
+
+func (x ErrorReason) Enum() *ErrorReason {
+	p := new(ErrorReason)
+	*p = x
+	return p
+}
+
+func (x ErrorReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ErrorReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_meridian_v1_wire_proto_enumTypes[3].Descriptor()
+}
+
+func (ErrorReason) Type() protoreflect.EnumType {
+	return &file_api_meridian_v1_wire_proto_enumTypes[3]
+}
+
+func (x ErrorReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ErrorReason.Descriptor instead.
+func (ErrorReason) EnumDescriptor() ([]byte, []int) {
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{3}
 }
 
 type Event int32
@@ -351,11 +412,11 @@ func (x Event) String() string {
 }
 
 func (Event) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_meridian_v1_wire_proto_enumTypes[3].Descriptor()
+	return file_api_meridian_v1_wire_proto_enumTypes[4].Descriptor()
 }
 
 func (Event) Type() protoreflect.EnumType {
-	return &file_api_meridian_v1_wire_proto_enumTypes[3]
+	return &file_api_meridian_v1_wire_proto_enumTypes[4]
 }
 
 func (x Event) Number() protoreflect.EnumNumber {
@@ -364,7 +425,7 @@ func (x Event) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event.Descriptor instead.
 func (Event) EnumDescriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{3}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{4}
 }
 
 type ListKind int32
@@ -403,11 +464,11 @@ func (x ListKind) String() string {
 }
 
 func (ListKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_meridian_v1_wire_proto_enumTypes[4].Descriptor()
+	return file_api_meridian_v1_wire_proto_enumTypes[5].Descriptor()
 }
 
 func (ListKind) Type() protoreflect.EnumType {
-	return &file_api_meridian_v1_wire_proto_enumTypes[4]
+	return &file_api_meridian_v1_wire_proto_enumTypes[5]
 }
 
 func (x ListKind) Number() protoreflect.EnumNumber {
@@ -416,7 +477,7 @@ func (x ListKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListKind.Descriptor instead.
 func (ListKind) EnumDescriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{4}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{5}
 }
 
 // RequestFrame is the payload of a frame from a client to a gateway.
@@ -697,6 +758,12 @@ type Request struct {
 	// RELEASE with successor: if not 0, a rejection is final for the grant's requests
 	// with this value or a lower one. Values count only up to 2^32 - 1.
 	ValueSequence uint64 `protobuf:"varint,23,opt,name=value_sequence,json=valueSequence,proto3" json:"value_sequence,omitempty"`
+	// ACQUIRE: nobody else is granted the locks until this long after the grant, even if the holder
+	// releases them, crashes or loses its region. At most 24 h. Needs the capability "min-hold".
+	MinHoldMs uint32 `protobuf:"varint,24,opt,name=min_hold_ms,json=minHoldMs,proto3" json:"min_hold_ms,omitempty"`
+	// RENEW: leave each session that holds a lock unrenewed, but report its notification count.
+	// The response's validity_ms must not be used.
+	UnlessHolding bool `protobuf:"varint,25,opt,name=unless_holding,json=unlessHolding,proto3" json:"unless_holding,omitempty"`
 	// PING: also answer with capabilities.
 	ListCapabilities bool             `protobuf:"varint,30,opt,name=list_capabilities,json=listCapabilities,proto3" json:"list_capabilities,omitempty"`
 	ElectionSet      *ElectionSetPoll `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
@@ -893,6 +960,20 @@ func (x *Request) GetValueSequence() uint64 {
 	return 0
 }
 
+func (x *Request) GetMinHoldMs() uint32 {
+	if x != nil {
+		return x.MinHoldMs
+	}
+	return 0
+}
+
+func (x *Request) GetUnlessHolding() bool {
+	if x != nil {
+		return x.UnlessHolding
+	}
+	return false
+}
+
 func (x *Request) GetListCapabilities() bool {
 	if x != nil {
 		return x.ListCapabilities
@@ -949,9 +1030,13 @@ type Attach struct {
 	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	TtlMs uint32 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Shown to operators, and matched by Request.successor.
-	Label         string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Label string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
+	// The latest pair that the client has received on this connection, or 0. An attach that is older
+	// than the namespace's table gets RETRY, because its session may have been closed before a takeover.
+	DirectoryIndex uint64 `protobuf:"varint,4,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
+	DirectoryLogId uint64 `protobuf:"fixed64,5,opt,name=directory_log_id,json=directoryLogId,proto3" json:"directory_log_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Attach) Reset() {
@@ -1005,6 +1090,20 @@ func (x *Attach) GetLabel() string {
 	return ""
 }
 
+func (x *Attach) GetDirectoryIndex() uint64 {
+	if x != nil {
+		return x.DirectoryIndex
+	}
+	return 0
+}
+
+func (x *Attach) GetDirectoryLogId() uint64 {
+	if x != nil {
+		return x.DirectoryLogId
+	}
+	return 0
+}
+
 // Response answers the request id, or carries an event if id is 0.
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1040,7 +1139,12 @@ type Response struct {
 	Redundant bool `protobuf:"varint,17,opt,name=redundant,proto3" json:"redundant,omitempty"`
 	// With UNAVAILABLE: a new or rolled-back global log has ended every session, grant and
 	// waiter that the namespace had when the request arrived.
-	SessionsLost bool `protobuf:"varint,18,opt,name=sessions_lost,json=sessionsLost,proto3" json:"sessions_lost,omitempty"`
+	SessionsLost bool        `protobuf:"varint,18,opt,name=sessions_lost,json=sessionsLost,proto3" json:"sessions_lost,omitempty"`
+	Reason       ErrorReason `protobuf:"varint,19,opt,name=reason,proto3,enum=meridian.v1.ErrorReason" json:"reason,omitempty"`
+	// In answers to PING, and with RETRY for an outdated attach: a position in the global log.
+	// The client repeats the latest pair in each Attach.
+	DirectoryIndex uint64 `protobuf:"varint,20,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
+	DirectoryLogId uint64 `protobuf:"fixed64,21,opt,name=directory_log_id,json=directoryLogId,proto3" json:"directory_log_id,omitempty"`
 	// The features that the gateway and all other servers support.
 	Capabilities      []string           `protobuf:"bytes,30,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
 	ElectionSet       *ElectionSetReply  `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
@@ -1231,6 +1335,27 @@ func (x *Response) GetSessionsLost() bool {
 	return false
 }
 
+func (x *Response) GetReason() ErrorReason {
+	if x != nil {
+		return x.Reason
+	}
+	return ErrorReason_ERROR_REASON_UNSPECIFIED
+}
+
+func (x *Response) GetDirectoryIndex() uint64 {
+	if x != nil {
+		return x.DirectoryIndex
+	}
+	return 0
+}
+
+func (x *Response) GetDirectoryLogId() uint64 {
+	if x != nil {
+		return x.DirectoryLogId
+	}
+	return 0
+}
+
 func (x *Response) GetCapabilities() []string {
 	if x != nil {
 		return x.Capabilities
@@ -1301,6 +1426,10 @@ type LockState struct {
 	Region string `protobuf:"bytes,8,opt,name=region,proto3" json:"region,omitempty"`
 	// Orders the states of one namespace, across moves and takeovers too.
 	Revision int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Set while held is false and the ended grant with this token still keeps the lock from being
+	// granted, for about retained_ms. FORCE_RELEASE with that token ends a minimum hold.
+	RetainedToken int64  `protobuf:"varint,10,opt,name=retained_token,json=retainedToken,proto3" json:"retained_token,omitempty"`
+	RetainedMs    uint32 `protobuf:"varint,11,opt,name=retained_ms,json=retainedMs,proto3" json:"retained_ms,omitempty"`
 	// Only in the states that a watch gives to an application: this is the last known state, and
 	// the lock may have changed since. A state without it follows once the watch is current again.
 	Stale bool `protobuf:"varint,100,opt,name=stale,proto3" json:"stale,omitempty"`
@@ -1400,6 +1529,20 @@ func (x *LockState) GetRegion() string {
 func (x *LockState) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *LockState) GetRetainedToken() int64 {
+	if x != nil {
+		return x.RetainedToken
+	}
+	return 0
+}
+
+func (x *LockState) GetRetainedMs() uint32 {
+	if x != nil {
+		return x.RetainedMs
 	}
 	return 0
 }
@@ -1732,7 +1875,9 @@ type WaiterState struct {
 	SessionId uint64                 `protobuf:"fixed64,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	Label     string                 `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
 	// The namespace's revision when the waiter was queued. Lower is earlier.
-	Revision      int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The waiter is passed over until it sends its ACQUIRE again. It keeps its revision.
+	Suspended     bool `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1793,6 +1938,13 @@ func (x *WaiterState) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *WaiterState) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
 }
 
 type SessionState struct {
@@ -1915,7 +2067,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0eis_sole_worker\x18\x05 \x01(\bR\fisSoleWorker\"=\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0edialed_address\x18\x02 \x01(\tR\rdialedAddress\"\xe5\b\n" +
+	"\x0edialed_address\x18\x02 \x01(\tR\rdialedAddress\"\xac\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -1944,18 +2096,22 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\rexisting_only\x18\x14 \x01(\bR\fexistingOnly\x12\x1d\n" +
 	"\n" +
 	"single_use\x18\x15 \x01(\bR\tsingleUse\x12%\n" +
-	"\x0evalue_sequence\x18\x17 \x01(\x04R\rvalueSequence\x12+\n" +
+	"\x0evalue_sequence\x18\x17 \x01(\x04R\rvalueSequence\x12\x1e\n" +
+	"\vmin_hold_ms\x18\x18 \x01(\rR\tminHoldMs\x12%\n" +
+	"\x0eunless_holding\x18\x19 \x01(\bR\runlessHolding\x12+\n" +
 	"\x11list_capabilities\x18\x1e \x01(\bR\x10listCapabilities\x12?\n" +
 	"\felection_set\x18( \x01(\v2\x1c.meridian.v1.ElectionSetPollR\velectionSet\x12>\n" +
 	"\relection_move\x18Z \x01(\v2\x19.meridian.v1.ElectionMoveR\felectionMove\x12\x1b\n" +
 	"\tstream_id\x182 \x01(\x04R\bstreamId\x12>\n" +
 	"\rstream_action\x183 \x01(\x0e2\x19.meridian.v1.StreamActionR\fstreamAction\x122\n" +
 	"\aprocess\x184 \x01(\v2\x18.meridian.v1.ProcessNameR\aprocess\x12%\n" +
-	"\x04host\x18P \x01(\v2\x11.meridian.v1.HostR\x04hostJ\x04\b\x13\x10\x14\"K\n" +
+	"\x04host\x18P \x01(\v2\x11.meridian.v1.HostR\x04hostJ\x04\b\x13\x10\x14\"\x9e\x01\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
-	"\x05label\x18\x03 \x01(\tR\x05label\"\xe3\b\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\x12'\n" +
+	"\x0fdirectory_index\x18\x04 \x01(\x04R\x0edirectoryIndex\x12(\n" +
+	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\"\xe8\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -1980,7 +2136,10 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x05stale\x18d \x01(\bR\x05stale\x12&\n" +
 	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\x12\x1c\n" +
 	"\tredundant\x18\x11 \x01(\bR\tredundant\x12#\n" +
-	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x12\"\n" +
+	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x120\n" +
+	"\x06reason\x18\x13 \x01(\x0e2\x18.meridian.v1.ErrorReasonR\x06reason\x12'\n" +
+	"\x0fdirectory_index\x18\x14 \x01(\x04R\x0edirectoryIndex\x12(\n" +
+	"\x10directory_log_id\x18\x15 \x01(\x06R\x0edirectoryLogId\x12\"\n" +
 	"\fcapabilities\x18\x1e \x03(\tR\fcapabilities\x12@\n" +
 	"\felection_set\x18( \x01(\v2\x1d.meridian.v1.ElectionSetReplyR\velectionSet\x12N\n" +
 	"\x13election_set_status\x18Z \x01(\v2\x1e.meridian.v1.ElectionSetStatusR\x11electionSetStatus\x12\x1b\n" +
@@ -1988,7 +2147,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x13stream_acknowledged\x183 \x01(\bR\x12streamAcknowledged\x12*\n" +
 	"\x11stream_local_cost\x184 \x01(\x04R\x0fstreamLocalCost\x12'\n" +
 	"\x0fgateway_address\x18P \x01(\tR\x0egatewayAddress\x12)\n" +
-	"\x10gateway_degraded\x18Q \x01(\bR\x0fgatewayDegraded\"\xbc\x02\n" +
+	"\x10gateway_degraded\x18Q \x01(\bR\x0fgatewayDegraded\"\x84\x03\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +
@@ -1999,7 +2158,11 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x05label\x18\x06 \x01(\tR\x05label\x12!\n" +
 	"\fwaiter_count\x18\a \x01(\rR\vwaiterCount\x12\x16\n" +
 	"\x06region\x18\b \x01(\tR\x06region\x12\x1a\n" +
-	"\brevision\x18\t \x01(\x03R\brevision\x12\x14\n" +
+	"\brevision\x18\t \x01(\x03R\brevision\x12%\n" +
+	"\x0eretained_token\x18\n" +
+	" \x01(\x03R\rretainedToken\x12\x1f\n" +
+	"\vretained_ms\x18\v \x01(\rR\n" +
+	"retainedMs\x12\x14\n" +
 	"\x05stale\x18d \x01(\bR\x05stale\x12'\n" +
 	"\rsent_after_ms\x18n \x01(\x04H\x00R\vsentAfterMs\x88\x01\x01B\x10\n" +
 	"\x0e_sent_after_ms\"<\n" +
@@ -2027,13 +2190,14 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x05locks\x18\x01 \x03(\v2\x16.meridian.v1.LockStateR\x05locks\x122\n" +
 	"\awaiters\x18\x02 \x03(\v2\x18.meridian.v1.WaiterStateR\awaiters\x125\n" +
 	"\bsessions\x18\x03 \x03(\v2\x19.meridian.v1.SessionStateR\bsessions\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"r\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"\x90\x01\n" +
 	"\vWaiterState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x03R\brevision\"\xfe\x01\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x1c\n" +
+	"\tsuspended\x18\x05 \x01(\bR\tsuspended\"\xfe\x01\n" +
 	"\fSessionState\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x14\n" +
@@ -2074,7 +2238,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fStreamAction\x12\x1d\n" +
 	"\x19STREAM_ACTION_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19STREAM_ACTION_ACKNOWLEDGE\x10\x01\x12\x17\n" +
-	"\x13STREAM_ACTION_CLOSE\x10\x02*\xc3\x02\n" +
+	"\x13STREAM_ACTION_CLOSE\x10\x02*\xe1\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x11\n" +
 	"\rSTATUS_QUEUED\x10\x01\x12\x11\n" +
@@ -2089,7 +2253,13 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x15STATUS_ALREADY_EXISTS\x10\n" +
 	"\x12\x1c\n" +
 	"\x18STATUS_PERMISSION_DENIED\x10\v\x12\x1e\n" +
-	"\x1aSTATUS_FAILED_PRECONDITION\x10\f*u\n" +
+	"\x1aSTATUS_FAILED_PRECONDITION\x10\f\x12\x1c\n" +
+	"\x18STATUS_ACQUISITION_ENDED\x10\r*\x8b\x01\n" +
+	"\vErrorReason\x12\x1c\n" +
+	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12 \n" +
+	"\x1cERROR_REASON_FOREIGN_SESSION\x10\x01\x12\x1d\n" +
+	"\x19ERROR_REASON_TTL_TOO_LONG\x10\x02\x12\x1d\n" +
+	"\x19ERROR_REASON_MINIMUM_HOLD\x10\x03*u\n" +
 	"\x05Event\x12\x15\n" +
 	"\x11EVENT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rEVENT_GRANTED\x10\x01\x12\x10\n" +
@@ -2114,66 +2284,68 @@ func file_api_meridian_v1_wire_proto_rawDescGZIP() []byte {
 	return file_api_meridian_v1_wire_proto_rawDescData
 }
 
-var file_api_meridian_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_api_meridian_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_meridian_v1_wire_proto_goTypes = []any{
 	(Operation)(0),            // 0: meridian.v1.Operation
 	(StreamAction)(0),         // 1: meridian.v1.StreamAction
 	(Status)(0),               // 2: meridian.v1.Status
-	(Event)(0),                // 3: meridian.v1.Event
-	(ListKind)(0),             // 4: meridian.v1.ListKind
-	(*RequestFrame)(nil),      // 5: meridian.v1.RequestFrame
-	(*ResponseFrame)(nil),     // 6: meridian.v1.ResponseFrame
-	(*ProcessName)(nil),       // 7: meridian.v1.ProcessName
-	(*Host)(nil),              // 8: meridian.v1.Host
-	(*Request)(nil),           // 9: meridian.v1.Request
-	(*Attach)(nil),            // 10: meridian.v1.Attach
-	(*Response)(nil),          // 11: meridian.v1.Response
-	(*LockState)(nil),         // 12: meridian.v1.LockState
-	(*PrefixPoll)(nil),        // 13: meridian.v1.PrefixPoll
-	(*PrefixUpdate)(nil),      // 14: meridian.v1.PrefixUpdate
-	(*ListQuery)(nil),         // 15: meridian.v1.ListQuery
-	(*ListPage)(nil),          // 16: meridian.v1.ListPage
-	(*WaiterState)(nil),       // 17: meridian.v1.WaiterState
-	(*SessionState)(nil),      // 18: meridian.v1.SessionState
-	(*AdminRequest)(nil),      // 19: meridian.v1.AdminRequest
-	(*ElectionSetPoll)(nil),   // 20: meridian.v1.ElectionSetPoll
-	(*ElectionMove)(nil),      // 21: meridian.v1.ElectionMove
-	(*AdminResponse)(nil),     // 22: meridian.v1.AdminResponse
-	(*ElectionSetReply)(nil),  // 23: meridian.v1.ElectionSetReply
-	(*ElectionSetStatus)(nil), // 24: meridian.v1.ElectionSetStatus
+	(ErrorReason)(0),          // 3: meridian.v1.ErrorReason
+	(Event)(0),                // 4: meridian.v1.Event
+	(ListKind)(0),             // 5: meridian.v1.ListKind
+	(*RequestFrame)(nil),      // 6: meridian.v1.RequestFrame
+	(*ResponseFrame)(nil),     // 7: meridian.v1.ResponseFrame
+	(*ProcessName)(nil),       // 8: meridian.v1.ProcessName
+	(*Host)(nil),              // 9: meridian.v1.Host
+	(*Request)(nil),           // 10: meridian.v1.Request
+	(*Attach)(nil),            // 11: meridian.v1.Attach
+	(*Response)(nil),          // 12: meridian.v1.Response
+	(*LockState)(nil),         // 13: meridian.v1.LockState
+	(*PrefixPoll)(nil),        // 14: meridian.v1.PrefixPoll
+	(*PrefixUpdate)(nil),      // 15: meridian.v1.PrefixUpdate
+	(*ListQuery)(nil),         // 16: meridian.v1.ListQuery
+	(*ListPage)(nil),          // 17: meridian.v1.ListPage
+	(*WaiterState)(nil),       // 18: meridian.v1.WaiterState
+	(*SessionState)(nil),      // 19: meridian.v1.SessionState
+	(*AdminRequest)(nil),      // 20: meridian.v1.AdminRequest
+	(*ElectionSetPoll)(nil),   // 21: meridian.v1.ElectionSetPoll
+	(*ElectionMove)(nil),      // 22: meridian.v1.ElectionMove
+	(*AdminResponse)(nil),     // 23: meridian.v1.AdminResponse
+	(*ElectionSetReply)(nil),  // 24: meridian.v1.ElectionSetReply
+	(*ElectionSetStatus)(nil), // 25: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_wire_proto_depIdxs = []int32{
-	9,  // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
-	11, // 1: meridian.v1.ResponseFrame.responses:type_name -> meridian.v1.Response
+	10, // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
+	12, // 1: meridian.v1.ResponseFrame.responses:type_name -> meridian.v1.Response
 	0,  // 2: meridian.v1.Request.operation:type_name -> meridian.v1.Operation
-	10, // 3: meridian.v1.Request.attach:type_name -> meridian.v1.Attach
-	15, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
-	19, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
-	13, // 6: meridian.v1.Request.prefix_poll:type_name -> meridian.v1.PrefixPoll
-	20, // 7: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
-	21, // 8: meridian.v1.Request.election_move:type_name -> meridian.v1.ElectionMove
+	11, // 3: meridian.v1.Request.attach:type_name -> meridian.v1.Attach
+	16, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
+	20, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
+	14, // 6: meridian.v1.Request.prefix_poll:type_name -> meridian.v1.PrefixPoll
+	21, // 7: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
+	22, // 8: meridian.v1.Request.election_move:type_name -> meridian.v1.ElectionMove
 	1,  // 9: meridian.v1.Request.stream_action:type_name -> meridian.v1.StreamAction
-	7,  // 10: meridian.v1.Request.process:type_name -> meridian.v1.ProcessName
-	8,  // 11: meridian.v1.Request.host:type_name -> meridian.v1.Host
+	8,  // 10: meridian.v1.Request.process:type_name -> meridian.v1.ProcessName
+	9,  // 11: meridian.v1.Request.host:type_name -> meridian.v1.Host
 	2,  // 12: meridian.v1.Response.status:type_name -> meridian.v1.Status
-	3,  // 13: meridian.v1.Response.event:type_name -> meridian.v1.Event
-	12, // 14: meridian.v1.Response.state:type_name -> meridian.v1.LockState
-	16, // 15: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
-	22, // 16: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
-	14, // 17: meridian.v1.Response.prefix_update:type_name -> meridian.v1.PrefixUpdate
-	23, // 18: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
-	24, // 19: meridian.v1.Response.election_set_status:type_name -> meridian.v1.ElectionSetStatus
-	12, // 20: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
-	4,  // 21: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
-	12, // 22: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
-	17, // 23: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
-	18, // 24: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 13: meridian.v1.Response.event:type_name -> meridian.v1.Event
+	13, // 14: meridian.v1.Response.state:type_name -> meridian.v1.LockState
+	17, // 15: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
+	23, // 16: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
+	15, // 17: meridian.v1.Response.prefix_update:type_name -> meridian.v1.PrefixUpdate
+	3,  // 18: meridian.v1.Response.reason:type_name -> meridian.v1.ErrorReason
+	24, // 19: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
+	25, // 20: meridian.v1.Response.election_set_status:type_name -> meridian.v1.ElectionSetStatus
+	13, // 21: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
+	5,  // 22: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
+	13, // 23: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
+	18, // 24: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
+	19, // 25: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_wire_proto_init() }
@@ -2190,7 +2362,7 @@ func file_api_meridian_v1_wire_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_wire_proto_rawDesc), len(file_api_meridian_v1_wire_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,

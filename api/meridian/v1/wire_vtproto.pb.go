@@ -129,6 +129,8 @@ func (m *Request) CloneVT() *Request {
 	r.ExistingOnly = m.ExistingOnly
 	r.SingleUse = m.SingleUse
 	r.ValueSequence = m.ValueSequence
+	r.MinHoldMs = m.MinHoldMs
+	r.UnlessHolding = m.UnlessHolding
 	r.ListCapabilities = m.ListCapabilities
 	r.ElectionSet = m.ElectionSet.CloneVT()
 	r.ElectionMove = m.ElectionMove.CloneVT()
@@ -175,6 +177,8 @@ func (m *Attach) CloneVT() *Attach {
 	r.Nonce = m.Nonce
 	r.TtlMs = m.TtlMs
 	r.Label = m.Label
+	r.DirectoryIndex = m.DirectoryIndex
+	r.DirectoryLogId = m.DirectoryLogId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -210,6 +214,9 @@ func (m *Response) CloneVT() *Response {
 	r.LastRequestId = m.LastRequestId
 	r.Redundant = m.Redundant
 	r.SessionsLost = m.SessionsLost
+	r.Reason = m.Reason
+	r.DirectoryIndex = m.DirectoryIndex
+	r.DirectoryLogId = m.DirectoryLogId
 	r.ElectionSet = m.ElectionSet.CloneVT()
 	r.ElectionSetStatus = m.ElectionSetStatus.CloneVT()
 	r.StreamId = m.StreamId
@@ -251,6 +258,8 @@ func (m *LockState) CloneVT() *LockState {
 	r.WaiterCount = m.WaiterCount
 	r.Region = m.Region
 	r.Revision = m.Revision
+	r.RetainedToken = m.RetainedToken
+	r.RetainedMs = m.RetainedMs
 	r.Stale = m.Stale
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -390,6 +399,7 @@ func (m *WaiterState) CloneVT() *WaiterState {
 	r.SessionId = m.SessionId
 	r.Label = m.Label
 	r.Revision = m.Revision
+	r.Suspended = m.Suspended
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -631,6 +641,12 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.ValueSequence != that.ValueSequence {
 		return false
 	}
+	if this.MinHoldMs != that.MinHoldMs {
+		return false
+	}
+	if this.UnlessHolding != that.UnlessHolding {
+		return false
+	}
 	if this.ListCapabilities != that.ListCapabilities {
 		return false
 	}
@@ -678,6 +694,12 @@ func (this *Attach) EqualVT(that *Attach) bool {
 		return false
 	}
 	if this.Label != that.Label {
+		return false
+	}
+	if this.DirectoryIndex != that.DirectoryIndex {
+		return false
+	}
+	if this.DirectoryLogId != that.DirectoryLogId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -754,6 +776,15 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.SessionsLost != that.SessionsLost {
+		return false
+	}
+	if this.Reason != that.Reason {
+		return false
+	}
+	if this.DirectoryIndex != that.DirectoryIndex {
+		return false
+	}
+	if this.DirectoryLogId != that.DirectoryLogId {
 		return false
 	}
 	if len(this.Capabilities) != len(that.Capabilities) {
@@ -833,6 +864,12 @@ func (this *LockState) EqualVT(that *LockState) bool {
 		return false
 	}
 	if this.Revision != that.Revision {
+		return false
+	}
+	if this.RetainedToken != that.RetainedToken {
+		return false
+	}
+	if this.RetainedMs != that.RetainedMs {
 		return false
 	}
 	if this.Stale != that.Stale {
@@ -1041,6 +1078,9 @@ func (this *WaiterState) EqualVT(that *WaiterState) bool {
 		return false
 	}
 	if this.Revision != that.Revision {
+		return false
+	}
+	if this.Suspended != that.Suspended {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1411,6 +1451,25 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.UnlessHolding {
+		i--
+		if m.UnlessHolding {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.MinHoldMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinHoldMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ValueSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueSequence))
 		i--
@@ -1623,6 +1682,17 @@ func (m *Attach) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryLogId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DirectoryLogId))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.DirectoryIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Label) > 0 {
 		i -= len(m.Label)
 		copy(dAtA[i:], m.Label)
@@ -1779,6 +1849,28 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
+	}
+	if m.DirectoryLogId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DirectoryLogId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
+	if m.DirectoryIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.Reason != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reason))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.SessionsLost {
 		i--
@@ -1970,6 +2062,16 @@ func (m *LockState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.RetainedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedMs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RetainedToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedToken))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
@@ -2346,6 +2448,16 @@ func (m *WaiterState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Suspended {
+		i--
+		if m.Suspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -2619,6 +2731,12 @@ func (m *Request) SizeVT() (n int) {
 	if m.ValueSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ValueSequence))
 	}
+	if m.MinHoldMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinHoldMs))
+	}
+	if m.UnlessHolding {
+		n += 3
+	}
 	if m.ListCapabilities {
 		n += 3
 	}
@@ -2667,6 +2785,12 @@ func (m *Attach) SizeVT() (n int) {
 	l = len(m.Label)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DirectoryIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryIndex))
+	}
+	if m.DirectoryLogId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2739,6 +2863,15 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.SessionsLost {
 		n += 3
+	}
+	if m.Reason != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reason))
+	}
+	if m.DirectoryIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectoryIndex))
+	}
+	if m.DirectoryLogId != 0 {
+		n += 10
 	}
 	if len(m.Capabilities) > 0 {
 		for _, s := range m.Capabilities {
@@ -2817,6 +2950,12 @@ func (m *LockState) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.RetainedToken != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedToken))
+	}
+	if m.RetainedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedMs))
 	}
 	if m.Stale {
 		n += 3
@@ -2960,6 +3099,9 @@ func (m *WaiterState) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.Suspended {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4075,6 +4217,45 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinHoldMs", wireType)
+			}
+			m.MinHoldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinHoldMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessHolding", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlessHolding = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListCapabilities", wireType)
@@ -4425,6 +4606,35 @@ func (m *Attach) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Label = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryIndex", wireType)
+			}
+			m.DirectoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryLogId", wireType)
+			}
+			m.DirectoryLogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DirectoryLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4932,6 +5142,54 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SessionsLost = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
+			}
+			m.Reason = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Reason |= ErrorReason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryIndex", wireType)
+			}
+			m.DirectoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryLogId", wireType)
+			}
+			m.DirectoryLogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DirectoryLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Capabilities", wireType)
@@ -5466,6 +5724,44 @@ func (m *LockState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedToken", wireType)
+			}
+			m.RetainedToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedToken |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedMs", wireType)
+			}
+			m.RetainedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6355,6 +6651,26 @@ func (m *WaiterState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7686,6 +8002,45 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinHoldMs", wireType)
+			}
+			m.MinHoldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinHoldMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlessHolding", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnlessHolding = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListCapabilities", wireType)
@@ -8040,6 +8395,35 @@ func (m *Attach) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Label = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryIndex", wireType)
+			}
+			m.DirectoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryLogId", wireType)
+			}
+			m.DirectoryLogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DirectoryLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8551,6 +8935,54 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SessionsLost = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
+			}
+			m.Reason = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Reason |= ErrorReason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryIndex", wireType)
+			}
+			m.DirectoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryLogId", wireType)
+			}
+			m.DirectoryLogId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DirectoryLogId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Capabilities", wireType)
@@ -9102,6 +9534,44 @@ func (m *LockState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedToken", wireType)
+			}
+			m.RetainedToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedToken |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedMs", wireType)
+			}
+			m.RetainedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10027,6 +10497,26 @@ func (m *WaiterState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,6 +37,7 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 		return nil, newMissingNumberError("acquire_id", "number the session's acquisitions 1, 2, 3 and so on")
 	}
 	request.AcquireId, request.SingleUse, request.Wait, request.Value = call.AcquireId, true, wait > 0, call.Value
+	request.MinHoldMs = call.MinHoldMs
 
 	caller := getCaller(ctx)
 	ctx, interrupt := context.WithCancelCause(ctx)

@@ -56,6 +56,14 @@ class Status(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     STATUS_ALREADY_EXISTS: _ClassVar[Status]
     STATUS_PERMISSION_DENIED: _ClassVar[Status]
     STATUS_FAILED_PRECONDITION: _ClassVar[Status]
+    STATUS_ACQUISITION_ENDED: _ClassVar[Status]
+
+class ErrorReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    ERROR_REASON_UNSPECIFIED: _ClassVar[ErrorReason]
+    ERROR_REASON_FOREIGN_SESSION: _ClassVar[ErrorReason]
+    ERROR_REASON_TTL_TOO_LONG: _ClassVar[ErrorReason]
+    ERROR_REASON_MINIMUM_HOLD: _ClassVar[ErrorReason]
 
 class Event(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -111,6 +119,11 @@ STATUS_NOT_FOUND: Status
 STATUS_ALREADY_EXISTS: Status
 STATUS_PERMISSION_DENIED: Status
 STATUS_FAILED_PRECONDITION: Status
+STATUS_ACQUISITION_ENDED: Status
+ERROR_REASON_UNSPECIFIED: ErrorReason
+ERROR_REASON_FOREIGN_SESSION: ErrorReason
+ERROR_REASON_TTL_TOO_LONG: ErrorReason
+ERROR_REASON_MINIMUM_HOLD: ErrorReason
 EVENT_UNSPECIFIED: Event
 EVENT_GRANTED: Event
 EVENT_RESYNC: Event
@@ -156,7 +169,7 @@ class Host(_message.Message):
     def __init__(self, id: _Optional[str] = ..., dialed_address: _Optional[str] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "operation", "namespace", "name", "session_id", "incarnation", "acquire_id", "token", "wait", "value", "attach", "additional_names", "session_ids", "incarnations", "successor", "watch_id", "list", "admin", "prefix_poll", "existing_only", "single_use", "value_sequence", "list_capabilities", "election_set", "election_move", "stream_id", "stream_action", "process", "host")
+    __slots__ = ("id", "operation", "namespace", "name", "session_id", "incarnation", "acquire_id", "token", "wait", "value", "attach", "additional_names", "session_ids", "incarnations", "successor", "watch_id", "list", "admin", "prefix_poll", "existing_only", "single_use", "value_sequence", "min_hold_ms", "unless_holding", "list_capabilities", "election_set", "election_move", "stream_id", "stream_action", "process", "host")
     ID_FIELD_NUMBER: _ClassVar[int]
     OPERATION_FIELD_NUMBER: _ClassVar[int]
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
@@ -179,6 +192,8 @@ class Request(_message.Message):
     EXISTING_ONLY_FIELD_NUMBER: _ClassVar[int]
     SINGLE_USE_FIELD_NUMBER: _ClassVar[int]
     VALUE_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    MIN_HOLD_MS_FIELD_NUMBER: _ClassVar[int]
+    UNLESS_HOLDING_FIELD_NUMBER: _ClassVar[int]
     LIST_CAPABILITIES_FIELD_NUMBER: _ClassVar[int]
     ELECTION_SET_FIELD_NUMBER: _ClassVar[int]
     ELECTION_MOVE_FIELD_NUMBER: _ClassVar[int]
@@ -208,6 +223,8 @@ class Request(_message.Message):
     existing_only: bool
     single_use: bool
     value_sequence: int
+    min_hold_ms: int
+    unless_holding: bool
     list_capabilities: bool
     election_set: _election_pb2.ElectionSetPoll
     election_move: _election_pb2.ElectionMove
@@ -215,20 +232,24 @@ class Request(_message.Message):
     stream_action: StreamAction
     process: ProcessName
     host: Host
-    def __init__(self, id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., namespace: _Optional[str] = ..., name: _Optional[str] = ..., session_id: _Optional[int] = ..., incarnation: _Optional[int] = ..., acquire_id: _Optional[int] = ..., token: _Optional[int] = ..., wait: bool = ..., value: _Optional[bytes] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., additional_names: _Optional[_Iterable[str]] = ..., session_ids: _Optional[_Iterable[int]] = ..., incarnations: _Optional[_Iterable[int]] = ..., successor: _Optional[str] = ..., watch_id: _Optional[int] = ..., list: _Optional[_Union[ListQuery, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminRequest, _Mapping]] = ..., prefix_poll: _Optional[_Union[PrefixPoll, _Mapping]] = ..., existing_only: bool = ..., single_use: bool = ..., value_sequence: _Optional[int] = ..., list_capabilities: bool = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetPoll, _Mapping]] = ..., election_move: _Optional[_Union[_election_pb2.ElectionMove, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_action: _Optional[_Union[StreamAction, str]] = ..., process: _Optional[_Union[ProcessName, _Mapping]] = ..., host: _Optional[_Union[Host, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., namespace: _Optional[str] = ..., name: _Optional[str] = ..., session_id: _Optional[int] = ..., incarnation: _Optional[int] = ..., acquire_id: _Optional[int] = ..., token: _Optional[int] = ..., wait: bool = ..., value: _Optional[bytes] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., additional_names: _Optional[_Iterable[str]] = ..., session_ids: _Optional[_Iterable[int]] = ..., incarnations: _Optional[_Iterable[int]] = ..., successor: _Optional[str] = ..., watch_id: _Optional[int] = ..., list: _Optional[_Union[ListQuery, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminRequest, _Mapping]] = ..., prefix_poll: _Optional[_Union[PrefixPoll, _Mapping]] = ..., existing_only: bool = ..., single_use: bool = ..., value_sequence: _Optional[int] = ..., min_hold_ms: _Optional[int] = ..., unless_holding: bool = ..., list_capabilities: bool = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetPoll, _Mapping]] = ..., election_move: _Optional[_Union[_election_pb2.ElectionMove, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_action: _Optional[_Union[StreamAction, str]] = ..., process: _Optional[_Union[ProcessName, _Mapping]] = ..., host: _Optional[_Union[Host, _Mapping]] = ...) -> None: ...
 
 class Attach(_message.Message):
-    __slots__ = ("nonce", "ttl_ms", "label")
+    __slots__ = ("nonce", "ttl_ms", "label", "directory_index", "directory_log_id")
     NONCE_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
+    DIRECTORY_INDEX_FIELD_NUMBER: _ClassVar[int]
+    DIRECTORY_LOG_ID_FIELD_NUMBER: _ClassVar[int]
     nonce: int
     ttl_ms: int
     label: str
-    def __init__(self, nonce: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., label: _Optional[str] = ...) -> None: ...
+    directory_index: int
+    directory_log_id: int
+    def __init__(self, nonce: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., label: _Optional[str] = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "status", "token", "incarnation", "validity_ms", "event", "session_id", "acquire_id", "notification_count", "renewals", "state", "message", "retry_after_ms", "page", "admin", "prefix_update", "stale", "last_request_id", "redundant", "sessions_lost", "capabilities", "election_set", "election_set_status", "stream_id", "stream_acknowledged", "stream_local_cost", "gateway_address", "gateway_degraded")
+    __slots__ = ("id", "status", "token", "incarnation", "validity_ms", "event", "session_id", "acquire_id", "notification_count", "renewals", "state", "message", "retry_after_ms", "page", "admin", "prefix_update", "stale", "last_request_id", "redundant", "sessions_lost", "reason", "directory_index", "directory_log_id", "capabilities", "election_set", "election_set_status", "stream_id", "stream_acknowledged", "stream_local_cost", "gateway_address", "gateway_degraded")
     ID_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -249,6 +270,9 @@ class Response(_message.Message):
     LAST_REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     REDUNDANT_FIELD_NUMBER: _ClassVar[int]
     SESSIONS_LOST_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    DIRECTORY_INDEX_FIELD_NUMBER: _ClassVar[int]
+    DIRECTORY_LOG_ID_FIELD_NUMBER: _ClassVar[int]
     CAPABILITIES_FIELD_NUMBER: _ClassVar[int]
     ELECTION_SET_FIELD_NUMBER: _ClassVar[int]
     ELECTION_SET_STATUS_FIELD_NUMBER: _ClassVar[int]
@@ -277,6 +301,9 @@ class Response(_message.Message):
     last_request_id: int
     redundant: bool
     sessions_lost: bool
+    reason: ErrorReason
+    directory_index: int
+    directory_log_id: int
     capabilities: _containers.RepeatedScalarFieldContainer[str]
     election_set: _election_pb2.ElectionSetReply
     election_set_status: _election_pb2.ElectionSetStatus
@@ -285,10 +312,10 @@ class Response(_message.Message):
     stream_local_cost: int
     gateway_address: str
     gateway_degraded: bool
-    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., reason: _Optional[_Union[ErrorReason, str]] = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ...) -> None: ...
 
 class LockState(_message.Message):
-    __slots__ = ("name", "held", "token", "value", "session_id", "label", "waiter_count", "region", "revision", "stale", "sent_after_ms")
+    __slots__ = ("name", "held", "token", "value", "session_id", "label", "waiter_count", "region", "revision", "retained_token", "retained_ms", "stale", "sent_after_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -298,6 +325,8 @@ class LockState(_message.Message):
     WAITER_COUNT_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
+    RETAINED_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    RETAINED_MS_FIELD_NUMBER: _ClassVar[int]
     STALE_FIELD_NUMBER: _ClassVar[int]
     SENT_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
@@ -309,9 +338,11 @@ class LockState(_message.Message):
     waiter_count: int
     region: str
     revision: int
+    retained_token: int
+    retained_ms: int
     stale: bool
     sent_after_ms: int
-    def __init__(self, name: _Optional[str] = ..., held: bool = ..., token: _Optional[int] = ..., value: _Optional[bytes] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., waiter_count: _Optional[int] = ..., region: _Optional[str] = ..., revision: _Optional[int] = ..., stale: bool = ..., sent_after_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., held: bool = ..., token: _Optional[int] = ..., value: _Optional[bytes] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., waiter_count: _Optional[int] = ..., region: _Optional[str] = ..., revision: _Optional[int] = ..., retained_token: _Optional[int] = ..., retained_ms: _Optional[int] = ..., stale: bool = ..., sent_after_ms: _Optional[int] = ...) -> None: ...
 
 class PrefixPoll(_message.Message):
     __slots__ = ("prefix", "cursor")
@@ -366,16 +397,18 @@ class ListPage(_message.Message):
     def __init__(self, locks: _Optional[_Iterable[_Union[LockState, _Mapping]]] = ..., waiters: _Optional[_Iterable[_Union[WaiterState, _Mapping]]] = ..., sessions: _Optional[_Iterable[_Union[SessionState, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
 class WaiterState(_message.Message):
-    __slots__ = ("name", "session_id", "label", "revision")
+    __slots__ = ("name", "session_id", "label", "revision", "suspended")
     NAME_FIELD_NUMBER: _ClassVar[int]
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
+    SUSPENDED_FIELD_NUMBER: _ClassVar[int]
     name: str
     session_id: int
     label: str
     revision: int
-    def __init__(self, name: _Optional[str] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., revision: _Optional[int] = ...) -> None: ...
+    suspended: bool
+    def __init__(self, name: _Optional[str] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., revision: _Optional[int] = ..., suspended: bool = ...) -> None: ...
 
 class SessionState(_message.Message):
     __slots__ = ("session_id", "label", "ttl_ms", "expires_in_ms", "lock_count", "waiter_count", "disconnected", "revoked")
