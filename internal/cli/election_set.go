@@ -54,6 +54,9 @@ func newElectionSetShowCommand() *cobra.Command {
 func printElectionSet(output io.Writer, set *client.ElectionSetStatus) error {
 	fmt.Fprintf(output, "%d elections: %d without a leader, %d being handed over\n", set.ElectionCount, set.LeaderlessCount, set.PendingHandoverCount)
 	fmt.Fprintf(output, "%d leader changes and %d failures under the group's current leader\n", set.LeaderChangeTotal, set.FailureTotal)
+	if set.UnresponsiveLeaderCount > 0 {
+		fmt.Fprintf(output, "Elections with an unresponsive leader: %d\n", set.UnresponsiveLeaderCount)
+	}
 	if names := set.LeaderlessElections; len(names) > 0 {
 		if omittedCount := int(set.LeaderlessCount) - len(names); omittedCount > 0 {
 			names = append(names, fmt.Sprintf("and %d more", omittedCount))

@@ -92,8 +92,12 @@ func getSessionCells(session clusterstatus.Session) []any {
 	} else if session.Disconnected {
 		state = "disconnected"
 	}
+	ttl := formatMilliseconds(session.TTLMs)
+	if session.RequestedTTLMs > session.TTLMs {
+		ttl += " (requested " + formatMilliseconds(session.RequestedTTLMs) + ")"
+	}
 	return []any{
-		session.SessionID, session.Label, state, formatMilliseconds(session.TTLMs), formatMilliseconds(session.ExpiresInMs),
+		session.SessionID, session.Label, state, ttl, formatMilliseconds(session.ExpiresInMs),
 		session.LockCount, session.WaiterCount,
 	}
 }

@@ -47,6 +47,10 @@ func (s lockSource) GetLock(ctx context.Context, path string) (*client.LockState
 	return s.Get(ctx, path)
 }
 
+func (s lockSource) ListLocks(ctx context.Context, namespace, prefix string) iter.Seq2[*client.LockState, error] {
+	return s.invocation.ListLocks(ctx, namespace, prefix)
+}
+
 func (s lockSource) ListWaiters(ctx context.Context, namespace, prefix string) iter.Seq2[*client.WaiterState, error] {
 	return s.invocation.ListWaiters(ctx, namespace, prefix)
 }

@@ -52,8 +52,12 @@ func printElectionSetCounts(output io.Writer, sets []clusterstatus.ElectionSet) 
 		return nil
 	}
 	fmt.Fprintln(output)
-	return printTable(output, "ELECTION-SET ELECTIONS LEADERLESS INSTANCES FAILING", sets, func(set clusterstatus.ElectionSet) []any {
-		return []any{set.Namespace + "/" + set.Name, set.ElectionCount, set.LeaderlessCount, set.MemberCount, set.FailingMemberCount}
+	const header = "ELECTION-SET ELECTIONS LEADERLESS INSTANCES FAILING UNRESPONSIVE-LEADERS"
+	return printTable(output, header, sets, func(set clusterstatus.ElectionSet) []any {
+		return []any{
+			set.Namespace + "/" + set.Name, set.ElectionCount, set.LeaderlessCount, set.MemberCount,
+			set.FailingMemberCount, set.UnresponsiveLeaderCount,
+		}
 	})
 }
 
@@ -127,7 +131,7 @@ func printNamespaces(output io.Writer, report *clusterstatus.Report) error {
 }
 
 func printDiagnosis(output io.Writer, diagnosis *clusterstatus.LockDiagnosis) error {
-	if diagnosis.State != nil {
+	if diagnosis.State != nil && diagnosis.Code != clusterstatus.CodePrefix {
 		fmt.Fprintf(output, "\nLock: %s\n", formatLock(*diagnosis.State))
 	}
 	if diagnosis.Holder != nil {

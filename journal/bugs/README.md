@@ -109,6 +109,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`member remove` returned while the node still voted](member-removal-returned-early.md)
 - [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
 - [One node that was initialized by mistake stopped every healthy voter](misinitialized-voter.md)
+- [`status` and the page misled in six ordinary situations](misleading-lock-diagnoses.md)
 - [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
 - [A move timed out just after a recovery](move-timeout-after-a-recovery.md)
 - [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)

@@ -495,6 +495,9 @@ type ElectionSetStatus struct {
 	LeaderlessCount    uint32 `protobuf:"varint,5,opt,name=leaderless_count,json=leaderlessCount,proto3" json:"leaderless_count,omitempty"`
 	// The elections that have a leader, and are planned to get another.
 	PendingHandoverCount uint32 `protobuf:"varint,6,opt,name=pending_handover_count,json=pendingHandoverCount,proto3" json:"pending_handover_count,omitempty"`
+	// The elections whose lock is still held, but not by a member that polls. Unless the
+	// holder returns, they have no leader until its session expires.
+	UnresponsiveLeaderCount uint32 `protobuf:"varint,11,opt,name=unresponsive_leader_count,json=unresponsiveLeaderCount,proto3" json:"unresponsive_leader_count,omitempty"`
 	// These totals restart from 0 when the group's leader changes or the namespace moves.
 	LeaderChangeTotal uint64 `protobuf:"varint,7,opt,name=leader_change_total,json=leaderChangeTotal,proto3" json:"leader_change_total,omitempty"`
 	// Counts failed preparations and terms, and members that ended without leaving.
@@ -575,6 +578,13 @@ func (x *ElectionSetStatus) GetLeaderlessCount() uint32 {
 func (x *ElectionSetStatus) GetPendingHandoverCount() uint32 {
 	if x != nil {
 		return x.PendingHandoverCount
+	}
+	return 0
+}
+
+func (x *ElectionSetStatus) GetUnresponsiveLeaderCount() uint32 {
+	if x != nil {
+		return x.UnresponsiveLeaderCount
 	}
 	return 0
 }
@@ -755,14 +765,15 @@ const file_api_meridian_v1_election_proto_rawDesc = "" +
 	"\fElectionMove\x12\x1a\n" +
 	"\belection\x18\x01 \x01(\tR\belection\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\x12\x16\n" +
-	"\x06revoke\x18\x03 \x01(\bR\x06revoke\"\xc6\x03\n" +
+	"\x06revoke\x18\x03 \x01(\bR\x06revoke\"\x82\x04\n" +
 	"\x11ElectionSetStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x120\n" +
 	"\x14failing_member_count\x18\x03 \x01(\rR\x12failingMemberCount\x12%\n" +
 	"\x0eelection_count\x18\x04 \x01(\rR\relectionCount\x12)\n" +
 	"\x10leaderless_count\x18\x05 \x01(\rR\x0fleaderlessCount\x124\n" +
-	"\x16pending_handover_count\x18\x06 \x01(\rR\x14pendingHandoverCount\x12.\n" +
+	"\x16pending_handover_count\x18\x06 \x01(\rR\x14pendingHandoverCount\x12:\n" +
+	"\x19unresponsive_leader_count\x18\v \x01(\rR\x17unresponsiveLeaderCount\x12.\n" +
 	"\x13leader_change_total\x18\a \x01(\x04R\x11leaderChangeTotal\x12#\n" +
 	"\rfailure_total\x18\b \x01(\x04R\ffailureTotal\x128\n" +
 	"\amembers\x18\t \x03(\v2\x1e.meridian.v1.ElectionSetMemberR\amembers\x121\n" +

@@ -162,6 +162,7 @@ func (m *ElectionSetStatus) CloneVT() *ElectionSetStatus {
 	r.ElectionCount = m.ElectionCount
 	r.LeaderlessCount = m.LeaderlessCount
 	r.PendingHandoverCount = m.PendingHandoverCount
+	r.UnresponsiveLeaderCount = m.UnresponsiveLeaderCount
 	r.LeaderChangeTotal = m.LeaderChangeTotal
 	r.FailureTotal = m.FailureTotal
 	if rhs := m.Members; rhs != nil {
@@ -457,6 +458,9 @@ func (this *ElectionSetStatus) EqualVT(that *ElectionSetStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.UnresponsiveLeaderCount != that.UnresponsiveLeaderCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -926,6 +930,11 @@ func (m *ElectionSetStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnresponsiveLeaderCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnresponsiveLeaderCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.LeaderlessElections) > 0 {
 		for iNdEx := len(m.LeaderlessElections) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LeaderlessElections[iNdEx])
@@ -1260,6 +1269,9 @@ func (m *ElectionSetStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnresponsiveLeaderCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnresponsiveLeaderCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2527,6 +2539,25 @@ func (m *ElectionSetStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaderlessElections = append(m.LeaderlessElections, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresponsiveLeaderCount", wireType)
+			}
+			m.UnresponsiveLeaderCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnresponsiveLeaderCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4035,6 +4066,25 @@ func (m *ElectionSetStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LeaderlessElections = append(m.LeaderlessElections, stringValue)
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresponsiveLeaderCount", wireType)
+			}
+			m.UnresponsiveLeaderCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnresponsiveLeaderCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

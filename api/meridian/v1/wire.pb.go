@@ -1948,19 +1948,22 @@ func (x *WaiterState) GetSuspended() bool {
 }
 
 type SessionState struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	SessionId   uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	Label       string                 `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
-	TtlMs       uint32                 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	ExpiresInMs uint32                 `protobuf:"varint,4,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
-	LockCount   uint32                 `protobuf:"varint,5,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
-	WaiterCount uint32                 `protobuf:"varint,6,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Label     string                 `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	// The longest validity of a renewal: requested_ttl_ms, or the delegation duration if that is now shorter.
+	TtlMs       uint32 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	ExpiresInMs uint32 `protobuf:"varint,4,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
+	LockCount   uint32 `protobuf:"varint,5,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
+	WaiterCount uint32 `protobuf:"varint,6,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
 	// The session's waiters are skipped.
 	Disconnected bool `protobuf:"varint,7,opt,name=disconnected,proto3" json:"disconnected,omitempty"`
 	// A forced release has stopped the session's renewals.
-	Revoked       bool `protobuf:"varint,8,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revoked bool `protobuf:"varint,8,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The TTL with which the session was opened. Its locks are released that long after its last renewal.
+	RequestedTtlMs uint32 `protobuf:"varint,9,opt,name=requested_ttl_ms,json=requestedTtlMs,proto3" json:"requested_ttl_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SessionState) Reset() {
@@ -2047,6 +2050,13 @@ func (x *SessionState) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *SessionState) GetRequestedTtlMs() uint32 {
+	if x != nil {
+		return x.RequestedTtlMs
+	}
+	return 0
 }
 
 var File_api_meridian_v1_wire_proto protoreflect.FileDescriptor
@@ -2197,7 +2207,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x1c\n" +
-	"\tsuspended\x18\x05 \x01(\bR\tsuspended\"\xfe\x01\n" +
+	"\tsuspended\x18\x05 \x01(\bR\tsuspended\"\xa8\x02\n" +
 	"\fSessionState\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x14\n" +
@@ -2208,7 +2218,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"lock_count\x18\x05 \x01(\rR\tlockCount\x12!\n" +
 	"\fwaiter_count\x18\x06 \x01(\rR\vwaiterCount\x12\"\n" +
 	"\fdisconnected\x18\a \x01(\bR\fdisconnected\x12\x18\n" +
-	"\arevoked\x18\b \x01(\bR\arevoked*\xf0\x04\n" +
+	"\arevoked\x18\b \x01(\bR\arevoked\x12(\n" +
+	"\x10requested_ttl_ms\x18\t \x01(\rR\x0erequestedTtlMs*\xf0\x04\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ACQUIRE\x10\x01\x12\x15\n" +

@@ -424,6 +424,7 @@ func (m *SessionState) CloneVT() *SessionState {
 	r.WaiterCount = m.WaiterCount
 	r.Disconnected = m.Disconnected
 	r.Revoked = m.Revoked
+	r.RequestedTtlMs = m.RequestedTtlMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1121,6 +1122,9 @@ func (this *SessionState) EqualVT(that *SessionState) bool {
 		return false
 	}
 	if this.Revoked != that.Revoked {
+		return false
+	}
+	if this.RequestedTtlMs != that.RequestedTtlMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2516,6 +2520,11 @@ func (m *SessionState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestedTtlMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedTtlMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Revoked {
 		i--
 		if m.Revoked {
@@ -3137,6 +3146,9 @@ func (m *SessionState) SizeVT() (n int) {
 	}
 	if m.Revoked {
 		n += 2
+	}
+	if m.RequestedTtlMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedTtlMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6880,6 +6892,25 @@ func (m *SessionState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedTtlMs", wireType)
+			}
+			m.RequestedTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedTtlMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10730,6 +10761,25 @@ func (m *SessionState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Revoked = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedTtlMs", wireType)
+			}
+			m.RequestedTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedTtlMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,7 +36,9 @@ func (b *builder) predictAvailability(hasFailed func(Member) bool) availability 
 				votingCount++
 			}
 		}
-		a.canCommit[group.Name] = group.Leader != "" && votingCount >= group.QuorumSize && !b.hasUnregisteredLog(group.Name)
+		// A majority of the voters elects a leader by itself, so a takeover then needs only time.
+		needsLeader := group.Leader == "" && group.Name != globalLog
+		a.canCommit[group.Name] = !needsLeader && votingCount >= group.QuorumSize && !b.hasUnregisteredLog(group.Name)
 	}
 	return a
 }

@@ -3,6 +3,8 @@ package clusterstatus
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -16,9 +18,16 @@ type LockObservation struct {
 	// Holder is the session of State.SessionId, if it was found.
 	Holder  *meridianv1.SessionState
 	Waiters []*meridianv1.WaiterState
+	// HeldUnderPrefix is a held lock whose name starts with that of State, if State is unused.
+	HeldUnderPrefix string
+	// Waits has what the holder waits for.
+	Waits WaitSearch
 	// Err is the error of the first read that failed.
 	Err error
 }
+
+// CodePrefix is the LockDiagnosis.Code of an unused name that groups held locks, such as an election set's.
+const CodePrefix = "prefix"
 
 // LockDiagnosis says why a lock is not being granted.
 type LockDiagnosis struct {
@@ -42,7 +51,7 @@ func (r *Report) DiagnoseLock(observed LockObservation) *LockDiagnosis {
 	if observed.Err != nil {
 		diagnosis.Code, diagnosis.Reason = "unreadable", r.explainReadFailure(observed)
 	} else {
-		diagnosis.Code, diagnosis.Reason = explainLock(observed.State, observed.Holder)
+		diagnosis.Code, diagnosis.Reason = r.explainLock(observed)
 	}
 	return diagnosis
 }
@@ -55,23 +64,76 @@ func (r *Report) explainReadFailure(observed LockObservation) string {
 	return r.Namespaces[index].DescribeState()
 }
 
-func explainLock(state *meridianv1.LockState, holder *meridianv1.SessionState) (code, reason string) {
+func (r *Report) explainLock(observed LockObservation) (code, reason string) {
+	state, holder := observed.State, observed.Holder
 	expiresIn := clock.FromMilliseconds(holder.GetExpiresInMs())
 	switch {
 	case !state.GetHeld() && state.GetWaiterCount() == 0:
-		return "free", "the lock is free and has no waiters"
+		return explainUnusedLock(observed)
 	case !state.GetHeld():
 		return "reserved", "the lock is free, but its first waiter acquires several locks together and waits for another of them"
 	case holder == nil:
 		return "holder_ended", "the holder's session has ended, and its locks are being released"
 	case holder.Revoked:
 		return "holder_revoked", fmt.Sprintf("a forced release has stopped the holder's renewals; the lock is released in %s", expiresIn)
-	case holder.ExpiresInMs < holder.TtlMs/2:
+	case holder.ExpiresInMs < getRequestedTTL(holder)/2:
 		// Renewals come every TTL/5, so half a TTL means that at least two are missing.
 		return "holder_not_renewing", fmt.Sprintf("the holder has missed renewals; unless it renews, the lock is released in %s", expiresIn)
-	case holder.WaiterCount > 0:
-		return "holder_waiting", "the holder is renewing and is itself queued for a lock; check `meridian list waiters` for a deadlock"
 	default:
-		return "holder_renewing", "the holder is renewing its session and has not released the lock; stop that process, or use `meridian force-release`"
+		return r.explainRenewingHolder(observed)
 	}
+}
+
+func explainUnusedLock(observed LockObservation) (code, reason string) {
+	name, held := observed.State.GetName(), observed.HeldUnderPrefix
+	switch example := quoteText(observed.Namespace + "/" + held); {
+	case held == "":
+		return "free", "the lock is free and has no waiters"
+	case isGroupedUnder(held, name):
+		return CodePrefix, fmt.Sprintf("this name is a prefix of held locks, such as %s; `meridian list locks` shows them", example)
+	default:
+		return "free", fmt.Sprintf("the lock of exactly this name is free and has no waiters, but %s is held", example)
+	}
+}
+
+// isGroupedUnder reports whether prefix, with which name starts, ends at a separator. So "job" groups
+// "job/1" and "job-1", but "job-1" does not group "job-10".
+func isGroupedUnder(name, prefix string) bool {
+	return strings.ContainsAny(name[max(len(prefix)-1, 0):min(len(prefix)+1, len(name))], "/-_.:")
+}
+
+func (r *Report) explainRenewingHolder(observed LockObservation) (code, reason string) {
+	waits := observed.Waits
+	switch {
+	case waits.HasCycle:
+		return "deadlock_suspected", "the holder may be deadlocked: it " + formatWaits(waits.Chain) +
+			"; stop one of those processes, or use `meridian force-release`"
+	case len(waits.Chain) > 0:
+		code, reason = "holder_waiting", "the holder is renewing, and "+formatWaits(waits.Chain)
+	case r.isSetElection(observed.Namespace, observed.State.Name):
+		return "holder_renewing", "the holder is renewing, and leads this election; `meridian election-set move` hands it over"
+	default:
+		code = "holder_renewing"
+		reason = "the holder is renewing its session and has not released the lock; " +
+			"stop that process, or use `meridian force-release`"
+	}
+	if waits.Limitation != "" {
+		reason += "; its waits could not all be followed, because " + waits.Limitation
+	}
+	return code, reason
+}
+
+// quoteText also escapes backticks, which mark a command in a reason.
+func quoteText(text string) string { return strings.ReplaceAll(strconv.Quote(text), "`", `\x60`) }
+
+func formatWaits(chain []Wait) string {
+	clauses := make([]string, len(chain))
+	for i, wait := range chain {
+		holder := "session " + formatSessionID(wait.holder.id)
+		if wait.holder.label != "" {
+			holder = quoteText(wait.holder.label)
+		}
+		clauses[i] = fmt.Sprintf("waits for %s behind %s", quoteText(wait.path), holder)
+	}
+	return strings.Join(clauses, ", which ")
 }

@@ -9,6 +9,7 @@ import (
 )
 
 func TestReconnectedHolderIsDiagnosedAsRenewing(t *testing.T) {
-	code, _ := explainLock(&meridianv1.LockState{Held: true}, &meridianv1.SessionState{TtlMs: 10_000, ExpiresInMs: 12_000, Disconnected: true})
+	holder := &meridianv1.SessionState{TtlMs: 10_000, ExpiresInMs: 12_000, Disconnected: true}
+	code, _ := new(Report).explainLock(LockObservation{State: &meridianv1.LockState{Held: true}, Holder: holder})
 	require.Equal(t, "holder_renewing", code)
 }

@@ -37,14 +37,16 @@ type Waiter struct {
 
 // Session is the JSON form of a namespace session.
 type Session struct {
-	SessionID    string `json:"session_id"`
-	Label        string `json:"label"`
-	TTLMs        uint32 `json:"ttl_ms"`
-	ExpiresInMs  uint32 `json:"expires_in_ms"`
-	LockCount    uint32 `json:"lock_count"`
-	WaiterCount  uint32 `json:"waiter_count"`
-	Disconnected bool   `json:"disconnected"`
-	Revoked      bool   `json:"revoked"`
+	SessionID string `json:"session_id"`
+	Label     string `json:"label"`
+	TTLMs     uint32 `json:"ttl_ms"`
+	// RequestedTTLMs exceeds TTLMs after a reduction of the delegation duration.
+	RequestedTTLMs uint32 `json:"requested_ttl_ms"`
+	ExpiresInMs    uint32 `json:"expires_in_ms"`
+	LockCount      uint32 `json:"lock_count"`
+	WaiterCount    uint32 `json:"waiter_count"`
+	Disconnected   bool   `json:"disconnected"`
+	Revoked        bool   `json:"revoked"`
 }
 
 func formatSessionID(id uint64) string { return fmt.Sprintf("%016x", id) }
@@ -84,5 +86,11 @@ func DescribeSession(state *meridianv1.SessionState) Session {
 	return Session{
 		SessionID: formatSessionID(state.SessionId), Label: state.Label, TTLMs: state.TtlMs, ExpiresInMs: state.ExpiresInMs,
 		LockCount: state.LockCount, WaiterCount: state.WaiterCount, Disconnected: state.Disconnected, Revoked: state.Revoked,
+		RequestedTTLMs: getRequestedTTL(state),
 	}
+}
+
+// getRequestedTTL accepts the state from a server of release 0.6.0, which has only TtlMs.
+func getRequestedTTL(state *meridianv1.SessionState) (milliseconds uint32) {
+	return cmp.Or(state.RequestedTtlMs, state.TtlMs)
 }

@@ -35,6 +35,7 @@ func (b *builder) addElectionSets(table *meridianv1.NamespaceStatus) {
 		b.report.ElectionSets = append(b.report.ElectionSets, ElectionSet{
 			Namespace: table.Name, Name: set.Name, MemberCount: set.MemberCount, FailingMemberCount: set.FailingMemberCount,
 			ElectionCount: set.ElectionCount, LeaderlessCount: set.LeaderlessCount, PendingHandoverCount: set.PendingHandoverCount,
+			UnresponsiveLeaderCount: set.UnresponsiveLeaderCount,
 		})
 	}
 }

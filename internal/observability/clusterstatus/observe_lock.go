@@ -14,6 +14,7 @@ import (
 type LockSource interface {
 	Source
 	GetLock(ctx context.Context, path string) (*meridianv1.LockState, error)
+	ListLocks(ctx context.Context, namespace, prefix string) iter.Seq2[*meridianv1.LockState, error]
 	ListWaiters(ctx context.Context, namespace, prefix string) iter.Seq2[*meridianv1.WaiterState, error]
 	ListSessions(ctx context.Context, namespace, prefix string) iter.Seq2[*meridianv1.SessionState, error]
 }
@@ -31,6 +32,9 @@ func BuildReportWithLock(ctx context.Context, source LockSource, path string) (*
 	reads.Wait()
 	if err != nil || path == "" {
 		return report, nil, err
+	}
+	if observed.Holder != nil {
+		observed.Waits = searchWaits(ctx, source, report, observed.Namespace, observed.State)
 	}
 	return report, report.DiagnoseLock(observed), nil
 }
@@ -59,6 +63,28 @@ func (o *LockObservation) readLock(ctx context.Context, source LockSource, path 
 				return err
 			}
 		}
+	} else if o.State.GetWaiterCount() == 0 {
+		o.HeldUnderPrefix = findLockUnderPrefix(ctx, source, namespace, name)
 	}
 	return nil
+}
+
+// findLockUnderPrefix returns the name of a held lock that starts with prefix, or "". It prefers one that prefix
+// groups. A failed read only ends the search, because the state of the lock itself is known.
+func findLockUnderPrefix(ctx context.Context, source LockSource, namespace, prefix string) (name string) {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	readCount := 0
+	for state, err := range source.ListLocks(ctx, namespace, prefix) {
+		if readCount++; err != nil || readCount > maxListedRecords {
+			break
+		}
+		if state.Name == prefix { // It was granted after the first read.
+			continue
+		}
+		if name = state.Name; isGroupedUnder(name, prefix) {
+			break
+		}
+	}
+	return name
 }

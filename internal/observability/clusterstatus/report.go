@@ -162,4 +162,6 @@ type ElectionSet struct {
 	ElectionCount        uint32 `json:"election_count"`
 	LeaderlessCount      uint32 `json:"leaderless_count"`
 	PendingHandoverCount uint32 `json:"pending_handover_count"`
+	// UnresponsiveLeaderCount counts the elections whose lock is held, but not by a member that polls.
+	UnresponsiveLeaderCount uint32 `json:"unresponsive_leader_count"`
 }

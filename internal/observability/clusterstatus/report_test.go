@@ -236,7 +236,7 @@ func TestDiagnoseLockSelectsReason(t *testing.T) {
 		"holder_ended":        {State: held},
 		"holder_revoked":      {State: held, Holder: &meridianv1.SessionState{TtlMs: 10, ExpiresInMs: 2, Revoked: true}},
 		"holder_not_renewing": {State: held, Holder: &meridianv1.SessionState{TtlMs: 10, ExpiresInMs: 2}},
-		"holder_waiting":      {State: held, Holder: &meridianv1.SessionState{TtlMs: 10, ExpiresInMs: 9, WaiterCount: 1}},
+		"holder_waiting":      {State: held, Holder: &meridianv1.SessionState{TtlMs: 10, ExpiresInMs: 9}, Waits: WaitSearch{Chain: []Wait{{}}}},
 		"holder_renewing":     {State: held, Holder: &meridianv1.SessionState{TtlMs: 10, ExpiresInMs: 9}},
 		"unreadable":          {State: held, Err: errors.New("unavailable")},
 	} {

@@ -40,6 +40,8 @@ type Takeover struct {
 	MissingRegions []string `json:"missing_regions,omitempty"`
 	// RemainingMs is the time until the promises to the owner expire, unless it renews them.
 	RemainingMs uint32 `json:"remaining_ms"`
+	// AwaitsGlobalElection is set while a majority of the voters answers, but has no leader.
+	AwaitsGlobalElection bool `json:"awaits_global_election,omitempty"`
 }
 
 // Describe returns a phrase for a table cell.
@@ -47,6 +49,8 @@ func (t *Takeover) Describe() string {
 	switch {
 	case t.Blocker != "":
 		return "takeover blocked"
+	case t.AwaitsGlobalElection && t.RemainingMs == 0:
+		return "takeover after the global election"
 	case t.RemainingMs == 0:
 		return "takeover in progress"
 	}
@@ -65,7 +69,7 @@ func (b *builder) predictTakeover(namespace *meridianv1.Namespace) *Takeover {
 	takeover := &Takeover{Blocker: b.current.findBlocker(namespace)}
 	switch takeover.Blocker {
 	case "":
-		takeover.RemainingMs = b.getTimeToExpiry(id)
+		takeover.RemainingMs, takeover.AwaitsGlobalElection = b.getTimeToExpiry(id), b.report.Global.Leader == ""
 	case BlockerNoConfirmation:
 		takeover.MissingRegions = b.listUnconfirmingRegions(id.FindIn(b.directory))
 	}

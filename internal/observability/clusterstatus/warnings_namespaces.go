@@ -52,6 +52,11 @@ func (b *builder) checkElectionSet(set ElectionSet) {
 		b.addWarning(SeverityWarning, "elections_leaderless", path,
 			fmt.Sprintf("election set %s has no leader for %d of %s", path, set.LeaderlessCount, formatCount(int(set.ElectionCount), "election")), action)
 	}
+	if set.UnresponsiveLeaderCount > 0 {
+		b.addWarning(SeverityWarning, "election_leaders_unresponsive", path,
+			fmt.Sprintf("election set %s has an unresponsive leader in %d of %s; a successor starts once its session expires",
+				path, set.UnresponsiveLeaderCount, formatCount(int(set.ElectionCount), "election")), action)
+	}
 	if set.FailingMemberCount > 0 {
 		b.addWarning(SeverityWarning, "election_members_failing", path,
 			fmt.Sprintf("election set %s has recent failures in %d of %s", path, set.FailingMemberCount, formatCount(int(set.MemberCount), "instance")), action)

@@ -42,7 +42,11 @@ func (b *builder) checkGlobalGroup() {
 				fmt.Sprintf("run `meridian member remove %s --global`", member.Node))
 		}
 	}
-	if b.report.Global.Leader == "" {
+	if b.report.Global.Leader == "" && b.current.canCommit[globalLog] {
+		b.addWarning(SeverityCritical, "no_global_leader", "global",
+			"a majority of the voters answers, but has yet to elect a leader; until then no namespace is created, moved or taken over",
+			"wait a few seconds; if this lasts, check the links between the voters")
+	} else if b.report.Global.Leader == "" {
 		b.addWarning(SeverityCritical, "no_global_leader", "global",
 			"no global leader is reachable, so this side cannot create, move or take over a namespace",
 			"start or reconnect a majority of the voters; owners keep serving while they can renew their leases")

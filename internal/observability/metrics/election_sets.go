@@ -13,6 +13,8 @@ func (o output) addElectionSets(group string, namespace *meridianv1.NamespaceSta
 		o.addGauge("election_set_failing_members", "Instances in backoff, or on probation after a failure.", labels, float64(set.FailingMemberCount))
 		o.addGauge("election_set_elections", "Elections that some instance lists.", labels, float64(set.ElectionCount))
 		o.addGauge("election_set_leaderless_elections", "Elections without a leader.", labels, float64(set.LeaderlessCount))
+		o.addGauge("election_set_unresponsive_leaders", "Elections whose leader has stopped polling.",
+			labels, float64(set.UnresponsiveLeaderCount))
 		o.addGauge("election_set_pending_handovers", "Elections that are planned to get another leader.", labels, float64(set.PendingHandoverCount))
 		o.addCounter("election_set_leader_changes", labels, set.LeaderChangeTotal)
 		o.addCounter("election_set_failures", labels, set.FailureTotal)

@@ -39,6 +39,11 @@ func removeErrorCode(err error) error {
 	return err
 }
 
+func (s lockSource) ListLocks(ctx context.Context, namespace, prefix string) iter.Seq2[*meridianv1.LockState, error] {
+	reader := s.newPageReader(ctx, meridianv1.ListKind_LIST_KIND_LOCKS, namespace, prefix)
+	return protocol.FlattenPages(reader, (*meridianv1.ListPage).GetLocks)
+}
+
 func (s lockSource) ListWaiters(ctx context.Context, namespace, prefix string) iter.Seq2[*meridianv1.WaiterState, error] {
 	return protocol.FlattenPages(s.newPageReader(ctx, meridianv1.ListKind_LIST_KIND_WAITERS, namespace, prefix), (*meridianv1.ListPage).GetWaiters)
 }

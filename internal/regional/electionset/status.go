@@ -16,6 +16,9 @@ const (
 	maxListedLeaderless = 100
 )
 
+// unresponsiveLeaderDelay exceeds responseTimeout, so that one late poll raises no warning.
+const unresponsiveLeaderDelay = 2 * responseTimeout
+
 // SummarizeSets returns the sets of each namespace in the order of their names.
 // Those beyond maxListedSets are summed in one entry for each namespace.
 func (r *Registry) SummarizeSets() map[string][]*meridianv1.ElectionSetStatus {
@@ -64,6 +67,7 @@ func addGauges(total, status *meridianv1.ElectionSetStatus) {
 	total.FailingMemberCount += status.FailingMemberCount
 	total.ElectionCount += status.ElectionCount
 	total.LeaderlessCount += status.LeaderlessCount
+	total.UnresponsiveLeaderCount += status.UnresponsiveLeaderCount
 	total.PendingHandoverCount += status.PendingHandoverCount
 }
 
@@ -109,18 +113,27 @@ func (r *Registry) DescribeSet(now clock.Instant, namespace, name string) *merid
 // electionCounts is the result of the last pass, so that a status takes no scan of the elections.
 type electionCounts struct {
 	leaderlessCount, pendingHandoverCount uint32
+	unresponsiveLeaderCount               uint32
 	leaderlessNames                       []string
 }
 
 func (s *set) countElections() {
 	s.electionCounts = electionCounts{}
+	for _, m := range s.members {
+		if s.plannedAt.Sub(m.pollDueAt) > unresponsiveLeaderDelay {
+			s.unresponsiveLeaderCount += uint32(m.heldCount)
+		}
+	}
 	for _, e := range s.pending {
-		if e.holder != nil {
+		switch {
+		case e.holder != nil:
 			s.pendingHandoverCount += uint32(countIf(e.holder != e.target))
-		} else if !e.isHeld {
+		case !e.isHeld:
 			if s.leaderlessCount++; s.leaderlessCount <= maxListedLeaderless {
 				s.leaderlessNames = append(s.leaderlessNames, e.name)
 			}
+		case s.hasPlan: // Until then, the holder may not have polled this planner yet.
+			s.unresponsiveLeaderCount++
 		}
 	}
 }
@@ -138,6 +151,7 @@ func (s *set) buildSummary() *meridianv1.ElectionSetStatus {
 	status := &meridianv1.ElectionSetStatus{
 		Name: s.key.name, ElectionCount: uint32(len(s.elections)), LeaderlessCount: s.leaderlessCount,
 		PendingHandoverCount: s.pendingHandoverCount, LeaderChangeTotal: s.leaderChangeTotal, FailureTotal: s.failureTotal,
+		UnresponsiveLeaderCount: s.unresponsiveLeaderCount,
 	}
 	for _, m := range s.members {
 		if !m.hasEnded {

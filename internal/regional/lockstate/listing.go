@@ -52,7 +52,8 @@ func (t *Table) listRecords(c *call) {
 			}
 			tentativeCount := uint32(len(t.listTentativeGrants(index)))
 			return &meridianv1.SessionState{
-				SessionId: record.id, Label: label, TtlMs: record.ttlMilliseconds,
+				SessionId: record.id, Label: label,
+				TtlMs: min(record.ttlMilliseconds, c.maxTTLMilliseconds), RequestedTtlMs: record.ttlMilliseconds,
 				ExpiresInMs: clock.ToMilliseconds(t.getExpiryTime(index, c.Drift).Sub(c.Now)),
 				LockCount:   record.lockCount - tentativeCount, WaiterCount: record.waiterCount + tentativeCount,
 				Disconnected: record.isDisconnected && record.waiterCount > 0, Revoked: record.isRevoked,

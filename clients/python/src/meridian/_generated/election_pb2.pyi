@@ -90,13 +90,14 @@ class ElectionMove(_message.Message):
     def __init__(self, election: _Optional[str] = ..., successor: _Optional[str] = ..., revoke: bool = ...) -> None: ...
 
 class ElectionSetStatus(_message.Message):
-    __slots__ = ("name", "member_count", "failing_member_count", "election_count", "leaderless_count", "pending_handover_count", "leader_change_total", "failure_total", "members", "leaderless_elections")
+    __slots__ = ("name", "member_count", "failing_member_count", "election_count", "leaderless_count", "pending_handover_count", "unresponsive_leader_count", "leader_change_total", "failure_total", "members", "leaderless_elections")
     NAME_FIELD_NUMBER: _ClassVar[int]
     MEMBER_COUNT_FIELD_NUMBER: _ClassVar[int]
     FAILING_MEMBER_COUNT_FIELD_NUMBER: _ClassVar[int]
     ELECTION_COUNT_FIELD_NUMBER: _ClassVar[int]
     LEADERLESS_COUNT_FIELD_NUMBER: _ClassVar[int]
     PENDING_HANDOVER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    UNRESPONSIVE_LEADER_COUNT_FIELD_NUMBER: _ClassVar[int]
     LEADER_CHANGE_TOTAL_FIELD_NUMBER: _ClassVar[int]
     FAILURE_TOTAL_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
@@ -107,11 +108,12 @@ class ElectionSetStatus(_message.Message):
     election_count: int
     leaderless_count: int
     pending_handover_count: int
+    unresponsive_leader_count: int
     leader_change_total: int
     failure_total: int
     members: _containers.RepeatedCompositeFieldContainer[ElectionSetMember]
     leaderless_elections: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, name: _Optional[str] = ..., member_count: _Optional[int] = ..., failing_member_count: _Optional[int] = ..., election_count: _Optional[int] = ..., leaderless_count: _Optional[int] = ..., pending_handover_count: _Optional[int] = ..., leader_change_total: _Optional[int] = ..., failure_total: _Optional[int] = ..., members: _Optional[_Iterable[_Union[ElectionSetMember, _Mapping]]] = ..., leaderless_elections: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., member_count: _Optional[int] = ..., failing_member_count: _Optional[int] = ..., election_count: _Optional[int] = ..., leaderless_count: _Optional[int] = ..., pending_handover_count: _Optional[int] = ..., unresponsive_leader_count: _Optional[int] = ..., leader_change_total: _Optional[int] = ..., failure_total: _Optional[int] = ..., members: _Optional[_Iterable[_Union[ElectionSetMember, _Mapping]]] = ..., leaderless_elections: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ElectionSetMember(_message.Message):
     __slots__ = ("label", "state", "weight", "priority", "election_count", "leader_count", "standby_count", "failure_count", "backoff_remaining_ms")

@@ -411,7 +411,7 @@ class WaiterState(_message.Message):
     def __init__(self, name: _Optional[str] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., revision: _Optional[int] = ..., suspended: bool = ...) -> None: ...
 
 class SessionState(_message.Message):
-    __slots__ = ("session_id", "label", "ttl_ms", "expires_in_ms", "lock_count", "waiter_count", "disconnected", "revoked")
+    __slots__ = ("session_id", "label", "ttl_ms", "expires_in_ms", "lock_count", "waiter_count", "disconnected", "revoked", "requested_ttl_ms")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
@@ -420,6 +420,7 @@ class SessionState(_message.Message):
     WAITER_COUNT_FIELD_NUMBER: _ClassVar[int]
     DISCONNECTED_FIELD_NUMBER: _ClassVar[int]
     REVOKED_FIELD_NUMBER: _ClassVar[int]
+    REQUESTED_TTL_MS_FIELD_NUMBER: _ClassVar[int]
     session_id: int
     label: str
     ttl_ms: int
@@ -428,4 +429,5 @@ class SessionState(_message.Message):
     waiter_count: int
     disconnected: bool
     revoked: bool
-    def __init__(self, session_id: _Optional[int] = ..., label: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., expires_in_ms: _Optional[int] = ..., lock_count: _Optional[int] = ..., waiter_count: _Optional[int] = ..., disconnected: bool = ..., revoked: bool = ...) -> None: ...
+    requested_ttl_ms: int
+    def __init__(self, session_id: _Optional[int] = ..., label: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., expires_in_ms: _Optional[int] = ..., lock_count: _Optional[int] = ..., waiter_count: _Optional[int] = ..., disconnected: bool = ..., revoked: bool = ..., requested_ttl_ms: _Optional[int] = ...) -> None: ...
