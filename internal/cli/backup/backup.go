@@ -23,7 +23,7 @@ import (
 const (
 	formatName = "meridian-backup"
 	// latestVersion bounds the version of a file, which is that of its directory.
-	latestVersion = 4
+	latestVersion = 5
 	// maxClockLag is how far a reader's wall clock may be behind the writer's.
 	maxClockLag = time.Minute
 )
