@@ -68,6 +68,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The PostgreSQL fence uses one fixed table](postgres-fence-fixed-table.md)
 - [Fencing in PostgreSQL](postgres-fencing.md)
 - [The Raft driver](raft-driver.md)
+- [Renewals and releases are exempt from the rate limit](rate-limit-exemption.md)
 - [Reconnect storms](reconnect-storms.md)
 - [A rejoin keeps the member ID](rejoin-without-new-id.md)
 - [Release numbers](releases.md)

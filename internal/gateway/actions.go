@@ -97,7 +97,6 @@ func (r *requester) awaitOutcome(route *routing.Connection, request *meridianv1.
 
 // inspectResponses must be called with the response items for the requester. It returns those to send now.
 func (r *requester) inspectResponses(items []byte) (dueItems []byte) {
-	r.deficit.ApplyRefunds(r.identity, items)
 	if r.pendingActions.count.Load() == 0 {
 		return items
 	}

@@ -11,9 +11,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// priorityRetryDelay is short, because each response may refund a request with priority.
-const priorityRetryDelay = 20 * time.Millisecond
-
 // client is the part of a connection that does not depend on its transport:
 // access control, the path to the router, and the output queue.
 type client struct {
@@ -38,14 +35,13 @@ type outputOwner interface {
 	requestWriter()
 }
 
-// requester has the limits of one client connection, or of one stream of a host agent's connection.
+// requester has the operator actions of one client connection, or of one stream of a host agent's connection.
 type requester struct {
 	*client
 	pendingActions pendingActions
-	deficit        access.PriorityDeficit
 }
 
-// addStream makes the stream of options use limits of its own.
+// addStream makes the stream of options use a requester of its own.
 func (c *client) addStream(options *routing.ConnectionOptions) error {
 	r, deliver := &requester{client: c}, options.Deliver
 	options.Admit = r.admitRequest
@@ -139,17 +135,15 @@ func (c *client) rejectForRate(retryAfter time.Duration, cause error) *meridianv
 	return rejection
 }
 
+// chargeRequest exempts the requests that keep a session alive or free resources. A gateway cannot tell
+// which of them are needed, and rejecting a needed one ends or prolongs a lock. Flow control bounds a
+// flood of them, or getReadPause if the gateway answers them itself. A request with an attach can create a
+// session, so it is charged. Its sender has not yet been told of any grant.
 func (r *requester) chargeRequest(request *meridianv1.Request) (retryAfter time.Duration, err error) {
-	switch {
-	case !protocol.HasPriority(request.Operation):
-		return r.requestBuffer.quota.Consume()
-	case request.Operation == meridianv1.Operation_OPERATION_UNWATCH:
-		return 0, nil // It has no response that could reject it. Like a PING, it is limited by getReadPause.
-	case r.requestBuffer.reserve != nil:
-		return priorityRetryDelay, r.deficit.AdmitWithReserve(&r.requestBuffer.priorityQuota, request, r.requestBuffer.reserve)
-	default:
-		return priorityRetryDelay, r.deficit.Admit(&r.requestBuffer.priorityQuota, request)
+	if protocol.HasPriority(request.Operation) && request.Attach == nil {
+		return 0, nil
 	}
+	return r.requestBuffer.quota.Consume()
 }
 
 // getReadPause returns a channel that closes when more requests may be read, or nil if they may be now.

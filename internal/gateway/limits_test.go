@@ -23,7 +23,8 @@ type limitKind int
 
 const (
 	limitedByRequestBudget limitKind = iota
-	limitedByPriorityBudget
+	// An operation that is limitedByFlowControl is exempt from the rate limit.
+	limitedByFlowControl
 	limitedByActionRate
 	// An operation that is limitedByReadPause needs no right, and reaches no replica.
 	limitedByReadPause
@@ -52,10 +53,12 @@ var entryPoints = map[string]limitKind{
 
 	`POLL_ELECTION_SET election_set{member_id:1 label:"a" weight:1 elections_digest:"` + strings.Repeat("0", 32) + `"}` + lockText: limitedByRequestBudget,
 
-	`RENEW namespace:"orders" session_ids:1 incarnations:1`: limitedByPriorityBudget,
-	`RELEASE` + lockText + sessionText:                      limitedByPriorityBudget,
-	`CANCEL acquire_id:1` + lockText + sessionText:          limitedByPriorityBudget,
-	`CLOSE_SESSION namespace:"orders"` + sessionText:        limitedByPriorityBudget,
+	`RENEW namespace:"orders" session_ids:1 incarnations:1`: limitedByFlowControl,
+	`RELEASE` + lockText + sessionText:                      limitedByFlowControl,
+	`CANCEL acquire_id:1` + lockText + sessionText:          limitedByFlowControl,
+	`CLOSE_SESSION namespace:"orders"` + sessionText:        limitedByFlowControl,
+
+	`CLOSE_SESSION namespace:"orders" session_id:1 attach{ttl_ms:1000}`: limitedByRequestBudget,
 
 	`FORCE_RELEASE` + lockText:                             limitedByActionRate,
 	`MOVE_ELECTION election_move{election:"a"}` + lockText: limitedByActionRate,
@@ -117,7 +120,7 @@ func (f *fixture) admitCopies(identity string, request *meridianv1.Request, coun
 		_, err := connection.client.addFrame(&requests, item, now)
 		require.NoError(f.t, err)
 	}
-	requests.closeQuotas()
+	requests.quota.Close()
 	if frames := connection.client.output.take(); frames != nil {
 		responses, err := decodeResponses(frames.data)
 		require.NoError(f.t, err)
@@ -176,6 +179,11 @@ func TestEveryEntryPointIsBounded(t *testing.T) {
 				return
 			}
 			requireStatus(t, denied.lastRejection, meridianv1.Status_STATUS_PERMISSION_DENIED, "right")
+			if kind == limitedByFlowControl {
+				require.True(t, limited.isForwarded)
+				require.Nil(t, limited.lastRejection)
+				return
+			}
 			require.NotNil(t, limited.lastRejection)
 			requireStatus(t, limited.lastRejection, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, expectedMessage)
 		})

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -42,19 +41,6 @@ func (g *Gateway) OpenLocalConnection(identity, address string) (*LocalConnectio
 	return c, nil
 }
 
-type reserveKey struct{ connection *LocalConnection }
-
-// BindReserve returns a context in which Send uses reserve, so that the callers
-// that share c cannot exhaust each other's renewals and releases.
-func (c *LocalConnection) BindReserve(ctx context.Context, reserve *access.PriorityReserve) context.Context {
-	return context.WithValue(ctx, reserveKey{c}, reserve)
-}
-
-// HasRateLimit reports whether the identity's max_requests_per_second is below the default, which no gateway reaches.
-func (c *LocalConnection) HasRateLimit() bool {
-	return c.client.identity.MaxRequestsPerSecond() < access.DefaultMaxRequestsPerSecond
-}
-
 // Send submits request and does not retain it. A rejection arrives as a response.
 // Send blocks while too many responses have not been received, and after many rejections.
 func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request) error {
@@ -72,7 +58,6 @@ func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request)
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	var requests requestBuffer
-	requests.reserve, _ = ctx.Value(reserveKey{c}).(*access.PriorityReserve)
 	needsWriter, err := c.client.addFrame(&requests, protocol.AppendItem(nil, request), time.Now())
 	c.client.gateway.submitRequestBuffer(&requests)
 	if needsWriter {

@@ -12,23 +12,16 @@ import (
 type requestBuffer struct {
 	submission   routing.Submission
 	requestCount uint64
-	// The quotas are open for identity, unless that is nil.
-	identity             *access.Identity
-	quota, priorityQuota access.Quota
-	// reserve, unless it is nil, replaces that of the connection.
-	reserve *access.PriorityReserve
+	// quota is open for identity, unless that is nil.
+	identity *access.Identity
+	quota    access.Quota
 }
 
 func (b *requestBuffer) selectIdentity(identity *access.Identity, now time.Time) {
 	if b.identity != identity {
-		b.closeQuotas()
-		b.identity, b.quota, b.priorityQuota = identity, identity.OpenQuota(access.RequestBudget, now), identity.OpenQuota(access.PriorityBudget, now)
+		b.quota.Close()
+		b.identity, b.quota = identity, identity.OpenQuota(now)
 	}
-}
-
-func (b *requestBuffer) closeQuotas() {
-	b.quota.Close()
-	b.priorityQuota.Close()
 }
 
 // submitRequestBuffer passes the requests of b to the router, and empties b.
@@ -36,9 +29,9 @@ func (g *Gateway) submitRequestBuffer(b *requestBuffer) {
 	if b.identity == nil {
 		return
 	}
-	b.closeQuotas()
+	b.quota.Close()
 	g.counters.requestCount.Add(b.requestCount)
 	g.inbox.add(&b.submission)
 	b.submission.Reset()
-	b.requestCount, b.identity, b.quota, b.priorityQuota = 0, nil, access.Quota{}, access.Quota{}
+	b.requestCount, b.identity, b.quota = 0, nil, access.Quota{}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-func TestEachStreamHasItsOwnReserveBeyondTheRateLimit(t *testing.T) {
+func TestRenewalFloodOfOneStreamRejectsNoRenewalOfAnother(t *testing.T) {
 	f := startFixture(t, testTimeout)
 	f.gateway.SetConfig(&config.Config{Access: f.config.Access, Limits: []config.IdentityLimits{{Identity: "*", MaxRequestsPerSecond: 1}}})
 	encodeRenewals := func(id uint64, count int) []byte {

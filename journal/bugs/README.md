@@ -20,6 +20,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Calls to a frozen namespace never returned](calls-to-a-frozen-namespace.md)
 - [Calls hung while a restored group lacked their table](calls-to-a-missing-table.md)
 - [A cancellation that omitted locks left them held](cancel-with-one-name.md)
+- [`CANCELED` meant both an ended acquisition and a reset stream](canceled-has-two-meanings.md)
 - [A restart of the host agent ended its clients' electors](changed-identity-ended-electors.md)
 - [The chart's markers broke restricted namespaces and upgrades](chart-default-and-marker-upgrade.md)
 - [The chart ignored an empty backup file](chart-ignored-an-empty-backup.md)

@@ -53,6 +53,7 @@ func TestNoisyNeighbor(t *testing.T) {
 			c.runStep("rate limit", func(t *testing.T, c *testCluster) { testStaleReleasesAreRateLimited(t, c, flood) })
 		}
 	}
+	c.runStep("exempt requests", testExemptFloodHarmsNoHolder)
 	c.runStep("concurrent listings", testConcurrentListings)
 	c.runStep("concurrent ResignTo", testConcurrentResignTo)
 	require.True(t, grants[0].Valid(), "the flooding identity's other connection keeps its session")
@@ -119,8 +120,8 @@ func testStaleReleasesAreRateLimited(t *testing.T, c *testCluster, flood floodte
 	for _, grant := range grants {
 		require.NoError(t, grant.Release(c.ctx))
 	}
-	// The deficit of 8,192 requests, and then the limit.
-	require.Less(t, float64(c.getLeaderStatus().Counters["writes"]-writeCount), 9000+200*time.Since(start).Seconds())
+	// Each release of the flood has an attach, so the limit applies after a burst of one second.
+	require.Less(t, float64(c.getLeaderStatus().Counters["writes"]-writeCount), 500+200*time.Since(start).Seconds())
 }
 
 func testConcurrentListings(t *testing.T, c *testCluster) {

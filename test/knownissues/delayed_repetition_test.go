@@ -49,7 +49,7 @@ func isDelayedRepetitionGranted(t *testing.T) bool {
 	require.NoError(t, grant.Release(c.ctx))
 	require.NoError(t, c.Resume(pausedGateway))
 	if err = <-result; err != nil {
-		require.Equal(t, connect.CodeCanceled, connect.CodeOf(err), err)
+		require.Equal(t, connect.CodeAborted, connect.CodeOf(err), err)
 	}
 	return err == nil
 }

@@ -13,7 +13,6 @@ func init() {
 		{"agent-pid-namespace", "agent/multiplexer/binding.go", "a.PidNamespace != 0 && a.PidNamespace == b.PidNamespace && ", ""},
 		{"agent-foreign-marker", "agent/multiplexer/stream.go", "case m.request.Operation == meridianv1.Operation_OPERATION_SELECT_STREAM:", "case false:"},
 		{"agent-window", "agent/multiplexer/window.go", "p.unacknowledgedSize >= windowSize", "false"},
-		{"stream-limits", "gateway/client.go", "options.Admit = r.admitRequest", ""},
 		{"agent-own-socket", "agent/listener.go", "os.SameFile(info, l.info)", "info != nil"},
 		{"agent-large-frames", "agent/input.go", "size > readSize && !c.reserveLargeFrame()", "false"},
 	}...)

@@ -26,9 +26,9 @@ func init() {
 		{"http-renewal-at-previous-owner", "regional/lockstate/transfer.go", "case c.request.SingleUse:", "case false:"},
 		{"renewal-through-previous-gateway", "regional/lockstate/transfer.go", "case !c.hasMarkedRenewals:", "case false:"},
 		{"abandoned-reservation", "regional/lockstate/abandoned_waiters.go", "(len(siblings) == 1 || t.isGrantable(siblings))", "true"},
-		{"ended-session-reserve", "gateway/rpcadapter/reserves.go", "case hasEnded:", "case hasEnded && false:"},
+		{"priority-beyond-rate-limit", "gateway/client.go", "protocol.HasPriority(request.Operation) &&", "false &&"},
+		{"attach-within-rate-limit", "gateway/client.go", " && request.Attach == nil", ""},
 		{"registered-leader-in-a-spike", "gateway/routing/leader.go", `!g.isUnregistered && g.leader != ""`, "!g.isUnregistered && !g.isSearching()"},
-		{"unneeded-command-reserve", "gateway/rpcadapter/reserves.go", "reserve.unneededCount++", ""},
 		{"http-half-close", "server/httpapi/disconnects.go", "errors.Is(err, context.Canceled)", "false"},
 	}...)
 }

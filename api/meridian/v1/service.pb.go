@@ -390,7 +390,7 @@ type AcquireRequest struct {
 	// the queue position and returns the same token. When wait_ms elapses the call
 	// fails with DEADLINE_EXCEEDED. The caller must repeat it or call Cancel. Once the
 	// acquisition was aborted, canceled or released, a call with its ID fails with
-	// CANCELED.
+	// ABORTED and STATUS_ACQUISITION_ENDED.
 	AcquireId uint64 `protobuf:"varint,6,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
 	// Nobody else is granted the locks until this long after the grant, even after Release, Cancel,
 	// the end of the session or a takeover. At most 24 hours.

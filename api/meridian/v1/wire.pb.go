@@ -1135,7 +1135,7 @@ type Response struct {
 	// RETRY for an id out of order: the id that the next transmission must exceed.
 	LastRequestId uint64 `protobuf:"varint,16,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
 	// A RELEASE or CANCEL found nothing to free, or a RENEW no session that needed it.
-	// Such a request counts against the identity's rate limit.
+	// Only gateways of 0.6.0 read this, for their rate limits.
 	Redundant bool `protobuf:"varint,17,opt,name=redundant,proto3" json:"redundant,omitempty"`
 	// With UNAVAILABLE: a new or rolled-back global log has ended every session, grant and
 	// waiter that the namespace had when the request arrived.

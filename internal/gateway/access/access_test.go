@@ -101,15 +101,15 @@ func exhaustQuota(quota Quota) (requestCount int) {
 func TestQuotaRefillsAndCarriesItsDeficit(t *testing.T) {
 	identity := NewController(testConfig, true).GetIdentity("worker")
 	now := time.Now().Add(time.Hour)
-	require.Equal(t, 10, exhaustQuota(identity.OpenQuota(RequestBudget, now)))
-	require.Equal(t, 0, exhaustQuota(identity.OpenQuota(RequestBudget, now)))
-	require.Equal(t, 5, exhaustQuota(identity.OpenQuota(RequestBudget, now.Add(500*time.Millisecond))))
+	require.Equal(t, 10, exhaustQuota(identity.OpenQuota(now)))
+	require.Equal(t, 0, exhaustQuota(identity.OpenQuota(now)))
+	require.Equal(t, 5, exhaustQuota(identity.OpenQuota(now.Add(500*time.Millisecond))))
 
 	now = now.Add(time.Hour)
-	first, second := identity.OpenQuota(RequestBudget, now), identity.OpenQuota(RequestBudget, now)
+	first, second := identity.OpenQuota(now), identity.OpenQuota(now)
 	require.Equal(t, 20, exhaustQuota(first)+exhaustQuota(second))
-	require.Equal(t, 0, exhaustQuota(identity.OpenQuota(RequestBudget, now.Add(time.Second))))
-	require.Equal(t, 10, exhaustQuota(identity.OpenQuota(RequestBudget, now.Add(2*time.Second))))
+	require.Equal(t, 0, exhaustQuota(identity.OpenQuota(now.Add(time.Second))))
+	require.Equal(t, 10, exhaustQuota(identity.OpenQuota(now.Add(2*time.Second))))
 }
 
 func TestAuditLogAppendsAfterATornLineAndBoundsDenials(t *testing.T) {

@@ -50,7 +50,7 @@ type Identity struct {
 	limits          atomic.Pointer[config.IdentityLimits]
 	connectionCount atomic.Int64
 	createdAt       time.Time
-	buckets         [budgetCount]tokenBucket
+	requestBucket   tokenBucket
 	localBucket     tokenBucket
 	actionBucket    tokenBucket
 }
@@ -120,9 +120,6 @@ func (c *Controller) configureIdentity(identity *Identity) {
 
 // Rights returns the identity's current rights.
 func (i *Identity) Rights() *Rights { return i.rights.Load() }
-
-// MaxRequestsPerSecond returns the identity's current rate limit.
-func (i *Identity) MaxRequestsPerSecond() int { return i.limits.Load().MaxRequestsPerSecond }
 
 // MaxWatches returns the identity's current limit on watches.
 func (i *Identity) MaxWatches() int { return i.limits.Load().MaxWatches }

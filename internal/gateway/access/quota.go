@@ -6,17 +6,6 @@ import (
 	"time"
 )
 
-// Budget selects one of an identity's token buckets. Each holds one second of its rate.
-type Budget uint8
-
-const (
-	// RequestBudget has max_requests_per_second for requests without priority.
-	RequestBudget Budget = iota
-	// PriorityBudget has the same rate for renewals, releases and the like. See PriorityDeficit.
-	PriorityBudget
-	budgetCount
-)
-
 // tokenBucket is safe for concurrent use. Times count from Identity.createdAt.
 type tokenBucket struct {
 	// fullAt is when the bucket is full again.
@@ -24,7 +13,7 @@ type tokenBucket struct {
 }
 
 // takeTokens removes what takes refillTime to refill, and returns the time until the
-// bucket is full. A negative refillTime returns tokens.
+// bucket is full.
 func (b *tokenBucket) takeTokens(refillTime, now time.Duration) time.Duration {
 	for {
 		previous := b.fullAt.Load()
@@ -39,45 +28,34 @@ func (b *tokenBucket) takeTokens(refillTime, now time.Duration) time.Duration {
 // per request. Concurrent runs can exceed it; the deficit reduces later quotas.
 type Quota struct {
 	identity  *Identity
-	bucket    *tokenBucket
 	now       time.Duration
 	rate      float64
 	available int
 	usedCount int
 }
 
-// OpenQuota returns the identity's quota at the time now.
-func (i *Identity) OpenQuota(budget Budget, now time.Time) Quota {
-	quota := Quota{identity: i, bucket: &i.buckets[budget], now: now.Sub(i.createdAt), rate: float64(i.limits.Load().MaxRequestsPerSecond)}
-	refillTime := max(time.Duration(quota.bucket.fullAt.Load())-quota.now, 0)
+// OpenQuota returns the identity's quota at the time now. Its bucket holds one second of max_requests_per_second.
+func (i *Identity) OpenQuota(now time.Time) Quota {
+	quota := Quota{identity: i, now: now.Sub(i.createdAt), rate: float64(i.limits.Load().MaxRequestsPerSecond)}
+	refillTime := max(time.Duration(i.requestBucket.fullAt.Load())-quota.now, 0)
 	quota.available = int((time.Second - refillTime).Seconds() * quota.rate)
 	return quota
 }
 
 // Consume uses the quota for one request, or returns an error and a retry delay.
 func (q *Quota) Consume() (retryAfter time.Duration, err error) {
-	if !q.consumeWithDeficit(0) {
-		return max(q.getRefillTime(q.usedCount-q.available+1), time.Millisecond), q.describeLimit()
-	}
-	return 0, nil
-}
-
-func (q *Quota) consumeWithDeficit(maxDeficit int) bool {
-	if q.usedCount >= q.available+maxDeficit {
-		return false
+	if q.usedCount >= q.available {
+		return max(q.getRefillTime(q.usedCount-q.available+1), time.Millisecond),
+			fmt.Errorf("identity %q has reached max_requests_per_second (%.0f) on this gateway", q.identity.Name, q.rate)
 	}
 	q.usedCount++
-	return true
-}
-
-func (q *Quota) describeLimit() error {
-	return fmt.Errorf("identity %q has reached max_requests_per_second (%.0f) on this gateway", q.identity.Name, q.rate)
+	return 0, nil
 }
 
 // Close charges the consumed requests to the identity.
 func (q *Quota) Close() {
 	if q.usedCount != 0 {
-		q.bucket.takeTokens(q.getRefillTime(q.usedCount), q.now)
+		q.identity.requestBucket.takeTokens(q.getRefillTime(q.usedCount), q.now)
 	}
 }
 

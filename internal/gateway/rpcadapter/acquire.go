@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -17,11 +14,13 @@ import (
 
 const maxWait = time.Hour
 
-var (
-	errWaitElapsed      = errors.New("wait_ms has elapsed")
-	errAcquisitionEnded = fmt.Errorf("the acquisition was aborted, canceled, released or removed from the queue, or its acquire_id is below "+
-		"the session's %d highest ranges of used IDs; take a new acquire_id from a counter", protocol.MaxAcquireIDRanges)
-)
+var errWaitElapsed = errors.New("wait_ms has elapsed")
+
+func newAcquisitionEndedError(acquireID uint64) error {
+	return newStatusError(meridianv1.Status_STATUS_ACQUISITION_ENDED,
+		"acquire_id %d was aborted, canceled or released, or is below the session's %d highest ranges of used IDs; "+
+			"take a new acquire_id from a counter", acquireID, protocol.MaxAcquireIDRanges)
+}
 
 // Acquire implements LockService.
 func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) (*meridianv1.AcquireResponse, error) {
@@ -52,7 +51,7 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 		connection: caller.sessions, poller: caller.poller, request: request, changed: started.changed, rerouted: started.rerouted, isQueued: &started.isQueued,
 	}, wait)
 	mayBeQueued := started.isQueued.Load() || request.Wait && request.Id != 0 && ctx.Err() != nil
-	if err != nil && mayBeQueued && !errors.Is(err, errAcquisitionEnded) && !isSessionLoss(err) {
+	if err != nil && mayBeQueued && getStatus(err) != meridianv1.Status_STATUS_ACQUISITION_ENDED && !isSessionLoss(err) {
 		go caller.reportAbandonment(request)
 	}
 	if errors.Is(err, errWaitElapsed) {
@@ -91,7 +90,7 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 		case ctx.Err() != nil:
 			return nil, getContextError(ctx)
 		case err != nil && getStatus(err) == meridianv1.Status_STATUS_NOT_HELD:
-			return nil, connect.NewError(connect.CodeCanceled, errAcquisitionEnded)
+			return nil, newAcquisitionEndedError(w.request.AcquireId)
 		case err != nil && (w.timeout == nil || !isTransient(err) || isSessionLoss(err)):
 			return nil, err
 		case err == nil && response.Status == meridianv1.Status_STATUS_OK:

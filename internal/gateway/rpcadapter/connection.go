@@ -8,7 +8,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/gateway"
-	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -16,8 +15,6 @@ var errResponseTimeout = errors.New("the owner's response was lost")
 
 // localConnection is the part of gateway.LocalConnection that a connection uses.
 type localConnection interface {
-	BindReserve(ctx context.Context, reserve *access.PriorityReserve) context.Context
-	HasRateLimit() bool
 	Send(ctx context.Context, request *meridianv1.Request) error
 	Receive(ctx context.Context) ([]*meridianv1.Response, error)
 	Close()

@@ -36,6 +36,8 @@ var codesByStatus = map[meridianv1.Status]connect.Code{
 	meridianv1.Status_STATUS_ALREADY_EXISTS:      connect.CodeAlreadyExists,
 	meridianv1.Status_STATUS_PERMISSION_DENIED:   connect.CodePermissionDenied,
 	meridianv1.Status_STATUS_FAILED_PRECONDITION: connect.CodeFailedPrecondition,
+	// Not CANCELED: gRPC libraries also report that for a reset stream, whose acquisition continues.
+	meridianv1.Status_STATUS_ACQUISITION_ENDED: connect.CodeAborted,
 }
 
 // sessionLossError is the cause of a rejection with Response.SessionsLost.

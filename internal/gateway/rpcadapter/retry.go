@@ -41,20 +41,8 @@ func (c *connection) execute(ctx context.Context, request *meridianv1.Request) (
 	}
 }
 
-// transmit sends request once. If ctx is that of a call, a request for a session uses one of its caller's reserves.
+// transmit sends request once.
 func (c *connection) transmit(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
-	caller, isCall := ctx.Value(callerKey{}).(*Caller)
-	if !isCall || c != caller.sessions || !c.local.HasRateLimit() {
-		return c.exchangeRequest(ctx, request)
-	}
-	response, err := c.exchangeRequest(c.local.BindReserve(ctx, caller.reserves.selectReserve(request, time.Now())), request)
-	if err == nil {
-		caller.reserves.recordResponse(request, response)
-	}
-	return response, err
-}
-
-func (c *connection) exchangeRequest(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
 	responses, err := c.sendRequest(ctx, request)
 	if err != nil {
 		return nil, err

@@ -43,8 +43,6 @@ type Caller struct {
 	// queries carries everything without a session. It counts toward the
 	// identity's max_connections, and gives the audit log the caller's address.
 	queries *connection
-	// reserves applies to the requests of this caller on sessions.
-	reserves reserveTable
 }
 
 type callerKey struct{}

@@ -78,7 +78,7 @@ func TestAcquireIDKeepsQueuePositionAcrossGateways(t *testing.T) {
 
 	first.cancelAcquisition(lateSession, 8)
 	_, err = awaitLate()
-	require.Equal(t, connect.CodeCanceled, connect.CodeOf(err))
+	requireAcquisitionEnded(t, err)
 	require.Zero(t, first.getState().WaiterCount)
 }
 
@@ -99,7 +99,7 @@ func TestCancelAtAnotherGatewayEndsWaitingCall(t *testing.T) {
 	require.NoError(t, err)
 	second.releaseLock(&meridianv1.ReleaseRequest{Session: session, Lock: lockPath, Token: grant.Token})
 	_, err = awaitGrant()
-	require.Equal(t, connect.CodeCanceled, connect.CodeOf(err), err)
+	requireAcquisitionEnded(t, err)
 	require.False(t, first.getState().Held)
 }
 

@@ -12,7 +12,7 @@ import (
 
 var errInputClosed = errors.New("the caller closed its side of the connection before the call had an outcome")
 
-// newDisconnectError is for a caller that may still read. Connect would answer CANCELED, which says that an acquisition has ended.
+// newDisconnectError is for a caller that may still read. Connect would answer CANCELED, without a status.
 func newDisconnectError() error {
 	return rpcadapter.ConvertFailure(meridianv1.Status_STATUS_UNAVAILABLE, errInputClosed)
 }

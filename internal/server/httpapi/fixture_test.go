@@ -219,3 +219,8 @@ func requireStatus(t testing.TB, err error, code connect.Code, status meridianv1
 	require.Equal(t, code, rejection.Code(), err)
 	require.Equal(t, status.String(), rejection.Meta().Get("Meridian-Status"), err)
 }
+
+func requireAcquisitionEnded(t testing.TB, err error) {
+	t.Helper()
+	requireStatus(t, err, connect.CodeAborted, meridianv1.Status_STATUS_ACQUISITION_ENDED)
+}

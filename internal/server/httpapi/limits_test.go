@@ -8,8 +8,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -163,97 +161,6 @@ func TestOversizedRequestIsInvalidInEveryEncoding(t *testing.T) {
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), err)
 		require.ErrorContains(t, err, "must not be larger than 1048576 bytes")
 		_, err = api.Get(t.Context(), &meridianv1.GetRequest{Lock: lockPath})
-		require.NoError(t, err)
-	}
-}
-
-func TestEachConnectionHasItsOwnRenewalReserve(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, func(c *config.Config) { c.Limits[0].MaxRequestsPerSecond = 3 })
-	requireRenewalsDuringAFlood(t, c.connect("worker", 0), c.connect("worker", 0))
-}
-
-// Both callers use one HTTP/2 connection, as they do behind a proxy.
-func TestHTTPHolderSurvivesAFloodOnASharedConnection(t *testing.T) {
-	t.Parallel()
-	proxy := startCluster(t, func(c *config.Config) { c.Limits[0].MaxRequestsPerSecond = 3 }).connect("worker", 0)
-	requireRenewalsDuringAFlood(t, proxy, proxy)
-}
-
-func TestRateLimitBoundsUnneededReleasesOfManySessions(t *testing.T) {
-	t.Parallel()
-	// maxRate is over twice rateLimit plus one reserve of eight. Each session may also send freeReleaseCount from its own reserve.
-	const rateLimit, maxRate, sessionCount, freeReleaseCount, ttlMs = 10, 40, 30, 8, 30_000
-	proxy := startCluster(t, func(c *config.Config) { c.Limits[0].MaxRequestsPerSecond = rateLimit }).connect("worker", 0)
-	holder := proxy.openSessionWithTTL("holder", ttlMs)
-	grant, err := proxy.Acquire(t.Context(), &meridianv1.AcquireRequest{Session: holder, Lock: lockPath, AcquireId: 1})
-	require.NoError(t, err)
-	var (
-		flood                         sync.WaitGroup
-		admittedCount, rejectionCount atomic.Int64
-	)
-	t.Cleanup(flood.Wait)
-	for range sessionCount {
-		var opened *meridianv1.OpenSessionResponse
-		require.Eventually(t, func() bool {
-			opened, err = proxy.OpenSession(t.Context(), &meridianv1.OpenSessionRequest{Namespace: "orders", TtlMs: ttlMs})
-			return err == nil
-		}, testTimeout, 50*time.Millisecond)
-		flood.Go(func() {
-			for releaseCount := 0; t.Context().Err() == nil; {
-				_, err := proxy.Release(t.Context(), &meridianv1.ReleaseRequest{Session: opened.Session, Lock: "orders/free", Token: 5})
-				if connect.CodeOf(err) == connect.CodeResourceExhausted {
-					rejectionCount.Add(1)
-					time.Sleep(100 * time.Millisecond)
-				} else if releaseCount++; err == nil && releaseCount > freeReleaseCount {
-					admittedCount.Add(1)
-				}
-			}
-		})
-	}
-	renewHolder := func() {
-		_, err := proxy.RenewSessions(t.Context(), &meridianv1.RenewSessionsRequest{Sessions: []string{holder}})
-		require.NoError(t, err)
-	}
-	for startedAt := time.Now(); rejectionCount.Load() == 0; time.Sleep(500 * time.Millisecond) {
-		require.Less(t, time.Since(startedAt), 3*testTimeout)
-		renewHolder()
-	}
-
-	startedAt, initialCount := time.Now(), admittedCount.Load()
-	time.Sleep(4 * time.Second)
-	// The 3 s allow for the requests in progress, and for the partial seconds at both ends.
-	require.LessOrEqual(t, float64(admittedCount.Load()-initialCount), maxRate*(time.Since(startedAt).Seconds()+3))
-	renewHolder()
-	proxy.releaseLock(&meridianv1.ReleaseRequest{Session: holder, Lock: lockPath, Token: grant.Token})
-}
-
-func requireRenewalsDuringAFlood(t *testing.T, faulty, holder *caller) {
-	ended, live := faulty.openSession("ended"), holder.openSession("live")
-	_, err := faulty.CloseSession(t.Context(), &meridianv1.CloseSessionRequest{Session: ended})
-	require.NoError(t, err)
-	var (
-		flood          sync.WaitGroup
-		rejectionCount atomic.Int64
-	)
-	t.Cleanup(flood.Wait)
-	for range 200 {
-		flood.Go(func() {
-			for t.Context().Err() == nil {
-				_, err := faulty.RenewSessions(t.Context(), &meridianv1.RenewSessionsRequest{Sessions: []string{ended}})
-				if connect.CodeOf(err) == connect.CodeResourceExhausted {
-					rejectionCount.Add(1)
-					time.Sleep(100 * time.Millisecond)
-				}
-			}
-		})
-	}
-	for startedAt, limitedCount := time.Now(), 0; limitedCount < 5; time.Sleep(500 * time.Millisecond) {
-		require.Less(t, time.Since(startedAt), 3*testTimeout)
-		if rejectionCount.Load() > 0 {
-			limitedCount++
-		}
-		_, err := holder.RenewSessions(t.Context(), &meridianv1.RenewSessionsRequest{Sessions: []string{live}})
 		require.NoError(t, err)
 	}
 }

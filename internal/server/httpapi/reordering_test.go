@@ -30,9 +30,9 @@ func TestOvertakenAcquireHasNoEffect(t *testing.T) {
 		expectedCode   connect.Code
 		endAcquisition func(*meridianv1.AcquireRequest)
 	}{
-		{"Cancel", connect.CodeCanceled, func(delayed *meridianv1.AcquireRequest) { api.cancelAcquisition(delayed.Session, delayed.AcquireId) }},
+		{"Cancel", connect.CodeAborted, func(delayed *meridianv1.AcquireRequest) { api.cancelAcquisition(delayed.Session, delayed.AcquireId) }},
 		{"CloseSession", connect.CodeFailedPrecondition, func(delayed *meridianv1.AcquireRequest) { api.closeSession(delayed.Session) }},
-		{"Release", connect.CodeCanceled, func(delayed *meridianv1.AcquireRequest) {
+		{"Release", connect.CodeAborted, func(delayed *meridianv1.AcquireRequest) {
 			grant, err := api.Acquire(t.Context(), delayed)
 			require.NoError(t, err)
 			api.releaseLock(&meridianv1.ReleaseRequest{Session: delayed.Session, Lock: lockPath, Token: grant.Token})
@@ -66,7 +66,7 @@ func TestCancelThatRacesWithAcquireLeavesNoGrant(t *testing.T) {
 		awaitGrant := gateways[index%2].startWait(t.Context(), session, index+1)
 		gateways[index/2%2].cancelAcquisition(session, index+1)
 		if _, err := awaitGrant(); err != nil {
-			require.Equal(t, connect.CodeCanceled, connect.CodeOf(err), err)
+			requireAcquisitionEnded(t, err)
 		}
 		require.False(t, gateways[0].getState().Held, "acquire_id %d", index+1)
 	}
@@ -82,7 +82,7 @@ func TestCancelEndsWaitingCallWithoutAnotherNotification(t *testing.T) {
 	api.waitForWaiterCount(1)
 	c.connect("worker", 1).cancelAcquisition(session, 7)
 	_, err := awaitGrant()
-	require.Equal(t, connect.CodeCanceled, connect.CodeOf(err), err)
+	requireAcquisitionEnded(t, err)
 }
 
 func TestQueuedAcquisitionIsNotReportedAsCanceled(t *testing.T) {
@@ -115,7 +115,7 @@ func TestDelayedCopyOfAbortedAcquireHasNoEffect(t *testing.T) {
 	for _, gateway := range []*caller{api, c.connect("worker", 1).useJSON()} {
 		_, err = gateway.Acquire(t.Context(), request)
 		require.False(t, api.getState().Held)
-		require.Equal(t, connect.CodeCanceled, connect.CodeOf(err), err)
+		requireAcquisitionEnded(t, err)
 	}
 }
 

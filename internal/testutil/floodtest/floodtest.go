@@ -100,6 +100,17 @@ func ListFloods() []Flood {
 			s.fillCommand(request, meridianv1.Operation_OPERATION_RELEASE)
 			request.Token = 1
 		}},
+		{"ended-session-commands", func(s *stream, request *meridianv1.Request) {
+			request.SessionId, request.Incarnation = s.sessionID, 1
+			switch request.Id % 3 {
+			case 0:
+				request.Operation, request.Token = meridianv1.Operation_OPERATION_RELEASE, 1
+			case 1:
+				request.Operation, request.AcquireId = meridianv1.Operation_OPERATION_CANCEL, 1
+			default:
+				request.Operation, request.Name = meridianv1.Operation_OPERATION_CLOSE_SESSION, ""
+			}
+		}},
 		{"renewals", func(_ *stream, request *meridianv1.Request) {
 			request.Operation, request.Name, request.SessionIds, request.Incarnations = meridianv1.Operation_OPERATION_RENEW, "", sessionIDs, sessionIDs
 		}},

@@ -84,7 +84,7 @@ type LockServiceClient interface {
 	// Acquires locks, all or none. Fails with ABORTED if one is taken.
 	Acquire(context.Context, *v1.AcquireRequest) (*v1.AcquireResponse, error)
 	// Removes an acquisition from the queues, or releases it if it was granted.
-	// An Acquire with that acquire_id that arrives later fails with CANCELED.
+	// An Acquire with that acquire_id that arrives later fails with STATUS_ACQUISITION_ENDED.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
 	// Releases locks. Succeeds if the session no longer holds them under token.
 	Release(context.Context, *v1.ReleaseRequest) (*v1.ReleaseResponse, error)
@@ -354,7 +354,7 @@ type LockServiceHandler interface {
 	// Acquires locks, all or none. Fails with ABORTED if one is taken.
 	Acquire(context.Context, *v1.AcquireRequest) (*v1.AcquireResponse, error)
 	// Removes an acquisition from the queues, or releases it if it was granted.
-	// An Acquire with that acquire_id that arrives later fails with CANCELED.
+	// An Acquire with that acquire_id that arrives later fails with STATUS_ACQUISITION_ENDED.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
 	// Releases locks. Succeeds if the session no longer holds them under token.
 	Release(context.Context, *v1.ReleaseRequest) (*v1.ReleaseResponse, error)

@@ -505,7 +505,7 @@ export type Response = Message<"meridian.v1.Response"> & {
 
   /**
    * A RELEASE or CANCEL found nothing to free, or a RENEW no session that needed it.
-   * Such a request counts against the identity's rate limit.
+   * Only gateways of 0.6.0 read this, for their rate limits.
    *
    * @generated from field: bool redundant = 17;
    */
