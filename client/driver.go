@@ -9,6 +9,7 @@ import (
 	"github.com/cinderholt/meridian/internal/client/gatewaylink"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/hostprocess"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // This file drives the core: it supplies the time, runs completions, and starts
@@ -71,7 +72,8 @@ func (c *Client) finishReceive() {
 }
 
 // prepareConnection makes sessions name this process to a host agent, and to no gateway.
-func (c *Client) prepareConnection(isLocal bool) {
+func (c *Client) prepareConnection(isLocal bool, position protocol.DirectoryPosition) {
+	c.core.SetDirectoryPosition(position)
 	c.core.SetProcess(nil)
 	if isLocal {
 		c.core.SetProcess(hostprocess.GetOwnName())

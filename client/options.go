@@ -46,6 +46,7 @@ type CallOption func(callOptions) callOptions
 // callOptions is passed by value so that it stays off the heap.
 type callOptions struct {
 	value               []byte
+	minHold             time.Duration
 	waitForAvailability bool
 }
 
@@ -54,6 +55,15 @@ func WithValue(value []byte) CallOption {
 	value = bytes.Clone(value)
 	return func(options callOptions) callOptions {
 		options.value = value
+		return options
+	}
+}
+
+// WithMinHold keeps an acquired lock from being granted again until duration, at most 24 h, after
+// the grant. That outlasts a release, a crash of the holder and a takeover. Other calls ignore it.
+func WithMinHold(duration time.Duration) CallOption {
+	return func(options callOptions) callOptions {
+		options.minHold = duration
 		return options
 	}
 }

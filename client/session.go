@@ -3,8 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // Session acquires locks and keeps them alive. It outlives the loss of its
@@ -128,6 +131,10 @@ func (s *Session) newGrant(paths []string, wait bool, options []CallOption) (*Gr
 	grant := &Grant{client: s.client}
 	acquisition, merged := &grant.acquisition, mergeCallOptions(options)
 	acquisition.Wait, acquisition.Value, acquisition.WaitForAvailability = wait, merged.value, merged.waitForAvailability
+	if merged.minHold < 0 || merged.minHold > protocol.MaxMinHold {
+		return nil, fmt.Errorf("%w: the minimum hold (%s) must be from 0 to %s", ErrInvalidArgument, merged.minHold, protocol.MaxMinHold)
+	}
+	acquisition.MinHoldMs = clock.ToMilliseconds(merged.minHold + time.Millisecond - 1) // Rounds up.
 	for i, path := range paths {
 		namespace, name, err := splitPath(path)
 		switch {

@@ -166,7 +166,7 @@ func (a *Agent) handleTimer() {
 	}
 }
 
-func (a *Agent) announceConnection(bool) {
+func (a *Agent) announceConnection(bool, protocol.DirectoryPosition) {
 	close(a.nextConnection)
 	a.nextConnection = make(chan struct{})
 	go a.logger.Info("connected to a gateway", "region", a.link.Region())

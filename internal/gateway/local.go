@@ -41,6 +41,11 @@ func (g *Gateway) OpenLocalConnection(identity, address string) (*LocalConnectio
 	return c, nil
 }
 
+// GetDirectoryPosition returns the position that the answer to a PING would have.
+func (g *Gateway) GetDirectoryPosition() protocol.DirectoryPosition {
+	return g.router.GetDirectoryPosition()
+}
+
 // Send submits request and does not retain it. A rejection arrives as a response.
 // Send blocks while too many responses have not been received, and after many rejections.
 func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request) error {

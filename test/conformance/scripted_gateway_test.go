@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -90,6 +91,9 @@ func (g *scriptedGateways) serveConnection(index int, socket net.Conn) {
 				pong := &meridianv1.Response{Id: request.Id, Message: region, GatewayDegraded: g.getFault(index) == "degraded"}
 				if g.getFault(index) == "remote" {
 					pong.Message = "other-region"
+				}
+				if g.getFault(index) != "previous-release" {
+					pong.DirectoryLogId, pong.DirectoryIndex = math.MaxUint64, uint64(100+index)
 				}
 				writeFrame(socket, protocol.AppendItem(nil, pong))
 			} else {

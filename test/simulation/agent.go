@@ -140,6 +140,7 @@ func (a *hostAgent) acceptClient(c *client) bool {
 	socket.connection = &connection{gateway: p.upstream.gateway, local: socket}
 	p.sockets, c.connection = append(p.sockets, socket), socket.connection
 	c.core.SetProcess(name)
+	c.core.SetDirectoryPosition(p.upstream.gateway.router.GetDirectoryPosition())
 	c.core.SetConnected(c.clock.read())
 	return true
 }

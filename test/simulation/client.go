@@ -195,5 +195,6 @@ func (c *client) connectToGateway(gateway *role) {
 	})
 	c.connection = opened
 	c.describeHost()
+	c.core.SetDirectoryPosition(gateway.router.GetDirectoryPosition())
 	c.core.SetConnected(c.clock.read())
 }

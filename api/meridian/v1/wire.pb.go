@@ -311,7 +311,6 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 }
 
 // ErrorReason distinguishes the causes of one Status that a client must treat differently.
-// A client treats an unknown reason as unspecified.
 type ErrorReason int32
 
 const (

@@ -108,8 +108,8 @@ class Driver:
         operations: dict[str, Callable[[], object]] = {
             "createSession": lambda: client.create_session(ttl=seconds, label=text, **options),
             "closeSession": lambda: target.close(),
-            "acquire": lambda: target.acquire(paths),
-            "tryAcquire": lambda: target.try_acquire(paths),
+            "acquire": lambda: target.acquire(paths, min_hold=seconds),
+            "tryAcquire": lambda: target.try_acquire(paths, min_hold=seconds),
             "campaign": lambda: target.campaign(paths[0], text),
             "cancel": lambda: self.cancel_command(command["target"]),
             "release": lambda: target.release(successor=text),

@@ -12,6 +12,7 @@ export interface AcquisitionOptions extends CallOptions {
   names: LockNames;
   acquireId: bigint;
   wait: boolean;
+  minHoldMs: number;
   value: Uint8Array | undefined;
   /** Returns the session's current namespace session for the namespace, or throws CLOSED or the signal's reason. */
   getNamespaceSession(): NamespaceSession;
@@ -89,9 +90,9 @@ export class Acquisition implements Dependent, Waiter {
   }
 
   #createCall(): Call {
-    const { names, acquireId, wait, value, waitForAvailability } = this.options;
+    const { names, acquireId, wait, value, minHoldMs, waitForAvailability } = this.options;
     const handlers: CallHandlers = {
-      buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, ...names }),
+      buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, minHoldMs, ...names }),
       handleResponse: (response) => this.#handleResponse(response),
       cancel: (error) => this.#abandon(error, this.#call.sendCount > 0),
       handleUnavailable: (error, areSessionsLost) => {

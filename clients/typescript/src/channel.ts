@@ -51,6 +51,10 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     return this.#connection !== undefined;
   }
 
+  get directoryPosition(): Connection["directoryPosition"] | undefined {
+    return this.#connection?.directoryPosition;
+  }
+
   /** Makes one pass over the addresses, or as many as it takes with waitForAvailability. */
   async connect({ signal = this.#lifetime.signal, waitForAvailability }: CallOptions): Promise<void> {
     await (waitForAvailability ? this.#dialUntilConnected(signal) : this.#dialWhileNeeded(signal));

@@ -27,6 +27,8 @@ export class Connection extends EventEmitter<ConnectionEvents> {
   /** The answer to the first PING had gateway_degraded. */
   isDegraded = false;
   region = "";
+  /** The latest position that a response has reported. It dates each attach. */
+  directoryPosition = { directoryLogId: 0n, directoryIndex: 0n };
   /** Set once the first PING is answered. */
   #liveness: LivenessMonitor | undefined;
 
@@ -76,6 +78,8 @@ export class Connection extends EventEmitter<ConnectionEvents> {
       this.socket.destroy(error as Error);
     }
     for (const response of responses) {
+      const { directoryLogId, directoryIndex } = response;
+      if (directoryIndex !== 0n) this.directoryPosition = { directoryLogId, directoryIndex };
       const isOk = response.status === Status.OK;
       if (!isOk && (response.id === 0n || !this.#liveness)) {
         this.socket.destroy(createResponseError(response));

@@ -1,4 +1,4 @@
-import { type Response, Status } from "./wire.js";
+import { ErrorReason, type Response, Status } from "./wire.js";
 
 const STATUS_CODES = [
   "LOCKED",
@@ -33,4 +33,14 @@ export class MeridianError extends Error {
 export function createResponseError(response: Response): MeridianError {
   const code = STATUS_CODES.find((name) => Status[name] === response.status) ?? "UNKNOWN";
   return new MeridianError(code, response.message, response.retryAfterMs);
+}
+
+/** Reads the message only for a server of release 0.6.0, which sets no reason. */
+export function getErrorReason({ reason, status, message }: Response): ErrorReason {
+  if (reason !== ErrorReason.UNSPECIFIED) return reason;
+  if (status === Status.PERMISSION_DENIED && message.includes("was opened by another identity"))
+    return ErrorReason.FOREIGN_SESSION;
+  if (status === Status.INVALID_ARGUMENT && message.includes("exceeds the delegation duration"))
+    return ErrorReason.TTL_TOO_LONG;
+  return reason;
 }

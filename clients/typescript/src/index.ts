@@ -5,5 +5,5 @@ export { type Config, readConfigFromEnvironment, type TlsFiles } from "./config.
 export type { Elector, ElectorOptions } from "./elector.js";
 export { type ErrorCode, MeridianError } from "./errors.js";
 export type { Grant } from "./grant.js";
-export type { Session, SessionOptions } from "./session.js";
+export type { AcquireOptions, Session, SessionOptions } from "./session.js";
 export type { LockState, PrefixUpdate } from "./wire.js";

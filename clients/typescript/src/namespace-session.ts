@@ -2,8 +2,8 @@ import { randomBytes } from "node:crypto";
 import { Call, type CallHandlers } from "./call.js";
 import type { Channel } from "./channel.js";
 import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
-import { MeridianError } from "./errors.js";
-import { Operation, type RequestFields, type Response, Status } from "./wire.js";
+import { getErrorReason, MeridianError } from "./errors.js";
+import { ErrorReason, Operation, type RequestFields, type Response, Status } from "./wire.js";
 
 /** A namespace session ends this long before its deadline, to absorb the clock's resolution and timer latency. */
 const EXPIRY_MARGIN_MS = CLOCK_RESOLUTION_MS + 10;
@@ -19,8 +19,8 @@ const ANY_INCARNATION = 2n ** 63n - 1n;
 const STATUSES_WITH_VALIDITY = [Status.OK, Status.QUEUED, Status.LOCKED, Status.NOT_HELD];
 
 /** Returns whether the connection's identity has changed since the namespace session was opened. */
-export function isForeignSession({ status, message }: Response): boolean {
-  return status === Status.PERMISSION_DENIED && message.includes("was opened by another identity");
+export function isForeignSession(response: Response): boolean {
+  return getErrorReason(response) === ErrorReason.FOREIGN_SESSION;
 }
 
 /** A grant or an unfinished command. */
@@ -192,7 +192,8 @@ export class NamespaceSession {
       this.#endsAt = now + ttlMs - EXPIRY_MARGIN_MS;
       this.sendBinding();
     }
-    const attach = this.incarnation === 0n ? { nonce: this.#nonce, ttlMs, label } : undefined;
+    const attach =
+      this.incarnation === 0n ? { nonce: this.#nonce, ttlMs, label, ...this.channel.directoryPosition } : undefined;
     return Object.assign(request, { namespace, sessionId: this.id, incarnation: this.incarnation, attach });
   }
 
@@ -202,8 +203,7 @@ export class NamespaceSession {
     const hasValidity = STATUSES_WITH_VALIDITY.includes(response.status);
     const isConfirmation = this.incarnation === 0n;
     if (isConfirmation) {
-      if (response.status === Status.INVALID_ARGUMENT && response.message.includes("exceeds the delegation duration"))
-        this.options.onTtlRejection?.();
+      if (getErrorReason(response) === ErrorReason.TTL_TOO_LONG) this.options.onTtlRejection?.();
       if (!hasValidity) return;
       this.options.onConfirmation?.();
       this.incarnation = response.incarnation;

@@ -13,6 +13,16 @@ const DEFAULT_TTL_MS = 10_000;
 const MIN_TTL_MS = 1000;
 /** The longest delegation duration that a cluster can have. */
 const MAX_TTL_MS = 86_400_000;
+const MAX_MIN_HOLD_MS = 86_400_000;
+
+/** Options of an acquisition. */
+export interface AcquireOptions extends CallOptions {
+  /**
+   * The locks are not granted again until this long, at most a day, after the grant. That outlasts a release, a crash of
+   * the holder and a takeover.
+   */
+  minHoldMs?: number;
+}
 
 /** Options of Client.createSession. */
 export interface SessionOptions {
@@ -61,17 +71,17 @@ export class Session {
   }
 
   /** Waits in the FIFO queue of "namespace/name". An array takes up to 32 locks of one namespace, all or none. */
-  acquire(paths: string | readonly string[], options: CallOptions = {}): Promise<Grant> {
+  acquire(paths: string | readonly string[], options: AcquireOptions = {}): Promise<Grant> {
     return this.#startAcquisition(paths, true, options);
   }
 
   /** Like acquire, but rejects with LOCKED if any lock is taken. */
-  tryAcquire(paths: string | readonly string[], options: CallOptions = {}): Promise<Grant> {
+  tryAcquire(paths: string | readonly string[], options: AcquireOptions = {}): Promise<Grant> {
     return this.#startAcquisition(paths, false, options);
   }
 
   /** Waits until the session leads the election at path. Observers see value. Releasing the grant resigns. */
-  campaign(path: string, value: string | Uint8Array, options: CallOptions = {}): Promise<Grant> {
+  campaign(path: string, value: string | Uint8Array, options: AcquireOptions = {}): Promise<Grant> {
     return this.#startAcquisition(path, true, options, value);
   }
 
@@ -93,7 +103,7 @@ export class Session {
   #startAcquisition(
     paths: string | readonly string[],
     wait: boolean,
-    options: CallOptions,
+    options: AcquireOptions,
     value?: string | Uint8Array,
   ): Promise<Grant> {
     return new Promise((resolve, reject) => {
@@ -101,11 +111,14 @@ export class Session {
       options.signal?.throwIfAborted();
       channel.checkCapacity();
       const names = parsePaths(paths);
+      const { minHoldMs = 0 } = options;
+      checkRange("minHoldMs", minHoldMs, 0, MAX_MIN_HOLD_MS);
       new Acquisition({
         signal: options.signal,
         waitForAvailability: options.waitForAvailability,
         names,
         wait,
+        minHoldMs,
         value: value === undefined ? undefined : encodeValue(value),
         acquireId: channel.allocateId(),
         getNamespaceSession: () => this.#getNamespaceSession(names.namespace, options.signal),

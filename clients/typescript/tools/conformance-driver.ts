@@ -62,9 +62,9 @@ const operations = {
     ),
   closeSession: (command: Command) => getSession(command).close(),
   acquire: async (command: Command, signal: AbortSignal) =>
-    storeGrant(command, await getSession(command).acquire(command.paths, { signal })),
+    storeGrant(command, await getSession(command).acquire(command.paths, { signal, minHoldMs: command.durationMs })),
   tryAcquire: async (command: Command, signal: AbortSignal) =>
-    storeGrant(command, await getSession(command).tryAcquire(command.paths, { signal })),
+    storeGrant(command, await getSession(command).tryAcquire(command.paths, { signal, minHoldMs: command.durationMs })),
   campaign: async (command: Command, signal: AbortSignal) =>
     storeGrant(command, await getSession(command).campaign(command.paths[0], command.text, { signal })),
   cancel: ({ target }: Command) => controllers.get(target)?.abort(),

@@ -26,6 +26,8 @@ type Acquisition struct {
 	Name            string
 	AdditionalNames []string
 	Value           []byte
+	// MinHoldMs is Request.MinHoldMs.
+	MinHoldMs uint32
 	// Wait queues for a lock that is taken, instead of failing with ErrLocked.
 	Wait bool
 	// WaitForAvailability retries instead of reporting ErrUnavailable or
@@ -119,7 +121,7 @@ func (a *Acquisition) buildRequest() *meridianv1.Request {
 		}
 	default:
 		request.Operation, request.AcquireId = meridianv1.Operation_OPERATION_ACQUIRE, a.acquireID
-		request.Wait, request.Value = a.Wait, a.Value
+		request.Wait, request.Value, request.MinHoldMs = a.Wait, a.Value, a.MinHoldMs
 	}
 	return request
 }

@@ -39,6 +39,8 @@ type Core struct {
 	disconnectCause error
 	// process is nil unless the connection is to a host agent.
 	process *meridianv1.ProcessName
+	// directoryPosition is the latest that the current connection has reported.
+	directoryPosition protocol.DirectoryPosition
 	// redirectAddress is that of an EVENT_REDIRECT, if isRedirected.
 	redirectAddress string
 	isRedirected    bool
@@ -47,7 +49,8 @@ type Core struct {
 	lastAcquireID uint64
 	output        []byte
 	completions   []Completion
-	// request and response are scratch space for encoding and decoding.
+	// request, attach and response are scratch space for encoding and decoding.
+	attach   meridianv1.Attach
 	request  meridianv1.Request
 	response meridianv1.Response
 
@@ -132,6 +135,11 @@ func (c *Core) NextDeadline() clock.Instant {
 	return deadline
 }
 
+// SetDirectoryPosition precedes SetConnected, with the position in the answer to the connection's first PING.
+func (c *Core) SetDirectoryPosition(position protocol.DirectoryPosition) {
+	c.directoryPosition = position
+}
+
 // SetConnected reports a new connection, which replaces any earlier one. All
 // unfinished calls are sent again and all namespace sessions are renewed.
 func (c *Core) SetConnected(now clock.Instant) {
@@ -192,6 +200,9 @@ func (c *Core) Receive(now clock.Instant, items []byte) error {
 }
 
 func (c *Core) dispatchResponse(response *meridianv1.Response) {
+	if response.DirectoryIndex != 0 {
+		c.directoryPosition = protocol.GetDirectoryPosition(response)
+	}
 	if response.Id == 0 {
 		c.handleEvent(response)
 	} else if call := c.callsByID[response.Id]; call != nil {
@@ -216,7 +227,7 @@ func (c *Core) TakeOutput(spare []byte) []byte {
 // CountAwaitedResponses returns the number of calls whose request is unanswered.
 func (c *Core) CountAwaitedResponses() int { return c.awaiting.length }
 
-// SendPing sends a PING, whose response the core ignores.
+// SendPing sends a PING. The core uses only the directory position of its response.
 func (c *Core) SendPing() {
 	c.request = meridianv1.Request{Operation: meridianv1.Operation_OPERATION_PING}
 	c.sendRequest(&c.request)

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -80,6 +81,18 @@ func GetResponseError(response *meridianv1.Response) error {
 		return nil
 	}
 	return &StatusError{Status: response.Status, Message: response.Message, RetryAfter: clock.FromMilliseconds(response.RetryAfterMs)}
+}
+
+// getErrorReason reads the message only for a server of release 0.6.0, which sets no reason.
+func getErrorReason(response *meridianv1.Response) meridianv1.ErrorReason {
+	switch status, message := response.Status, response.Message; {
+	case response.Reason != meridianv1.ErrorReason_ERROR_REASON_UNSPECIFIED:
+	case status == meridianv1.Status_STATUS_PERMISSION_DENIED && strings.Contains(message, "was opened by another identity"):
+		return meridianv1.ErrorReason_ERROR_REASON_FOREIGN_SESSION
+	case status == meridianv1.Status_STATUS_INVALID_ARGUMENT && strings.Contains(message, "exceeds the delegation duration"):
+		return meridianv1.ErrorReason_ERROR_REASON_TTL_TOO_LONG
+	}
+	return response.Reason
 }
 
 func wrapInvalidArgument(err error) error {

@@ -3,7 +3,6 @@ package clientcore
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -89,7 +88,12 @@ func (c *Core) newNamespaceSession(session *Session, namespace string) *namespac
 
 // addressRequest sets the session fields of a command that is being sent.
 func (c *Core) addressRequest(request *meridianv1.Request, a *namespaceSession) {
-	request.SessionId, request.Incarnation, request.Attach = a.id, a.incarnation, a.attach
+	request.SessionId, request.Incarnation = a.id, a.incarnation
+	if a.attach != nil {
+		c.attach = meridianv1.Attach{Nonce: a.attach.Nonce, TtlMs: a.attach.TtlMs, Label: a.attach.Label}
+		c.directoryPosition.CopyTo(&c.attach)
+		request.Attach = &c.attach
+	}
 	c.lastCommandAt = c.now
 	if a.deadline == clock.Never {
 		a.deadline = c.now.Add(a.ttl)
@@ -131,12 +135,12 @@ func (c *Core) updateNamespaceSession(call *call, response *meridianv1.Response)
 
 // isForeignSession reports that the connection's identity has changed since the namespace session was opened.
 func isForeignSession(response *meridianv1.Response) bool {
-	return response.Status == meridianv1.Status_STATUS_PERMISSION_DENIED && strings.Contains(response.Message, "was opened by another identity")
+	return getErrorReason(response) == meridianv1.ErrorReason_ERROR_REASON_FOREIGN_SESSION
 }
 
 // canReduceTTL reports that the delegation duration may have fallen below the TTL of a running session.
 func (a *namespaceSession) canReduceTTL(response *meridianv1.Response) bool {
-	return response.Status == meridianv1.Status_STATUS_INVALID_ARGUMENT && strings.Contains(response.Message, "exceeds the delegation duration") &&
+	return getErrorReason(response) == meridianv1.ErrorReason_ERROR_REASON_TTL_TOO_LONG &&
 		a.session.mayReduceTTL && !a.isConfirmed() && a.ttl > protocol.MinSessionTTL
 }
 

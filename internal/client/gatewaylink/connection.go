@@ -30,8 +30,9 @@ const (
 type connection struct {
 	region  string
 	address gatewayAddress
-	// isDegraded is what the gateway said of itself in the handshake.
-	isDegraded bool
+	// isDegraded and directoryPosition are what the gateway said of itself in the handshake.
+	isDegraded        bool
+	directoryPosition protocol.DirectoryPosition
 	// socket is what is closed: closing a TLS stream can block.
 	socket net.Conn
 	// direct is the layer beneath TLS, or nil if socket is not a plain TCP or Unix socket.
@@ -62,7 +63,7 @@ func (l *Link) adoptConnection(next *connection) {
 		})
 	}
 	l.connection, l.dialer.resolver.lastConnected = next, next.address
-	l.hooks.PrepareConnection(next.address.isLocal())
+	l.hooks.PrepareConnection(next.address.isLocal(), next.directoryPosition)
 	l.core.SetConnected(clock.Now())
 	next.outputReady.L, next.liveness.lastSentAt = l.mutex, l.core.Now()
 	next.firstFrame = l.dialer.encodeHostDescription(next)

@@ -231,6 +231,7 @@ func (c *connection) performHandshake(requiredCapability string) error {
 					return fmt.Errorf("the gateway has no capability %q and must be upgraded", requiredCapability)
 				}
 				c.region, c.isDegraded = response.Message, response.GatewayDegraded && !c.address.isLocal()
+				c.directoryPosition = protocol.GetDirectoryPosition(response)
 				return nil
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/cpucache"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // Core is the state machine whose requests a Link carries. clientcore.Core documents the methods.
@@ -28,7 +29,8 @@ type Core interface {
 // Hooks are a Link's calls to its owner. All are required, and run with the mutex held.
 type Hooks struct {
 	// PrepareConnection precedes Core.SetConnected. isLocal is true for a host agent.
-	PrepareConnection func(isLocal bool)
+	// position is from the handshake.
+	PrepareConnection func(isLocal bool, position protocol.DirectoryPosition)
 	// FinishUpdate follows the link's calls into the core, and must lead to Link.Flush.
 	FinishUpdate func()
 	// FinishReceive replaces FinishUpdate after Core.Receive. It may release the mutex meanwhile.

@@ -175,6 +175,8 @@ func (c *Connection) checkRequest(request *meridianv1.Request, itemSize int) *me
 	case request.Operation == meridianv1.Operation_OPERATION_PING:
 		// Without a version, the gateway has no directory, and may have started cut off.
 		response := &meridianv1.Response{Message: c.router.region, GatewayDegraded: version == 0 || c.router.balancer.IsAvoided()}
+		position := c.router.GetDirectoryPosition()
+		response.DirectoryLogId, response.DirectoryIndex = position.LogID, position.Index
 		if request.ListCapabilities {
 			response.Capabilities = protocol.ListCapabilities(version)
 		}

@@ -40,6 +40,8 @@ type Router struct {
 	activeAt       clock.Instant
 	// clusterVersion is a protocol.ClusterVersion, which connections read on other threads.
 	clusterVersion atomic.Uint32
+	// directoryPosition is read on other threads too.
+	directoryPosition atomic.Pointer[protocol.DirectoryPosition]
 	// views are the local groups' parts of directories that are newer than the follower's.
 	views []*meridianv1.Directory
 	// routes and groups mirror the follower's directory and the views.

@@ -111,6 +111,14 @@ func (r *Router) isViewObsolete(view *meridianv1.Directory) bool {
 	return current != nil && (view.LogId != current.LogId || view.Index <= current.Index)
 }
 
+// GetDirectoryPosition returns the position for a new Attach. It is safe for concurrent use.
+func (r *Router) GetDirectoryPosition() protocol.DirectoryPosition {
+	if position := r.directoryPosition.Load(); position != nil {
+		return *position
+	}
+	return protocol.DirectoryPosition{Index: 1} // An owner would not check an attach with index 0.
+}
+
 func (r *Router) updateRoutes() {
 	groups, namespaces := r.follower.Current().GetGroups(), r.follower.Current().GetNamespaces()
 	r.views = slices.DeleteFunc(r.views, r.isViewObsolete)
@@ -123,6 +131,9 @@ func (r *Router) updateRoutes() {
 		}
 	}
 	r.clusterVersion.Store(version)
+	if current := r.follower.Current(); current != nil {
+		r.directoryPosition.Store(&protocol.DirectoryPosition{LogID: current.LogId, Index: current.Index})
+	}
 	r.updateGroups(groups)
 	previousRoutes := r.routes
 	r.routes = make(map[string]route, len(namespaces))

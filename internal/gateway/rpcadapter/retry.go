@@ -6,6 +6,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -34,6 +35,9 @@ func (c *connection) execute(ctx context.Context, request *meridianv1.Request) (
 		if response.LastRequestId >= request.Id {
 			// Another gateway's IDs advance by about a round trip before the retry arrives.
 			c.raiseLastID(request, response.LastRequestId, time.Since(sentAt)<<min(attemptIndex+1, maxLeadDoublings))
+		}
+		if request.Attach != nil && response.DirectoryIndex != 0 {
+			protocol.GetDirectoryPosition(response).CopyTo(request.Attach)
 		}
 		if err := waitForRetry(ctx, response, attemptIndex); err != nil {
 			return nil, err

@@ -17,10 +17,11 @@ const defaultTTLMilliseconds = 10_000
 func generateID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
 // OpenSession implements LockService.
-func (*Service) OpenSession(ctx context.Context, call *meridianv1.OpenSessionRequest) (*meridianv1.OpenSessionResponse, error) {
+func (s *Service) OpenSession(ctx context.Context, call *meridianv1.OpenSessionRequest) (*meridianv1.OpenSessionResponse, error) {
 	opened := session{id: generateID(), ttlMilliseconds: cmp.Or(call.TtlMs, defaultTTLMilliseconds), namespace: call.Namespace}
 	request := opened.newCommand(meridianv1.Operation_OPERATION_OPEN_SESSION)
 	request.Attach = &meridianv1.Attach{Nonce: generateID(), TtlMs: opened.ttlMilliseconds, Label: call.Label}
+	s.gateway.GetDirectoryPosition().CopyTo(request.Attach)
 	response, err := getCaller(ctx).sessions.execute(ctx, request)
 	if err != nil {
 		return nil, err

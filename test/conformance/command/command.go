@@ -19,8 +19,8 @@ type Operation string
 const (
 	CreateSession Operation = "createSession" // DurationMs (TTL), Text (label), ReleaseOnExit
 	CloseSession  Operation = "closeSession"  // Target (session)
-	Acquire       Operation = "acquire"       // Target (session), Paths; Token
-	TryAcquire    Operation = "tryAcquire"    // Target (session), Paths; Token
+	Acquire       Operation = "acquire"       // Target (session), Paths, DurationMs (minimum hold); Token
+	TryAcquire    Operation = "tryAcquire"    // Target (session), Paths, DurationMs (minimum hold); Token
 	Campaign      Operation = "campaign"      // Target (session), Paths, Text (value); Token
 	Cancel        Operation = "cancel"        // Target (any command)
 	Release       Operation = "release"       // Target (grant), Text (successor)

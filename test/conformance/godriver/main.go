@@ -103,9 +103,9 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 	case command.CloseSession:
 		return session.Close(ctx)
 	case command.Acquire:
-		output, err = session.AcquireAll(ctx, input.Paths)
+		output, err = session.AcquireAll(ctx, input.Paths, client.WithMinHold(time.Duration(input.DurationMs)*time.Millisecond))
 	case command.TryAcquire:
-		output, err = session.TryAcquireAll(ctx, input.Paths)
+		output, err = session.TryAcquireAll(ctx, input.Paths, client.WithMinHold(time.Duration(input.DurationMs)*time.Millisecond))
 	case command.Campaign:
 		if leadership, err = session.Campaign(ctx, input.Paths[0], []byte(input.Text)); err == nil {
 			output = leadership.Grant

@@ -5,6 +5,7 @@ encoded, or that is large enough to cost the connection. They also cover the nam
 would be rejected and repeated indefinitely.
 """
 
+import math
 import re
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -17,6 +18,7 @@ MAX_NAME_SIZE = 512
 MAX_LABEL_SIZE = 128
 MAX_VALUE_SIZE = 4096
 MAX_LOCKS_PER_ACQUISITION = 32
+MAX_MIN_HOLD = 86_400
 MAX_TOKEN = 2**63 - 1
 
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
@@ -39,6 +41,23 @@ class LockNames(NamedTuple):
 def create_response_error(response: wire.Response) -> MeridianError:
     """Converts a response whose status is not OK."""
     return _ERRORS_BY_STATUS.get(response.status, MeridianError)(response.message, response.retry_after_ms / 1000)
+
+
+def get_error_reason(response: wire.Response) -> wire.ErrorReason:
+    """Reads the message only for a server of release 0.6.0, which sets no reason."""
+    if response.reason:
+        return response.reason
+    if response.status == wire.STATUS_PERMISSION_DENIED and "was opened by another identity" in response.message:
+        return wire.ERROR_REASON_FOREIGN_SESSION
+    if response.status == wire.STATUS_INVALID_ARGUMENT and "exceeds the delegation duration" in response.message:
+        return wire.ERROR_REASON_TTL_TOO_LONG
+    return wire.ERROR_REASON_UNSPECIFIED
+
+
+def encode_min_hold(min_hold: float) -> int:
+    """Converts seconds to Request.min_hold_ms."""
+    check_range("min_hold in seconds", min_hold, 0, MAX_MIN_HOLD)
+    return math.ceil(min_hold * 1000)
 
 
 def check_range(parameter: str, value: float, minimum: float, maximum: float) -> None:

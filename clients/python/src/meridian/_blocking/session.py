@@ -114,16 +114,34 @@ class Session:
         self.close()
 
     def acquire(
-        self, paths: str | Sequence[str], *, timeout: float | None = None, wait_for_availability: bool = False
+        self,
+        paths: str | Sequence[str],
+        *,
+        timeout: float | None = None,
+        wait_for_availability: bool = False,
+        min_hold: float = 0,
     ) -> Grant:
-        """Waits in the FIFO queue of "namespace/name". A list takes up to 32 locks of one namespace, all or none."""
-        return self._run_acquisition(partial(self._session.acquire, paths), timeout, wait_for_availability)
+        """Waits in the FIFO queue of "namespace/name". A list takes up to 32 locks of one namespace, all or none.
+
+        The locks are not granted again until min_hold seconds, at most a day, after the grant. That outlasts a release,
+        a crash of the holder and a takeover.
+        """
+        return self._run_acquisition(
+            partial(self._session.acquire, paths, min_hold=min_hold), timeout, wait_for_availability
+        )
 
     def try_acquire(
-        self, paths: str | Sequence[str], *, timeout: float | None = None, wait_for_availability: bool = False
+        self,
+        paths: str | Sequence[str],
+        *,
+        timeout: float | None = None,
+        wait_for_availability: bool = False,
+        min_hold: float = 0,
     ) -> Grant:
         """Like acquire, but raises LockedError if any lock is taken."""
-        return self._run_acquisition(partial(self._session.try_acquire, paths), timeout, wait_for_availability)
+        return self._run_acquisition(
+            partial(self._session.try_acquire, paths, min_hold=min_hold), timeout, wait_for_availability
+        )
 
     def campaign(
         self, path: str, value: str | bytes, *, timeout: float | None = None, wait_for_availability: bool = False

@@ -27,11 +27,12 @@ class Acquisition(Command):
         *,
         wait: bool,
         wait_for_availability: bool,
+        min_hold_ms: int = 0,
     ) -> None:
         namespace_session = get_namespace_session(names.namespace)
         self._names, self._acquire_id = names, namespace_session.channel.allocate_id()
         super().__init__(namespace_session, self._create_request(wire.OPERATION_ACQUIRE))
-        self.request.wait, self.request.value = wait, value
+        self.request.wait, self.request.value, self.request.min_hold_ms = wait, value, min_hold_ms
         self._result: asyncio.Future[Grant] = self.channel.loop.create_future()
         self._get_namespace_session, self._wait_for_availability = get_namespace_session, wait_for_availability
         self._grant: Grant | None = None

@@ -40,6 +40,8 @@ class Channel:
         self.listeners: list[ChannelListener] = []
         self.process_name: wire.ProcessName | None = None
         """Names this process while the connection is to a host agent."""
+        self.directory_position = (0, 0)
+        """The latest log ID and index that the current connection has reported. They date each attach."""
         self.disconnect_cause = ""
         self.response_count = 0
         self._write_request: Callable[[wire.Request], None] | None = None
@@ -50,7 +52,10 @@ class Channel:
     def is_connected(self) -> bool:
         return self._write_request is not None
 
-    def set_connected(self, write_request: Callable[[wire.Request], None], process: wire.ProcessName | None) -> None:
+    def set_connected(
+        self, write_request: Callable[[wire.Request], None], process: wire.ProcessName | None, pong: wire.Response
+    ) -> None:
+        self.directory_position = (pong.directory_log_id, pong.directory_index)
         self._transmissions.clear()
         self._write_request, self.process_name = write_request, process
         calls = list(self.calls)
@@ -97,6 +102,8 @@ class Channel:
 
     def handle_response(self, response: wire.Response) -> None:
         self.response_count += 1
+        if response.directory_index:
+            self.directory_position = (response.directory_log_id, response.directory_index)
         if transmission := self._transmissions.get(response.id):
             handler, sent_at = transmission
             handler(response, sent_at)

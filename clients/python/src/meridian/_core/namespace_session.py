@@ -12,18 +12,18 @@ from meridian._core.channel import Channel
 from meridian._core.deadline import Deadline
 from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
+from meridian._wire import get_error_reason
 from meridian.errors import LockLostError, MeridianError
 
 RENEWALS_PER_TTL = 5
 ALIGNED_TIMES_PER_INTERVAL = 20
 MIN_RENEWAL_INTERVAL = 0.05
-TTL_REJECTION_TEXT = "exceeds the delegation duration"
 _STATUSES_WITH_VALIDITY = (wire.STATUS_OK, wire.STATUS_QUEUED, wire.STATUS_LOCKED, wire.STATUS_NOT_HELD)
 
 
 def is_foreign_session(response: wire.Response) -> bool:
     """Returns whether the connection's identity has changed since the namespace session was opened."""
-    return response.status == wire.STATUS_PERMISSION_DENIED and "was opened by another identity" in response.message
+    return get_error_reason(response) == wire.ERROR_REASON_FOREIGN_SESSION
 
 
 @dataclass(frozen=True)
@@ -147,6 +147,7 @@ class NamespaceSession:
         request.namespace, request.session_id, request.incarnation = self.namespace, self.session_id, self.incarnation
         if self.incarnation == 0:
             request.attach.CopyFrom(self._attach)
+            request.attach.directory_log_id, request.attach.directory_index = self.channel.directory_position
         return request
 
     def send_binding(self) -> None:
@@ -171,7 +172,7 @@ class NamespaceSession:
         has_validity = response.status in _STATUSES_WITH_VALIDITY
         is_confirmation = self.incarnation == 0
         if is_confirmation:
-            if response.status == wire.STATUS_INVALID_ARGUMENT and TTL_REJECTION_TEXT in response.message:
+            if get_error_reason(response) == wire.ERROR_REASON_TTL_TOO_LONG:
                 self._owner.handle_ttl_rejection(self)
             if not has_validity:
                 return

@@ -13,7 +13,7 @@ from meridian._core.namespace_session import NamespaceSession, SessionSettings
 from meridian._core.renewer import Renewer
 from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
-from meridian._wire import MAX_LABEL_SIZE, check_range, check_text, encode_value, parse_paths
+from meridian._wire import MAX_LABEL_SIZE, check_range, check_text, encode_min_hold, encode_value, parse_paths
 from meridian.errors import ClosedError, LockLostError, MeridianError
 
 DEFAULT_TTL = 10.0
@@ -62,16 +62,30 @@ class Session:
         await self.close()
 
     async def acquire(
-        self, paths: str | Sequence[str], *, timeout: float | None = None, wait_for_availability: bool = False
+        self,
+        paths: str | Sequence[str],
+        *,
+        timeout: float | None = None,
+        wait_for_availability: bool = False,
+        min_hold: float = 0,
     ) -> Grant:
-        """Waits in the FIFO queue of "namespace/name". A list takes up to 32 locks of one namespace, all or none."""
-        return await self._run_acquisition(paths, b"", True, timeout, wait_for_availability)
+        """Waits in the FIFO queue of "namespace/name". A list takes up to 32 locks of one namespace, all or none.
+
+        The locks are not granted again until min_hold seconds, at most a day, after the grant. That outlasts a release,
+        a crash of the holder and a takeover.
+        """
+        return await self._run_acquisition(paths, b"", True, timeout, wait_for_availability, min_hold)
 
     async def try_acquire(
-        self, paths: str | Sequence[str], *, timeout: float | None = None, wait_for_availability: bool = False
+        self,
+        paths: str | Sequence[str],
+        *,
+        timeout: float | None = None,
+        wait_for_availability: bool = False,
+        min_hold: float = 0,
     ) -> Grant:
         """Like acquire, but raises LockedError if any lock is taken."""
-        return await self._run_acquisition(paths, b"", False, timeout, wait_for_availability)
+        return await self._run_acquisition(paths, b"", False, timeout, wait_for_availability, min_hold)
 
     async def campaign(
         self, path: str, value: str | bytes, *, timeout: float | None = None, wait_for_availability: bool = False
@@ -123,14 +137,25 @@ class Session:
             self._client.active_sessions.discard(self)
 
     async def _run_acquisition(
-        self, paths: str | Sequence[str], value: bytes, wait: bool, timeout: float | None, wait_for_availability: bool
+        self,
+        paths: str | Sequence[str],
+        value: bytes,
+        wait: bool,
+        timeout: float | None,
+        wait_for_availability: bool,
+        min_hold: float = 0,
     ) -> Grant:
         self._client.channel.check_capacity()
-        names = parse_paths(paths)
+        names, min_hold_ms = parse_paths(paths), encode_min_hold(min_hold)
         async with asyncio.timeout(timeout):
             while True:
                 grant = await Acquisition(
-                    self._get_namespace_session, names, value, wait=wait, wait_for_availability=wait_for_availability
+                    self._get_namespace_session,
+                    names,
+                    value,
+                    wait=wait,
+                    wait_for_availability=wait_for_availability,
+                    min_hold_ms=min_hold_ms,
                 ).run()
                 # Other tasks may have blocked the event loop since the response arrived.
                 if grant.is_valid():

@@ -117,10 +117,10 @@ class Connection(asyncio.Protocol):
         elif not self._liveness:
             self.first_pong, self._liveness = response, LivenessMonitor(self)
             self.handshake_ended.set()
-        elif request_id == PING_ID and response.status == wire.STATUS_OK:
-            self._liveness.unanswered_count = 0
         else:
-            if request_id and self._liveness.unanswered_count:
+            if request_id == PING_ID and response.status == wire.STATUS_OK:
+                self._liveness.unanswered_count = 0
+            elif request_id and self._liveness.unanswered_count:
                 self._liveness.unanswered_count -= 1
             if self.on_response:
                 self.on_response(response)

@@ -135,7 +135,8 @@ class Link:
                 id=self._host_id, dialed_address="" if self._config.only_listed_endpoints else str(address)
             )
             connection.send_request(wire.Request(id=PING_ID, operation=wire.OPERATION_DESCRIBE_HOST, host=host))
-        self._channel.set_connected(connection.send_request, None if address.port else read_process_name())
+        process = None if address.port else read_process_name()
+        self._channel.set_connected(connection.send_request, process, connection.first_pong)
         if connection.close_cause or connection.is_suspect:  # A degraded connection has waited for the pass to end.
             self._channel.loop.call_soon(connection.handle_liveness_change)
         return previous

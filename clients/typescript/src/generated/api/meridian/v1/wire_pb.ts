@@ -1283,7 +1283,6 @@ export const StatusSchema: GenEnum<Status> = /*@__PURE__*/
 
 /**
  * ErrorReason distinguishes the causes of one Status that a client must treat differently.
- * A client treats an unknown reason as unspecified.
  *
  * @generated from enum meridian.v1.ErrorReason
  */

@@ -1,6 +1,7 @@
 package io.github.cinderholt.meridian;
 
 import java.time.Duration;
+import java.util.Objects;
 
 /**
  * Options of a connection attempt, an acquisition or a read.
@@ -8,16 +9,30 @@ import java.time.Duration;
  * @param timeout after which the call fails with {@code TIMEOUT}, or null for none
  * @param waitForAvailability retry instead of failing with {@code UNAVAILABLE} or {@code
  *     RESOURCE_EXHAUSTED}
+ * @param minHold an acquisition's locks are not granted again until this long, at most a day, after
+ *     the grant. That outlasts a release, a crash of the holder and a takeover
  */
-public record CallOptions(Duration timeout, boolean waitForAvailability) {
+public record CallOptions(Duration timeout, boolean waitForAvailability, Duration minHold) {
   /** No timeout, and a failure during an outage. */
   public static final CallOptions DEFAULT = new CallOptions(null, false);
+
+  public CallOptions {
+    Objects.requireNonNull(minHold, "minHold");
+  }
+
+  public CallOptions(Duration timeout, boolean waitForAvailability) {
+    this(timeout, waitForAvailability, Duration.ZERO);
+  }
 
   public static CallOptions ofTimeout(Duration timeout) {
     return new CallOptions(timeout, false);
   }
 
   public CallOptions withWaitForAvailability() {
-    return new CallOptions(timeout, true);
+    return new CallOptions(timeout, true, minHold);
+  }
+
+  public CallOptions withMinHold(Duration duration) {
+    return new CallOptions(timeout, waitForAvailability, duration);
   }
 }

@@ -115,6 +115,7 @@ public final class ConformanceDriver {
 
   private Object executeCommand(Command command, Object target) throws InterruptedException {
     CallOptions options = CallOptions.DEFAULT;
+    CallOptions acquireOptions = options.withMinHold(Duration.ofMillis(command.durationMs));
     String path = command.paths.isEmpty() ? "" : command.paths.get(0);
     byte[] value = command.text.getBytes(StandardCharsets.UTF_8);
     return switch (command.operation) {
@@ -124,10 +125,10 @@ public final class ConformanceDriver {
                   Duration.ofMillis(command.durationMs),
                   command.text,
                   command.releaseOnExit || SessionOptions.DEFAULT.releaseOnExit()));
-      case "acquire" -> ((Session) target).acquire(command.paths, options);
+      case "acquire" -> ((Session) target).acquire(command.paths, acquireOptions);
       case "tryAcquire" ->
           ((Session) target)
-              .tryAcquire(command.paths, options)
+              .tryAcquire(command.paths, acquireOptions)
               .orElseThrow(() -> new MeridianException(Code.LOCKED, path));
       case "campaign" -> ((Session) target).campaign(path, value, options);
       case "getRemaining" ->

@@ -36,8 +36,9 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     this.waitForAvailability = waitForAvailability;
   }
 
-  Outcome<Grant> start(boolean wait, ByteString value) {
+  Outcome<Grant> start(boolean wait, ByteString value, int minHoldMs) {
     request.setAcquireId(channel.allocateId()).setWait(wait).setValue(value);
+    request.setMinHoldMs(minHoldMs);
     joinNamespaceSession();
     long throttleMs = namespaceSession.throttledUntil - BootClock.now();
     if (throttleMs <= 0) {

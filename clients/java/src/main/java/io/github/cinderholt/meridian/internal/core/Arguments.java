@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 
 /**
  * The gateway validates every request. These checks cover what it could not answer: a value that
@@ -14,6 +15,7 @@ public final class Arguments {
   public static final int MAX_NAME_SIZE = 512;
   private static final int MAX_LABEL_SIZE = 128;
   private static final int MAX_VALUE_SIZE = 4096;
+  private static final Duration MAX_MIN_HOLD = Duration.ofDays(1);
 
   private Arguments() {}
 
@@ -60,6 +62,16 @@ public final class Arguments {
 
   public static String checkLabel(String label) {
     return checkText("label", label, MAX_LABEL_SIZE);
+  }
+
+  /** Rounds up to milliseconds. */
+  static int encodeMinHold(Duration minHold) {
+    check(
+        !minHold.isNegative() && minHold.compareTo(MAX_MIN_HOLD) <= 0,
+        "minHold (%s) must be from zero to %s",
+        minHold,
+        MAX_MIN_HOLD);
+    return (int) minHold.plusMillis(1).minusNanos(1).toMillis();
   }
 
   public static ByteString copyValue(byte[] value) {

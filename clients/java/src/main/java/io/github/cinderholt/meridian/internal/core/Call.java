@@ -4,6 +4,7 @@ import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import java.time.Duration;
 import java.util.stream.Stream;
+import meridian.v1.Wire.ErrorReason;
 import meridian.v1.Wire.Request;
 import meridian.v1.Wire.Response;
 import meridian.v1.Wire.Status;
@@ -55,8 +56,23 @@ public abstract class Call {
 
   /** Returns whether the connection's identity has changed since the namespace session opened. */
   protected static boolean isForeignSession(Response response) {
-    return response.getStatus() == Status.STATUS_PERMISSION_DENIED
-        && response.getMessage().contains("was opened by another identity");
+    return getErrorReason(response) == ErrorReason.ERROR_REASON_FOREIGN_SESSION;
+  }
+
+  /** Reads the message only for a server of release 0.6.0, which sets no reason. */
+  static ErrorReason getErrorReason(Response response) {
+    if (response.getReason() != ErrorReason.ERROR_REASON_UNSPECIFIED) {
+      return response.getReason();
+    }
+    if (response.getStatus() == Status.STATUS_PERMISSION_DENIED
+        && response.getMessage().contains("was opened by another identity")) {
+      return ErrorReason.ERROR_REASON_FOREIGN_SESSION;
+    }
+    if (response.getStatus() == Status.STATUS_INVALID_ARGUMENT
+        && response.getMessage().contains("exceeds the delegation duration")) {
+      return ErrorReason.ERROR_REASON_TTL_TOO_LONG;
+    }
+    return ErrorReason.ERROR_REASON_UNSPECIFIED;
   }
 
   private static long getRetryAfterMs(Response response) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import meridian.v1.Wire.Attach;
 import meridian.v1.Wire.ProcessName;
 import meridian.v1.Wire.Request;
 import meridian.v1.Wire.Response;
@@ -45,6 +46,10 @@ public final class Channel {
   private final Map<Long, Transmission> transmissions = new HashMap<>();
   private Consumer<Request> writer;
   private ProcessName processName;
+
+  /** The latest response of the current connection that has reported a directory position. */
+  private Response positionSource = Response.getDefaultInstance();
+
   private String disconnectCause = "";
   private long lastId = PING_ID;
   private long responseCount;
@@ -62,7 +67,8 @@ public final class Channel {
   }
 
   /** {@code processName} is null unless the connection is to a host agent. */
-  public void setConnected(Consumer<Request> writer, ProcessName processName) {
+  public void setConnected(Consumer<Request> writer, ProcessName processName, Response pong) {
+    positionSource = pong;
     transmissions.clear();
     this.writer = writer;
     this.processName = processName;
@@ -92,12 +98,21 @@ public final class Channel {
 
   public void handleResponse(Response response) {
     responseCount++;
+    if (response.getDirectoryIndex() != 0) {
+      positionSource = response;
+    }
     Transmission transmission = transmissions.get(response.getId());
     if (transmission != null) {
       transmission.handler.handleResponse(response, transmission.sentAt);
     } else if (response.getId() == 0) {
       List.copyOf(listeners).forEach(listener -> listener.handleEvent(response));
     }
+  }
+
+  Attach.Builder dateAttach(Attach attach) {
+    return attach.toBuilder()
+        .setDirectoryLogId(positionSource.getDirectoryLogId())
+        .setDirectoryIndex(positionSource.getDirectoryIndex());
   }
 
   boolean isConnected() {

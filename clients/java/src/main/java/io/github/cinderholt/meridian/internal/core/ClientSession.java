@@ -79,11 +79,12 @@ public final class ClientSession implements Session {
   public Outcome<Grant> startAcquisition(
       List<String> paths, boolean wait, ByteString value, CallOptions options) {
     LockNames names = LockNames.parsePaths(paths);
+    int minHoldMs = Arguments.encodeMinHold(options.minHold());
     return scheduler.callLocked(
         () -> {
           client.checkAdmission();
           return new Acquisition(this, names, options.waitForAvailability())
-              .start(wait, value)
+              .start(wait, value, minHoldMs)
               .limitTime(options.timeout());
         });
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import meridian.v1.Wire.Attach;
+import meridian.v1.Wire.ErrorReason;
 import meridian.v1.Wire.Operation;
 import meridian.v1.Wire.ProcessName;
 import meridian.v1.Wire.Request;
@@ -181,7 +182,7 @@ final class NamespaceSession {
       sendBinding();
     }
     request.setNamespace(namespace).setSessionId(sessionId).setIncarnation(incarnation);
-    return incarnation == 0 ? request.setAttach(attach) : request.clearAttach();
+    return incarnation == 0 ? request.setAttach(channel.dateAttach(attach)) : request.clearAttach();
   }
 
   /**
@@ -217,8 +218,7 @@ final class NamespaceSession {
     boolean hasValidity = STATUSES_WITH_VALIDITY.contains(response.getStatus());
     boolean isConfirmation = incarnation == 0;
     if (isConfirmation) {
-      if (response.getStatus() == Status.STATUS_INVALID_ARGUMENT
-          && response.getMessage().contains("exceeds the delegation duration")) {
+      if (Call.getErrorReason(response) == ErrorReason.ERROR_REASON_TTL_TOO_LONG) {
         session.reduceTtl(this);
       }
       if (!hasValidity) {

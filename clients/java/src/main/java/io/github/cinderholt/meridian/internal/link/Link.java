@@ -225,7 +225,8 @@ public final class Link implements Connection.Listener {
               .setHost(host)
               .build());
     }
-    channel.setConnected(next::sendRequest, next.isToAgent() ? processName : null);
+    channel.setConnected(
+        next::sendRequest, next.isToAgent() ? processName : null, next.getFirstPong());
     firstConnection.succeed(null);
     if (next.isSuspect()) { // A degraded connection has waited for the pass to end.
       handleStateChange();
