@@ -255,3 +255,6 @@ func (m *Memory) GenerateSalt() uint64 {
 
 // ListHardwareIDs implements FS.
 func (m *Memory) ListHardwareIDs() []string { return m.HardwareIDs }
+
+// ListUniqueHardwareIDs implements FS.
+func (m *Memory) ListUniqueHardwareIDs() []string { return m.HardwareIDs }

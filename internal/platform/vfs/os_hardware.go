@@ -23,6 +23,14 @@ func (osFS) ListHardwareIDs() []string {
 	return listHardwareIDs(os.DirFS("/"))
 }
 
+// ListUniqueHardwareIDs returns none in a pod, whose MachineIDVariable may be the name of a Kubernetes node.
+func (o osFS) ListUniqueHardwareIDs() []string {
+	if os.Getenv("KUBERNETES_SERVICE_HOST") != "" {
+		return nil
+	}
+	return o.ListHardwareIDs()
+}
+
 func listHardwareIDs(root fs.FS) (addresses []string) {
 	const permanentAddressType = "0" // NET_ADDR_PERM in Linux's netdevice.h.
 	devices, _ := fs.Glob(root, "sys/class/net/*/device")

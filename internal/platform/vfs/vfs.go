@@ -46,6 +46,9 @@ type FS interface {
 	// ListHardwareIDs returns identifiers of the machine that no image of a disk contains.
 	// It returns none if they are unknown.
 	ListHardwareIDs() []string
+	// ListUniqueHardwareIDs returns those of ListHardwareIDs that no other machine can have, the most stable first.
+	// Recovery without an operator relies on them, so an ID whose uniqueness is in doubt is omitted.
+	ListUniqueHardwareIDs() []string
 	// GenerateSalt returns 64 random bits. It is part of FS so that file contents
 	// are unpredictable on a real disk and reproducible on a simulated one.
 	GenerateSalt() uint64
