@@ -42,7 +42,6 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 	switch isWrite := batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE; {
 	case isWrite && r.canQueueBatch(batch, leader.pendingSize):
 		r.queueBatch(batch)
-		r.probeSuccessors(batch)
 	case !isWrite && r.canQueueBatch(batch, queue.size):
 		queue.waiting, queue.size = append(queue.waiting, batch), queue.size+len(batch.Segments)
 	default:

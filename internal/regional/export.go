@@ -13,11 +13,12 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 const (
-	maxUnacknowledgedChunks = (8 << 20) / lockstate.ChunkSize
-	chunksPerEncoding       = (1 << 20) / lockstate.ChunkSize
+	maxUnacknowledgedChunks = (8 << 20) / lockstore.ChunkSize
+	chunksPerEncoding       = (1 << 20) / lockstore.ChunkSize
 	// chunkTimeout is how long a stream waits for progress before it sends its
 	// unacknowledged chunks again, to the destination's next replica.
 	chunkTimeout = 1500 * time.Millisecond
@@ -36,8 +37,8 @@ func (l *chunkList) Write(chunk []byte) (int, error) {
 type exportStream struct {
 	// capture is the state that chunks add up to once encoder is nil. It is nil
 	// before the first copy.
-	capture *lockstate.TableCapture
-	encoder *lockstate.TableEncoder
+	capture *lockstore.TableCapture
+	encoder *lockstore.TableEncoder
 	// The acknowledged elements of chunks are nil.
 	chunks     chunkList
 	isEncoding bool
@@ -75,7 +76,7 @@ func (r *Replica) advanceStream(outgoing *outgoingMove, now clock.Instant) {
 	}
 	for ; stream.sentCount < min(len(stream.chunks), stream.acknowledgedCount+maxUnacknowledgedChunks); stream.sentCount++ {
 		r.sendImportChunk(stream.destination, outgoing.move.DestinationGroup, &peerpb.ImportChunk{
-			Namespace:   outgoing.table.Namespace().Name,
+			Namespace:   outgoing.table.Namespace.Name,
 			MoveId:      outgoing.move.Id,
 			StreamId:    r.member.Term(),
 			Sequence:    uint64(stream.sentCount),
@@ -92,7 +93,7 @@ func (r *Replica) advanceStream(outgoing *outgoingMove, now clock.Instant) {
 func (r *Replica) encodeChunks(stream *exportStream, table *lockstate.Table) {
 	if stream.encoder == nil && (stream.capture == nil || table.IsFrozen() && !stream.hasFrozenState) {
 		capture := table.Capture()
-		stream.encoder = lockstate.NewTableEncoder(capture, cmp.Or(stream.capture, &lockstate.TableCapture{}))
+		stream.encoder = lockstore.NewTableEncoder(capture, cmp.Or(stream.capture, &lockstore.TableCapture{}))
 		stream.capture, stream.hasFrozenState = capture, table.IsFrozen()
 	}
 	if stream.encoder == nil || stream.isEncoding || len(stream.chunks)-stream.acknowledgedCount > maxUnacknowledgedChunks {

@@ -11,7 +11,6 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
-	"github.com/cinderholt/meridian/internal/regional/lockstate"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
@@ -50,8 +49,6 @@ type leadership struct {
 	links          map[string]*gatewayLink
 	demand         flowcontrol.DemandTracker
 
-	// isAwaitingSuccessor delays the next entry (handoff.go).
-	isAwaitingSuccessor bool
 	// isReplacingHistory is set once a StartHistory command is queued.
 	isReplacingHistory bool
 
@@ -102,7 +99,6 @@ func (r *Replica) getLongestSessionWait() time.Duration {
 
 func (r *Replica) tickLeadership(now clock.Instant) {
 	leader := r.leadership
-	leader.isAwaitingSuccessor = false
 	// Renewals share one confirmation per tick. Their latency does not matter,
 	// and a confirmation costs as much as hundreds of renewals.
 	r.shareRenewals()
@@ -154,7 +150,7 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 			budget := leader.reclaims.takeBudget(r.environment.Now(), r.state.NeedsUrgentReclaim())
 			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
 		}
-		leader.encodedEntry = lockstate.EncodeEntry(leader.encodedEntry, leader.version, commands)
+		leader.encodedEntry = r.state.EncodeLeaderEntry(r.refreshClock(), leader.encodedEntry, leader.version, commands)
 		if !r.member.Propose(leader.encodedEntry) {
 			return hasProposed
 		}
@@ -170,9 +166,9 @@ func (r *Replica) isEntryDue() bool {
 	case leader.pendingSize >= fullEntrySize:
 		return len(leader.proposals) < maxUnappliedEntries
 	case len(leader.pendingCommands) > 0:
-		return !leader.isAwaitingSuccessor && !r.isAwaitingSync() && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
+		return !r.isAwaitingSync() && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
 	default:
-		return r.state.MayNeedReclaim() && len(leader.proposals) == 0
+		return len(leader.proposals) == 0 && (r.state.MayNeedReclaim() || r.state.NeedsClockEntry(r.refreshClock()))
 	}
 }
 

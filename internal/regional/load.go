@@ -67,7 +67,7 @@ func (m *loadMeter) takeSample(state *lockstate.State, now clock.Instant) bool {
 			load.rate.addSample(float64(table.RequestCount()-load.requestCount) / elapsed.Seconds())
 		}
 		m.tables[table] = tableLoad{table.RequestCount(), load.rate}
-		namespace := &peerpb.NamespaceLoad{Name: table.Namespace().Name, RequestsPerSecond: m.getRequestRate(table)}
+		namespace := &peerpb.NamespaceLoad{Name: table.Namespace.Name, RequestsPerSecond: m.getRequestRate(table)}
 		report.RequestsPerSecond += namespace.RequestsPerSecond
 		if namespace.RequestsPerSecond > 0 && table.LockCount() <= maxMovableLockCount {
 			report.Namespaces = append(report.Namespaces, namespace)

@@ -1,9 +1,7 @@
 package regional
 
 import (
-	"bytes"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +9,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
-	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 func TestRetainedGrantMovesOnlyToAGroupThatHidesIt(t *testing.T) {
@@ -36,40 +33,4 @@ func TestRetainedGrantMovesOnlyToAGroupThatHidesIt(t *testing.T) {
 		require.Len(t, source.leadership.pendingCommands, 1)
 		require.Equal(t, version == lockstate.LatestVersion, source.leadership.pendingCommands[0].GetOwnershipRelease() != nil)
 	}
-}
-
-func TestImportedTableFreezesForAnEarlierVersionOnlyAfterItsMinimumTTL(t *testing.T) {
-	n, view := startViewTestNode(t)
-	r, namespace := n.replica, view.Namespaces[0]
-	applyCommand := func(command *statepb.Command) {
-		require.NoError(t, r.state.Apply(r.refreshContext(), lockstate.EncodeEntry(nil, lockstate.LatestVersion, []*statepb.Command{command})))
-	}
-	applyView := func() {
-		view.Index++
-		applyCommand(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: view}})
-	}
-	var encodedTable bytes.Buffer
-	_, err := lockstate.NewTableEncoder(r.state.Tables()[0].Capture(), &lockstate.TableCapture{}).WriteChunks(&encodedTable, chunksPerEncoding)
-	require.NoError(t, err)
-	namespace.Group, namespace.Move = "west", &meridianv1.Move{Id: 6, DestinationGroup: "east"}
-	applyView()
-	applyCommand(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: &peerpb.ImportChunk{
-		Namespace: namespace.Name, MoveId: 6, StreamId: 1, Data: encodedTable.Bytes(), Final: true,
-	}}})
-	namespace.Group, namespace.TableId, namespace.Imported, namespace.Move = "east", 6, true, &meridianv1.Move{Id: 7, DestinationGroup: "west"}
-	applyView()
-	require.Len(t, r.state.Tables(), 1)
-
-	isFreezeQueued := func(destinationVersion uint32) bool {
-		table := r.state.Tables()[0]
-		r.acceptor.globalLeader, r.acceptor.announcedAt = "a", n.now
-		outgoing := &outgoingMove{move: namespace.Move, table: table, stream: &exportStream{capture: table.Capture(), destinationVersion: destinationVersion}}
-		r.advanceMove(outgoing, n.now)
-		return outgoing.isFreezeQueued
-	}
-	require.True(t, isFreezeQueued(lockstate.LatestVersion))
-	n.now = n.now.Add(n.config.Timing.MaxClockDrift.Stretch(3*time.Second) - 1)
-	require.False(t, isFreezeQueued(4), "a deadline from the previous owner may not have passed")
-	n.now++
-	require.True(t, isFreezeQueued(4))
 }

@@ -16,7 +16,7 @@ func init() {
 		{"delayed-unwatch", "regional/lockstate/feed.go", " && s.requestID < c.request.Id", ""},
 		{"throttle-interactive", "flowcontrol/demand.go", "IsUncontended: !isContended", "IsUncontended: true || isContended"},
 		{"throttle-decrease", "flowcontrol/throttle.go", "t.rate*rateDecrease", "t.rate*rateIncrease"},
-		{"group-share-version", "regional/lockstate/capacity.go", "c.version >= groupShareVersion", "true"},
+		{"group-share-version", "regional/legacytable/capacity.go", "c.Version >= groupShareVersion", "true"},
 		{"link-epoch", "regional/gateways.go", "now.Sub(link.heardAt) >= ", "0 >= "},
 	}...)
 }

@@ -4,8 +4,8 @@ package main
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"replicated-mark", "../fence/pgfence/commit.go", `message.SeverityUnlocalized == "WARNING"`, "false"},
-		{"locked-uses-acquire-id", "regional/lockstate/commands.go", "c.version >= lockedEndsIDVersion", "false"},
-		{"proclaim-sequence", "regional/lockstate/commands.go", "request.ValueSequence > held.valueSequence", "true"},
+		{"locked-uses-acquire-id", "regional/legacytable/commands.go", "c.Version >= lockedEndsIDVersion", "false"},
+		{"proclaim-sequence", "regional/legacytable/commands.go", "request.ValueSequence > held.ValueSequence", "true"},
 		{"kill-on-watchdog-exit", "cli/supervisor/kill_on_exit_linux.go", ", {unix.F_SETFL, unix.O_ASYNC}", ""},
 		{"revoked-certificate", "platform/pki/revocation.go", "l.getSerials()[serial] || l.getSerials()[formatUniqueSerial(certificate)]", "false"},
 		{"reissue-revokes", "cli/certs.go", "if !o.reissue || o.keepPrevious || o.isAuthorityNew {", "if true {"},

@@ -25,5 +25,5 @@ var moveMutations = []mutation{
 	{"transfer-retry-limit", "regional/lockstate/transfer.go", "firstRetryAt) > maxRetryDuration", "firstRetryAt) > time.Hour"},
 	{"transfer-missing-table", "regional/lockstate/transfer.go", "return now.Sub(period.firstAt)", "return 0"},
 	{"transfer-adapter-resync", "gateway/rpcadapter/acquisitions.go", "key == (acquisitionKey{})", "false"},
-	{"transfer-withdrawal-reset", "regional/lockstate/liveness.go", "known.withdrawalTime = 0", ""},
+	{"transfer-withdrawal-reset", "regional/lockstate/liveness.go", "t.rules.restartProbes()", ""},
 }

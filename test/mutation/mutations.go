@@ -37,13 +37,13 @@ var safetyMutations = []mutation{
 	{"RECORD_ALL", "regional/ages.go", "r.state.RecordAllSessions(now)", ""},
 	{"AGE_MAJORITY", "regional/lockstate/ages.go", "records[voterCount/2]", "records[0]"},
 	{"no-renewal-while-expiring", "regional/lockstate/liveness.go", "return !known.isExpiring", "return true"},
-	{"forced-release-wait", "regional/lockstate/commands.go", "t.sessions.edit(holder).isRevoked = true", "t.endSession(t.locks.get(index).holder)"},
-	{"token-floor", "regional/lockstate/ownership.go", "max(table.revision, floor)", "max(table.revision, min(floor, 1))"},
-	{"single-use-acquire", "regional/lockstate/commands.go", "c.request.SingleUse && t.isUsedID(sessionIndex, acquireID)", "false"},
+	{"forced-release-wait", "regional/locktable/sessions.go", "t.Sessions.Edit(holder).IsRevoked = true", "t.EndSession(holder)"},
+	{"token-floor", "regional/lockstate/ownership.go", "max(table.Revision, floor)", "max(table.Revision, min(floor, 1))"},
+	{"single-use-acquire", "regional/locktable/acquire.go", "command.IsSingleUse && t.IsUsedID(sessionIndex, command.AcquireID)", "false"},
 
 	// Delegation.
 	{"REPLY_DEADLINE", "regional/lockstate/state.go", "c.leaseMilliseconds == 0 && c.Output != nil", "false"},
-	{"CLIENT_DEADLINE_CAP", "regional/lockstate/call.go", "min(t.sessions.get(index).ttlMilliseconds, c.leaseMilliseconds)", "t.sessions.get(index).ttlMilliseconds"},
+	{"CLIENT_DEADLINE_CAP", "regional/lockstate/call.go", "min(t.Sessions.Get(index).TTLMilliseconds, c.leaseMilliseconds)", "t.Sessions.Get(index).TTLMilliseconds"},
 	{"renewal-deadline-cap", "regional/lockstate/renewals.go", "c.response.ValidityMs = c.leaseMilliseconds", "c.response.ValidityMs = c.maxTTLMilliseconds"},
 	{"lease-from-send-time", "regional/leases.go", "clock.Instant(reply.SentAt)", "r.environment.Now()"},
 	{"lease-drift-shrink", "regional/replica.go", "context.Drift.Shrink(", "("},
@@ -71,15 +71,15 @@ var safetyMutations = []mutation{
 
 	// Moves and deletion.
 	{"deletion-wait", "regional/moves.go", "table.LockCount() > 0 &&", "false &&"},
-	{"RENEWAL_SCOPE", "regional/lockstate/transfer.go", "case table.mayUnfreeze:", "case true:"},
+	{"RENEWAL_SCOPE", "regional/lockstate/transfer.go", "case table.MayUnfreeze:", "case true:"},
 	{"OWNERSHIP_RELEASE_FROZEN", "regional/lockstate/state.go", "table == nil || table.IsFrozen()", "table == nil"},
-	{"OWNERSHIP_RELEASE_APPLIED", "regional/moves.go", "case table.MayUnfreeze():", "case table.MayUnfreeze(): if outgoing.isDelivered() { r.reportOwnershipRelease(outgoing, now) }"},
-	{"IMPORT_FULL_TTL", "regional/lockstate/ownership.go", "arriving.table.renewAllLiveness(now)", ""},
+	{"OWNERSHIP_RELEASE_APPLIED", "regional/moves.go", "case table.MayUnfreeze:", "case table.MayUnfreeze: if outgoing.isDelivered() { r.reportOwnershipRelease(outgoing, now) }"},
+	{"IMPORT_FULL_TTL", "regional/lockstate/ownership.go", "newTable(arriving.table, &s.sharedState, now)", "newTable(arriving.table, &s.sharedState, 0)"},
 	{"TRANSFER_MOVE_ID", "global/delegation/moves.go", "move == nil || protocol.MoveID(move.Id) != moveID", "move == nil"},
 	{"TRANSFER_PROMISE", "global/delegation/promises.go", "p.PromiseLease(directory.LeaseID(id), now)", "_ = id"},
 	{"TRANSFER_UNREVOKED", "global/delegation/moves.go", "return s.checkUnrevoked(getOwnerLease(namespace), getDestinationLease(namespace))", "return nil"},
 	{"SNAPSHOT_PROMISE", "global/delegation/promises.go", "p.PromiseEveryLease(now) // Guard SNAPSHOT_PROMISE", "//"},
-	{"TABLE_ID", "regional/lockstate/ownership.go", "current.namespace.TableId == namespace.TableId", "(!namespace.Imported || current.namespace.TableId == namespace.TableId)"},
+	{"TABLE_ID", "regional/lockstate/ownership.go", "current.Namespace.TableId == namespace.TableId", "(!namespace.Imported || current.Namespace.TableId == namespace.TableId)"},
 }
 
 // livenessMutations leave an orphan lock, a session that never expires, or a
@@ -97,9 +97,9 @@ var livenessMutations = []mutation{
 var unitTestMutations = []mutation{
 	{"validation-drift-shrink", "regional/lockstate/liveness.go", "max(t.getTTL(index)-", "max(clock.Drift(0.1).Stretch(t.getTTL(index))-"},
 	{"deadline-from-send-time", "client/clientcore/namespace_session.go", "max(a.deadline, sentAt.Add(", "max(a.deadline, c.now.Add("},
-	{"request-id-order", "regional/lockstate/commands.go", "request.Id <= owner.lastRequestID", "false"},
-	{"FREEZE_ONCE", "regional/lockstate/freeze.go", "table.abandonedMoveID = protocol.MoveID(step.MoveId)", ""},
-	{"OWNERSHIP_RELEASE_FINAL", "regional/lockstate/freeze.go", "table != nil && table.mayUnfreeze {", "table != nil {"},
+	{"request-id-order", "regional/legacytable/commands.go", "request.Id <= owner.LastRequestID", "false"},
+	{"FREEZE_ONCE", "regional/lockstate/freeze.go", "table.AbandonedMoveID = protocol.MoveID(step.MoveId)", ""},
+	{"OWNERSHIP_RELEASE_FINAL", "regional/lockstate/freeze.go", "table != nil && table.MayUnfreeze { // Guard OWNERSHIP_RELEASE_FINAL", "table != nil { //"},
 	{"learner-position", "consensus/recovery/machine.go", "getReportedPosition(local)", "local.Last"},
 	{"adopted-commit", "consensus/recovery/machine.go", "m.adoptCommitIndex(local)", ""},
 	{"forwarded-commit", "consensus/recovery/reports.go", "return membership, m.reportedCommitted", "return membership, CommittedEntry{local.Applied, local.Term}"},

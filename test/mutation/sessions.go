@@ -15,12 +15,12 @@ func init() {
 // Without these, a grant that a client relies on could be withdrawn.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"TENTATIVE_UNRESPONSIVE", "regional/lockstate/notify.go", "if event.isTentative {", "if false {"},
-		{"COMMAND_FINALIZES", "regional/lockstate/commands.go", "t.finalizeTentativeGrants(index)", "owner.isStale = false"},
-		{"WITHDRAW_TENTATIVE", "regional/lockstate/tentative.go", " && record.token >= holder.firstTentativeToken", ""},
-		{"TENTATIVE_HIDDEN", "regional/lockstate/reads.go", ".hasEnded || t.isTentative(index)", ".hasEnded"},
-		{"revocation-from-snapshot", "regional/lockstate/decode.go", "index, clock.Never", "index, clock.Instant(0)"},
-		{"revocation-applied-at", "regional/lockstate/election_move.go", "t.revokeGrant(index, c.Now)", "t.revokeGrant(index, 0)"},
+		{"TENTATIVE_UNRESPONSIVE", "regional/legacytable/probe.go", "if event.isTentative {", "if false {"},
+		{"COMMAND_FINALIZES", "regional/legacytable/commands.go", "t.finalizeTentativeGrants(index)", "owner.IsStale = false"},
+		{"WITHDRAW_TENTATIVE", "regional/legacytable/tentative.go", " && record.Token >= holder.FirstTentativeToken", ""},
+		{"TENTATIVE_HIDDEN", "regional/lockstate/reads.go", ".HasEnded || t.rules.isHidden(index)", ".HasEnded"},
+		{"revocation-from-snapshot", "regional/lockstate/election_move.go", "index, clock.Never", "index, clock.Instant(0)"},
+		{"revocation-applied-at", "regional/lockstate/election_move.go", "t.addRevokedGrant(index, c.Now)", "t.addRevokedGrant(index, 0)"},
 		{"election-move-after-arrival", "regional/lockstate/ownership.go", "created.arrivedAt = now", ""},
 	}...)
 }
@@ -28,21 +28,21 @@ func init() {
 // Without these, one session could monopolize a queue, or replicas could order it differently.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"missed-turn-once", "regional/lockstate/missedturn.go", "key.acquireID != t.sessions.get(key.session).promotedAcquireID", "true"},
-		{"remote-turn-version", "regional/lockstate/missedturn.go", "c.version >= remoteTurnVersion && ", ""},
-		{"remote-turn-once", "regional/lockstate/missedturn.go", "record.remoteTurnCount--", ""},
-		{"missed-turn-version", "regional/lockstate/missedturn.go", "c.version >= missedTurnVersion && ", ""},
-		{"unresponsive-import", "regional/lockstate/decode.go", "encoded.Unresponsive = false", ""},
-		{"skipped-turn-list", "regional/lockstate/missedturn.go", "*t.version >= skippedTurnListVersion", "false"},
-		{"skipped-turn-once", "regional/lockstate/missedturn.go", " && !t.hasUsedSkippedTurn(key)", ""},
+		{"missed-turn-once", "regional/legacytable/missedturn.go", "key.AcquireID != t.Sessions.Get(key.Session).PromotedAcquireID", "true"},
+		{"remote-turn-version", "regional/legacytable/missedturn.go", "c.Version >= RemoteTurnVersion && ", ""},
+		{"remote-turn-once", "regional/legacytable/missedturn.go", "record.RemoteTurnCount--", ""},
+		{"missed-turn-version", "regional/legacytable/missedturn.go", "c.Version >= MissedTurnVersion && ", ""},
+		{"unresponsive-import", "regional/legacytable/decode.go", "encoded.Unresponsive = false", ""},
+		{"skipped-turn-list", "regional/legacytable/missedturn.go", "*t.version >= SkippedTurnListVersion", "false"},
+		{"skipped-turn-once", "regional/legacytable/missedturn.go", " && !t.hasUsedSkippedTurn(key)", ""},
 	}...)
 }
 
 // Without these, a gRPC or HTTP session would lose the position of an open call, or keep a lock that no call awaits.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"abandonment-after-repetition", "regional/lockstate/abandoned_waiters.go", " || t.waiters.get(index).lastRequestID > c.request.ValueSequence", ""},
-		{"abandonment-of-own-session", "regional/lockstate/abandoned_waiters.go", " || t.sessions.get(sessionIndex).identity != c.identity", ""},
-		{"abandoned-grant-is-withdrawn", "regional/lockstate/commands.go", "t.withdrawAbandonedGrants(index, request.AcquireId)", ""},
+		{"abandonment-after-repetition", "regional/legacytable/abandoned_waiters.go", " || t.Waiters.Get(index).LastRequestID > c.Request.ValueSequence", ""},
+		{"abandonment-of-own-session", "regional/legacytable/abandoned_waiters.go", " || t.Sessions.Get(sessionIndex).Identity != c.Identity", ""},
+		{"abandoned-grant-is-withdrawn", "regional/legacytable/commands.go", "t.withdrawAbandonedGrants(index, request.AcquireId)", ""},
 	}...)
 }

@@ -7,7 +7,6 @@ func init() {
 		{"unregistered-report", "regional/acceptor.go", "r.state.Group().GetLogId() != r.state.LogID()", "false"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"early-probe-answered", "regional/lockstate/probe_early.go", " && c.getAcquireID() == known.earlyAcquireID", ""},
 		{"added-group-start", "global/delegation/groups.go", "t.startAcceptors(group)", ""},
 		{"duration-of-removed-group", "global/delegation/durations.go", " || d.groupCount != len(current.Groups)", ""},
 		{"report-of-lost-entry", "global/leases.go", " && report.GetDirectoryIndex() <= l.Directory().Index", ""},

@@ -21,6 +21,10 @@ func listTestPackages(file string) []string {
 	if directory == "./internal/global/delegation" { // The voter's tests cover the rules that it calls.
 		return []string{directory, "./internal/global"}
 	}
+	tablePackages := []string{"./internal/regional/lockstore", "./internal/regional/locktable", "./internal/regional/legacytable"}
+	if slices.Contains(tablePackages, directory) { // The state machine's tests drive them.
+		return []string{directory, "./internal/regional/lockstate", "./test/formats"}
+	}
 	return []string{directory}
 }
 

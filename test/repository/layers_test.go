@@ -25,7 +25,8 @@ var layers = [][]string{
 	{"client", "internal/actor", "internal/agent", "internal/gateway/access", "internal/transport"},
 	{"internal/actor/actortest", "internal/consensus/raftadapter", "internal/consensus/recovery", "internal/peerdelay"},
 	{"internal/consensus/replication", "internal/directory", "internal/flowcontrol", "internal/lease/quorum"},
-	{"internal/gateway/steering", "internal/lease/acceptor", "internal/regional/electionset"},
+	{"internal/gateway/steering", "internal/lease/acceptor", "internal/regional/electionset", "internal/regional/lockstore"},
+	{"internal/regional/legacytable", "internal/regional/locktable"},
 	{"internal/global/delegation", "internal/observability/clusterstatus", "internal/regional/lockstate"},
 	{"internal/gateway/routing", "internal/global", "internal/regional"},
 	{"internal/gateway", "internal/observability/metrics"},
@@ -49,6 +50,7 @@ var (
 		"internal/gateway/steering", "internal/peerdelay",
 		"internal/global", "internal/global/delegation", "internal/lease/acceptor", "internal/lease/quorum",
 		"internal/regional", "internal/regional/electionset", "internal/regional/lockstate",
+		"internal/regional/legacytable", "internal/regional/lockstore", "internal/regional/locktable",
 	}
 	operatingSystemPackages = []string{
 		"crypto/rand", "net", "os", "syscall", "golang.org/x/sys/unix",

@@ -45,6 +45,8 @@ type snapshotState struct {
 	// unsaved waits for the local log to be durable up to its position.
 	unsaved  *capture
 	isSaving bool
+	// isRequested is set from RequestSnapshot until the next capture.
+	isRequested bool
 	// backlogSize is the log that the last transfer left in memory. It falls as the
 	// member catches up, and does not rise again if the member falls further behind.
 	backlogSize int
@@ -120,6 +122,9 @@ func (m *Member) maintainSnapshots() {
 	m.compactMemoryLog()
 }
 
+// RequestSnapshot makes the member save a snapshot soon, however short its log is.
+func (m *Member) RequestSnapshot() { m.snapshots.isRequested = true }
+
 func (m *Member) saveSnapshot() {
 	state := &m.snapshots
 	if state.isSaving || m.sender.file != nil {
@@ -127,8 +132,8 @@ func (m *Member) saveSnapshot() {
 	}
 	interval := max(m.options.Tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize)
 	interval += interval / 100 * int(m.recovery.BootID()%maxJitterPercent)
-	if state.unsaved == nil && state.unsavedLogSize > interval {
-		state.unsaved, state.unsavedLogSize = m.captureState(), 0
+	if state.unsaved == nil && (state.unsavedLogSize > interval || state.isRequested) {
+		state.unsaved, state.unsavedLogSize, state.isRequested = m.captureState(), 0, false
 	}
 	unsaved, durable := state.unsaved, m.writer.durable
 	if unsaved == nil || durable.Index < unsaved.position.Index || durable.Term < unsaved.position.Term {

@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 const statusNotHeld = meridianv1.Status_STATUS_NOT_HELD
@@ -47,7 +48,7 @@ func TestSingleUseIDStartsAtMostOneAcquisition(t *testing.T) {
 func TestLockedUsesTheIDFromVersion3(t *testing.T) {
 	for version, expected := range map[uint32]meridianv1.Status{2: statusOK, 3: statusNotHeld} {
 		f := newFixture(t)
-		f.state.version = version
+		f.setVersion(version)
 		f.acquire(2, "a")
 		require.Equal(t, statusLocked, f.cycleSingleUse(7))
 		f.releaseHolder("a")
@@ -65,7 +66,7 @@ func TestUsedIDStaysUsedBeyondTheRangeLimit(t *testing.T) {
 	for _, acquireID := range acquireIDs {
 		require.Equal(t, statusNotHeld, f.cycleSingleUse(acquireID))
 	}
-	require.Len(t, f.getTable().readUsedIDs(f.getTable().findSession(1)), protocol.MaxAcquireIDRanges*idRangeSize)
+	require.Len(t, f.getTable().ReadUsedIDs(f.getTable().FindSession(1)), protocol.MaxAcquireIDRanges*lockstore.IDRangeSize)
 }
 
 func TestCounterWithGapsWorksBeyondTheRangeLimit(t *testing.T) {
@@ -79,7 +80,7 @@ func TestCounterWithGapsWorksBeyondTheRangeLimit(t *testing.T) {
 func TestVersion4EvictsOnlyTheLeastRecentIDRange(t *testing.T) {
 	const scatteredID = 1 << 32
 	f := newFixture(t)
-	f.state.version = 4
+	f.setVersion(4)
 	for index := range uint64(2 * protocol.MaxAcquireIDRanges) {
 		require.Equal(t, statusOK, f.cycleSingleUse(1+index))
 	}
@@ -101,7 +102,7 @@ func TestVersion4EvictsOnlyTheLeastRecentIDRange(t *testing.T) {
 func TestFullGroupRejectsOnlyCancellationsOfUnusedIDs(t *testing.T) {
 	f := newFixture(t)
 	require.Equal(t, statusOK, f.cycleSingleUse(7))
-	f.state.capacity.maxSize = f.state.capacity.size
+	f.state.capacity.MaxSize = f.state.capacity.Size
 	require.Equal(t, statusOK, f.cancelSingleUse(7))
 	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.cancelSingleUse(9))
 }
@@ -111,12 +112,12 @@ func BenchmarkUsedIDs(b *testing.B) {
 	for name, stride := range map[string]uint64{"consecutive": 1, "scattered": 2} {
 		b.Run(name, func(b *testing.B) {
 			table := newFixture(b).getTable()
-			sessionIndex := table.createSession(1, 1, "")
+			sessionIndex := table.CreateSession(1, 1, "")
 			for acquireID := stride; b.Loop(); acquireID += stride {
-				if table.isUsedID(sessionIndex, acquireID) {
+				if table.IsUsedID(sessionIndex, acquireID) {
 					b.Fatalf("the new acquire_id %d is reported as used", acquireID)
 				}
-				table.recordUsedID(sessionIndex, acquireID)
+				table.RecordUsedID(sessionIndex, acquireID)
 			}
 		})
 	}

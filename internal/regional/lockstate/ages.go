@@ -19,6 +19,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 const (
@@ -33,51 +34,51 @@ const (
 // A leader lists those that it has inherited, and those with a lock or a waiter that have missed a renewal.
 func (s *State) ListAges(cursor *peerpb.SessionCursor, isLeader bool, now clock.Instant) (page []*peerpb.SessionAges, next *peerpb.SessionCursor) {
 	first, isFound := slices.BinarySearchFunc(s.tables, cursor.GetNamespace(), func(table *Table, name string) int {
-		return strings.Compare(table.namespace.Name, name)
+		return strings.Compare(table.Namespace.Name, name)
 	})
-	var index sessionSlot
+	var index lockstore.SessionSlot
 	if isFound {
-		index = sessionSlot(cursor.GetSlot())
+		index = lockstore.SessionSlot(cursor.GetSlot())
 	}
 	ageCount, slotCount := 0, 0
 	for _, table := range s.tables[first:] {
 		var ages *peerpb.SessionAges
 		for ; int(index) < len(table.liveness); index++ {
 			if slotCount++; ageCount == maxAgesPerPage || slotCount > maxSlotsPerPage {
-				return page, &peerpb.SessionCursor{Namespace: table.namespace.Name, Slot: uint32(index)}
+				return page, &peerpb.SessionCursor{Namespace: table.Namespace.Name, Slot: uint32(index)}
 			}
 			age, isListed := table.getListedAge(index, isLeader, now)
 			if !isListed {
 				continue
 			}
 			if ageCount++; ages == nil {
-				ages = &peerpb.SessionAges{Namespace: table.namespace.Name, TableId: table.namespace.TableId}
+				ages = &peerpb.SessionAges{Namespace: table.Namespace.Name, TableId: table.Namespace.TableId}
 				page = append(page, ages)
 			}
-			ages.SessionIds, ages.AgesMs = append(ages.SessionIds, table.sessions.get(index).id), append(ages.AgesMs, clock.ToMilliseconds(age))
+			ages.SessionIds, ages.AgesMs = append(ages.SessionIds, table.Sessions.Get(index).ID), append(ages.AgesMs, clock.ToMilliseconds(age))
 		}
 		index = 0
 	}
 	return page, nil
 }
 
-func (t *Table) getListedAge(index sessionSlot, isLeader bool, now clock.Instant) (age time.Duration, isListed bool) {
+func (t *Table) getListedAge(index lockstore.SessionSlot, isLeader bool, now clock.Instant) (age time.Duration, isListed bool) {
 	known := &t.liveness[index]
 	age = now.Sub(known.recordedAt)
 	if isLeader {
 		age = min(age, now.Sub(known.renewedAt))
 	}
 	needsMissedRenewal := isLeader && !known.isInherited
-	record := t.sessions.get(index)
-	if needsMissedRenewal && (age < t.getTTL(index)/protocol.RenewalsPerTTL+renewalTolerance || record.lockCount+record.waiterCount == 0) {
+	record := t.Sessions.Get(index)
+	if needsMissedRenewal && (age < t.getTTL(index)/protocol.RenewalsPerTTL+renewalTolerance || record.LockCount+record.WaiterCount == 0) {
 		return 0, false
 	}
-	return age, record.id != 0 && !record.hasEnded
+	return age, record.ID != 0 && !record.HasEnded
 }
 
 // ApplyLeaderAges takes the leader's answer to a query that this follower sent at askedAt.
 func (s *State) ApplyLeaderAges(page []*peerpb.SessionAges, askedAt, now clock.Instant) {
-	s.visitAges(page, now, func(table *Table, index sessionSlot, renewedAt clock.Instant) {
+	s.visitAges(page, now, func(table *Table, index lockstore.SessionSlot, renewedAt clock.Instant) {
 		table.liveness[index].lowerRecord(renewedAt, askedAt)
 	})
 }
@@ -92,7 +93,7 @@ func (p *sessionLiveness) lowerRecord(renewedAt, coveredUntil clock.Instant) {
 // CountVoterAges takes the answer of another of voterCount voters to this leader. voterIndex is less than voterCount - 1.
 func (s *State) CountVoterAges(page []*peerpb.SessionAges, voterIndex, voterCount int, now clock.Instant) {
 	records := make([]clock.Instant, voterCount)
-	s.visitAges(page, now, func(table *Table, index sessionSlot, recordedAt clock.Instant) {
+	s.visitAges(page, now, func(table *Table, index lockstore.SessionSlot, recordedAt clock.Instant) {
 		known := &table.liveness[index]
 		if !known.isInherited {
 			return
@@ -110,7 +111,7 @@ func (s *State) CountVoterAges(page []*peerpb.SessionAges, voterIndex, voterCoun
 }
 
 // getVoterRecords returns the recordedAt of each other voter, or clock.Never if it has not answered.
-func (t *Table) getVoterRecords(index sessionSlot, otherVoterCount int) []clock.Instant {
+func (t *Table) getVoterRecords(index lockstore.SessionSlot, otherVoterCount int) []clock.Instant {
 	for len(t.voterRecords) < len(t.liveness)*otherVoterCount {
 		t.voterRecords = append(t.voterRecords, clock.Never)
 	}
@@ -118,11 +119,11 @@ func (t *Table) getVoterRecords(index sessionSlot, otherVoterCount int) []clock.
 }
 
 // visitAges converts the age of each session that this replica has to an instant on its clock.
-func (s *State) visitAges(page []*peerpb.SessionAges, now clock.Instant, visit func(*Table, sessionSlot, clock.Instant)) {
+func (s *State) visitAges(page []*peerpb.SessionAges, now clock.Instant, visit func(*Table, lockstore.SessionSlot, clock.Instant)) {
 	for _, ages := range page {
 		table := s.findTable(ages.Namespace, ages.TableId)
 		for i := 0; table != nil && i < min(len(ages.SessionIds), len(ages.AgesMs)); i++ {
-			if index := table.findSession(ages.SessionIds[i]); index != 0 {
+			if index := table.FindSession(ages.SessionIds[i]); index != 0 {
 				visit(table, index, now.Add(-clock.FromMilliseconds(ages.AgesMs[i])))
 			}
 		}

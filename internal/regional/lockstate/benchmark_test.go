@@ -27,7 +27,7 @@ func BenchmarkApply(b *testing.B) {
 			}
 
 			var entries [][]byte
-			revision := f.getTable().revision
+			revision := f.getTable().Revision
 			for count := 0; count < b.N; {
 				batch := &peerpb.Batch{}
 				for end := min(count+256, b.N); count < end; count += 2 {
@@ -49,7 +49,7 @@ func BenchmarkApply(b *testing.B) {
 				require.NoError(b, f.state.Apply(f.context, entry))
 			}
 			require.Equal(b, lockCount, f.getTable().LockCount())
-			require.Equal(b, revision, f.getTable().revision)
+			require.Equal(b, revision, f.getTable().Revision)
 		})
 	}
 }
@@ -102,7 +102,7 @@ func BenchmarkApplyOverNamespaces(b *testing.B) {
 				require.NoError(b, follower.state.Apply(follower.context, entry))
 			}
 			for index, table := range follower.state.Tables() {
-				require.Equal(b, leader.state.Tables()[index].revision, table.revision)
+				require.Equal(b, leader.state.Tables()[index].Revision, table.Revision)
 			}
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*requestCount), "ns/op")

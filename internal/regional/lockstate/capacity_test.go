@@ -13,6 +13,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 const testGroupSize = 1 << 20
@@ -31,9 +32,9 @@ func (f *fixture) acquireUntilRejected(identity protocol.IdentityID) (grantCount
 
 func TestEachIdentityLeavesRoomForTheNext(t *testing.T) {
 	f := newFixture(t)
-	f.state.capacity.maxSize = testGroupSize
+	f.state.capacity.MaxSize = testGroupSize
 	firstCount := f.acquireUntilRejected(1)
-	require.InDelta(t, testGroupSize/4*3, f.state.capacity.size, 2*protocol.MaxValueSize)
+	require.InDelta(t, testGroupSize/4*3, f.state.capacity.Size, 2*protocol.MaxValueSize)
 	for _, response := range []*meridianv1.Response{f.response, f.acquire(1000, "from a new session")} {
 		require.Equal(t, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, response.Status)
 		require.Contains(t, response.Message, "have reached its share")
@@ -60,7 +61,8 @@ func TestEachIdentityLeavesRoomForTheNext(t *testing.T) {
 // A replica of release 0.1.0 applies the same log, so it must reject the same requests.
 func TestVersion2ReservesTheLastQuarterForLightIdentities(t *testing.T) {
 	f := newFixture(t)
-	f.state.version, f.state.capacity.maxSize = 2, testGroupSize
+	f.setVersion(2)
+	f.state.capacity.MaxSize = testGroupSize
 	f.acquireUntilRejected(1)
 	for _, response := range []*meridianv1.Response{f.response, f.acquire(1000, "from a new session")} {
 		require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, response.Status)
@@ -77,7 +79,8 @@ func TestVersion2ReservesTheLastQuarterForLightIdentities(t *testing.T) {
 func TestShareCoversAllNamespacesFromVersion3(t *testing.T) {
 	for version, expected := range map[uint32]meridianv1.Status{2: meridianv1.Status_STATUS_UNAVAILABLE, 3: statusOK} {
 		f := newFixture(t)
-		f.state.version, f.state.capacity.maxSize = version, testGroupSize
+		f.setVersion(version)
+		f.state.capacity.MaxSize = testGroupSize
 		view := f.state.view.CloneVT()
 		for index := range 64 {
 			namespace := view.Namespaces[0].CloneVT()
@@ -107,24 +110,24 @@ func TestSizeBoundsTheSnapshotAndSurvivesARestore(t *testing.T) {
 		emptySize := len(encodeSnapshot(t, f.state))
 		f.applyRandomCommands(rand.New(rand.NewPCG(seed, 0)), 300)
 		snapshot := encodeSnapshot(t, f.state)
-		require.LessOrEqual(t, len(snapshot), emptySize+f.state.capacity.size)
+		require.LessOrEqual(t, len(snapshot), emptySize+f.state.capacity.Size)
 		restored, err := Restore(snapshot, 1)
 		require.NoError(t, err)
 		require.Equal(t, f.state.capacity, restored.capacity, "seed %d", seed)
-		require.Equal(t, f.getTable().sizesByIdentity.flush(), restored.tables[0].sizesByIdentity.flush(), "seed %d", seed)
+		require.Equal(t, f.getTable().SizesByIdentity.Flush(), restored.tables[0].SizesByIdentity.Flush(), "seed %d", seed)
 
 		f.applyView(2, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 2})
-		require.Zero(t, f.state.capacity.size)
+		require.Zero(t, f.state.capacity.Size)
 	}
 }
 
 func TestImportThatExceedsTheGroupSizeIsDropped(t *testing.T) {
 	source, destination := newFixture(t), newFixture(t)
-	source.state.capacity.maxSize, destination.state.capacity.maxSize = testGroupSize, testGroupSize/2
+	source.state.capacity.MaxSize, destination.state.capacity.MaxSize = testGroupSize, testGroupSize/2
 	source.acquireUntilRejected(1)
-	records := encodeChanges(t, source.getTable().Capture(), &TableCapture{})
+	records := encodeChanges(t, source.getTable().Capture(), &lockstore.TableCapture{})
 	chunk := &peerpb.ImportChunk{Namespace: "arriving", MoveId: 2, Data: records, Final: true}
 	destination.apply(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
 	require.Equal(t, &peerpb.ImportReply{Namespace: "arriving", MoveId: 2, Full: true, Version: LatestVersion}, destination.importReply)
-	require.Zero(t, destination.state.capacity.size)
+	require.Zero(t, destination.state.capacity.Size)
 }

@@ -14,7 +14,7 @@ type changeLog struct {
 	// The last element of names belongs to sequence.
 	names    []string
 	sequence uint64
-	// Invariant: size <= maxSize, in bytes.
+	// Invariant: size <= MaxSize, in bytes.
 	size, maxSize int
 }
 

@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 func TestWaitersAreGrantedInOrderWithOneEventEach(t *testing.T) {
@@ -120,7 +121,7 @@ func TestLeaseBoundsValidityAndTTL(t *testing.T) {
 func TestExhaustedSequenceRejectsUntilTheNextEpoch(t *testing.T) {
 	f := newFixture(t)
 	token := f.acquire(1, "a").Token
-	f.getTable().revision += protocol.MaxSequence - sequenceReserve
+	f.getTable().Revision += protocol.MaxSequence - lockstore.SequenceReserve
 	require.True(t, f.getTable().NeedsEpoch())
 	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.acquire(1, "b").Status)
 

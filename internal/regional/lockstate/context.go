@@ -51,5 +51,5 @@ type Context struct {
 }
 
 func (c *Context) getLeaseMilliseconds(table *Table) uint32 {
-	return c.LeaseMilliseconds[table.namespace.Policy]
+	return c.LeaseMilliseconds[table.Namespace.Policy]
 }

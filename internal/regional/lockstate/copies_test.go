@@ -45,7 +45,7 @@ func TestSupersededProclaimHasNoEffect(t *testing.T) {
 // An earlier release forwards and executes a request, whatever the wire type of a field that it does not know.
 func TestVersion2StateIgnoresAMalformedLaterField(t *testing.T) {
 	f := newFixture(t)
-	f.state.version = 2
+	f.setVersion(2)
 	request := buildAcquire(1, false, "a")
 	number := request.ProtoReflect().Descriptor().Fields().ByName("value_sequence").Number()
 	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), nil))
@@ -84,7 +84,7 @@ func TestRejectedReleaseIsFinalForItsCopies(t *testing.T) {
 
 func TestVersion4StateIgnoresTheSequenceOfARelease(t *testing.T) {
 	f := newFixture(t)
-	f.state.version = 4
+	f.setVersion(4)
 	token := f.acquire(1, "a").Token
 	require.Equal(t, meridianv1.Status_STATUS_FAILED_PRECONDITION, f.releaseToSuccessor(token, 1))
 	f.acquire(2, "a")
@@ -109,7 +109,7 @@ func TestCancelWithAnyIncarnationRenewsInNoVersion(t *testing.T) {
 	for _, isUpgraded := range []bool{false, true} {
 		f := newFixture(t)
 		if !isUpgraded {
-			f.state.version = 4
+			f.setVersion(4)
 		}
 		f.acquire(1, "lost")
 		acquireID := f.acquire(1, "awaited").Id

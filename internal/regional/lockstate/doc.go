@@ -5,10 +5,10 @@
 // replica, and State.AnswerReads executes reads and renewals on the leader. A table
 // has two layers:
 //
-//   - The type rules is the replicated state, a function of the log alone. It queues
-//     acquisitions, and grants a lock only while that has no holder (commands.go, queue.go).
-//   - The type Table adds what one replica knows locally, such as the time of each renewal.
-//     That affects only responses, and the commands that the leader proposes. Expiry is such a command.
+//   - The replicated state is a function of the log alone. Package lockstore has its records, and package
+//     locktable its rules, or package legacytable before the upgrade to format 6 (rules.go).
+//   - The type Table adds what one replica knows locally, such as the time of each renewal. That affects only
+//     responses, and the commands that the leader proposes. Expiry and suspension are such commands (timeouts.go).
 //
 // Safety: no client's deadline for a grant is later than the entry that frees the lock,
 // unless that entry is the client's own release, or reports the exit of its process.
@@ -20,7 +20,7 @@
 //     predecessors can have acknowledged (renewals.go).
 //   - A frozen table executes nothing, so a move's copy stays complete (freeze.go). The
 //     destination gives each imported session a full TTL (ownership.go).
-//   - A grant ends with no wait only if no client has seen its token (tentative.go).
+//   - An offer is withdrawn with no wait, because it has no token (probes.go).
 //
 // Each token is the table's next revision, which never decreases and stays in the range
 // that the directory assigned. A command whose request ID is not above its session's last

@@ -18,22 +18,23 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/electionset"
+	"github.com/cinderholt/meridian/internal/regional/legacytable"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
-
-const grantRevocationVersion = 4
 
 // moveElection is a read, except that the first request of a revocation goes through the log.
 func (t *Table) moveElection(c *call) {
 	move := c.request.ElectionMove
-	index := t.findHeldLock(protocol.JoinElectionName(c.request.Name, move.GetElection()), c.getToken())
+	name := protocol.JoinElectionName(c.request.Name, move.GetElection())
+	index := cmp.Or(t.FindHeldLock(name, c.getToken()), t.findRevokedGrant(name, c.getToken()))
 	switch {
-	case index == 0 || t.isTentative(index) || t.isRetained(index) && !move.GetRevoke():
+	case index == 0 || t.isTentative(index) || (t.Locks.Get(index).Holder == 0 || t.rules.isHidden(index)) && !move.GetRevoke():
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !move.GetRevoke():
 		t.rejectMoveOnError(c, c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request))
-	case c.version < grantRevocationVersion:
-		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "a revocation needs format version %d, but the group has version %d", grantRevocationVersion, c.version)
-	case !c.isLogged && !t.locks.get(index).isRevoked:
+	case c.version < legacytable.GrantRevocationVersion:
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "a revocation needs format version %d, but the group has version %d", legacytable.GrantRevocationVersion, c.version)
+	case !c.isLogged && t.Locks.Get(index).State == lockstore.StateHeld:
 		// The planner sees it first, so that a rejected revocation leaves the grant alone.
 		// It must not plan yet: before the commit, a new target would start an undelayed handover.
 		t.rejectMoveOnError(c, c.electionSets.ValidateMove(c.Now, plannerView{t, c.Context}, c.request))
@@ -41,8 +42,10 @@ func (t *Table) moveElection(c *call) {
 			c.deferToLog()
 		}
 	default:
-		if !t.locks.get(index).isRevoked {
-			t.revokeGrant(index, c.Now)
+		if t.Locks.Get(index).State == lockstore.StateHeld {
+			t.pruneRevokedGrants()
+			t.rules.revokeGrant(index)
+			t.addRevokedGrant(index, c.Now)
 		}
 		if c.Output != nil {
 			// The term ends even if the successor has become unavailable, so that is no longer a rejection.
@@ -70,23 +73,47 @@ type revokedGrant struct {
 	notBefore clock.Instant
 }
 
-func (t *Table) revokeGrant(index lockSlot, appliedAt clock.Instant) {
-	t.pruneRevokedGrants()
-	t.editLock(index).isRevoked = true
-	t.revokedLockCount++
-	t.revokedGrants = append(t.revokedGrants, revokedGrant{name: string(t.getLockName(index)), token: t.locks.get(index).token, appliedAt: appliedAt})
+func (t *Table) addRevokedGrant(index lockstore.LockSlot, appliedAt clock.Instant) {
+	t.revokedGrants = append(t.revokedGrants, revokedGrant{name: string(t.GetLockName(index)), token: t.Locks.Get(index).Token, appliedAt: appliedAt})
+}
+
+// indexRevokedGrants follows the loading of the table's records.
+func (t *Table) indexRevokedGrants() {
+	if t.RevokedLockCount == 0 && t.Holds.GetCount() == 0 {
+		return
+	}
+	for index, record := range t.Locks.Iterate(0, t.Locks.GetCapacity()) {
+		if record.State == lockstore.StateRevoked || t.GetHold(index).ValidityMilliseconds != 0 {
+			t.addRevokedGrant(index, clock.Never)
+		}
+	}
+}
+
+// findRevokedGrant returns the lock name if its grant under token is revoked, or retained after that, and else 0.
+func (t *Table) findRevokedGrant(name string, token protocol.Token) lockstore.LockSlot {
+	index := t.FindLock(name)
+	if index == 0 || t.Locks.Get(index).Token != token {
+		return 0
+	}
+	if record := t.Locks.Get(index); record.State == lockstore.StateRevoked && !t.Sessions.Get(record.Holder).HasEnded || t.GetHold(index).ValidityMilliseconds != 0 {
+		return index
+	}
+	return 0
+}
+
+// getRevokedGrant requires a lock whose grant is revoked, or retained after that.
+func (t *Table) getRevokedGrant(index lockstore.LockSlot) *revokedGrant {
+	name, token := string(t.GetLockName(index)), t.Locks.Get(index).Token
+	return &t.revokedGrants[slices.IndexFunc(t.revokedGrants, func(revoked revokedGrant) bool { return revoked.token == token && revoked.name == name })]
 }
 
 func (t *Table) pruneRevokedGrants() {
-	t.revokedGrants = slices.DeleteFunc(t.revokedGrants, func(revoked revokedGrant) bool {
-		index := t.findHeldLock(revoked.name, revoked.token)
-		return index == 0 || !t.locks.get(index).isRevoked
-	})
+	t.revokedGrants = slices.DeleteFunc(t.revokedGrants, func(revoked revokedGrant) bool { return t.findRevokedGrant(revoked.name, revoked.token) == 0 })
 }
 
 // getValidityEnd follows, on a leader, every validity that was given for the revoked grant of holder.
-func (t *Table) getValidityEnd(revoked revokedGrant, holder sessionSlot, drift clock.Drift) clock.Instant {
-	return cmp.Or(revoked.notBefore, min(t.liveness[holder].validatedAt, revoked.appliedAt).Add(drift.Stretch(t.getTTL(holder))))
+func (t *Table) getValidityEnd(revoked *revokedGrant, holder lockstore.SessionSlot) clock.Instant {
+	return cmp.Or(revoked.notBefore, min(t.liveness[holder].validatedAt, revoked.appliedAt).Add(t.getContext().Drift.Stretch(t.getTTL(holder))))
 }
 
 func (v plannerView) ListRevocations() (revocations []electionset.Revocation) {
@@ -94,9 +121,12 @@ func (v plannerView) ListRevocations() (revocations []electionset.Revocation) {
 	t.pruneRevokedGrants()
 	for i := range t.revokedGrants {
 		revoked := &t.revokedGrants[i]
-		holder := t.locks.get(t.findLock(revoked.name)).holder
-		revoked.notBefore = t.getValidityEnd(*revoked, holder, v.context.Drift)
-		revocations = append(revocations, electionset.Revocation{SessionID: t.sessions.get(holder).id, Token: int64(revoked.token), NotBefore: revoked.notBefore})
+		holder := t.Locks.Get(t.FindLock(revoked.name)).Holder
+		if holder == 0 {
+			continue // The elector has released the grant.
+		}
+		revoked.notBefore = t.getValidityEnd(revoked, holder)
+		revocations = append(revocations, electionset.Revocation{SessionID: t.Sessions.Get(holder).ID, Token: int64(revoked.token), NotBefore: revoked.notBefore})
 	}
 	return revocations
 }

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/legacytable"
 )
 
 // pollFor polls as the member whose session is 1, and returns its revoked tokens.
@@ -139,12 +140,12 @@ func TestUncommittedRevocationStartsNoHandover(t *testing.T) {
 			f.pollFor(250 * time.Millisecond)
 			f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_POLL_ELECTION_SET, Name: "set", ElectionSet: standby})
 		}
-		return f.state.electionSets.DescribeSet(f.context.Now, f.getTable().namespace.Name, "set").PendingHandoverCount
+		return f.state.electionSets.DescribeSet(f.context.Now, f.getTable().Namespace.Name, "set").PendingHandoverCount
 	}
 	require.Zero(t, countPendingHandovers())
 	c := &call{Context: f.context, electionSets: &f.state.electionSets}
-	c.version = grantRevocationVersion
-	c.request = &meridianv1.Request{Namespace: f.getTable().namespace.Name, Name: "set", Token: token, ElectionMove: &meridianv1.ElectionMove{Election: "a", Revoke: true}}
+	c.version = legacytable.GrantRevocationVersion
+	c.request = &meridianv1.Request{Namespace: f.getTable().Namespace.Name, Name: "set", Token: token, ElectionMove: &meridianv1.ElectionMove{Election: "a", Revoke: true}}
 	f.getTable().moveElection(c)
 	require.True(t, c.isDeferred)
 	require.Zero(t, countPendingHandovers())

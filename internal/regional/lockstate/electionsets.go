@@ -7,6 +7,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/electionset"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // maxPlannerQueueDepth bounds the planner's scan of one queue. Its own members have at most three waiters there.
@@ -42,8 +43,8 @@ func (s *State) KnowsElectionSets(namespace string, now clock.Instant) bool {
 
 func (t *Table) pollElectionSet(c *call) {
 	// The planner attributes the locks of the poll's session to its member.
-	if index := t.findSession(c.request.ElectionSet.GetSessionId()); index != 0 && t.sessions.get(index).identity != c.identity {
-		c.rejectForeignSession(c.request.ElectionSet.SessionId)
+	if index := t.FindSession(c.request.ElectionSet.GetSessionId()); index != 0 && t.Sessions.Get(index).Identity != c.identity {
+		c.setRejection(lockstore.NewForeignSessionRejection(c.request.ElectionSet.SessionId))
 		return
 	}
 	sender := electionset.Sender{Identity: c.identity, Gateway: uint32(c.route.Gateway), Connection: c.route.Connection}
@@ -77,6 +78,7 @@ func (s *State) ReplaceEndedMembers(getContext func() *Context) bool {
 }
 
 func (s *State) tickElectionSets(context *Context) {
+	s.context = context
 	s.electionSets.Tick(context.Now, func(namespace string) electionset.Table {
 		if table := s.tablesByName[namespace]; table != nil {
 			return plannerView{table, context}
@@ -91,31 +93,35 @@ type plannerView struct {
 	context *Context
 }
 
-// ReadLock reports a tentative grant as held, so that the plan does not change while its waiter answers.
+// ReadLock reports an offer or a tentative grant as held, so that the plan does not change while its waiter answers.
 func (v plannerView) ReadLock(name string, lock *electionset.Lock) {
-	t, lockIndex := v.table, v.table.findLock(name)
+	t, lockIndex := v.table, v.table.FindLock(name)
 	*lock = electionset.Lock{WaiterSessionIDs: lock.WaiterSessionIDs[:0]}
 	if lockIndex == 0 {
 		return
 	}
-	record := t.locks.get(lockIndex)
-	if record.holder != 0 && !t.sessions.get(record.holder).hasEnded {
-		lock.SessionID, lock.Token = t.sessions.get(record.holder).id, int64(record.token)
+	record := t.Locks.Get(lockIndex)
+	if record.State == lockstore.StateRetained || record.Holder != 0 && !t.Sessions.Get(record.Holder).HasEnded {
+		lock.SessionID, lock.Token = t.getHolderID(lockIndex), int64(record.Token)
 	}
 	depth := 0
-	for index := range iterateQueue(t.waiters.pages, record.waiters) {
+	for index := range t.IterateLockQueue(lockIndex) {
 		if depth++; depth > maxPlannerQueueDepth {
 			return
 		}
-		if t.isEligible(index) {
-			lock.WaiterSessionIDs = append(lock.WaiterSessionIDs, t.sessions.get(t.waiters.get(index).session).id)
+		switch queued := t.Waiters.Get(index); {
+		case !t.rules.isEligible(index):
+		case queued.State == lockstore.StateOffered:
+			lock.SessionID, lock.Token = t.Sessions.Get(queued.Session).ID, int64(queued.Revision)
+		default:
+			lock.WaiterSessionIDs = append(lock.WaiterSessionIDs, t.Sessions.Get(queued.Session).ID)
 		}
 	}
 }
 
 func (v plannerView) GetSessionStart(sessionID uint64) int64 {
-	if index := v.table.findSession(sessionID); index != 0 {
-		return int64(v.table.sessions.get(index).incarnation)
+	if index := v.table.FindSession(sessionID); index != 0 {
+		return int64(v.table.Sessions.Get(index).Incarnation)
 	}
 	return 0
 }
@@ -123,4 +129,12 @@ func (v plannerView) GetSessionStart(sessionID uint64) int64 {
 func (v plannerView) RequestPoll(sender electionset.Sender, memberID uint64) {
 	v.context.event = meridianv1.Response{Event: meridianv1.Event_EVENT_ASSIGNMENT_CHANGED, SessionId: memberID}
 	v.context.Output.SendResponse(Route{GatewayID(sender.Gateway), sender.Connection}, &v.context.event)
+}
+
+// getHolderID returns the session of a lock's grant. For a retained one, it returns an ID that is as good as random.
+func (t *Table) getHolderID(index lockstore.LockSlot) uint64 {
+	if record := t.Locks.Get(index); record.State == lockstore.StateRetained {
+		return ^uint64(record.Token)
+	}
+	return t.Sessions.Get(t.Locks.Get(index).Holder).ID
 }

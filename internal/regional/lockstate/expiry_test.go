@@ -50,7 +50,7 @@ func TestMassExpiryHandsOnContendedLocksFirstAndSkipsEndedWaiters(t *testing.T) 
 		f.reclaim(10)
 	}
 	require.Equal(t, 1, f.getTable().LockCount())
-	require.Equal(t, 1, f.getTable().sessions.getCount())
+	require.Equal(t, 1, f.getTable().Sessions.GetCount())
 }
 
 func TestWaiterThatIgnoresAProbeIsSkipped(t *testing.T) {
@@ -58,13 +58,15 @@ func TestWaiterThatIgnoresAProbeIsSkipped(t *testing.T) {
 	f.acquire(1, "a")
 	f.advanceClock(testTTL)
 	f.acquire(2, "a")
-	incarnation := f.acquire(3, "a").Incarnation
+	waiting := buildAcquire(3, true, "a")
+	waiting.AcquireId = 1
+	f.write(waiting.CloneVT())
 	f.acquire(4, "unrelated")
 	f.acquire(5, "unrelated")
 	require.Empty(t, f.advanceClock(f.context.Drift.Stretch(testTTL)-testTTL-probeLeadTime))
 	require.Equal(t, 2, f.resyncCount)
 
-	f.read(buildRenewal(3, incarnation))
+	f.write(waiting)
 	f.apply(f.advanceClock(probeLeadTime)...)
 	f.reclaim(10)
 	require.Len(t, f.events, 1)
@@ -85,10 +87,11 @@ func TestExpiryHandsOnElectionsFirst(t *testing.T) {
 		f.acquire(3, fmt.Sprint("contended/", i))
 	}
 	f.acquire(3, "election")
-	f.apply(f.advanceClock(3 * time.Second)...)
+	timeouts := f.advanceClock(3 * time.Second)
+	f.answerProbe(3)
+	f.apply(timeouts...)
 
 	f.reclaim(1)
-	f.answerProbe(3)
 	require.EqualValues(t, 3, f.getLock("election").SessionId)
 }
 
@@ -145,7 +148,7 @@ func BenchmarkRegrant(b *testing.B) {
 		}
 		f.context.Output = nil
 		b.StartTimer()
-		f.getTable().endSession(f.getTable().findSession(1))
+		f.getTable().EndSession(f.getTable().FindSession(1))
 		f.reclaim(2 * lockCount)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*lockCount), "ns/lock")

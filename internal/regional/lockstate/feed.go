@@ -19,6 +19,9 @@ import (
 // lockLogSize bounds the changeLog of the locks that one gateway watches by name.
 const lockLogSize = 160 << 10
 
+// stallTimeout is longer than a tentative grant or the reclaim of a session lasts, unless commits have stalled.
+const stallTimeout = 2 * protocol.ProbeTimeout
+
 // watchers exists while a table has feeds.
 type watchers struct {
 	feeds map[feedKey]*feed
@@ -97,7 +100,7 @@ func (t *Table) answerWatch(c *call) {
 		if request.AcquireId != 0 {
 			source.sentSequence = request.AcquireId - 1
 		}
-		source.freeWindow, c.response.Token = protocol.FeedWindow, int64(t.revision)
+		source.freeWindow, c.response.Token = protocol.FeedWindow, int64(t.Revision)
 		t.pushChanges(c.Context, source, map[uint64]changePage{})
 		return
 	}
@@ -156,7 +159,7 @@ func (t *Table) ExpireWatchers(now clock.Instant) {
 func (t *Table) publishChanges(context *Context) {
 	for _, name := range t.changedNames {
 		// A prefix's table must show the release before a tentative grant, but no watch is woken for that vacancy.
-		isFinal := !t.isTentative(t.findLock(name))
+		isFinal := !t.isTentative(t.FindLock(name))
 		t.watchers.addPrefixChange(name, isFinal)
 		subscriptions := t.watchers.subscriptions[name]
 		for i, subscription := range subscriptions {
@@ -175,16 +178,16 @@ func (t *Table) publishChanges(context *Context) {
 // following tentative grant, or that reclaims the holder's session. Confirmations need no commit, so they must not wait for it.
 func (t *Table) publishStalledReleases(context *Context) {
 	w := t.watchers
-	if w.observedRevision != t.revision {
-		w.observedRevision, w.stallTime = t.revision, context.Now.Add(withdrawalTimeout)
+	if w.observedRevision != t.Revision {
+		w.observedRevision, w.stallTime = t.Revision, context.Now.Add(stallTimeout)
 	}
-	if context.Now < w.stallTime || len(t.tentative.slotsByLock) == 0 && !t.hasEndedSessions() {
+	if context.Now < w.stallTime || !t.hasTentativeGrants() && !t.HasEndedSessions() {
 		return
 	}
 	w.stallTime = clock.Never
 	var names []string
 	for name := range w.subscriptions {
-		if index := t.findLock(name); t.isTentative(index) || t.sessions.getOrZero(t.locks.getOrZero(index).holder).hasEnded {
+		if index := t.FindLock(name); t.isTentative(index) || t.Sessions.GetOrZero(t.Locks.GetOrZero(index).Holder).HasEnded {
 			names = append(names, name)
 		}
 	}
@@ -205,7 +208,7 @@ func (t *Table) pushChanges(context *Context, source *feed, pages map[uint64]cha
 	}
 	for source.sentSequence < source.log.sequence && source.freeWindow > 0 {
 		names := source.log.listChangesAfter(source.sentSequence)
-		change := &peerpb.LockChange{Namespace: t.namespace.Name, FeedIncarnation: source.incarnation}
+		change := &peerpb.LockChange{Namespace: t.Namespace.Name, FeedIncarnation: source.incarnation}
 		if source.prefix == nil {
 			change.State = t.describeLock(names[0], context.Region)
 			source.freeWindow -= change.State.SizeVT()
@@ -217,7 +220,7 @@ func (t *Table) pushChanges(context *Context, source *feed, pages map[uint64]cha
 			}
 			lastIndex := len(page.states) - 1
 			change.State, change.EarlierStates, change.EarlierCount = page.states[lastIndex].CloneVT(), page.states[:lastIndex], page.changeCount-1
-			change.State.Revision = int64(t.revision)
+			change.State.Revision = int64(t.Revision)
 			source.freeWindow -= page.size
 		}
 		source.sentSequence += change.EarlierCount + 1

@@ -101,6 +101,9 @@ func TestConfirmationDuringAStallPublishesTheRelease(t *testing.T) {
 		},
 	} {
 		f := newFixture(t)
+		if name == "tentative grant" {
+			f = newLegacyFixture(t)
+		}
 		f.acquire(1, "a")
 		f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_WATCH, Name: "a"})
 		release(f)
@@ -108,7 +111,7 @@ func TestConfirmationDuringAStallPublishesTheRelease(t *testing.T) {
 			confirmation := f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_WATCH})
 			require.EqualValues(t, expectedCount, confirmation.NotificationCount, name)
 			require.Len(t, f.changes, expectedCount, name)
-			f.context.Now = f.context.Now.Add(withdrawalTimeout)
+			f.context.Now = f.context.Now.Add(stallTimeout)
 		}
 		require.False(t, f.changes[0].Held, name)
 	}

@@ -3,6 +3,7 @@ package lockstate
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 const (
@@ -33,6 +35,7 @@ type fixture struct {
 	state         *State
 	context       *Context
 	identity      protocol.IdentityID
+	gateway       string
 	connection    protocol.ConnectionID
 	lastRequestID uint64
 	entries       [][]byte
@@ -46,14 +49,48 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, state: New(), connection: 1}
+	f := &fixture{t: t, state: New(), gateway: "gateway", connection: 1}
 	f.context = &Context{
 		Now: clock.Instant(time.Hour), Drift: 0.1, Output: f, NoLeaseStatus: meridianv1.Status_STATUS_UNAVAILABLE,
 		GetGatewayID: func(string) GatewayID { return 1 },
 	}
 	f.setLease(12_000)
+	f.state.StartLeading(f.context.Now)
 	f.applyView(1, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1})
 	return f
+}
+
+// newLegacyFixture returns a fixture at the last format version of package legacytable.
+func newLegacyFixture(t testing.TB) *fixture {
+	f := newFixture(t)
+	f.setVersion(CurrentRulesVersion - 1)
+	return f
+}
+
+// setVersion requires an empty table, unless the version is already below CurrentRulesVersion.
+func (f *fixture) setVersion(version uint32) {
+	if version < CurrentRulesVersion && f.state.version >= CurrentRulesVersion {
+		require.Zero(f.t, f.getTable().Sessions.GetCount())
+		view := f.state.view
+		f.state, f.entries = New(), nil
+		f.state.version = version
+		f.apply(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: view}})
+	}
+	f.state.version = version
+}
+
+// runWithBothRules runs test at the latest format version, and at the last of package legacytable.
+func runWithBothRules(t *testing.T, name string, test func(t *testing.T, version uint32)) {
+	for _, version := range []uint32{LatestVersion, CurrentRulesVersion - 1} {
+		t.Run(fmt.Sprint(name, "/version=", version), func(t *testing.T) { test(t, version) })
+	}
+}
+
+func (f *fixture) upgrade() {
+	entry := EncodeUpgradeEntry(f.state.version)
+	f.entries = append(f.entries, entry)
+	require.NoError(f.t, f.state.Apply(f.context, entry))
+	f.apply() // It checks the invariants.
 }
 
 func (f *fixture) SendResponse(_ Route, response *meridianv1.Response) {
@@ -80,9 +117,14 @@ func (f *fixture) setLease(milliseconds uint32) {
 }
 
 func (f *fixture) apply(commands ...*statepb.Command) {
-	entry := EncodeEntry(nil, f.state.version, commands)
+	entry := f.state.EncodeLeaderEntry(f.context, nil, f.state.version, commands)
 	f.entries, f.context.SharedAt = append(f.entries, entry), f.context.Now.Add(-f.commitDelay)
 	require.NoError(f.t, f.state.Apply(f.context, entry))
+	for _, table := range f.state.tables {
+		if table.current != nil && table.Sessions.GetCapacity() <= lockstore.RecordsPerPage && table.Locks.GetCapacity() <= lockstore.RecordsPerPage {
+			require.NoError(f.t, table.current.records.CheckInvariants())
+		}
+	}
 }
 
 func (f *fixture) applyView(index uint64, namespace *meridianv1.Namespace) {
@@ -97,11 +139,11 @@ func (f *fixture) reclaim(budget uint32) {
 }
 
 // advanceClock returns the commands that the leader would propose afterwards. It applies
-// those that neither expire nor disconnect a session.
+// those that neither expire nor disconnect a session, nor suspend a waiter.
 func (f *fixture) advanceClock(duration time.Duration) []*statepb.Command {
 	f.context.Now = f.context.Now.Add(duration)
 	return slices.DeleteFunc(f.state.ListTimeoutCommands(f.context), func(command *statepb.Command) bool {
-		if command.GetExpire() != nil || command.GetDisconnect() != nil {
+		if command.GetExpire() != nil || command.GetDisconnect() != nil || command.GetSuspend() != nil {
 			return false
 		}
 		f.apply(command)
@@ -119,7 +161,7 @@ func (f *fixture) buildBatch(request *meridianv1.Request) *peerpb.Batch {
 		request.Attach = &meridianv1.Attach{TtlMs: clock.ToMilliseconds(testTTL), Label: getSessionLabel(request.SessionId)}
 	}
 	segment := protocol.Segment{Connection: f.connection, Identity: f.identity, Items: protocol.AppendItem(nil, request)}
-	return &peerpb.Batch{Segments: protocol.AppendSegment(nil, segment), IsRemote: f.isRemote, HasMarkedRenewals: request.Operation == meridianv1.Operation_OPERATION_RENEW}
+	return &peerpb.Batch{Gateway: f.gateway, Segments: protocol.AppendSegment(nil, segment), IsRemote: f.isRemote, HasMarkedRenewals: request.Operation == meridianv1.Operation_OPERATION_RENEW}
 }
 
 func getSessionLabel(sessionID uint64) string { return "session-" + string(rune('a'+sessionID%26)) }

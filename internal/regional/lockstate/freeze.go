@@ -10,6 +10,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 const (
@@ -18,34 +19,19 @@ const (
 	conditionalDeletionVersion = 5
 )
 
-// freezeState is a table's replicated progress in its pending move.
-type freezeState struct {
-	// frozenMoveID is 0 unless the table is frozen.
-	frozenMoveID protocol.MoveID
-	mayUnfreeze  bool
-	// abandonedMoveID is the last move for which the table was unfrozen.
-	abandonedMoveID protocol.MoveID
-}
-
-// IsFrozen reports whether the table has stopped changing for its pending move.
-func (t *rules) IsFrozen() bool { return t.frozenMoveID != 0 }
-
-// MayUnfreeze reports whether the table is frozen, but not released.
-func (t *Table) MayUnfreeze() bool { return t.mayUnfreeze }
-
 // HasAbandonedMove reports whether the table was unfrozen during its pending move, or had a lock that prevents its deletion.
 func (t *Table) HasAbandonedMove() bool {
-	return t.namespace.Move != nil && protocol.MoveID(t.namespace.Move.Id) == t.abandonedMoveID
+	return t.Namespace.Move != nil && protocol.MoveID(t.Namespace.Move.Id) == t.AbandonedMoveID
 }
 
 // MayFreeze is false for a conditional deletion until the log's version lets a freeze check for locks.
 func (s *State) MayFreeze(table *Table) bool {
-	return !table.namespace.Move.GetRequiresNoLocks() || s.version >= conditionalDeletionVersion
+	return !table.Namespace.Move.GetRequiresNoLocks() || s.version >= conditionalDeletionVersion
 }
 
 // findMovingTable returns the table of step, unless its move has ended.
 func (s *State) findMovingTable(step *statepb.MoveStep) *Table {
-	if table := s.tablesByName[step.Namespace]; table != nil && table.namespace.Move != nil && table.namespace.Move.Id == step.MoveId {
+	if table := s.tablesByName[step.Namespace]; table != nil && table.Namespace.Move != nil && table.Namespace.Move.Id == step.MoveId {
 		return table
 	}
 	return nil
@@ -54,42 +40,45 @@ func (s *State) findMovingTable(step *statepb.MoveStep) *Table {
 func (s *State) freezeTable(step *statepb.MoveStep, now clock.Instant) {
 	// Guard FREEZE_ONCE: the destination keeps the first frozen table of a move.
 	if table := s.findMovingTable(step); table != nil && !table.IsFrozen() && !table.HasAbandonedMove() {
-		if s.version >= conditionalDeletionVersion && table.namespace.Move.RequiresNoLocks && table.LockCount() > 0 {
-			table.abandonedMoveID = protocol.MoveID(table.namespace.Move.Id)
+		if s.version >= conditionalDeletionVersion && table.Namespace.Move.RequiresNoLocks && table.LockCount() > 0 {
+			table.AbandonedMoveID = protocol.MoveID(table.Namespace.Move.Id)
 			return
 		}
-		table.frozenMoveID, table.frozenAt = protocol.MoveID(step.MoveId), now
-		table.mayUnfreeze = s.version >= unfreezeVersion && table.namespace.Move.DestinationGroup != ""
+		table.FrozenMoveID, table.frozenAt = protocol.MoveID(step.MoveId), now
+		table.MayUnfreeze = s.version >= unfreezeVersion && table.Namespace.Move.DestinationGroup != ""
 	}
 }
 
 // releaseTableOwnership has no effect after an unfreeze. Guard OWNERSHIP_RELEASE_FROZEN.
 func (s *State) releaseTableOwnership(step *statepb.MoveStep, proposedAt clock.Instant) {
-	if table := s.findMovingTable(step); table != nil && table.MayUnfreeze() {
-		table.mayUnfreeze, table.releaseProposedAt = false, proposedAt
+	if table := s.findMovingTable(step); table != nil && table.MayUnfreeze {
+		table.MayUnfreeze, table.releaseProposedAt = false, proposedAt
 	}
 }
 
 func (s *State) unfreezeTable(step *statepb.MoveStep, now clock.Instant) {
-	if table := s.findMovingTable(step); table != nil && table.mayUnfreeze { // Guard OWNERSHIP_RELEASE_FINAL.
+	if table := s.findMovingTable(step); table != nil && table.MayUnfreeze { // Guard OWNERSHIP_RELEASE_FINAL.
 		table.endFreeze(now)
-		table.abandonedMoveID = protocol.MoveID(step.MoveId)
-		s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
+		table.AbandonedMoveID = protocol.MoveID(step.MoveId)
+		s.mayNeedReclaim = s.mayNeedReclaim || table.HasEndedSessions()
 	}
 }
 
 // endFreeze gives every session a full TTL, since its renewals may have been rejected meanwhile.
 func (t *Table) endFreeze(now clock.Instant) {
-	t.freezeState, t.releaseProposedAt, t.firstRetryAt, t.frozenAt = freezeState{}, 0, 0, 0
+	t.FreezeState, t.releaseProposedAt, t.firstRetryAt, t.frozenAt = lockstore.FreezeState{}, 0, 0, 0
 	t.renewAllLiveness(now)
 }
 
 func (t *Table) encodeStart() *statepb.TableStart {
 	return &statepb.TableStart{
-		Namespace: t.namespace.Name, FrozenMoveId: uint64(t.frozenMoveID), MayUnfreeze: t.mayUnfreeze, AbandonedMoveId: uint64(t.abandonedMoveID),
+		Namespace: t.Namespace.Name, FrozenMoveId: uint64(t.FrozenMoveID), MayUnfreeze: t.MayUnfreeze, AbandonedMoveId: uint64(t.AbandonedMoveID),
 	}
 }
 
-func decodeFreezeState(start *statepb.TableStart) freezeState {
-	return freezeState{protocol.MoveID(start.FrozenMoveId), start.MayUnfreeze, protocol.MoveID(start.AbandonedMoveId)}
+func decodeFreezeState(start *statepb.TableStart) lockstore.FreezeState {
+	return lockstore.FreezeState{
+		FrozenMoveID: protocol.MoveID(start.FrozenMoveId), MayUnfreeze: start.MayUnfreeze,
+		AbandonedMoveID: protocol.MoveID(start.AbandonedMoveId),
+	}
 }

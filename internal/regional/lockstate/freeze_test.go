@@ -32,12 +32,12 @@ func TestFirstOutcomeOfAFreezeWins(t *testing.T) {
 	} {
 		f := newFixture(t)
 		f.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, DestinationGroup: test.destinationGroup}})
-		f.state.version = test.version
+		f.setVersion(test.version)
 		for name := range strings.FieldsSeq(test.log) {
 			require.NoError(t, f.state.applyCommand(&Context{}, commands[name]))
 			restored, err := Restore(encodeSnapshot(t, f.state), f.context.Now)
 			require.NoError(t, err)
-			f.state, restored.version = restored, LatestVersion
+			f.state, restored.version = restored, max(test.version, unfreezeVersion)
 		}
 		require.Equal(t, test.expectsFrozen, f.getTable().IsFrozen(), "%+v", test)
 	}
@@ -47,7 +47,7 @@ func TestUnfreezeResumesReclaiming(t *testing.T) {
 	f, step := newFixture(t), &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}
 	f.acquire(1, "lock")
 	f.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, DestinationGroup: "remote"}})
-	f.getTable().endSession(f.getTable().findSession(1))
+	f.getTable().EndSession(f.getTable().FindSession(1))
 	f.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: step}})
 	f.reclaim(10)
 	f.apply(&statepb.Command{Kind: &statepb.Command_Unfreeze{Unfreeze: step}})
@@ -69,7 +69,7 @@ func TestConditionalDeletionFreezesOnlyATableWithoutLocks(t *testing.T) {
 
 func TestConditionalDeletionWaitsForItsFormatVersion(t *testing.T) {
 	f := newFixture(t)
-	f.state.version = conditionalDeletionVersion - 1
+	f.setVersion(conditionalDeletionVersion - 1)
 	f.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5, RequiresNoLocks: true}})
 	f.acquire(1, "lock")
 	require.False(t, f.state.MayFreeze(f.getTable()))

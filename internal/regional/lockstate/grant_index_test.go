@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/legacytable"
 )
 
 // acquireWithID grants names to session 1, and returns the token.
@@ -18,15 +19,15 @@ func (f *fixture) acquireWithID(acquireID uint64, names ...string) int64 {
 }
 
 func TestSingleUseCancelReleasesTheLocksThatItOmits(t *testing.T) {
-	for _, version := range []uint32{wholeCancellationVersion - 1, wholeCancellationVersion} {
+	for _, version := range []uint32{legacytable.WholeCancellationVersion - 1, legacytable.WholeCancellationVersion} {
 		f := newFixture(t)
-		f.state.version = version
+		f.setVersion(version)
 		f.acquireWithID(1, "other")
 		for acquireID := range uint64(2) { // The first Cancel builds the index, and the second uses it.
 			omitted := "omitted-" + strconv.FormatUint(acquireID, 10)
 			f.acquireWithID(acquireID+2, omitted, "a")
 			require.Equal(t, statusOK, f.cancelSingleUse(acquireID+2))
-			require.Equal(t, version < wholeCancellationVersion, f.getLock(omitted).Held)
+			require.Equal(t, version < legacytable.WholeCancellationVersion, f.getLock(omitted).Held)
 		}
 		require.True(t, f.getLock("other").Held)
 	}
@@ -52,11 +53,11 @@ func TestCancelOfOtherLocksKeepsTheGrantWithItsID(t *testing.T) {
 func TestCancelAfterAPartialReleaseKeepsLaterGrants(t *testing.T) {
 	f := newFixture(t)
 	token := f.acquireWithID(1, "a", "b", "c")
-	f.getTable().ensureSessionGrants(f.getTable().findSession(1))
+	f.getTable().EnsureSessionGrants(f.getTable().FindSession(1))
 	f.write(buildRelease(1, token, "b"))
 	require.True(t, f.getLock("c").Held, "a RELEASE ends only the locks that it names")
 	f.acquireWithID(2, "b")
-	require.Equal(t, []string{"a", "c"}, f.getTable().listGrantedNames(f.getTable().findSession(1), 1))
+	require.Equal(t, []string{"a", "c"}, f.getTable().ListGrantedNames(f.getTable().FindSession(1), 1))
 	f.cancelSingleUse(1)
 	require.True(t, f.getLock("b").Held)
 	require.False(t, f.getLock("c").Held)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // BenchmarkLargeTable interleaves the sessions' locks, as concurrent clients do.
@@ -19,8 +20,8 @@ func BenchmarkLargeTable(b *testing.B) {
 	}
 	table := f.getTable()
 	for index := uint64(sessionCount); index < lockCount; index++ {
-		key := waiterKey{table.findSession(1 + index%sessionCount), table.createLock(fmt.Sprint("standing-", index)), index}
-		table.setHolder(key, table.advanceRevision(), 0)
+		key := lockstore.WaiterKey{Session: table.FindSession(1 + index%sessionCount), Lock: table.CreateLock(fmt.Sprint("standing-", index)), AcquireID: index}
+		table.SetHolder(key, table.AdvanceRevision(), 0)
 	}
 	snapshot := encodeSnapshot(b, f.state)
 
@@ -37,7 +38,7 @@ func BenchmarkLargeTable(b *testing.B) {
 	})
 	b.Run("list", func(b *testing.B) {
 		query := &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_LOCKS}
-		c := &call{Context: &Context{}, command: command{request: &meridianv1.Request{List: query}}}
+		c := &call{Context: &Context{}, request: &meridianv1.Request{List: query}}
 		for b.Loop() {
 			table.listRecords(c)
 			query.PageToken = c.response.Page.NextPageToken

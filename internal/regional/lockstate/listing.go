@@ -11,6 +11,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // listRecords scans a slab in slot order, which needs no sorted index on the
@@ -22,12 +23,12 @@ func (t *Table) listRecords(c *call) {
 		c.response.Page = &meridianv1.ListPage{Waiters: t.listCandidate(query.Prefix, query.CandidateLabel)}
 		return
 	}
-	scope := fmt.Sprintf("%d.%d.%d.%d.", t.namespace.TokenFloor, t.namespace.TableId, c.Term, query.GetKind())
+	scope := fmt.Sprintf("%d.%d.%d.%d.", t.Namespace.TokenFloor, t.Namespace.TableId, c.Term, query.GetKind())
 	position, isInScope := strings.CutPrefix(cmp.Or(query.GetPageToken(), scope+"0"), scope)
 	start, err := strconv.ParseUint(position, 10, 31)
 	if !isInScope || err != nil {
 		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION,
-			"page_token %q is not from this listing at the current leader of namespace %s; start again", query.GetPageToken(), t.namespace.Name)
+			"page_token %q is not from this listing at the current leader of namespace %s; start again", query.GetPageToken(), t.Namespace.Name)
 		return
 	}
 
@@ -37,26 +38,26 @@ func (t *Table) listRecords(c *call) {
 	case meridianv1.ListKind_LIST_KIND_LOCKS:
 		page.Locks, next = t.scanHeldLocks(c, uint32(start), query, c.Region)
 	case meridianv1.ListKind_LIST_KIND_WAITERS:
-		page.Waiters, next = scanPage(c, t.getVisibleWaiters(), uint32(start), query, func(_ waiterSlot, record *waiter) (*meridianv1.WaiterState, bool) {
-			name, owner := t.getLockName(record.lock), t.sessions.get(record.session)
-			if owner.hasEnded || !bytes.HasPrefix(name, prefix) {
+		page.Waiters, next = scanPage(c, t.rules.getVisibleWaiters(), uint32(start), query, func(_ lockstore.WaiterSlot, record *lockstore.Waiter) (*meridianv1.WaiterState, bool) {
+			name, owner := t.GetLockName(record.Lock), t.Sessions.Get(record.Session)
+			if owner.HasEnded || !bytes.HasPrefix(name, prefix) {
 				return nil, false
 			}
 			return t.describeWaiter(record, string(name)), true
 		})
 	case meridianv1.ListKind_LIST_KIND_SESSIONS:
-		page.Sessions, next = scanPage(c, t.sessions.pages, uint32(start), query, func(index sessionSlot, record *session) (*meridianv1.SessionState, bool) {
-			label := t.getLabel(record)
-			if record.hasEnded || !strings.HasPrefix(label, query.GetPrefix()) {
+		page.Sessions, next = scanPage(c, t.Sessions.Pages, uint32(start), query, func(index lockstore.SessionSlot, record *lockstore.Session) (*meridianv1.SessionState, bool) {
+			label := t.GetLabel(record)
+			if record.HasEnded || !strings.HasPrefix(label, query.GetPrefix()) {
 				return nil, false
 			}
-			tentativeCount := uint32(len(t.listTentativeGrants(index)))
+			tentativeCount := t.countTentativeGrants(index)
 			return &meridianv1.SessionState{
-				SessionId: record.id, Label: label,
-				TtlMs: min(record.ttlMilliseconds, c.maxTTLMilliseconds), RequestedTtlMs: record.ttlMilliseconds,
+				SessionId: record.ID, Label: label,
+				TtlMs: min(record.TTLMilliseconds, c.maxTTLMilliseconds), RequestedTtlMs: record.TTLMilliseconds,
 				ExpiresInMs: clock.ToMilliseconds(t.getExpiryTime(index, c.Drift).Sub(c.Now)),
-				LockCount:   record.lockCount - tentativeCount, WaiterCount: record.waiterCount + tentativeCount,
-				Disconnected: record.isDisconnected && record.waiterCount > 0, Revoked: record.isRevoked,
+				LockCount:   record.LockCount - tentativeCount, WaiterCount: record.WaiterCount + tentativeCount,
+				Disconnected: record.IsDisconnected && record.WaiterCount > 0, Revoked: record.IsRevoked,
 			}, true
 		})
 	}
@@ -68,8 +69,8 @@ func (t *Table) listRecords(c *call) {
 
 func (t *Table) scanHeldLocks(c *call, start uint32, query *meridianv1.ListQuery, region string) (states []*meridianv1.LockState, next uint32) {
 	prefix := []byte(query.GetPrefix())
-	return scanPage(c, t.locks.pages, start, query, func(index lockSlot, _ *lock) (*meridianv1.LockState, bool) {
-		name := t.getLockName(index)
+	return scanPage(c, t.Locks.Pages, start, query, func(index lockstore.LockSlot, _ *lockstore.Lock) (*meridianv1.LockState, bool) {
+		name := t.GetLockName(index)
 		if !bytes.HasPrefix(name, prefix) {
 			return nil, false
 		}
@@ -78,28 +79,28 @@ func (t *Table) scanHeldLocks(c *call, start uint32, query *meridianv1.ListQuery
 	})
 }
 
-func (t *Table) describeWaiter(record *waiter, name string) *meridianv1.WaiterState {
-	owner := t.sessions.get(record.session)
-	return &meridianv1.WaiterState{Name: name, SessionId: owner.id, Label: t.getLabel(owner), Revision: int64(record.revision)}
+func (t *Table) describeWaiter(record *lockstore.Waiter, name string) *meridianv1.WaiterState {
+	owner := t.Sessions.Get(record.Session)
+	return &meridianv1.WaiterState{
+		Name: name, SessionId: owner.ID, Label: t.GetLabel(owner), Revision: int64(record.Revision), Suspended: record.State == lockstore.StateSuspended,
+	}
 }
 
 // listCandidate returns the first waiter for the lock name that a release to label would accept, if there is one.
 func (t *Table) listCandidate(name, label string) []*meridianv1.WaiterState {
-	lockIndex := t.findLock(name)
+	lockIndex := t.FindLock(name)
 	if lockIndex == 0 {
 		return nil
 	}
-	for record := range t.iterateVisibleQueue(lockIndex) {
-		if t.isNamedSuccessor(record, label) {
-			return []*meridianv1.WaiterState{t.describeWaiter(record, name)}
-		}
+	if record := t.rules.findCandidate(lockIndex, label); record != nil {
+		return []*meridianv1.WaiterState{t.describeWaiter(record, name)}
 	}
 	return nil
 }
 
 type scannable[Record comparable] interface {
-	iterate(start, end slot[Record]) iter.Seq2[slot[Record], *Record]
-	getCapacity() slot[Record]
+	Iterate(start, end lockstore.Slot[Record]) iter.Seq2[lockstore.Slot[Record], *Record]
+	GetCapacity() lockstore.Slot[Record]
 }
 
 // Describing an item takes about as long as visiting slotsPerItem slots.
@@ -107,14 +108,14 @@ const slotsPerItem = 10
 
 // scanPage returns the matching items from start, and the next slot or 0.
 func scanPage[Record comparable, Item protocol.Message](
-	c *call, records scannable[Record], start uint32, query *meridianv1.ListQuery, describe func(slot[Record], *Record) (Item, bool),
+	c *call, records scannable[Record], start uint32, query *meridianv1.ListQuery, describe func(lockstore.Slot[Record], *Record) (Item, bool),
 ) (items []Item, next uint32) {
 	maxCount := int(min(cmp.Or(query.GetPageSize(), protocol.MaxPageSize), protocol.MaxPageSize))
 	size, end := 0, start+protocol.MaxScannedRecords
 	defer func() {
-		c.scannedCount += int(max(cmp.Or(next, uint32(records.getCapacity())), start)-start) + slotsPerItem*len(items)
+		c.scannedCount += int(max(cmp.Or(next, uint32(records.GetCapacity())), start)-start) + slotsPerItem*len(items)
 	}()
-	for index, record := range records.iterate(slot[Record](start), slot[Record](end)) {
+	for index, record := range records.Iterate(lockstore.Slot[Record](start), lockstore.Slot[Record](end)) {
 		item, matches := describe(index, record)
 		if !matches {
 			continue
@@ -124,7 +125,7 @@ func scanPage[Record comparable, Item protocol.Message](
 		}
 		items, size = append(items, item), size+item.SizeVT()
 	}
-	if end >= uint32(records.getCapacity()) {
+	if end >= uint32(records.GetCapacity()) {
 		return items, 0
 	}
 	return items, end

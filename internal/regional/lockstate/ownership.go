@@ -11,12 +11,17 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/legacytable"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // tableImport is a table that is arriving from another group.
 type tableImport struct {
-	table    *Table
-	progress *peerpb.ImportReply
+	table *lockstore.Store
+	// firstRetryAt is as in transferTimes.
+	firstRetryAt clock.Instant
+	progress     *peerpb.ImportReply
 }
 
 // BuildView returns the part of full that the group called groupName applies.
@@ -108,44 +113,47 @@ func (s *State) leaveView(previous *meridianv1.Directory) {
 // nil only under a stale directory, whose import a later move has replaced.
 func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now clock.Instant) *Table {
 	switch arriving := s.imports[namespace.Name]; {
-	case current != nil && current.namespace.TableId == namespace.TableId:
-		if current.IsFrozen() && current.frozenMoveID != protocol.MoveID(namespace.Move.GetId()) {
+	case current != nil && current.Namespace.TableId == namespace.TableId:
+		if current.IsFrozen() && current.FrozenMoveID != protocol.MoveID(namespace.Move.GetId()) {
 			current.endFreeze(now)
 		}
 		return current
 	case !namespace.Imported:
-		created := newTable()
+		created := newTable(s.newEmptyStore(namespace), &s.sharedState, now)
 		created.arrivedAt = now
 		return created
 	case arriving != nil && arriving.progress.MoveId == namespace.TableId && arriving.progress.Complete:
 		delete(s.imports, namespace.Name)
-		arriving.table.transferTimes = transferTimes{importedAt: now, arrivedAt: now}
-		arriving.table.renewAllLiveness(now)
-		return arriving.table
+		imported := newTable(arriving.table, &s.sharedState, now)
+		imported.transferTimes = transferTimes{importedAt: now, arrivedAt: now}
+		return imported
 	default:
 		return nil
 	}
 }
 
+// newEmptyStore returns the records of a table that starts empty. Only the first owner of a name has the epoch 1.
+func (s *State) newEmptyStore(namespace *meridianv1.Namespace) *lockstore.Store {
+	records := lockstore.New()
+	if s.version >= CurrentRulesVersion {
+		records.TableHeader = lockstore.TableHeader{HasHeader: true, HasPredecessor: namespace.Epoch > 1, StartIndex: namespace.TableId}
+	}
+	return records
+}
+
 func (s *State) addTable(namespace *meridianv1.Namespace, table *Table) {
-	table.namespace = namespace
+	table.Namespace = namespace
 	floor, _ := directory.GetTokenRange(namespace)
-	table.revision = max(table.revision, floor)
+	table.Revision = max(table.Revision, floor)
 	s.tables, s.tablesByName[namespace.Name] = append(s.tables, table), table
-	s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
+	s.mayNeedReclaim = s.mayNeedReclaim || table.HasEndedSessions()
 }
 
 // NeedsEpoch reports whether a sixteenth of the epoch's tokens is used. The rest
 // lasts while the global group is unreachable.
 func (t *Table) NeedsEpoch() bool {
-	floor, limit := directory.GetTokenRange(t.namespace)
-	return t.revision-floor > (limit-floor)/16
-}
-
-// isOutOfTokens reports whether only the reserve of the epoch's range is left.
-func (t *rules) isOutOfTokens() bool {
-	floor, limit := directory.GetTokenRange(t.namespace)
-	return t.revision > limit-min(sequenceReserve, (limit-floor)/8)
+	floor, limit := directory.GetTokenRange(t.Namespace)
+	return t.Revision-floor > (limit-floor)/16
 }
 
 func (s *State) hasMoveEnded(name string, moveID protocol.MoveID) bool {
@@ -162,13 +170,13 @@ func (s *State) importChunk(chunk *peerpb.ImportChunk) *peerpb.ImportReply {
 	}
 	if arriving == nil || arriving.progress.MoveId < chunk.MoveId || !arriving.progress.Complete && arriving.progress.StreamId < chunk.StreamId {
 		name := strings.Clone(chunk.Namespace)
-		arriving = &tableImport{newTable(), &peerpb.ImportReply{Namespace: name, MoveId: chunk.MoveId, StreamId: chunk.StreamId}}
+		arriving = &tableImport{table: lockstore.New(), progress: &peerpb.ImportReply{Namespace: name, MoveId: chunk.MoveId, StreamId: chunk.StreamId}}
 		s.imports[name] = arriving
 		s.recountCapacity()
 	}
 	progress := arriving.progress
 	if !progress.Complete && progress.StreamId == chunk.StreamId && progress.ChunkCount == chunk.Sequence {
-		if err := arriving.table.loadRecords(chunk.Data, s.version); err != nil || s.capacity.size > s.capacity.maxSize {
+		if err := loadChunk(arriving.table, chunk.Data, s.version); err != nil || s.capacity.Size > s.capacity.MaxSize {
 			// The move makes no progress, so the global group aborts it.
 			delete(s.imports, chunk.Namespace)
 			s.recountCapacity()
@@ -177,4 +185,15 @@ func (s *State) importChunk(chunk *peerpb.ImportChunk) *peerpb.ImportReply {
 		progress.ChunkCount, progress.Complete = progress.ChunkCount+1, chunk.Final
 	}
 	return progress.CloneVT()
+}
+
+// loadChunk ignores the fields that version lacks, since data is from another group.
+// Before format 6 it rejects a table of that format.
+func loadChunk(records *lockstore.Store, data []byte, version uint32) error {
+	return lockstore.ReadRecords(data, func() *lockstore.Store { return records }, func(record *statepb.Record) error {
+		if version < CurrentRulesVersion {
+			legacytable.DropLaterFields(record, version)
+		}
+		return records.LoadRecord(record)
+	})
 }

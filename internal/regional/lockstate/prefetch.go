@@ -9,10 +9,8 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/cpucache"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
-
-// prefetchWindow is about the number of cache misses that a core can overlap.
-const prefetchWindow = 32
 
 // decodedRequest is a request of a batch that has not been executed yet.
 type decodedRequest struct {
@@ -23,8 +21,8 @@ type decodedRequest struct {
 	table                 *Table
 	nameHash, sessionHash uint32
 	// lock and session are guesses, because earlier requests may free and reuse slots.
-	lock    lockSlot
-	session sessionSlot
+	lock    lockstore.LockSlot
+	session lockstore.SessionSlot
 }
 
 func prefetchRequests(window []decodedRequest) {
@@ -33,13 +31,13 @@ func prefetchRequests(window []decodedRequest) {
 	}
 	for i := range window {
 		if d := &window[i]; d.table != nil {
-			d.table.lockIndex.prefetch(d.nameHash)
-			d.table.sessionIndex.prefetch(d.sessionHash)
+			d.table.LockIndex.Prefetch(d.nameHash)
+			d.table.SessionIndex.Prefetch(d.sessionHash)
 		}
 	}
 	for i := range window {
 		if d := &window[i]; d.table != nil {
-			d.lock, d.session = d.table.lockIndex.findHash(d.nameHash), d.table.sessionIndex.findHash(d.sessionHash)
+			d.lock, d.session = d.table.LockIndex.FindHash(d.nameHash), d.table.SessionIndex.FindHash(d.sessionHash)
 		}
 	}
 	for i := range window {
@@ -58,20 +56,20 @@ func (d *decodedRequest) hashKeys() {
 	if len(d.request.SessionIds) > 0 { // A RENEW has few sessions if they are spread over many namespaces.
 		sessionID = d.request.SessionIds[0]
 	}
-	d.nameHash, d.sessionHash = hashName(d.request.Name), hashSessionID(sessionID)
+	d.nameHash, d.sessionHash = lockstore.HashName(d.request.Name), lockstore.HashSessionID(sessionID)
 }
 
 func (d *decodedRequest) prefetchRecords() {
 	if d.lock != 0 {
-		cpucache.Prefetch(d.table.locks.get(d.lock))
+		cpucache.Prefetch(d.table.Locks.Get(d.lock))
 	}
 	if d.session != 0 {
 		d.table.prefetchSession(d.session)
 	}
 }
 
-func (t *Table) prefetchSession(index sessionSlot) {
-	cpucache.Prefetch(t.sessions.get(index))
+func (t *Table) prefetchSession(index lockstore.SessionSlot) {
+	cpucache.Prefetch(t.Sessions.Get(index))
 	cpucache.Prefetch(&t.liveness[index])
 }
 
@@ -79,11 +77,11 @@ func (d *decodedRequest) prefetchNeighbors() {
 	if d.session == 0 {
 		return
 	}
-	locks := &d.table.locks
+	locks := &d.table.Locks
 	if d.lock != 0 {
-		neighbors := locks.get(d.lock).holderLinks
-		cpucache.Prefetch(&locks.get(neighbors.previous).holderLinks.next)
-		cpucache.Prefetch(&locks.get(neighbors.next).holderLinks.previous)
+		neighbors := locks.Get(d.lock).HolderLinks
+		cpucache.Prefetch(&locks.Get(neighbors.Previous).HolderLinks.Next)
+		cpucache.Prefetch(&locks.Get(neighbors.Next).HolderLinks.Previous)
 	} else if first := d.findListHead(); first != nil {
 		cpucache.Prefetch(first)
 	}
@@ -92,19 +90,19 @@ func (d *decodedRequest) prefetchNeighbors() {
 // prefetchInsertion loads the last lock of the session, and a slot that a new lock will soon take.
 func (d *decodedRequest) prefetchInsertion() {
 	if first := d.findListHead(); first != nil {
-		locks := &d.table.locks
-		cpucache.Prefetch(&locks.get(first.previous).holderLinks)
-		if free := locks.freeSlots; len(free) > 0 {
-			cpucache.Prefetch(locks.get(free[max(len(free)-2, 0)]))
+		locks := &d.table.Locks
+		cpucache.Prefetch(&locks.Get(first.Previous).HolderLinks)
+		if free := locks.FreeSlots; len(free) > 0 {
+			cpucache.Prefetch(locks.Get(free[max(len(free)-2, 0)]))
 		}
 	}
 }
 
 // findListHead returns the links of the session's first lock if the request probably creates a lock, and otherwise nil.
-func (d *decodedRequest) findListHead() *links[lock] {
+func (d *decodedRequest) findListHead() *lockstore.Links[lockstore.Lock] {
 	if d.session != 0 && d.lock == 0 && d.request.Operation == meridianv1.Operation_OPERATION_ACQUIRE {
-		if first := d.table.sessions.get(d.session).otherLocks; first != 0 {
-			return &d.table.locks.get(first).holderLinks
+		if first := d.table.Sessions.Get(d.session).OtherLocks; first != 0 {
+			return &d.table.Locks.Get(first).HolderLinks
 		}
 	}
 	return nil

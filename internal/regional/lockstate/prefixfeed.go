@@ -12,6 +12,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 const (
@@ -67,7 +68,7 @@ func (t *Table) answerPrefixPoll(c *call) {
 	}
 	c.response.PrefixUpdate = &meridianv1.PrefixUpdate{
 		Restart: isRestart, Locks: page.states, Complete: slot == 0 && sequence == watched.sequence,
-		Revision: int64(t.revision), Cursor: fmt.Sprintf(cursorFormat, watched.id, sequence, slot),
+		Revision: int64(t.Revision), Cursor: fmt.Sprintf(cursorFormat, watched.id, sequence, slot),
 	}
 	if slot == 0 && c.request.WatchId != 0 {
 		// A copy of the request replaces the feed, so that no change of it is older than this page.
@@ -96,13 +97,13 @@ func (t *Table) ensurePrefix(c *call) *watchedPrefix {
 	}
 	// The limit applies to an existing prefix too, because the poll removes it from its previous reader's count.
 	if otherCount >= protocol.MaxPrefixesPerIdentity {
-		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, protocol.PrefixLimitFormat, protocol.MaxPrefixesPerIdentity, t.namespace.Name)
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, protocol.PrefixLimitFormat, protocol.MaxPrefixesPerIdentity, t.Namespace.Name)
 		return nil
 	}
 	if watched == nil {
 		watched = &watchedPrefix{
 			changeLog: changeLog{maxSize: prefixLogSize}, prefix: strings.Clone(c.request.PrefixPoll.Prefix),
-			id: fmt.Sprintf("%x.%x.%x", t.namespace.TableId, c.Term, t.allocateIncarnation(c.Now)),
+			id: fmt.Sprintf("%x.%x.%x", t.Namespace.TableId, c.Term, t.allocateIncarnation(c.Now)),
 		}
 		t.watchers.prefixes = append(t.watchers.prefixes, watched)
 		if !slices.Contains(c.prefixTables, t) {
@@ -138,18 +139,18 @@ func (w *watchers) addPrefixChange(name string, isPushDue bool) {
 
 // recordEndedHolder logs the locks of an ended session. They are free for every reader, so a
 // table that shows them is no state of the namespace. The reclaim that hands them on pushes them.
-func (t *Table) recordEndedHolder(index sessionSlot) {
+func (t *Table) recordEndedHolder(index lockstore.SessionSlot) {
 	if t.watchers == nil || len(t.watchers.prefixes) == 0 {
 		return
 	}
-	holder := t.sessions.get(index)
-	if holder.lockCount > protocol.MaxPrefixLocks {
+	holder := t.Sessions.Get(index)
+	if holder.LockCount > protocol.MaxPrefixLocks {
 		t.watchers = nil // The gateways read their locks again, in pages, instead of one long pause here.
 		return
 	}
-	for _, first := range []lockSlot{holder.urgentLocks, holder.otherLocks} {
-		for lockIndex := range iterateList(first, func(lockIndex lockSlot) lockSlot { return t.locks.get(lockIndex).holderLinks.next }) {
-			if name := t.getLockName(lockIndex); t.watchers.matchesPrefix(name) {
+	for _, first := range []lockstore.LockSlot{holder.UrgentLocks, holder.OtherLocks} {
+		for lockIndex := range lockstore.IterateList(first, func(lockIndex lockstore.LockSlot) lockstore.LockSlot { return t.Locks.Get(lockIndex).HolderLinks.Next }) {
+			if name := t.GetLockName(lockIndex); t.watchers.matchesPrefix(name) {
 				t.watchers.addPrefixChange(string(name), false)
 			}
 		}
@@ -172,7 +173,7 @@ func (t *Table) pushPrefixChanges(context *Context) {
 // PushThrottledChanges must be called on the leader in each tick.
 func (s *State) PushThrottledChanges(context *Context) {
 	s.call.prefixTables = slices.DeleteFunc(s.call.prefixTables, func(table *Table) bool {
-		return table.watchers == nil || len(table.watchers.prefixes) == 0 || s.tablesByName[table.namespace.Name] != table
+		return table.watchers == nil || len(table.watchers.prefixes) == 0 || s.tablesByName[table.Namespace.Name] != table
 	})
 	for _, table := range s.call.prefixTables {
 		for _, watched := range table.watchers.prefixes {

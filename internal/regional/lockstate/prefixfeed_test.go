@@ -126,7 +126,7 @@ func TestAbandonedPrefixesStoreNoValues(t *testing.T) {
 		require.Equal(t, statusOK, f.pollPrefix(strings.Repeat("a", length), "").Status)
 	}
 	f.acquireLargeValues(strings.Repeat("a", protocol.MaxPrefixesPerIdentity), 2000)
-	require.Less(t, readHeapSize()-initialSize, 2*f.getTable().Size())
+	require.Less(t, readHeapSize()-initialSize, 2*f.getTable().Size)
 }
 
 func TestReaderBehindTheChangeLogRestarts(t *testing.T) {

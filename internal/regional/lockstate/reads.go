@@ -3,6 +3,7 @@ package lockstate
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // answerRead executes a request that changes no replicated state.
@@ -11,8 +12,8 @@ func (t *Table) answerRead(c *call) {
 	case meridianv1.Operation_OPERATION_RENEW:
 		t.renewSessions(c)
 	case meridianv1.Operation_OPERATION_GET:
-		if index := t.findLock(request.Name); t.isTentative(index) {
-			c.rejectTentative()
+		if index := t.FindLock(request.Name); t.isTentative(index) {
+			c.reject(meridianv1.Status_STATUS_RETRY, "the lock is being granted to a waiter")
 		} else {
 			c.response.State = t.describeSlot(index, request.Name, c.Region)
 		}
@@ -38,52 +39,52 @@ func (t *Table) answerRead(c *call) {
 }
 
 func (t *Table) validateToken(c *call) {
-	index := t.findHeldLock(c.request.Name, c.getToken())
-	if index == 0 || c.getToken() == 0 || t.isTentative(index) || t.isRetained(index) {
+	index := t.FindHeldLock(c.request.Name, c.getToken())
+	if index == 0 || c.getToken() == 0 || t.rules.isHidden(index) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
 	}
-	if record := t.locks.get(index); !record.isRevoked {
-		t.liveness[record.holder].validatedAt = c.Now
-		c.response.ValidityMs = min(clock.ToMilliseconds(t.getCertainValidity(record.holder, c.Now)), c.leaseMilliseconds)
+	if record := t.Locks.Get(index); record.State != lockstore.StateRevoked {
+		t.liveness[record.Holder].validatedAt = c.Now
+		c.response.ValidityMs = min(clock.ToMilliseconds(t.getCertainValidity(record.Holder, c.Now)), c.leaseMilliseconds)
 	}
 }
 
 func (t *Table) describeLock(name, region string) *meridianv1.LockState {
-	return t.describeSlot(t.findLock(name), name, region)
+	return t.describeSlot(t.FindLock(name), name, region)
 }
 
 // describeSlot describes the lock at index, or a free one if index is 0.
-func (t *Table) describeSlot(index lockSlot, name, region string) *meridianv1.LockState {
-	state := &meridianv1.LockState{Name: name, Region: region, Revision: int64(t.revision)}
+func (t *Table) describeSlot(index lockstore.LockSlot, name, region string) *meridianv1.LockState {
+	state := &meridianv1.LockState{Name: name, Region: region, Revision: int64(t.Revision)}
 	if index == 0 {
 		return state
 	}
-	record := t.locks.get(index)
-	if state.WaiterCount = record.waiterCount; t.isTentative(index) {
+	record := t.Locks.Get(index)
+	if state.WaiterCount = record.WaiterCount; t.isTentative(index) {
 		state.WaiterCount++
 	}
-	if record.holder == 0 || t.sessions.get(record.holder).hasEnded || t.isTentative(index) || t.isRetained(index) {
+	if t.GetHold(index).EndAge != 0 && t.current.records.IsRetained(index) {
+		remainder := t.getTimeAtAge(t.GetHold(index).EndAge).Sub(t.getContext().Now)
+		state.RetainedToken, state.RetainedMs = int64(record.Token), clock.ToMilliseconds(max(remainder, 0))
+	}
+	if record.Holder == 0 || t.Sessions.Get(record.Holder).HasEnded || t.rules.isHidden(index) {
 		return state
 	}
-	holder := t.sessions.get(record.holder)
-	state.Held, state.Token, state.SessionId = true, int64(record.token), holder.id
-	state.Value, state.Label = appendBytes(nil, t.cells.pages, record.value), t.getLabel(holder)
+	holder := t.Sessions.Get(record.Holder)
+	state.Held, state.Token, state.SessionId = true, int64(record.Token), holder.ID
+	state.Value, state.Label = lockstore.AppendBytes(nil, t.Cells.Pages, record.Value), t.GetLabel(holder)
 	return state
-}
-
-func (t *Table) getLabel(record *session) string {
-	return string(appendBytes(nil, t.cells.pages, record.label))
 }
 
 // GetStatus describes the table to an operator.
 func (t *Table) GetStatus(context *Context) *meridianv1.NamespaceStatus {
 	return &meridianv1.NamespaceStatus{
-		Name:         t.namespace.Name,
-		Epoch:        t.namespace.Epoch,
+		Name:         t.Namespace.Name,
+		Epoch:        t.Namespace.Epoch,
 		Serving:      !t.IsFrozen() && context.getLeaseMilliseconds(t) > 0,
-		SessionCount: uint64(t.sessions.getCount()),
-		LockCount:    uint64(t.locks.getCount()),
-		WaiterCount:  uint64(t.waiters.getCount()),
+		SessionCount: uint64(t.Sessions.GetCount()),
+		LockCount:    uint64(t.Locks.GetCount()),
+		WaiterCount:  uint64(t.Waiters.GetCount()),
 	}
 }

@@ -25,7 +25,8 @@ func (f *fixture) newFollower() *fixture {
 
 // catchUpWith applies the missing entries of leader at its current time.
 func (f *fixture) catchUpWith(leader *fixture) {
-	f.context.Now = leader.context.Now
+	f.context.Now, f.context.Output = leader.context.Now, nil
+	defer func() { f.context.Output = f }()
 	for _, entry := range leader.entries[len(f.entries):] {
 		f.entries = append(f.entries, entry)
 		require.NoError(f.t, f.state.Apply(f.context, entry))
@@ -165,24 +166,9 @@ func TestForcedReleaseDoesNotProlongADeadHolder(t *testing.T) {
 	successor.requireSessionAge(9 * time.Second)
 }
 
-func TestLateRenewalsAreLoggedOnlyForThePreviousRelease(t *testing.T) {
-	for version, expectedEntryCount := range map[uint32]int{sharedRenewalVersion - 1: 1, sharedRenewalVersion: 0} {
-		f := newFixture(t)
-		f.state.version = version
-		incarnation := f.acquire(1, "a").Incarnation
-		f.startTerm(3)
-		entryCount := len(f.entries)
-		for range 5 {
-			require.Empty(t, f.advanceClock(testTTL))
-			require.Equal(t, []uint64{1}, f.read(buildRenewal(1, incarnation)).Renewals)
-		}
-		require.Len(t, f.entries, entryCount+expectedEntryCount)
-	}
-}
-
 func TestUpgradeCoversRenewalsThatWereNotShared(t *testing.T) {
 	leader := newFixture(t)
-	leader.state.version = sharedRenewalVersion - 1
+	leader.setVersion(sharedRenewalVersion - 1)
 	leader.acquire(1, "a")
 	first, second := leader.newFollower(), leader.newFollower()
 	leader.advanceClock(5 * time.Second)

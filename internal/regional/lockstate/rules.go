@@ -1,52 +1,74 @@
 package lockstate
 
 import (
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/platform/invariant"
-	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
-// rules is the replicated state of one namespace, and decides every change to it. Its
-// methods (commands.go, queue.go, reclaim.go) can reach neither a clock, a lease nor
-// what only the leader knows, so all replicas compute the same state. They report to
-// the Table through events, which return nothing.
-type rules struct {
-	store
-	namespace *meridianv1.Namespace
-	freezeState
-	// version is the format version of the state that has the table.
-	version *uint32
-	// revision is the source of tokens and incarnations. It never decreases, and
-	// is at least the token floor of the namespace's epoch.
-	revision protocol.Token
-	// Each ended session passes through urgentSessions, then remainingSessions.
-	urgentSessions, remainingSessions []sessionSlot
-	tentative                         tentativeWaiters
-	tombstones                        tombstoneSet
+// tableRules is the part of a Table that depends on the format version. currentRules
+// implements it from format 6 on, and legacyRules for earlier formats.
+type tableRules interface {
+	// The methods of this group change the replicated state.
 
-	// These are empty between commands.
-	pendingLocks      []lockSlot
-	grantEvents       []grantEvent
-	reservationEvents []waiterKey
-	retentionEvents   []retentionEvent
+	// admitCommand returns the session of a session command, or 0 after answering it.
+	admitCommand(c *call) (index lockstore.SessionSlot, isNew bool)
+	// executeCommand sets the response, and reports whether the command renews its session.
+	executeCommand(c *call, index lockstore.SessionSlot) (isRenewal bool)
+	// forceRelease reports whether the request names a grant.
+	forceRelease(c *call) bool
+	revokeGrant(index lockstore.LockSlot)
+	// closeConnection follows a gateway's DISCONNECT, and disconnectSession the leader's timeout.
+	closeConnection(index lockstore.SessionSlot, now clock.Instant)
+	disconnectSession(index lockstore.SessionSlot)
+	// reclaimSessions returns what is left of budget.
+	reclaimSessions(isUrgent bool, budget int) int
 
-	onSessionEnd func(sessionSlot)
+	// The methods of this group change only what one replica knows.
+
+	// sendEvents follows every command.
+	sendEvents()
+	recordRenewal(c *call, index lockstore.SessionSlot)
+	// restartProbes is for a leader whose probes and offers may have been lost.
+	restartProbes()
+	// probeWaiter asks a waiter to show that it is alive, unless it is known to be. isSilent is set if its session has been.
+	probeWaiter(index lockstore.WaiterSlot, isSilent bool)
+	// checkWaiters adds the due timeouts of a session's waiters, and schedules the check for later ones.
+	checkWaiters(index lockstore.SessionSlot, due *timeouts)
+
+	// The methods of this group are queries.
+
+	// isHidden reports whether readers see no holder of a lock that has one.
+	isHidden(index lockstore.LockSlot) bool
+	// IsEligible reports whether a waiter would get its turn.
+	isEligible(index lockstore.WaiterSlot) bool
+	// findCandidate returns the first waiter that a release to label would accept, or nil.
+	findCandidate(index lockstore.LockSlot, label string) *lockstore.Waiter
+	// getVisibleWaiters returns the waiters that a listing shows.
+	getVisibleWaiters() scannable[lockstore.Waiter]
 }
 
-func (t *rules) advanceRevision() protocol.Token {
-	if t.revision++; t.revision <= 0 || t.IsFrozen() {
-		invariant.Failf("namespace %s reached revision %d, which must be positive, with frozen move %d, which must be 0",
-			t.namespace.GetName(), t.revision, t.frozenMoveID)
-	}
-	return t.revision
+// timeouts collects what one scan of a table finds.
+type timeouts struct {
+	expiredLeaders, expired, unresponsive, stale []lockstore.SessionSlot
+	silent                                       []*statepb.Acquisition
 }
 
-// grantLock makes a new grant of key.lock, whose token is the current revision.
-// The caller advances the revision once for all locks of the acquisition.
-func (t *rules) grantLock(key waiterKey, value cellSlot) {
-	if holder := t.sessions.get(key.session); holder.hasEnded || holder.isRevoked {
-		invariant.Failf("lock %q is granted to session %016x, which has ended or is revoked", t.getLockName(key.lock), holder.id)
+// selectRules must follow the loading of the table's records, and each change of the state's version.
+func (t *Table) selectRules(version *uint32) {
+	if !t.HasHeader && t.legacy == nil {
+		t.legacy = newLegacyRules(t, version)
+		t.rules = t.legacy
 	}
-	t.setHolder(key, t.revision, value)
-	t.prioritizeElection(key.lock)
+	if *version < CurrentRulesVersion {
+		return
+	}
+	if !t.HasHeader {
+		t.legacy.records.ConvertRecords()
+	}
+	t.legacy, t.current = nil, newCurrentRules(t)
+	t.rules = t.current
+	for index := range t.liveness {
+		t.scheduleCheck(lockstore.SessionSlot(index), 0)
+	}
 }

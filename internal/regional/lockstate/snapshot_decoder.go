@@ -3,10 +3,13 @@ package lockstate
 import (
 	"errors"
 	"fmt"
+	"strings"
 
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // SnapshotDecoder builds a state from a snapshot that arrives in parts. One thread
@@ -14,7 +17,9 @@ import (
 type SnapshotDecoder struct {
 	// state is nil before the header.
 	state *State
-	table *Table
+	table *lockstore.Store
+	// owned has the tables that are not imports, in order.
+	owned []*lockstore.Store
 	// pending is the start of a record whose end has not arrived.
 	pending []byte
 }
@@ -30,7 +35,7 @@ func (d *SnapshotDecoder) Write(data []byte) (int, error) {
 	for _, next, err := protocol.CutItem(rest); err == nil; _, next, err = protocol.CutItem(rest) {
 		rest = next
 	}
-	if err := readRecords(records[:len(records)-len(rest)], func() *Table { return d.table }, d.loadRecord); err != nil {
+	if err := lockstore.ReadRecords(records[:len(records)-len(rest)], func() *lockstore.Store { return d.table }, d.loadRecord); err != nil {
 		return 0, fmt.Errorf("lock state snapshot: %w", err)
 	}
 	d.pending = append(d.pending[:0], rest...)
@@ -43,12 +48,12 @@ func (d *SnapshotDecoder) loadRecord(record *statepb.Record) (err error) {
 		d.state = New()
 		return d.state.loadHeader(record.Header)
 	case record.TableStart != nil:
-		d.table, err = d.state.startTable(record.TableStart)
+		d.table, err = d.startTable(record.TableStart)
 		return err
 	case d.table == nil:
 		return errors.New("a record precedes its table")
 	default:
-		return d.table.loadRecord(record)
+		return d.table.LoadRecord(record)
 	}
 }
 
@@ -57,6 +62,7 @@ func (s *State) loadHeader(header *statepb.Header) error {
 		return err
 	}
 	s.unstableTermCount, s.logID, s.historyID = header.UnstableTermCount, header.LogId, header.HistoryId
+	s.clock.applyTime(header.TimeMs, 0)
 	return s.setView(header.View)
 }
 
@@ -66,13 +72,33 @@ func (d *SnapshotDecoder) FinishState(now clock.Instant) (*State, error) {
 	if s == nil || len(d.pending) > 0 {
 		return nil, fmt.Errorf("lock state snapshot has no header, or ends in %d bytes that are not a record", len(d.pending))
 	}
-	for _, table := range s.tables {
-		table.renewAllLiveness(now)
-		if table.namespace.Imported {
+	s.clock.appliedAt = now
+	for _, records := range d.owned {
+		if records.HasHeader != (s.version >= CurrentRulesVersion) {
+			return nil, fmt.Errorf("lock state snapshot has format version %d, but table %q has another", s.version, records.Namespace.Name)
+		}
+		table := newTable(records, &s.sharedState, now)
+		s.tables, s.tablesByName[records.Namespace.Name] = append(s.tables, table), table
+		if table.Namespace.Imported {
 			table.importedAt = now // The snapshot may directly follow the transfer.
 		}
-		s.mayNeedReclaim = s.mayNeedReclaim || table.hasEndedSessions()
+		s.mayNeedReclaim = s.mayNeedReclaim || table.HasEndedSessions()
 	}
 	s.recountCapacity()
 	return s, nil
+}
+
+func (d *SnapshotDecoder) startTable(start *statepb.TableStart) (*lockstore.Store, error) {
+	records, name := lockstore.New(), strings.Clone(start.Namespace)
+	if progress := start.ImportProgress; progress != nil {
+		progress.Namespace = name
+		d.state.imports[name] = &tableImport{table: records, progress: progress}
+		return records, nil
+	}
+	records.Namespace, records.FreezeState = directory.FindNamespace(d.state.view, name), decodeFreezeState(start)
+	if _, isRepeated := d.state.tablesByName[name]; records.Namespace == nil || isRepeated {
+		return nil, fmt.Errorf("table %q is repeated or has no namespace", name)
+	}
+	d.owned, d.state.tablesByName[name] = append(d.owned, records), nil // FinishState creates the Table.
+	return records, nil
 }

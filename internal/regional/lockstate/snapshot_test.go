@@ -16,9 +16,18 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
-const seedCount = 60
+const seedCount = 120
+
+// newFixtureForSeed alternates between the current format and the previous one.
+func newFixtureForSeed(t *testing.T, seed uint64) *fixture {
+	if seed%2 == 0 {
+		return newFixture(t)
+	}
+	return newLegacyFixture(t)
+}
 
 func (f *fixture) applyRandomCommands(random *rand.Rand, count int) {
 	for range count {
@@ -58,9 +67,11 @@ func (f *fixture) applyRandomCommands(random *rand.Rand, count int) {
 
 // dumpTable returns a table's records in an order that does not depend on slots.
 // Each waiter stays behind its lock.
-func dumpTable(t *testing.T, table *Table) []string {
+func dumpTable(t *testing.T, table interface {
+	Capture() *lockstore.TableCapture
+}) []string {
 	var records []string
-	require.NoError(t, readRecords(encodeChanges(t, table.Capture(), &TableCapture{}), func() *Table { return nil }, func(record *statepb.Record) error {
+	require.NoError(t, lockstore.ReadRecords(encodeChanges(t, table.Capture(), &lockstore.TableCapture{}), func() *lockstore.Store { return nil }, func(record *statepb.Record) error {
 		if record.Waiter == nil {
 			records = append(records, "")
 		}
@@ -73,7 +84,7 @@ func dumpTable(t *testing.T, table *Table) []string {
 
 func TestRestoredReplicaStaysEqual(t *testing.T) {
 	for seed := range uint64(seedCount) {
-		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+		f, random := newFixtureForSeed(t, seed), rand.New(rand.NewPCG(seed, 0))
 		f.applyRandomCommands(random, 300)
 		writeSnapshot := f.state.CaptureSnapshot()
 		f.entries = nil
@@ -92,19 +103,19 @@ func TestRestoredReplicaStaysEqual(t *testing.T) {
 
 func TestExpiryReclaimsEveryRecord(t *testing.T) {
 	for seed := range uint64(seedCount) {
-		f := newFixture(t)
+		f := newFixtureForSeed(t, seed)
 		f.applyRandomCommands(rand.New(rand.NewPCG(seed, 1)), 400)
 		f.apply(f.advanceClock(2 * testTTL)...)
 		f.reclaim(10_000)
 		table := f.getTable()
-		require.Zero(t, table.sessions.getCount()+table.locks.getCount()+table.waiters.getCount()+table.cells.getCount(), "seed %d", seed)
+		require.Zero(t, table.Sessions.GetCount()+table.Locks.GetCount()+table.Waiters.GetCount()+table.Cells.GetCount(), "seed %d", seed)
 	}
 }
 
 func TestMoveDeliversTheFrozenTable(t *testing.T) {
 	for seed := range uint64(seedCount) {
-		source, destination, random := newFixture(t), newFixture(t), rand.New(rand.NewPCG(seed, 2))
-		importChanges := func(capture, base *TableCapture, sequence uint64) {
+		source, destination, random := newFixtureForSeed(t, seed), newFixtureForSeed(t, seed), rand.New(rand.NewPCG(seed, 2))
+		importChanges := func(capture, base *lockstore.TableCapture, sequence uint64) {
 			chunk := &statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: &peerpb.ImportChunk{
 				Namespace: testNamespace, MoveId: 5, StreamId: 1, Sequence: sequence, Data: encodeChanges(t, capture, base), Final: sequence == 1,
 			}}}
@@ -117,7 +128,7 @@ func TestMoveDeliversTheFrozenTable(t *testing.T) {
 		source.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, Move: &meridianv1.Move{Id: 5}})
 		source.applyRandomCommands(random, 200)
 		base := source.getTable().Capture()
-		importChanges(base, &TableCapture{}, 0)
+		importChanges(base, &lockstore.TableCapture{}, 0)
 		source.applyRandomCommands(random, random.IntN(80))
 		source.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}}})
 		require.Equal(t, statusRetry, source.read(buildRenewal(1, 1)).Status)
@@ -160,8 +171,70 @@ func FuzzRestore(f *testing.F) {
 		if err != nil {
 			return
 		}
-		state.reclaimSessions(&Context{}, 1000)
+		state.context = &Context{}
+		state.reclaimSessions(state.context, 1000)
 		_, err = Restore(encodeSnapshot(t, state), 1)
 		require.NoError(t, err)
 	})
+}
+
+// describeLocks returns what readers see of the locks of applyRandomCommands, and the queues in order.
+func (f *fixture) describeLocks() (described []string) {
+	table := f.getTable()
+	for index := range table.Locks.Iterate(0, table.Locks.GetCapacity()) {
+		state := table.describeLock(string(table.GetLockName(index)), "")
+		text := fmt.Sprintf("%s %d %d %x %d:", state.Name, state.SessionId, state.Token, state.Value, state.WaiterCount)
+		if record := table.Locks.Get(index); table.isTentative(index) {
+			text += fmt.Sprint(" ", table.Sessions.Get(record.Holder).ID, "/", record.AcquireID)
+		}
+		for queued := range table.IterateLockQueue(index) {
+			record := table.Waiters.Get(queued)
+			text += fmt.Sprint(" ", table.Sessions.Get(record.Session).ID, "/", record.AcquireID)
+		}
+		described = append(described, text)
+	}
+	slices.Sort(described)
+	return described
+}
+
+// A replica that has loaded a snapshot, and a destination that imports the table, convert it alike.
+func TestUpgradeKeepsEveryLockAndQueue(t *testing.T) {
+	offerCount := 0
+	for seed := range uint64(4 * seedCount) {
+		f, random := newLegacyFixture(t), rand.New(rand.NewPCG(seed, 5))
+		f.applyRandomCommands(random, 150)
+		f.apply(f.advanceClock(time.Second)...)
+		f.applyRandomCommands(random, random.IntN(6))
+		follower, destination := f.newFollower(), newFixture(t)
+		destination.apply(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: &peerpb.ImportChunk{
+			Namespace: testNamespace, MoveId: 5, Data: encodeChanges(t, f.getTable().Capture(), &lockstore.TableCapture{}), Final: true,
+		}}})
+		destination.applyView(6, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 5, Imported: true})
+		if f.getTable().hasTentativeGrants() {
+			offerCount++
+		}
+
+		expected := f.describeLocks()
+		f.entries = nil
+		f.upgrade()
+		require.Equal(t, expected, f.describeLocks(), "seed %d", seed)
+		require.Equal(t, expected, destination.describeLocks(), "seed %d", seed)
+		f.applyRandomCommands(random, 100)
+		for _, entry := range f.entries {
+			require.NoError(t, follower.state.Apply(&Context{GetGatewayID: f.context.GetGatewayID}, entry))
+		}
+		require.Equal(t, dumpTable(t, f.getTable()), dumpTable(t, follower.getTable()), "seed %d", seed)
+		require.Equal(t, f.state.capacity.Size, f.newFollower().state.capacity.Size, "seed %d", seed)
+	}
+	require.Greater(t, offerCount, 20)
+}
+
+func TestGroupWithAnEarlierFormatRejectsAMove(t *testing.T) {
+	source, destination := newFixture(t), newLegacyFixture(t)
+	source.acquire(1, "a")
+	destination.apply(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: &peerpb.ImportChunk{
+		Namespace: "arriving", MoveId: 5, Data: encodeChanges(t, source.getTable().Capture(), &lockstore.TableCapture{}), Final: true,
+	}}})
+	require.Equal(t, &peerpb.ImportReply{Namespace: "arriving", MoveId: 5, Version: CurrentRulesVersion - 1}, destination.importReply)
+	require.Empty(t, destination.state.imports)
 }

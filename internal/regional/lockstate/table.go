@@ -3,15 +3,22 @@ package lockstate
 import (
 	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // Table is one namespace at one replica: its replicated state, and this replica's
 // tracking of clients and time. The tracking (liveness.go, feed.go) affects only
 // responses, and the commands that a leader proposes.
 type Table struct {
-	rules
+	*lockstore.Store
+	// rules is current or legacy. The other is nil.
+	rules   tableRules
+	current *currentRules
+	legacy  *legacyRules
+	shared  *sharedState
+	// startTime is the log's time at which the table had the age 0.
+	startTime time.Duration
 	transferTimes
 
 	// liveness and checkTimes are indexed by session slot.
@@ -26,7 +33,7 @@ type Table struct {
 	lastIncarnation uint64
 	tombstoneAges   tombstoneAges
 
-	// revokedGrants includes every lock with isRevoked.
+	// revokedGrants includes every grant that is revoked, or retained after that.
 	revokedGrants []revokedGrant
 
 	// worklist is nil until the state has listed the table, at heapIndex in its scans.
@@ -42,24 +49,47 @@ type Table struct {
 	changedNames []string
 }
 
-func newTable() *Table {
-	t := &Table{}
-	t.initialize(t.recordChange)
-	t.onSessionEnd = func(index sessionSlot) {
+// sharedState is what the tables of a State share.
+type sharedState struct {
+	// version is the format version.
+	version uint32
+	clock   logClock
+	// context is that of the entry, the reads or the scan in progress.
+	context *Context
+}
+
+// newTable requires records that are completely loaded. It gives every session a full TTL.
+func newTable(records *lockstore.Store, shared *sharedState, now clock.Instant) *Table {
+	t := &Table{Store: records, shared: shared, startTime: shared.clock.time - records.Age}
+	for index := range t.Sessions.Iterate(0, t.Sessions.GetCapacity()) {
+		t.resetLiveness(index, 0)
+	}
+	t.indexRevokedGrants()
+	t.selectRules(&shared.version)
+	t.renewAllLiveness(now)
+	t.OnLockChange = t.recordChange
+	t.OnSessionEnd = func(index lockstore.SessionSlot) {
 		t.worklist.addReclaimable(t)
 		t.recordEndedHolder(index)
 	}
 	return t
 }
 
-// Namespace returns the table's entry in the applied directory.
-func (t *Table) Namespace() *meridianv1.Namespace { return t.namespace }
+func (t *Table) getContext() *Context { return t.shared.context }
 
-// Size returns the bytes that the table counts against its group's capacity.
-func (t *Table) Size() int { return t.size }
+// isServing reports whether this replica leads, and has the table's lease.
+func (t *Table) isServing() bool {
+	return t.getContext().Output != nil && t.getContext().getLeaseMilliseconds(t) > 0
+}
+
+// Capture returns an immutable copy of the table.
+func (t *Table) Capture() *lockstore.TableCapture {
+	t.refreshAge()
+	return t.Store.Capture()
+}
 
 // LockCount returns the number of locks that have a holder or waiters.
-func (t *Table) LockCount() int { return t.locks.getCount() }
+func (t *Table) LockCount() int { return t.Locks.GetCount() }
 
 // RequestCount returns the writes and reads that this replica has executed in the table.
 func (t *Table) RequestCount() uint64 { return t.requestCount }

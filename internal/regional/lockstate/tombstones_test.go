@@ -9,6 +9,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // closeSessions closes and reclaims count sessions with IDs from firstID. Like a host agent, it names them by their attach.
@@ -30,7 +31,7 @@ func TestDelayedAttachDoesNotReviveAnEndedSession(t *testing.T) {
 			delayed := buildAcquire(1, true, "a")
 			f.buildBatch(delayed)
 			endSession(f)
-			require.Zero(t, f.getTable().sessions.getCount())
+			require.Zero(t, f.getTable().Sessions.GetCount())
 			var err error
 			f.state, err = Restore(encodeSnapshot(t, f.state), f.context.Now)
 			require.NoError(t, err)
@@ -44,7 +45,7 @@ func TestDelayedAttachDoesNotReviveAnEndedSession(t *testing.T) {
 }
 
 func TestTombstonesAreDroppedOnlyAfterTheirRetention(t *testing.T) {
-	const sessionCount = 3 * tombstoneSliceSize
+	const sessionCount = 3 * lockstore.TombstoneSliceSize
 	f := newFixture(t)
 	runFor := func(duration time.Duration) {
 		for range duration / scanInterval {
@@ -58,23 +59,23 @@ func TestTombstonesAreDroppedOnlyAfterTheirRetention(t *testing.T) {
 	runFor(protocol.TombstoneRetention)
 	require.Equal(t, statusExpired, f.acquire(1+sessionCount, "a").Status)
 	runFor(protocol.TombstoneRetention)
-	require.Len(t, f.getTable().tombstones.keySet, minTombstoneCount)
+	require.Len(t, f.getTable().Tombstones.KeySet, minTombstoneCount)
 	require.Equal(t, statusExpired, f.acquire(2*sessionCount, "a").Status)
 }
 
 func TestMoveCarriesTombstonesFromVersion5(t *testing.T) {
 	for _, droppedCount := range []uint64{0, 5, 20} {
-		f := newFixture(t)
+		f := newLegacyFixture(t)
 		f.closeSessions(1, 10)
 		base := f.getTable().Capture()
-		f.closeSessions(11, tombstoneSliceSize+20)
-		f.getTable().dropTombstones(droppedCount)
-		for version, expected := range map[uint32]tombstoneSet{4: {}, 5: f.getTable().tombstones} {
-			destination := newTable()
-			require.NoError(t, destination.loadRecords(encodeChanges(t, base, &TableCapture{}), version))
-			require.NoError(t, destination.loadRecords(encodeChanges(t, f.getTable().Capture(), base), version))
-			require.Equal(t, expected, destination.tombstones)
-			require.Equal(t, f.getTable().revision, destination.revision)
+		f.closeSessions(11, lockstore.TombstoneSliceSize+20)
+		f.getTable().DropTombstones(droppedCount)
+		for version, expected := range map[uint32]lockstore.TombstoneSet{4: {}, 5: f.getTable().Tombstones} {
+			destination := lockstore.New()
+			require.NoError(t, loadChunk(destination, encodeChanges(t, base, &lockstore.TableCapture{}), version))
+			require.NoError(t, loadChunk(destination, encodeChanges(t, f.getTable().Capture(), base), version))
+			require.Equal(t, expected, destination.Tombstones)
+			require.Equal(t, f.getTable().Revision, destination.Revision)
 		}
 	}
 }

@@ -18,13 +18,13 @@ func TestMoveKeepsARejectedRelease(t *testing.T) {
 }
 
 func TestMoveKeepsAnAbandonedTentativeGrant(t *testing.T) {
-	f := newFixture(t)
+	f := newLegacyFixture(t)
 	f.acquire(1, "a")
 	f.write(f.sendCall(1, "a"))
 	f.advanceClock(testTTL / 2)
 	f.releaseHolder("a")
 	f.freezeForMove("remote")
 	for _, table := range []*Table{f.getTable(), f.transferTable().getTable()} {
-		require.True(t, table.locks.get(table.findLock("a")).isAbandoned)
+		require.True(t, table.Locks.Get(table.FindLock("a")).IsAbandoned)
 	}
 }

@@ -9,8 +9,10 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 var testMoveStep = &statepb.MoveStep{Namespace: testNamespace, MoveId: 5}
@@ -24,8 +26,9 @@ func (f *fixture) freezeForMove(destinationGroup string) {
 func (f *fixture) transferTable() *fixture {
 	f.apply(&statepb.Command{Kind: &statepb.Command_OwnershipRelease{OwnershipRelease: testMoveStep}})
 	destination := newFixture(f.t)
+	destination.setVersion(f.state.version)
 	destination.context.Now, destination.lastRequestID = f.context.Now, f.lastRequestID
-	chunk := &peerpb.ImportChunk{Namespace: testNamespace, MoveId: 5, Data: encodeChanges(f.t, f.getTable().Capture(), &TableCapture{}), Final: true}
+	chunk := &peerpb.ImportChunk{Namespace: testNamespace, MoveId: 5, Data: encodeChanges(f.t, f.getTable().Capture(), &lockstore.TableCapture{}), Final: true}
 	destination.apply(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
 	destination.applyView(6, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 5, Imported: true})
 	return destination
@@ -44,7 +47,6 @@ func TestFrozenTableRenewsUnlessItIsBeingDeleted(t *testing.T) {
 		f := newFixture(t)
 		renew := f.holdWithTTL(testTTL)
 		f.freezeForMove(destinationGroup)
-		f.state.view.Version = transferWaitVersion
 		f.advanceClock(2 * testTTL)
 		require.Equal(t, expectedStatus, renew().Status)
 		f.setLease(0)
@@ -52,34 +54,18 @@ func TestFrozenTableRenewsUnlessItIsBeingDeleted(t *testing.T) {
 	}
 }
 
-func TestFrozenTableRenewsForOneDelegationDurationUnderAnEarlierGlobalVersion(t *testing.T) {
-	f := newFixture(t)
-	renew := f.holdWithTTL(testTTL)
-	f.freezeForMove("remote")
-	f.state.view.Version = transferWaitVersion - 1
-	f.advanceClock(clock.FromMilliseconds(f.state.view.DurationMs) - 100*time.Millisecond)
-	response := renew()
-	require.Equal(t, statusOK, response.Status)
-	require.LessOrEqual(t, response.ValidityMs, uint32(100))
-	f.advanceClock(100 * time.Millisecond)
-	require.Equal(t, statusRetry, renew().Status)
-}
-
 func TestNextOwnerOutlastsRenewalsAfterTheOwnershipRelease(t *testing.T) {
 	for _, test := range []struct {
-		destinationVersion              uint32
 		ttl, duration, expectedDuration time.Duration
 	}{
-		{transferTTLVersion, time.Second, 15 * time.Second, minTransferTTL},
-		{transferTTLVersion, time.Second, 2 * time.Second, 2 * time.Second},
-		{transferTTLVersion, testTTL, 15 * time.Second, testTTL},
-		{transferTTLVersion - 1, time.Second, 15 * time.Second, time.Second},
+		{time.Second, 15 * time.Second, minTransferTTL},
+		{time.Second, 2 * time.Second, 2 * time.Second},
+		{testTTL, 15 * time.Second, testTTL},
 	} {
 		source := newFixture(t)
 		renew := source.holdWithTTL(test.ttl)
 		source.freezeForMove("remote")
 		source.state.view.Version, source.state.view.DurationMs = directory.LatestVersion, clock.ToMilliseconds(test.duration)
-		source.getTable().SetDestinationVersion(test.destinationVersion)
 		destination := source.transferTable()
 
 		source.advanceClock(test.expectedDuration - 100*time.Millisecond)
@@ -99,19 +85,6 @@ func TestNextOwnerOutlastsRenewalsAfterTheOwnershipRelease(t *testing.T) {
 			require.NotEmpty(t, destination.advanceClock(drift.Stretch(max(test.ttl, minTransferTTL))), "%+v", test)
 		}
 	}
-}
-
-func TestImportedTableOutwaitsItsMinimumTTLBeforeAnEarlierVersionGetsIt(t *testing.T) {
-	source := newFixture(t)
-	source.holdWithTTL(time.Second)
-	require.False(t, source.getTable().HasDeadlinesUnknownTo(transferTTLVersion-1, source.context))
-	source.freezeForMove("remote")
-	f := source.transferTable()
-	f.advanceClock(f.context.Drift.Stretch(minTransferTTL) - 1)
-	require.False(t, f.getTable().HasDeadlinesUnknownTo(transferTTLVersion, f.context))
-	require.True(t, f.getTable().HasDeadlinesUnknownTo(transferTTLVersion-1, f.context))
-	f.advanceClock(1)
-	require.False(t, f.getTable().HasDeadlinesUnknownTo(transferTTLVersion-1, f.context))
 }
 
 func TestLongFreezeIsReportedAsUnavailable(t *testing.T) {
@@ -149,7 +122,7 @@ func TestMissingTableIsReportedAsUnavailable(t *testing.T) {
 func TestWaiterGetsAFullProbeTimeoutAfterAnUnfreezeOrAnElection(t *testing.T) {
 	for _, isUnfrozen := range []bool{true, false} {
 		f := newTentativeGrant(t, 2)
-		f.getTable().scheduleCheck(f.getTable().findSession(2), 0)
+		f.getTable().scheduleCheck(f.getTable().FindSession(2), 0)
 		require.Empty(t, f.advanceClock(0))
 		if f.context.Now = f.context.Now.Add(2 * time.Second); isUnfrozen {
 			f.freezeForMove("remote")
@@ -158,7 +131,7 @@ func TestWaiterGetsAFullProbeTimeoutAfterAnUnfreezeOrAnElection(t *testing.T) {
 			f.state.StartLeading(f.context.Now)
 		}
 		require.Empty(t, f.advanceClock(0))
-		require.NotEmpty(t, f.advanceClock(probeTimeout))
+		require.NotEmpty(t, f.advanceClock(protocol.ProbeTimeout))
 	}
 }
 
@@ -196,16 +169,4 @@ func TestPreviousOwnerRenewsNoHTTPSession(t *testing.T) {
 	require.Equal(t, statusRetry, source.read(renewal).Status)
 	renewal.SingleUse = false
 	require.Equal(t, statusOK, source.read(renewal).Status)
-}
-
-func TestPreviousOwnerRenewsNothingThroughAPreviousGateway(t *testing.T) {
-	source := newFixture(t)
-	batch := source.buildBatch(buildRenewal(1, source.acquire(1, "lock").Incarnation))
-	batch.HasMarkedRenewals = false
-	source.freezeForMove("remote")
-	source.state.AnswerReads(source.context, batch)
-	require.Equal(t, statusOK, source.response.Status)
-	source.transferTable()
-	source.state.AnswerReads(source.context, batch)
-	require.Equal(t, statusRetry, source.response.Status)
 }

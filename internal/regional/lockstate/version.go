@@ -1,17 +1,12 @@
 package lockstate
 
 // The format version is part of the replicated state, and selects how entries are
-// applied. Version 2 adds Request.single_use and Session.used_acquire_ids. A
-// version 1 state ignores both, as a release that reads only version 1 does.
+// applied. Package legacytable has the rules of each version before 6.
 
 import (
 	"cmp"
 	"fmt"
 
-	"github.com/planetscale/vtprotobuf/protohelpers"
-	"google.golang.org/protobuf/encoding/protowire"
-
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
@@ -19,31 +14,23 @@ import (
 const (
 	// LatestVersion is the format version of a new group's entries and snapshots.
 	// Only the upgrade compares versions with it: each rule has its own constant.
-	LatestVersion = 5
+	LatestVersion = 6
+	// CurrentRulesVersion is the first version that package locktable applies.
+	CurrentRulesVersion = 6
 	// HistoryIDVersion adds Command.start_history.
 	HistoryIDVersion = 3
 	// GlobalLogIDVersion is the first version whose replicas obey the log ID and the
 	// token ranges of an applied directory.
 	GlobalLogIDVersion = 3
-	singleUseVersion   = 2
-	// valueSequenceVersion adds both fields named value_sequence.
-	valueSequenceVersion = 3
-	// rejectedReleaseVersion adds Lock.rejected_release_sequence.
-	rejectedReleaseVersion = 5
-	// From cancelWithoutRenewalVersion on, no replica counts a CANCEL with existing_only as a renewal.
-	cancelWithoutRenewalVersion = 5
-	// From wholeCancellationVersion on, a CANCEL with single_use also releases the locks of its grant that it omits.
-	wholeCancellationVersion = 5
-	// anyIncarnationVersion adds protocol.AnyIncarnation.
-	anyIncarnationVersion = 5
-	// knownFieldsVersion is the first version whose gateways reject unknown request fields.
-	knownFieldsVersion = 3
 	// lastTermCountVersion is the last version that counts unstable terms.
 	lastTermCountVersion = 2
 )
 
 // Version returns the format version of the state's snapshots and next entry.
 func (s *State) Version() uint32 { return s.version }
+
+// Version returns the format version of the table's state.
+func (t *Table) Version() uint32 { return t.shared.version }
 
 // EncodeUpgradeEntry returns the log entry that raises previousVersion to LatestVersion.
 func EncodeUpgradeEntry(previousVersion uint32) []byte {
@@ -63,33 +50,13 @@ func (s *State) applyEntryVersion(entry *statepb.Entry) error {
 		return fmt.Errorf("log entry is for a state with format version %d, but the state has version %d; this release reads versions 1 to %d",
 			expected, s.version, LatestVersion)
 	}
-	return s.setVersion(entry.Version)
-}
-
-// lastRequestFields has the highest field number of Request that each earlier version's release knows.
-var lastRequestFields = [knownFieldsVersion]protowire.Number{1: 20, 2: 21}
-
-// decodeRequest reports whether the release of version would execute item. Its gateways
-// forward a later field with any wire type, and its replicas ignore that field.
-func decodeRequest(request *meridianv1.Request, item []byte, version uint32) (isValid bool) {
-	if version >= knownFieldsVersion {
-		return request.UnmarshalVTUnsafe(item) == nil
+	if err := s.setVersion(entry.Version); err != nil || entry.PreviousVersion == 0 {
+		return err
 	}
-	for len(item) > 0 {
-		size, err := protohelpers.Skip(item)
-		if err != nil || size > len(item) {
-			return false
-		}
-		if number, _, _ := protowire.ConsumeTag(item); request.UnmarshalVTUnsafe(item[:size]) != nil && number <= lastRequestFields[version] {
-			return false
-		}
-		item = item[size:]
+	for _, table := range s.tables {
+		table.selectRules(&s.version)
 	}
-	request.SingleUse = request.SingleUse && version >= singleUseVersion
-	if version < valueSequenceVersion {
-		request.ValueSequence = 0
-	}
-	return true
+	return nil
 }
 
 // applyTermEvent keeps the state equal to that of the release that logged event.

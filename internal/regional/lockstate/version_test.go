@@ -32,7 +32,7 @@ func TestVersion1LogReplaysToTheSameSnapshot(t *testing.T) {
 
 func TestSingleUseStartsAtTheUpgradeEntry(t *testing.T) {
 	f := newFixture(t)
-	f.state.version = 1
+	f.setVersion(1)
 	require.Equal(t, statusOK, f.cancelSingleUse(7))
 	require.NoError(t, f.state.Apply(f.context, EncodeUpgradeEntry(1)))
 	var err error

@@ -29,7 +29,7 @@ func (s *State) getWorklist() *worklist {
 		for index, table := range s.tables {
 			table.worklist, table.scanPhase = s.worklist, scanInterval*time.Duration(index)/time.Duration(len(s.tables))
 			heap.Push(&s.worklist.scans, table)
-			if table.hasEndedSessions() {
+			if table.HasEndedSessions() {
 				s.worklist.addReclaimable(table)
 			}
 		}
@@ -42,7 +42,7 @@ func (w *worklist) addReclaimable(table *Table) {
 	if w == nil {
 		return
 	}
-	compareNames := func(a, b *Table) int { return strings.Compare(a.namespace.Name, b.namespace.Name) }
+	compareNames := func(a, b *Table) int { return strings.Compare(a.Namespace.Name, b.Namespace.Name) }
 	if index, isListed := slices.BinarySearchFunc(w.reclaimable, table, compareNames); !isListed {
 		w.reclaimable = slices.Insert(w.reclaimable, index, table)
 	}
@@ -50,7 +50,7 @@ func (w *worklist) addReclaimable(table *Table) {
 
 // listReclaimable returns the tables that have ended sessions, sorted by name.
 func (w *worklist) listReclaimable() []*Table {
-	w.reclaimable = slices.DeleteFunc(w.reclaimable, func(table *Table) bool { return !table.hasEndedSessions() })
+	w.reclaimable = slices.DeleteFunc(w.reclaimable, func(table *Table) bool { return !table.HasEndedSessions() })
 	return w.reclaimable
 }
 
@@ -63,9 +63,10 @@ func (t *Table) setScanTime(scanTime clock.Instant) {
 
 // ListTimeoutCommands returns the commands of Table.appendTimeoutCommands for all tables.
 func (s *State) ListTimeoutCommands(context *Context) (commands []*statepb.Command) {
+	s.context = context
 	s.tickElectionSets(context)
 	for _, table := range s.getWorklist().scans.appendDueTables(nil, 0, context.Now) {
-		commands = table.appendTimeoutCommands(commands, context, s.version)
+		commands = table.appendTimeoutCommands(commands, context)
 	}
 	return commands
 }

@@ -58,7 +58,7 @@ func TestSessionsOfManyNamespacesExpireOnTimeAndAreReclaimed(t *testing.T) {
 	}
 	f.reclaim(10 * sessionCount)
 	for _, table := range f.state.tables {
-		require.Zero(t, table.sessions.getCount(), table.namespace.Name)
+		require.Zero(t, table.Sessions.GetCount(), table.Namespace.Name)
 	}
 }
 
@@ -72,8 +72,8 @@ func (f *fixture) requireSameReclaimAfterRestore(budget uint32) {
 	restored.reclaim(budget)
 	for index, table := range f.state.tables {
 		other := restored.state.tables[index]
-		require.Len(f.t, other.urgentSessions, len(table.urgentSessions), table.namespace.Name)
-		require.Len(f.t, other.remainingSessions, len(table.remainingSessions), table.namespace.Name)
+		require.Len(f.t, other.UrgentSessions, len(table.UrgentSessions), table.Namespace.Name)
+		require.Len(f.t, other.RemainingSessions, len(table.RemainingSessions), table.Namespace.Name)
 	}
 }
 

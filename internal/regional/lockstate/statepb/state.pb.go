@@ -75,6 +75,68 @@ func (TermEvent) EnumDescriptor() ([]byte, []int) {
 	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{0}
 }
 
+// The state of an acquisition. From version 6.
+type AcquisitionState int32
+
+const (
+	AcquisitionState_ACQUISITION_STATE_UNSPECIFIED AcquisitionState = 0
+	AcquisitionState_ACQUISITION_STATE_QUEUED      AcquisitionState = 1
+	AcquisitionState_ACQUISITION_STATE_OFFERED     AcquisitionState = 2
+	AcquisitionState_ACQUISITION_STATE_SUSPENDED   AcquisitionState = 3
+	AcquisitionState_ACQUISITION_STATE_HELD        AcquisitionState = 4
+	AcquisitionState_ACQUISITION_STATE_REVOKED     AcquisitionState = 5
+	AcquisitionState_ACQUISITION_STATE_RETAINED    AcquisitionState = 6
+)
+
+// Enum value maps for AcquisitionState.
+var (
+	AcquisitionState_name = map[int32]string{
+		0: "ACQUISITION_STATE_UNSPECIFIED",
+		1: "ACQUISITION_STATE_QUEUED",
+		2: "ACQUISITION_STATE_OFFERED",
+		3: "ACQUISITION_STATE_SUSPENDED",
+		4: "ACQUISITION_STATE_HELD",
+		5: "ACQUISITION_STATE_REVOKED",
+		6: "ACQUISITION_STATE_RETAINED",
+	}
+	AcquisitionState_value = map[string]int32{
+		"ACQUISITION_STATE_UNSPECIFIED": 0,
+		"ACQUISITION_STATE_QUEUED":      1,
+		"ACQUISITION_STATE_OFFERED":     2,
+		"ACQUISITION_STATE_SUSPENDED":   3,
+		"ACQUISITION_STATE_HELD":        4,
+		"ACQUISITION_STATE_REVOKED":     5,
+		"ACQUISITION_STATE_RETAINED":    6,
+	}
+)
+
+func (x AcquisitionState) Enum() *AcquisitionState {
+	p := new(AcquisitionState)
+	*p = x
+	return p
+}
+
+func (x AcquisitionState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AcquisitionState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_regional_lockstate_statepb_state_proto_enumTypes[1].Descriptor()
+}
+
+func (AcquisitionState) Type() protoreflect.EnumType {
+	return &file_internal_regional_lockstate_statepb_state_proto_enumTypes[1]
+}
+
+func (x AcquisitionState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AcquisitionState.Descriptor instead.
+func (AcquisitionState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{1}
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The format version of the state after this entry.
@@ -82,8 +144,11 @@ type Entry struct {
 	Commands []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Set only in the entry that raises the state's format version.
 	PreviousVersion uint32 `protobuf:"varint,3,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The log's clock. Between two entries it advances by no more than the time between their
+	// proposals. From version 6.
+	TimeMs        uint64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -137,6 +202,13 @@ func (x *Entry) GetPreviousVersion() uint32 {
 	return 0
 }
 
+func (x *Entry) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -156,6 +228,8 @@ type Command struct {
 	//	*Command_ReportInactivity
 	//	*Command_SetStale
 	//	*Command_TrimTombstones
+	//	*Command_Suspend
+	//	*Command_EndRetention
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -333,6 +407,24 @@ func (x *Command) GetTrimTombstones() *TombstoneTrim {
 	return nil
 }
 
+func (x *Command) GetSuspend() *AcquisitionList {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Suspend); ok {
+			return x.Suspend
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEndRetention() *GrantList {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EndRetention); ok {
+			return x.EndRetention
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -400,13 +492,24 @@ type Command_ReportInactivity struct {
 }
 
 type Command_SetStale struct {
-	// Makes grants to these waiting sessions tentative until their next command. From version 3.
+	// Until their next command, these sessions get offers (before version 6, tentative grants)
+	// instead of grants. From version 3.
 	SetStale *SessionList `protobuf:"bytes,61,opt,name=set_stale,json=setStale,proto3,oneof"`
 }
 
 type Command_TrimTombstones struct {
 	// From version 5.
 	TrimTombstones *TombstoneTrim `protobuf:"bytes,110,opt,name=trim_tombstones,json=trimTombstones,proto3,oneof"`
+}
+
+type Command_Suspend struct {
+	// Suspends acquisitions that have not answered an offer or a probe. From version 6.
+	Suspend *AcquisitionList `protobuf:"bytes,11,opt,name=suspend,proto3,oneof"`
+}
+
+type Command_EndRetention struct {
+	// Frees the locks of retained grants. From version 6.
+	EndRetention *GrantList `protobuf:"bytes,12,opt,name=end_retention,json=endRetention,proto3,oneof"`
 }
 
 func (*Command_Batch) isCommand_Kind() {}
@@ -438,6 +541,10 @@ func (*Command_ReportInactivity) isCommand_Kind() {}
 func (*Command_SetStale) isCommand_Kind() {}
 
 func (*Command_TrimTombstones) isCommand_Kind() {}
+
+func (*Command_Suspend) isCommand_Kind() {}
+
+func (*Command_EndRetention) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -507,6 +614,248 @@ func (x *SessionList) GetIncarnations() []uint64 {
 	return nil
 }
 
+type AcquisitionList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	TableId       uint64                 `protobuf:"varint,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Acquisitions  []*Acquisition         `protobuf:"bytes,3,rep,name=acquisitions,proto3" json:"acquisitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquisitionList) Reset() {
+	*x = AcquisitionList{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquisitionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquisitionList) ProtoMessage() {}
+
+func (x *AcquisitionList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquisitionList.ProtoReflect.Descriptor instead.
+func (*AcquisitionList) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AcquisitionList) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *AcquisitionList) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *AcquisitionList) GetAcquisitions() []*Acquisition {
+	if x != nil {
+		return x.Acquisitions
+	}
+	return nil
+}
+
+type Acquisition struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	AcquireId uint64                 `protobuf:"varint,2,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
+	// Any one of its locks.
+	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// The command has no effect if the acquisition has had a later ACQUIRE.
+	LastRequestId uint64 `protobuf:"varint,4,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acquisition) Reset() {
+	*x = Acquisition{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acquisition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acquisition) ProtoMessage() {}
+
+func (x *Acquisition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acquisition.ProtoReflect.Descriptor instead.
+func (*Acquisition) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Acquisition) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *Acquisition) GetAcquireId() uint64 {
+	if x != nil {
+		return x.AcquireId
+	}
+	return 0
+}
+
+func (x *Acquisition) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Acquisition) GetLastRequestId() uint64 {
+	if x != nil {
+		return x.LastRequestId
+	}
+	return 0
+}
+
+type GrantList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	TableId       uint64                 `protobuf:"varint,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Grants        []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantList) Reset() {
+	*x = GrantList{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantList) ProtoMessage() {}
+
+func (x *GrantList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantList.ProtoReflect.Descriptor instead.
+func (*GrantList) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GrantList) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *GrantList) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *GrantList) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+type Grant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Token         int64                  `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Grant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Grant) GetToken() int64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 type TombstoneTrim struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -519,7 +868,7 @@ type TombstoneTrim struct {
 
 func (x *TombstoneTrim) Reset() {
 	*x = TombstoneTrim{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +880,7 @@ func (x *TombstoneTrim) String() string {
 func (*TombstoneTrim) ProtoMessage() {}
 
 func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +893,7 @@ func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneTrim.ProtoReflect.Descriptor instead.
 func (*TombstoneTrim) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TombstoneTrim) GetNamespace() string {
@@ -578,7 +927,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +939,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +952,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveStep) GetNamespace() string {
@@ -634,13 +983,16 @@ type Record struct {
 	// The second part of a move starts with the removals since the first.
 	RemovedLock    string `protobuf:"bytes,7,opt,name=removed_lock,json=removedLock,proto3" json:"removed_lock,omitempty"`
 	RemovedSession uint64 `protobuf:"fixed64,8,opt,name=removed_session,json=removedSession,proto3" json:"removed_session,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From version 6, this precedes a table's other records, in both parts of a move. A destination
+	// with an earlier version rejects it as a record of an unknown kind, and so rejects the move.
+	TableHeader   *TableHeader `protobuf:"bytes,9,opt,name=table_header,json=tableHeader,proto3" json:"table_header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +1004,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +1017,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetHeader() *Header {
@@ -724,6 +1076,76 @@ func (x *Record) GetRemovedSession() uint64 {
 	return 0
 }
 
+func (x *Record) GetTableHeader() *TableHeader {
+	if x != nil {
+		return x.TableHeader
+	}
+	return nil
+}
+
+type TableHeader struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A lower bound on the time since the table started empty.
+	AgeMs uint64 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The table has replaced another, whose minimum holds it does not know.
+	HasPredecessor bool `protobuf:"varint,2,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
+	// The index of the global log at which the table started empty. It is 0 for a converted table.
+	StartIndex    uint64 `protobuf:"varint,3,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableHeader) Reset() {
+	*x = TableHeader{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableHeader) ProtoMessage() {}
+
+func (x *TableHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
+func (*TableHeader) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TableHeader) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *TableHeader) GetHasPredecessor() bool {
+	if x != nil {
+		return x.HasPredecessor
+	}
+	return false
+}
+
+func (x *TableHeader) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
 type Header struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Version           uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -731,13 +1153,15 @@ type Header struct {
 	UnstableTermCount uint32                 `protobuf:"varint,3,opt,name=unstable_term_count,json=unstableTermCount,proto3" json:"unstable_term_count,omitempty"`
 	LogId             uint64                 `protobuf:"fixed64,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	HistoryId         uint64                 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest Entry.time_ms. From version 6.
+	TimeMs        uint64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +1173,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +1186,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -800,6 +1224,13 @@ func (x *Header) GetHistoryId() uint64 {
 	return 0
 }
 
+func (x *Header) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type TableStart struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Namespace    string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -816,7 +1247,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1259,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1272,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -914,7 +1345,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1357,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1370,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Session) GetId() uint64 {
@@ -1078,7 +1509,7 @@ func (x *Session) GetSkippedTurns() []byte {
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// 0 for a free lock that a multi-lock acquisition waits for.
+	// 0 for a free lock that has waiters, and for a retained grant.
 	SessionId uint64 `protobuf:"fixed64,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	AcquireId uint64 `protobuf:"varint,3,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
 	Token     int64  `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
@@ -1093,14 +1524,16 @@ type Lock struct {
 	// The highest Request.value_sequence of the grant's rejected releases. From version 5.
 	RejectedReleaseSequence uint32 `protobuf:"varint,110,opt,name=rejected_release_sequence,json=rejectedReleaseSequence,proto3" json:"rejected_release_sequence,omitempty"`
 	// The grant is tentative, and its waiter was abandoned. From version 5.
-	Abandoned     bool `protobuf:"varint,111,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,111,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// From version 6.
+	Hold          *Hold `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1545,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1558,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lock) GetName() []byte {
@@ -1205,6 +1638,77 @@ func (x *Lock) GetAbandoned() bool {
 	return false
 }
 
+func (x *Lock) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+// Hold keeps a lock from other acquisitions after its holder has left.
+type Hold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The table's age at the end of the minimum hold, or 0.
+	EndAgeMs uint64 `protobuf:"varint,1,opt,name=end_age_ms,json=endAgeMs,proto3" json:"end_age_ms,omitempty"`
+	// If not 0, a resource may rely on the token for this long after the grant's revocation.
+	ValidityMs uint32 `protobuf:"varint,2,opt,name=validity_ms,json=validityMs,proto3" json:"validity_ms,omitempty"`
+	// The identity that a retained grant counts against.
+	Identity      uint64 `protobuf:"fixed64,3,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Hold) GetEndAgeMs() uint64 {
+	if x != nil {
+		return x.EndAgeMs
+	}
+	return 0
+}
+
+func (x *Hold) GetValidityMs() uint32 {
+	if x != nil {
+		return x.ValidityMs
+	}
+	return 0
+}
+
+func (x *Hold) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
 type Waiter struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1214,17 +1718,26 @@ type Waiter struct {
 	Value     []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// Every name of a multi-lock acquisition, separated by zero bytes.
 	AllNames []byte `protobuf:"bytes,6,opt,name=all_names,json=allNames,proto3" json:"all_names,omitempty"`
-	// The ID of the last ACQUIRE, if that had single_use. From version 5.
+	// The ID of the last ACQUIRE. In version 5, only if that had single_use.
 	LastRequestId uint64 `protobuf:"varint,7,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`
 	// The acquisition's gRPC or HTTP call has ended, and was not repeated. From version 5.
-	Abandoned     bool `protobuf:"varint,8,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,8,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// The fields below are from version 6. UNSPECIFIED stands for QUEUED.
+	State     AcquisitionState `protobuf:"varint,9,opt,name=state,proto3,enum=meridian.lockstate.AcquisitionState" json:"state,omitempty"`
+	SingleUse bool             `protobuf:"varint,10,opt,name=single_use,json=singleUse,proto3" json:"single_use,omitempty"`
+	// The waiter precedes all that are not promoted.
+	Promoted  bool   `protobuf:"varint,11,opt,name=promoted,proto3" json:"promoted,omitempty"`
+	MinHoldMs uint32 `protobuf:"varint,12,opt,name=min_hold_ms,json=minHoldMs,proto3" json:"min_hold_ms,omitempty"`
+	// The sender of the last ACQUIRE.
+	Gateway       string `protobuf:"bytes,13,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Connection    uint64 `protobuf:"fixed64,14,opt,name=connection,proto3" json:"connection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1749,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1762,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -1308,6 +1821,48 @@ func (x *Waiter) GetAbandoned() bool {
 	return false
 }
 
+func (x *Waiter) GetState() AcquisitionState {
+	if x != nil {
+		return x.State
+	}
+	return AcquisitionState_ACQUISITION_STATE_UNSPECIFIED
+}
+
+func (x *Waiter) GetSingleUse() bool {
+	if x != nil {
+		return x.SingleUse
+	}
+	return false
+}
+
+func (x *Waiter) GetPromoted() bool {
+	if x != nil {
+		return x.Promoted
+	}
+	return false
+}
+
+func (x *Waiter) GetMinHoldMs() uint32 {
+	if x != nil {
+		return x.MinHoldMs
+	}
+	return 0
+}
+
+func (x *Waiter) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *Waiter) GetConnection() uint64 {
+	if x != nil {
+		return x.Connection
+	}
+	return 0
+}
+
 type TableEnd struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -1325,7 +1880,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1892,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1905,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -1392,11 +1947,12 @@ var File_internal_regional_lockstate_statepb_state_proto protoreflect.FileDescri
 
 const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/regional/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a#internal/protocol/peerpb/peer.proto\"\x85\x01\n" +
+	"/internal/regional/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a#internal/protocol/peerpb/peer.proto\"\x9e\x01\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
-	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\"\xd8\x06\n" +
+	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\xdf\a\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
 	"\n" +
@@ -1418,14 +1974,34 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12-\n" +
 	"\x11report_inactivity\x18< \x01(\fH\x00R\x10reportInactivity\x12>\n" +
 	"\tset_stale\x18= \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\bsetStale\x12L\n" +
-	"\x0ftrim_tombstones\x18n \x01(\v2!.meridian.lockstate.TombstoneTrimH\x00R\x0etrimTombstonesB\x06\n" +
+	"\x0ftrim_tombstones\x18n \x01(\v2!.meridian.lockstate.TombstoneTrimH\x00R\x0etrimTombstones\x12?\n" +
+	"\asuspend\x18\v \x01(\v2#.meridian.lockstate.AcquisitionListH\x00R\asuspend\x12D\n" +
+	"\rend_retention\x18\f \x01(\v2\x1d.meridian.lockstate.GrantListH\x00R\fendRetentionB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
 	"\vsession_ids\x18\x03 \x03(\x06R\n" +
 	"sessionIds\x12\"\n" +
-	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"i\n" +
+	"\fincarnations\x18\x04 \x03(\x04R\fincarnations\"\x8f\x01\n" +
+	"\x0fAcquisitionList\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
+	"\btable_id\x18\x02 \x01(\x04R\atableId\x12C\n" +
+	"\facquisitions\x18\x03 \x03(\v2\x1f.meridian.lockstate.AcquisitionR\facquisitions\"\x87\x01\n" +
+	"\vAcquisition\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1d\n" +
+	"\n" +
+	"acquire_id\x18\x02 \x01(\x04R\tacquireId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12&\n" +
+	"\x0flast_request_id\x18\x04 \x01(\x04R\rlastRequestId\"w\n" +
+	"\tGrantList\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
+	"\btable_id\x18\x02 \x01(\x04R\atableId\x121\n" +
+	"\x06grants\x18\x03 \x03(\v2\x19.meridian.lockstate.GrantR\x06grants\"1\n" +
+	"\x05Grant\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\"i\n" +
 	"\rTombstoneTrim\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
@@ -1433,7 +2009,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"firstIndex\"A\n" +
 	"\bMoveStep\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
-	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\x9d\x03\n" +
+	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\xe1\x03\n" +
 	"\x06Record\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.meridian.lockstate.HeaderR\x06header\x12?\n" +
 	"\vtable_start\x18\x02 \x01(\v2\x1e.meridian.lockstate.TableStartR\n" +
@@ -1443,14 +2019,21 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x06waiter\x18\x05 \x01(\v2\x1a.meridian.lockstate.WaiterR\x06waiter\x129\n" +
 	"\ttable_end\x18\x06 \x01(\v2\x1c.meridian.lockstate.TableEndR\btableEnd\x12!\n" +
 	"\fremoved_lock\x18\a \x01(\tR\vremovedLock\x12'\n" +
-	"\x0fremoved_session\x18\b \x01(\x06R\x0eremovedSession\"\xb4\x01\n" +
+	"\x0fremoved_session\x18\b \x01(\x06R\x0eremovedSession\x12B\n" +
+	"\ftable_header\x18\t \x01(\v2\x1f.meridian.lockstate.TableHeaderR\vtableHeader\"n\n" +
+	"\vTableHeader\x12\x15\n" +
+	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12'\n" +
+	"\x0fhas_predecessor\x18\x02 \x01(\bR\x0ehasPredecessor\x12\x1f\n" +
+	"\vstart_index\x18\x03 \x01(\x04R\n" +
+	"startIndex\"\xcd\x01\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\x04view\x12.\n" +
 	"\x13unstable_term_count\x18\x03 \x01(\rR\x11unstableTermCount\x12\x15\n" +
 	"\x06log_id\x18\x04 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x05 \x01(\x06R\thistoryId\"\xe4\x01\n" +
+	"history_id\x18\x05 \x01(\x06R\thistoryId\x12\x17\n" +
+	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\"\xe4\x01\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
@@ -1480,7 +2063,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x14missed_lock_checksum\x18> \x01(\aR\x12missedLockChecksum\x12.\n" +
 	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\x12\"\n" +
 	"\funresponsive\x18@ \x01(\bR\funresponsive\x12#\n" +
-	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\"\xe3\x02\n" +
+	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\"\x91\x03\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1494,7 +2077,14 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\arevoked\x18Z \x01(\bR\arevoked\x12*\n" +
 	"\x11remote_turn_count\x18d \x01(\rR\x0fremoteTurnCount\x12:\n" +
 	"\x19rejected_release_sequence\x18n \x01(\rR\x17rejectedReleaseSequence\x12\x1c\n" +
-	"\tabandoned\x18o \x01(\bR\tabandoned\"\xef\x01\n" +
+	"\tabandoned\x18o \x01(\bR\tabandoned\x12,\n" +
+	"\x04hold\x18\a \x01(\v2\x18.meridian.lockstate.HoldR\x04hold\"a\n" +
+	"\x04Hold\x12\x1c\n" +
+	"\n" +
+	"end_age_ms\x18\x01 \x01(\x04R\bendAgeMs\x12\x1f\n" +
+	"\vvalidity_ms\x18\x02 \x01(\rR\n" +
+	"validityMs\x12\x1a\n" +
+	"\bidentity\x18\x03 \x01(\x06R\bidentity\"\xc0\x03\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1505,7 +2095,17 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1b\n" +
 	"\tall_names\x18\x06 \x01(\fR\ballNames\x12&\n" +
 	"\x0flast_request_id\x18\a \x01(\x04R\rlastRequestId\x12\x1c\n" +
-	"\tabandoned\x18\b \x01(\bR\tabandoned\"\xdc\x01\n" +
+	"\tabandoned\x18\b \x01(\bR\tabandoned\x12:\n" +
+	"\x05state\x18\t \x01(\x0e2$.meridian.lockstate.AcquisitionStateR\x05state\x12\x1d\n" +
+	"\n" +
+	"single_use\x18\n" +
+	" \x01(\bR\tsingleUse\x12\x1a\n" +
+	"\bpromoted\x18\v \x01(\bR\bpromoted\x12\x1e\n" +
+	"\vmin_hold_ms\x18\f \x01(\rR\tminHoldMs\x12\x18\n" +
+	"\agateway\x18\r \x01(\tR\agateway\x12\x1e\n" +
+	"\n" +
+	"connection\x18\x0e \x01(\x06R\n" +
+	"connection\"\xdc\x01\n" +
 	"\bTableEnd\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
 	"\x12urgent_session_ids\x18\x02 \x03(\x06R\x10urgentSessionIds\x122\n" +
@@ -1517,7 +2117,15 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\tTermEvent\x12\x1a\n" +
 	"\x16TERM_EVENT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12TERM_EVENT_STARTED\x10\x01\x12\x15\n" +
-	"\x11TERM_EVENT_STABLE\x10\x02BDZBgithub.com/cinderholt/meridian/internal/regional/lockstate/statepbb\x06proto3"
+	"\x11TERM_EVENT_STABLE\x10\x02*\xee\x01\n" +
+	"\x10AcquisitionState\x12!\n" +
+	"\x1dACQUISITION_STATE_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18ACQUISITION_STATE_QUEUED\x10\x01\x12\x1d\n" +
+	"\x19ACQUISITION_STATE_OFFERED\x10\x02\x12\x1f\n" +
+	"\x1bACQUISITION_STATE_SUSPENDED\x10\x03\x12\x1a\n" +
+	"\x16ACQUISITION_STATE_HELD\x10\x04\x12\x1d\n" +
+	"\x19ACQUISITION_STATE_REVOKED\x10\x05\x12\x1e\n" +
+	"\x1aACQUISITION_STATE_RETAINED\x10\x06BDZBgithub.com/cinderholt/meridian/internal/regional/lockstate/statepbb\x06proto3"
 
 var (
 	file_internal_regional_lockstate_statepb_state_proto_rawDescOnce sync.Once
@@ -1531,53 +2139,67 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_regional_lockstate_statepb_state_proto_rawDescData
 }
 
-var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),             // 0: meridian.lockstate.TermEvent
-	(*Entry)(nil),              // 1: meridian.lockstate.Entry
-	(*Command)(nil),            // 2: meridian.lockstate.Command
-	(*SessionList)(nil),        // 3: meridian.lockstate.SessionList
-	(*TombstoneTrim)(nil),      // 4: meridian.lockstate.TombstoneTrim
-	(*MoveStep)(nil),           // 5: meridian.lockstate.MoveStep
-	(*Record)(nil),             // 6: meridian.lockstate.Record
-	(*Header)(nil),             // 7: meridian.lockstate.Header
-	(*TableStart)(nil),         // 8: meridian.lockstate.TableStart
-	(*Session)(nil),            // 9: meridian.lockstate.Session
-	(*Lock)(nil),               // 10: meridian.lockstate.Lock
-	(*Waiter)(nil),             // 11: meridian.lockstate.Waiter
-	(*TableEnd)(nil),           // 12: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),       // 13: meridian.peer.Batch
-	(*v1.Directory)(nil),       // 14: meridian.v1.Directory
-	(*peerpb.ImportChunk)(nil), // 15: meridian.peer.ImportChunk
-	(*peerpb.ImportReply)(nil), // 16: meridian.peer.ImportReply
+	(AcquisitionState)(0),      // 1: meridian.lockstate.AcquisitionState
+	(*Entry)(nil),              // 2: meridian.lockstate.Entry
+	(*Command)(nil),            // 3: meridian.lockstate.Command
+	(*SessionList)(nil),        // 4: meridian.lockstate.SessionList
+	(*AcquisitionList)(nil),    // 5: meridian.lockstate.AcquisitionList
+	(*Acquisition)(nil),        // 6: meridian.lockstate.Acquisition
+	(*GrantList)(nil),          // 7: meridian.lockstate.GrantList
+	(*Grant)(nil),              // 8: meridian.lockstate.Grant
+	(*TombstoneTrim)(nil),      // 9: meridian.lockstate.TombstoneTrim
+	(*MoveStep)(nil),           // 10: meridian.lockstate.MoveStep
+	(*Record)(nil),             // 11: meridian.lockstate.Record
+	(*TableHeader)(nil),        // 12: meridian.lockstate.TableHeader
+	(*Header)(nil),             // 13: meridian.lockstate.Header
+	(*TableStart)(nil),         // 14: meridian.lockstate.TableStart
+	(*Session)(nil),            // 15: meridian.lockstate.Session
+	(*Lock)(nil),               // 16: meridian.lockstate.Lock
+	(*Hold)(nil),               // 17: meridian.lockstate.Hold
+	(*Waiter)(nil),             // 18: meridian.lockstate.Waiter
+	(*TableEnd)(nil),           // 19: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),       // 20: meridian.peer.Batch
+	(*v1.Directory)(nil),       // 21: meridian.v1.Directory
+	(*peerpb.ImportChunk)(nil), // 22: meridian.peer.ImportChunk
+	(*peerpb.ImportReply)(nil), // 23: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
-	2,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	13, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	14, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
-	3,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
-	3,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	5,  // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	15, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	3,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
+	20, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	21, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
+	4,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
+	4,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
+	10, // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
+	22, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 7: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	5,  // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
-	5,  // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
-	3,  // 10: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
-	4,  // 11: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
-	7,  // 12: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	8,  // 13: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	9,  // 14: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	10, // 15: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	11, // 16: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	12, // 17: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	14, // 18: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	16, // 19: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
+	10, // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	4,  // 10: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
+	9,  // 11: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
+	5,  // 12: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
+	7,  // 13: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
+	6,  // 14: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
+	8,  // 15: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
+	13, // 16: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	14, // 17: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	15, // 18: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	16, // 19: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	18, // 20: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	19, // 21: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	12, // 22: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	21, // 23: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	23, // 24: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	17, // 25: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 26: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -1601,14 +2223,16 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_ReportInactivity)(nil),
 		(*Command_SetStale)(nil),
 		(*Command_TrimTombstones)(nil),
+		(*Command_Suspend)(nil),
+		(*Command_EndRetention)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_regional_lockstate_statepb_state_proto_rawDesc), len(file_internal_regional_lockstate_statepb_state_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   12,
+			NumEnums:      2,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,175 @@
+package lockstate
+
+import (
+	"math"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
+	"github.com/cinderholt/meridian/internal/regional/locktable"
+)
+
+// currentRules turns requests into the commands of package locktable, and its results and events into responses.
+type currentRules struct {
+	table   *Table
+	records *locktable.Table
+	// probes is indexed by the slot of an acquisition's first waiter. Only a leader keeps it (probes.go).
+	probes []acquisitionProbe
+	// No retained grant can end before nextRetentionCheck (retention.go).
+	nextRetentionCheck clock.Instant
+}
+
+func newCurrentRules(table *Table) *currentRules {
+	return &currentRules{table: table, records: locktable.New(table.Store)}
+}
+
+func (r *currentRules) admitCommand(c *call) (index lockstore.SessionSlot, isNew bool) {
+	request := c.request
+	index, isNew, failure := r.records.Admit(&locktable.Caller{
+		Identity: c.identity, Connection: c.route.Connection,
+		SessionID: request.SessionId, Incarnation: request.Incarnation, RequestID: request.Id, Attach: request.Attach,
+		MatchesAnyIncarnation: request.Incarnation == protocol.AnyIncarnation && isFinalCancellation(request),
+		MayBeRevoked:          request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION,
+	}, c.view)
+	if failure != nil {
+		c.setRejection(failure)
+	} else if request.Incarnation == 0 {
+		c.response.Incarnation = r.records.Sessions.Get(index).Incarnation
+	}
+	return index, isNew
+}
+
+// isFinalCancellation reports whether the client has given up the session, whose other locks a renewal would prolong.
+func isFinalCancellation(request *meridianv1.Request) bool {
+	return request.Operation == meridianv1.Operation_OPERATION_CANCEL && request.ExistingOnly
+}
+
+func (r *currentRules) executeCommand(c *call, index lockstore.SessionSlot) (isRenewal bool) {
+	var failure *lockstore.Rejection
+	hasEffect, request := true, c.request
+	switch request.Operation {
+	case meridianv1.Operation_OPERATION_ACQUIRE:
+		return r.acquire(c, index)
+	case meridianv1.Operation_OPERATION_RELEASE:
+		hasEffect, failure = r.records.Release(index, &locktable.ReleaseCommand{
+			Names: c.listNames(), Token: c.getToken(), Successor: request.Successor, Sequence: uint32(min(request.ValueSequence, math.MaxUint32)),
+		})
+	case meridianv1.Operation_OPERATION_CANCEL:
+		hasEffect, failure = r.records.Cancel(index, &locktable.CancelCommand{
+			Names: c.listNames(), AcquireID: c.getAcquireID(), IsSingleUse: request.SingleUse, IsRemote: c.isRemote,
+		})
+	case meridianv1.Operation_OPERATION_PROCLAIM:
+		failure = r.records.Proclaim(index, &locktable.ProclaimCommand{Name: request.Name, Token: c.getToken(), Value: request.Value, Sequence: request.ValueSequence})
+	case meridianv1.Operation_OPERATION_CLOSE_SESSION:
+		r.records.Close(index)
+	}
+	if failure != nil {
+		c.setRejection(failure)
+	}
+	c.response.Redundant = !hasEffect
+	return !isFinalCancellation(request)
+}
+
+func (r *currentRules) acquire(c *call, index lockstore.SessionSlot) (isRenewal bool) {
+	request := c.request
+	token, failure := r.records.Acquire(index, &locktable.AcquireCommand{
+		Names: c.listNames(), AcquireID: c.getAcquireID(), Value: request.Value,
+		RequestID: request.Id, Gateway: c.gateway, Connection: c.route.Connection, MinHoldMilliseconds: request.MinHoldMs,
+		Wait: request.Wait, ExistingOnly: request.ExistingOnly, IsSingleUse: request.SingleUse, IsRemote: c.isRemote,
+	})
+	if request.MinHoldMs != 0 {
+		c.clock.keepRunning(clock.FromMilliseconds(request.MinHoldMs))
+	}
+	if c.response.Token = int64(token); failure != nil {
+		c.setRejection(failure)
+	}
+	if token != 0 || failure != nil {
+		return true
+	}
+	c.response.Status = meridianv1.Status_STATUS_QUEUED
+	r.recordAnswer(lockstore.WaiterKey{Session: index, Lock: r.records.FindLock(request.Name), AcquireID: c.getAcquireID()})
+	// A gateway repeats the ACQUIRE of an open call by itself, which does not show that the caller is alive.
+	isFromGateway := request.SingleUse && request.ExistingOnly
+	return !isFromGateway || r.records.Sessions.Get(index).LockCount == 0
+}
+
+func (r *currentRules) forceRelease(c *call) bool {
+	r.nextRetentionCheck = 0
+	r.table.scheduleScan(c.Now)
+	return r.records.ForceRelease(c.request.Name, c.getToken())
+}
+
+func (r *currentRules) revokeGrant(index lockstore.LockSlot) { r.records.RevokeGrant(index) }
+
+func (r *currentRules) closeConnection(index lockstore.SessionSlot, _ clock.Instant) {
+	r.records.Disconnect(index)
+}
+
+func (r *currentRules) disconnectSession(index lockstore.SessionSlot) {
+	r.records.SuspendSession(index)
+}
+
+func (r *currentRules) reclaimSessions(isUrgent bool, budget int) int {
+	return r.records.Reclaim(isUrgent, budget)
+}
+
+func (r *currentRules) suspendAcquisitions(list *statepb.AcquisitionList) {
+	commands := make([]locktable.SuspendCommand, len(list.Acquisitions))
+	for i, silent := range list.Acquisitions {
+		commands[i] = locktable.SuspendCommand{SessionID: silent.SessionId, AcquireID: silent.AcquireId, Name: silent.Name, LastRequestID: silent.LastRequestId}
+	}
+	r.records.SuspendAcquisitions(commands)
+}
+
+func (r *currentRules) sendEvents() {
+	for _, reported := range r.records.TakeEvents() {
+		switch {
+		case reported.Kind == locktable.EventRetained:
+			r.recordRetention(reported)
+		case r.table.getContext().Output == nil:
+		case reported.Kind == locktable.EventOffered:
+			r.sendOffer(reported)
+		case reported.Kind == locktable.EventBlocking:
+			r.probeBlockingWaiter(r.records.FindWaiter(reported.Key), staleTimeout)
+		case reported.Kind == locktable.EventSuspended:
+			// The answer to a renewal shows a gap in the notifications. A probe instead would falsify the measured round trip.
+			r.sendToAcquisition(reported.Key, reported.Sender, &meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC})
+		case r.table.isServing():
+			r.sendToAcquisition(reported.Key, reported.Sender, &meridianv1.Response{
+				Event: meridianv1.Event_EVENT_GRANTED, AcquireId: reported.Key.AcquireID, Token: int64(reported.Token),
+				NotificationCount: reported.NotificationCount,
+			})
+		}
+	}
+}
+
+// sendToAcquisition uses the connection of the acquisition's last ACQUIRE. A native client has only one
+// connection, which a renewal may name more recently. A converted waiter has no connection of its own.
+func (r *currentRules) sendToAcquisition(key lockstore.WaiterKey, last lockstore.Sender, event *meridianv1.Response) {
+	route := r.table.liveness[key.Session].route
+	if last.Gateway != 0 && (last.IsSingleUse || route.Gateway == 0) {
+		route = Route{r.table.getContext().GetGatewayID(r.records.Gateways[last.Gateway]), last.Connection}
+	}
+	r.table.sendEvent(key.Session, route, event)
+}
+
+func (r *currentRules) recordRenewal(*call, lockstore.SessionSlot) {}
+
+func (r *currentRules) isHidden(lockstore.LockSlot) bool { return false }
+
+func (r *currentRules) isEligible(index lockstore.WaiterSlot) bool {
+	return r.records.IsResponsive(index)
+}
+
+func (r *currentRules) findCandidate(index lockstore.LockSlot, label string) *lockstore.Waiter {
+	if successor := r.records.FindSuccessor(index, label); successor != 0 {
+		return r.records.Waiters.Get(successor)
+	}
+	return nil
+}
+
+func (r *currentRules) getVisibleWaiters() scannable[lockstore.Waiter] {
+	return r.records.Waiters.Pages
+}

@@ -1,0 +1,195 @@
+package lockstate
+
+// An offer or a probe asks an acquisition for its ACQUIRE. The leader proposes the suspension of one that stays
+// silent. That costs a live waiter only its turn, so none of this is replicated. The leader probes
+//   - the waiters behind an offer, so that the dead ones time out together (Guard PROBE_TOGETHER);
+//   - a multi-lock acquisition that keeps a free lock from another, repeatedly;
+//   - the waiters of a holder that is about to expire, since they often fail with it.
+
+import (
+	"cmp"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
+	"github.com/cinderholt/meridian/internal/regional/locktable"
+)
+
+// reprobeInterval is the time between the probes of a waiter that nothing else would make ask again.
+const reprobeInterval = time.Second
+
+// acquisitionProbe is what a leader knows about the client of one waiting acquisition.
+type acquisitionProbe struct {
+	// revision identifies the acquisition, because slots are reused.
+	revision protocol.Token
+	// heardAt is when this leader applied the last ACQUIRE, or 0.
+	heardAt clock.Instant
+	// sentAt is when the earliest unanswered probe was sent, or 0.
+	sentAt clock.Instant
+	// deadline is 0 unless an unanswered probe has a timeout, and clock.Never once the suspension is proposed.
+	deadline clock.Instant
+	// lateDelay is the delay of the last answer if that exceeded protocol.ProbeTimeout, and else 0.
+	lateDelay time.Duration
+	// roundTrip extends the timeout. It is 0 unless the last two answers were late.
+	roundTrip time.Duration
+}
+
+// getProbe accepts any waiter of the acquisition. The next call may invalidate the result.
+func (r *currentRules) getProbe(index lockstore.WaiterSlot) *acquisitionProbe {
+	index = r.records.GetFirstWaiter(index)
+	for int(index) >= len(r.probes) {
+		r.probes = append(r.probes, acquisitionProbe{})
+	}
+	if revision := r.records.Waiters.Get(index).Revision; r.probes[index].revision != revision {
+		r.probes[index] = acquisitionProbe{revision: revision}
+	}
+	return &r.probes[index]
+}
+
+func (r *currentRules) restartProbes() { r.probes, r.nextRetentionCheck = nil, 0 }
+
+// recordAnswer follows an ACQUIRE that leaves its acquisition waiting. A first late answer is tested
+// with another probe: a pause must not extend the timeout, but a long round trip must, or the waiter would starve.
+func (r *currentRules) recordAnswer(key lockstore.WaiterKey) {
+	context := r.table.getContext()
+	if context.Output == nil {
+		return
+	}
+	index := r.records.FindWaiter(key)
+	probe := r.getProbe(index)
+	sentAt, previousDelay := probe.sentAt, probe.lateDelay
+	probe.heardAt, probe.sentAt, probe.deadline = context.Now, 0, 0
+	switch delay := context.Now.Sub(sentAt); {
+	case sentAt == 0:
+	case delay < protocol.ProbeTimeout:
+		probe.lateDelay, probe.roundTrip = 0, 0
+	case previousDelay == 0:
+		probe.lateDelay, probe.sentAt = delay, context.Now
+		r.sendProbeEvent(index, 0)
+	default:
+		probe.lateDelay, probe.roundTrip = delay, min(delay, previousDelay, r.table.getTTL(key.Session)/2)
+	}
+}
+
+func (r *currentRules) sendProbeEvent(index lockstore.WaiterSlot, notificationCount uint64) {
+	record := r.records.Waiters.Get(index)
+	r.sendToAcquisition(record.WaiterKey, record.Sender, &meridianv1.Response{
+		Event: meridianv1.Event_EVENT_RESYNC, AcquireId: record.AcquireID, NotificationCount: notificationCount,
+	})
+}
+
+// sendProbe starts the timeout of an acquisition, unless that is running. NotificationCount is 0 except for an offer.
+func (r *currentRules) sendProbe(index lockstore.WaiterSlot, notificationCount uint64) {
+	if probe, now := r.getProbe(index), r.table.getContext().Now; probe.deadline == 0 {
+		probe.sentAt, probe.deadline = cmp.Or(probe.sentAt, now), now.Add(protocol.ProbeTimeout+probe.roundTrip)
+		r.table.scheduleCheck(r.records.Waiters.Get(index).Session, probe.deadline)
+	}
+	r.sendProbeEvent(index, notificationCount)
+}
+
+func (r *currentRules) sendOffer(offered locktable.Event) {
+	if index := r.records.FindWaiter(offered.Key); index != 0 && r.records.Waiters.Get(index).State == lockstore.StateOffered {
+		r.sendProbe(index, offered.NotificationCount)
+		r.probeQueues(index)
+	}
+}
+
+// probeQueues probes the waiters that follow an offered acquisition, and would need offers themselves.
+func (r *currentRules) probeQueues(offered lockstore.WaiterSlot) {
+	for _, sibling := range r.records.GetAcquisition(offered) {
+		depth := 0
+		for index := range r.records.IterateLockQueue(r.records.Waiters.Get(sibling).Lock) {
+			if r.probeWaiter(index, false); depth == protocol.ProbeDepth {
+				break
+			}
+			depth++
+		}
+	}
+}
+
+func (r *currentRules) probeWaiter(index lockstore.WaiterSlot, isSilent bool) {
+	if !isSilent && !r.records.NeedsOffer(index) || !r.records.IsResponsive(index) {
+		return
+	}
+	if probe := r.getProbe(index); probe.deadline == 0 && r.table.getContext().Now.Sub(probe.heardAt) >= staleTimeout {
+		r.sendProbe(index, 0)
+	}
+}
+
+// probeBlockingWaiter probes the waiter, which may be 0, if it has been silent for interval.
+// Otherwise checkWaiters will, provided that it still blocks another.
+func (r *currentRules) probeBlockingWaiter(index lockstore.WaiterSlot, interval time.Duration) {
+	if index == 0 || r.records.Waiters.Get(index).State != lockstore.StateQueued {
+		return
+	}
+	switch probe := r.getProbe(index); {
+	case probe.deadline != 0:
+	case r.table.getContext().Now.Sub(probe.heardAt) >= interval:
+		r.sendProbe(index, 0)
+	default:
+		r.table.scheduleCheck(r.records.Waiters.Get(index).Session, probe.heardAt.Add(interval))
+	}
+}
+
+func (r *currentRules) checkWaiters(sessionIndex lockstore.SessionSlot, due *timeouts) {
+	t, now := r.table, r.table.getContext().Now
+	if t.Sessions.Get(sessionIndex).WaiterCount == 0 {
+		return
+	}
+	var hasNativeWaiter, hasResponsiveWaiter bool
+	for index := range t.IterateSessionWaiters(sessionIndex) {
+		hasNativeWaiter = hasNativeWaiter || !t.Waiters.Get(index).IsSingleUse
+		hasResponsiveWaiter = hasResponsiveWaiter || r.records.IsResponsive(index)
+		r.checkWaiter(index, due)
+	}
+	if inactivityTime := t.getInactivityTime(sessionIndex); now < inactivityTime {
+		t.scheduleRoundedCheck(sessionIndex, inactivityTime, now)
+	} else if hasResponsiveWaiter || !t.Sessions.Get(sessionIndex).IsDisconnected {
+		due.unresponsive = append(due.unresponsive, sessionIndex)
+	}
+	if hasNativeWaiter && t.checkBecameStale(sessionIndex, now) {
+		due.stale = append(due.stale, sessionIndex)
+	}
+}
+
+// checkWaiter depends only on the replicated state and on r.probes, so it also continues the work of an earlier leader.
+func (r *currentRules) checkWaiter(index lockstore.WaiterSlot, due *timeouts) {
+	t, now, record := r.table, r.table.getContext().Now, r.table.Waiters.Get(index)
+	if record.State == lockstore.StateSuspended {
+		r.checkDeferredWaiter(index)
+		return
+	}
+	switch probe := r.getProbe(index); {
+	case probe.deadline == 0 && record.State == lockstore.StateOffered:
+		r.sendProbe(index, 0)
+		r.probeQueues(index)
+	case probe.deadline == 0 && r.records.IsBlocking(index):
+		r.probeBlockingWaiter(index, reprobeInterval)
+	case probe.deadline == 0:
+	case now < probe.deadline:
+		t.scheduleCheck(record.Session, probe.deadline)
+	default:
+		probe.deadline = clock.Never
+		due.silent = append(due.silent, &statepb.Acquisition{
+			SessionId: t.Sessions.Get(record.Session).ID, AcquireId: record.AcquireID,
+			Name: string(t.GetLockName(record.Lock)), LastRequestId: record.LastRequestID,
+		})
+	}
+}
+
+// checkDeferredWaiter asks for the ACQUIRE of a suspended waiter that may have had to outlast an unknown minimum hold.
+func (r *currentRules) checkDeferredWaiter(index lockstore.WaiterSlot) {
+	t, context, record := r.table, r.table.getContext(), r.table.Waiters.Get(index)
+	if record.MinHoldMilliseconds == 0 || !t.HasPredecessor {
+		return
+	}
+	checkTime := t.getTimeAtAge(clock.FromMilliseconds(record.MinHoldMilliseconds))
+	if context.Now >= checkTime {
+		r.sendProbeEvent(index, 0)
+		checkTime = context.Now.Add(reprobeInterval)
+	}
+	t.scheduleCheck(record.Session, checkTime)
+}

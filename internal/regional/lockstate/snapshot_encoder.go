@@ -1,0 +1,37 @@
+package lockstate
+
+import (
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
+)
+
+// CaptureSnapshot returns a function that writes the current state, from any thread.
+func (s *State) CaptureSnapshot() func(io.Writer) error {
+	header := &statepb.Header{Version: s.version, View: s.view, UnstableTermCount: s.unstableTermCount, LogId: s.logID, HistoryId: s.historyID}
+	header.TimeMs = uint64(s.clock.time.Milliseconds())
+	var starts []*statepb.TableStart
+	var captures []*lockstore.TableCapture
+	for _, table := range s.tables {
+		starts = append(starts, table.encodeStart())
+		captures = append(captures, table.Capture())
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.imports)) {
+		starts = append(starts, &statepb.TableStart{Namespace: name, ImportProgress: s.imports[name].progress.CloneVT()})
+		captures = append(captures, s.imports[name].table.Capture())
+	}
+	return func(destination io.Writer) error {
+		writer := &lockstore.RecordWriter{Destination: destination}
+		writer.WriteRecord(&statepb.Record{Header: header})
+		for i, start := range starts {
+			writer.WriteRecord(&statepb.Record{TableStart: start})
+			lockstore.NewTableEncoder(captures[i], &lockstore.TableCapture{}).WriteRecords(writer, math.MaxInt)
+		}
+		writer.Flush()
+		return writer.Err
+	}
+}

@@ -1,0 +1,108 @@
+package lockstate
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
+)
+
+const (
+	// probeLeadTime lets a probe time out no later than the holder expires, even if it is sent a few ticks late.
+	probeLeadTime = 500 * time.Millisecond
+	// staleTimeout is how long a request shows that its client is alive.
+	staleTimeout = 250 * time.Millisecond
+)
+
+// appendTimeoutCommands appends the commands for the sessions, waiters and retained grants whose time has
+// run out. The leader must propose them: the expiring sessions are no longer renewed.
+//
+// A renewal does not update checkTimes, which is only a lower bound on each
+// session's next timeout. The scan reads 8 bytes for most sessions.
+func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context) []*statepb.Command {
+	if t.IsFrozen() {
+		return commands
+	}
+	t.setScanTime(clock.Never)
+	t.refreshAge()
+	earliestCheckTime := clock.Never
+	var due timeouts
+	for i, checkTime := range t.checkTimes {
+		if checkTime > context.Now {
+			earliestCheckTime = min(earliestCheckTime, checkTime)
+		} else {
+			t.checkSession(lockstore.SessionSlot(i), context, &due)
+		}
+	}
+	t.scheduleScan(earliestCheckTime)
+	if len(due.stale) > 0 {
+		commands = append(commands, &statepb.Command{Kind: &statepb.Command_SetStale{SetStale: t.buildSessionList(due.stale)}})
+	}
+	if len(due.silent) > 0 {
+		list := &statepb.AcquisitionList{Namespace: t.Namespace.Name, TableId: t.Namespace.TableId, Acquisitions: due.silent}
+		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Suspend{Suspend: list}})
+	}
+	if len(due.unresponsive) > 0 {
+		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Disconnect{Disconnect: t.buildSessionList(due.unresponsive)}})
+	}
+	if expired := slices.Concat(due.expiredLeaders, due.expired); len(expired) > 0 { // Sessions are reclaimed in this order.
+		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Expire{Expire: t.buildSessionList(expired)}})
+	}
+	if t.current != nil {
+		commands = t.current.appendRetentionCommand(commands)
+	}
+	return t.appendTrimCommand(commands, context.Now)
+}
+
+func (t *Table) checkSession(index lockstore.SessionSlot, context *Context, due *timeouts) {
+	record, known := t.Sessions.Get(index), &t.liveness[index]
+	t.checkTimes[index] = clock.Never
+	switch {
+	case record.ID == 0 || record.HasEnded:
+	case context.Now < t.getExpiryTime(index, context.Drift) && record.LockCount+record.WaiterCount == 0:
+		t.scheduleIdleCheck(index, context)
+	case context.Now < t.getExpiryTime(index, context.Drift):
+		t.checkUnexpiredSession(index, context)
+		t.rules.checkWaiters(index, due)
+	case t.LeadsElection(index):
+		known.isExpiring, due.expiredLeaders = true, append(due.expiredLeaders, index)
+	default:
+		known.isExpiring, due.expired = true, append(due.expired, index)
+	}
+}
+
+// checkUnexpiredSession probes the waiters for the locks of a session that is about to expire, and schedules the next check.
+func (t *Table) checkUnexpiredSession(index lockstore.SessionSlot, context *Context) {
+	nextCheckTime := t.getExpiryTime(index, context.Drift)
+	if probeTime := nextCheckTime.Add(-probeLeadTime); context.Now < probeTime {
+		nextCheckTime = probeTime
+	} else if known := &t.liveness[index]; !known.hasProbedWaiters {
+		known.hasProbedWaiters = true
+		t.probeWaiters(index, context.Now)
+	}
+	t.scheduleRoundedCheck(index, nextCheckTime, context.Now)
+}
+
+// probeWaiters precedes the expiry of holder. A native client that answers is granted its lock directly then.
+func (t *Table) probeWaiters(holder lockstore.SessionSlot, now clock.Instant) {
+	for lockIndex := range t.IterateHeldLocks(t.Sessions.Get(holder).UrgentLocks) {
+		for index := range t.IterateLockQueue(lockIndex) {
+			owner := t.Waiters.Get(index).Session
+			known := &t.liveness[owner]
+			known.earliestStaleTime = now.Add(probeLeadTime + staleTimeout)
+			t.rules.probeWaiter(index, t.Sessions.Get(owner).IsStale || now.Sub(known.heardAt) >= staleTimeout)
+		}
+	}
+}
+
+// checkBecameStale reports whether a waiting session must be logged as stale.
+func (t *Table) checkBecameStale(index lockstore.SessionSlot, now clock.Instant) bool {
+	record, known := t.Sessions.Get(index), &t.liveness[index]
+	if record.WaiterCount == 0 || record.IsStale {
+		return false
+	}
+	t.scheduleCheck(index, t.roundDownToScan(now.Add(scanInterval)))
+	return now >= max(known.heardAt.Add(staleTimeout), known.earliestStaleTime)
+}

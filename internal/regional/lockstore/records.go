@@ -1,0 +1,166 @@
+package lockstore
+
+import (
+	"time"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// State is the state of an acquisition. Package locktable defines the transitions.
+type State uint8
+
+// The values equal those of statepb.AcquisitionState.
+const (
+	// StateNone is the state of a lock without a grant, and of an acquisition that does not exist.
+	StateNone State = iota
+	// StateQueued waits for its turn.
+	StateQueued
+	// StateOffered is first for its locks, which are free. It has no token until its client asks again.
+	StateOffered
+	// StateSuspended has not answered. It blocks nobody, and keeps its revision for its return.
+	StateSuspended
+	// StateHeld has its locks, and a token.
+	StateHeld
+	// StateRevoked is held, but its token gets no further validity.
+	StateRevoked
+	// StateRetained has lost its session, but still excludes other acquisitions.
+	StateRetained
+)
+
+func (s State) String() string {
+	return [...]string{"none", "queued", "offered", "suspended", "held", "revoked", "retained"}[s]
+}
+
+// Session is the state of a client's session in one namespace.
+type Session struct {
+	ID, Nonce, Incarnation uint64
+	Identity               protocol.IdentityID
+	// Connection sent the last command.
+	Connection        protocol.ConnectionID
+	LastRequestID     uint64
+	NotificationCount uint64
+	// PromotedAcquireID is the last acquisition that took a missed turn. MissedLockChecksum is
+	// 0, or names the lock on which the session has one.
+	PromotedAcquireID  uint64
+	MissedLockChecksum uint32
+	TTLMilliseconds    uint32
+	Label              CellSlot
+	UsedAcquireIDs     CellSlot
+	// UrgentLocks are released before OtherLocks once the session has ended.
+	UrgentLocks, OtherLocks LockSlot
+	Waiters                 WaiterSlot
+	LockCount, WaiterCount  uint32
+	// An ended session holds nothing, though its records may not be reclaimed yet.
+	// IsDisconnected and IsStale last until the session's next command.
+	HasEnded, IsRevoked, IsDisconnected, IsStale bool
+	LegacySession
+}
+
+// LegacySession is zero from format 6 on.
+type LegacySession struct {
+	// FirstTentativeToken is 0 unless the session has tentative grants.
+	FirstTentativeToken protocol.Token
+	SkippedTurns        CellSlot
+	// IsUnresponsive implies IsDisconnected, after a timeout and not only a closed connection.
+	IsUnresponsive bool
+}
+
+// IsEligible reports whether the session may be granted a lock from a queue.
+func (s *Session) IsEligible() bool { return !s.HasEnded && !s.IsRevoked && !s.IsDisconnected }
+
+// Lock exists while it has a grant or waiters. It contains its sole grant, which saves a cache miss.
+type Lock struct {
+	Name      lockName
+	Token     protocol.Token
+	AcquireID uint64
+	// ValueSequence is the current grant's highest Request.ValueSequence.
+	ValueSequence uint64
+	// Holder is 0 unless state is StateHeld or StateRevoked.
+	Holder      SessionSlot
+	HolderLinks Links[Lock]
+	Value       CellSlot
+	// Waiters is the queue, and suspended has the other waiters. WaiterCount counts both.
+	Waiters, Suspended WaiterSlot
+	WaiterCount        uint32
+	// Hold is 0 unless the grant has a minimum hold or is retained.
+	Hold holdSlot
+	// version changes with the value, the hold and the waiters, so that two captures of
+	// an equal record describe the same state.
+	version  uint32
+	nameHash uint32
+	// RejectedReleaseSequence is the highest Request.ValueSequence of the current grant's rejected releases.
+	RejectedReleaseSequence uint32
+	// State is that of the grant.
+	State State
+	// isUrgent is set once the current grant has had a value or a waiter.
+	isUrgent bool
+	// RemoteTurnCount missed turns may be taken by acquisitions from other regions.
+	RemoteTurnCount uint8
+	// IsAbandoned is set, only before format 6, while an abandoned waiter has a tentative grant.
+	IsAbandoned bool
+}
+
+// IsFree reports whether a new acquisition can be granted the lock at once.
+func (l *Lock) IsFree() bool { return l.State == StateNone && l.Waiters == 0 }
+
+// Hold has the reasons for which a grant outlasts its holder.
+type Hold struct {
+	Lock LockSlot
+	// ValidityMilliseconds is not 0 if the grant was revoked, and is retained for resources that validated its token.
+	ValidityMilliseconds uint32
+	// EndAge is the table's age at the end of the minimum hold, or 0.
+	EndAge time.Duration
+	// Identity is charged for the grant once that is retained.
+	Identity protocol.IdentityID
+}
+
+// Waiter is the entry of one acquisition at one lock. The entries of an acquisition differ only in their lock and links.
+type Waiter struct {
+	WaiterKey
+	// Revision is that of the acquisition's arrival. No two acquisitions share it.
+	Revision                 protocol.Token
+	QueueLinks, sessionLinks Links[Waiter]
+	value                    CellSlot
+	// AllNames is 0 unless the acquisition has several locks.
+	AllNames CellSlot
+	Sender
+	MinHoldMilliseconds uint32
+	State               State
+	// IsPromoted places the waiter ahead of all that are not.
+	IsPromoted bool
+	// IsAbandoned is set only before format 6.
+	IsAbandoned bool
+}
+
+// Sender describes the last ACQUIRE of an acquisition. Format 5 has only LastRequestID, for a single-use one.
+type Sender struct {
+	LastRequestID uint64
+	Connection    protocol.ConnectionID
+	Gateway       GatewayIndex
+	IsSingleUse   bool
+}
+
+// WaiterKey identifies a waiter or a grant.
+type WaiterKey struct {
+	Session   SessionSlot
+	Lock      LockSlot
+	AcquireID uint64
+}
+
+// TableHeader is zero before format 6.
+type TableHeader struct {
+	// HasHeader is false while the records are those of an earlier format.
+	HasHeader bool
+	// Age is a lower bound on the time since the table started empty, by the log's clock.
+	Age time.Duration
+	// HasPredecessor is set if the table has replaced another, as in a takeover.
+	HasPredecessor bool
+	// StartIndex is the index of the global log at which the table started empty. It is 0 for a converted table.
+	StartIndex uint64
+}
+
+// MaxRemoteTurns bounds lock.RemoteTurnCount, and so how many acquisitions in a row pass a queue.
+const MaxRemoteTurns = 4
+
+// SkippedTurnSize is the size of an entry of LegacySession.SkippedTurns.
+const SkippedTurnSize = 12

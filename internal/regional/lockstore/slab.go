@@ -1,0 +1,108 @@
+package lockstore
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/cinderholt/meridian/internal/platform/invariant"
+)
+
+// Slot is the index of a record in a slab. 0 is no record. Slot numbers differ
+// between replicas, so no replicated behavior may depend on their order.
+type Slot[T any] uint32
+
+// These are the slots of each kind of record.
+type (
+	SessionSlot = Slot[Session]
+	LockSlot    = Slot[Lock]
+	WaiterSlot  = Slot[Waiter]
+	holdSlot    = Slot[Hold]
+	CellSlot    = Slot[cell]
+)
+
+// RecordsPerPage is the number of records that a change copies after a capture.
+const RecordsPerPage = 128
+
+// Pages is a read-only view of a slab. A free record is the zero value.
+// A page is a slice, because the nil check of a pointer to an array would load its first cache line.
+type Pages[T comparable] [][]T
+
+// Get returns a record for reading. The pointer is stale after the next edit,
+// allocate or free in the same slab.
+func (p Pages[T]) Get(index Slot[T]) *T { return &p[index/RecordsPerPage][index%RecordsPerPage] }
+
+// GetCapacity returns a slot above every record.
+func (p Pages[T]) GetCapacity() Slot[T] { return Slot[T](len(p) * RecordsPerPage) }
+
+// GetOrZero is get for an index that may exceed the capacity.
+func (p Pages[T]) GetOrZero(index Slot[T]) (record T) {
+	if index < p.GetCapacity() {
+		record = *p.Get(index)
+	}
+	return record
+}
+
+// Iterate yields the records in use from start up to end.
+func (p Pages[T]) Iterate(start, end Slot[T]) iter.Seq2[Slot[T], *T] {
+	return func(yield func(Slot[T], *T) bool) {
+		var zero T
+		for index := start; index < min(end, p.GetCapacity()); index++ {
+			if record := p.Get(index); *record != zero && !yield(index, record) {
+				return
+			}
+		}
+	}
+}
+
+// slab stores records without pointers, so the garbage collector does not scan
+// them, in copy-on-write pages, so a snapshot does not stop changes.
+type slab[T comparable] struct {
+	Pages[T]
+	// isShared[i] is true if a capture may still read pages[i].
+	isShared  []bool
+	FreeSlots []Slot[T]
+	lastSlot  Slot[T]
+}
+
+func (s *slab[T]) GetCount() int { return int(s.lastSlot) - len(s.FreeSlots) }
+
+// Edit returns a record for writing. The pointer is valid until capture.
+func (s *slab[T]) Edit(index Slot[T]) *T {
+	if pageIndex := index / RecordsPerPage; s.isShared[pageIndex] {
+		s.Pages[pageIndex], s.isShared[pageIndex] = slices.Clone(s.Pages[pageIndex]), false
+	}
+	return s.Get(index)
+}
+
+func (s *slab[T]) Allocate() (Slot[T], *T) {
+	if count := len(s.FreeSlots); count > 0 {
+		index := s.FreeSlots[count-1]
+		s.FreeSlots = s.FreeSlots[:count-1]
+		return index, s.Edit(index)
+	}
+	if s.lastSlot++; s.lastSlot >= s.GetCapacity() {
+		s.Pages, s.isShared = append(s.Pages, make([]T, RecordsPerPage)), append(s.isShared, false)
+	}
+	return s.lastSlot, s.Edit(s.lastSlot)
+}
+
+func (s *slab[T]) Free(index Slot[T]) {
+	var zero T
+	record := s.Edit(index)
+	if *record == zero {
+		invariant.Failf("%T record %d is already free", zero, index)
+	}
+	*record = zero
+	s.FreeSlots = append(s.FreeSlots, index)
+}
+
+// capture returns a view that later changes do not affect.
+func (s *slab[T]) capture() Pages[T] {
+	for i := range s.isShared {
+		s.isShared[i] = true
+	}
+	return slices.Clone(s.Pages)
+}
+
+// PrefetchWindow is about the number of cache misses that a core can overlap.
+const PrefetchWindow = 32

@@ -1,0 +1,116 @@
+package lockstore
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/invariant"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// Store holds the records of one namespace, and keeps their indexes, lists and sizes
+// consistent. It decides nothing.
+type Store struct {
+	Namespace *meridianv1.Namespace
+	TableHeader
+	FreezeState
+	// Revision is the source of tokens and incarnations. It never decreases, and
+	// is at least the token floor of the namespace's epoch.
+	Revision protocol.Token
+	// Each ended session passes through UrgentSessions, then RemainingSessions.
+	UrgentSessions, RemainingSessions []SessionSlot
+	Tombstones                        TombstoneSet
+	// Gateways only grows, so a capture can share it. Its order differs between replicas.
+	Gateways []string
+
+	Holds        slab[Hold]
+	Sessions     slab[Session]
+	Locks        slab[Lock]
+	Waiters      slab[Waiter]
+	Cells        slab[cell]
+	SessionIndex hashIndex[Session]
+	LockIndex    hashIndex[Lock]
+	waiterIndex  hashIndex[Waiter]
+	grantIndex   grantIndex
+	// RequestName is the lock name of the request in progress.
+	RequestName HashedName
+	// RevokedLockCount counts the locks in StateRevoked.
+	RevokedLockCount int
+
+	// Size is the sum of SizesByIdentity and the tombstones, and is included in capacity.size.
+	Size            int
+	SizesByIdentity IdentitySizes
+	Capacity        *GroupCapacity
+
+	holderList                   listEditor[Lock]
+	QueueList, sessionWaiterList listEditor[Waiter]
+	lockVersion                  uint32
+	nameBuffer, idRangeBuffer    []byte
+	// OnLockChange is called when the holder or the value of a lock changes.
+	OnLockChange func(LockSlot)
+	OnSessionEnd func(SessionSlot)
+}
+
+// New returns an empty store.
+func New() *Store {
+	t := &Store{
+		Gateways: []string{""}, Capacity: &GroupCapacity{}, grantIndex: grantIndex{},
+		OnLockChange: func(LockSlot) {}, OnSessionEnd: func(SessionSlot) {},
+	}
+	t.holderList = func(index LockSlot) *Links[Lock] { return &t.Locks.Edit(index).HolderLinks }
+	t.QueueList = func(index WaiterSlot) *Links[Waiter] { return &t.Waiters.Edit(index).QueueLinks }
+	t.sessionWaiterList = func(index WaiterSlot) *Links[Waiter] { return &t.Waiters.Edit(index).sessionLinks }
+	return t
+}
+
+// AdvanceRevision returns the next revision. The table must not be frozen.
+func (t *Store) AdvanceRevision() protocol.Token {
+	if t.Revision++; t.Revision <= 0 || t.IsFrozen() {
+		invariant.Failf("namespace %s reached revision %d, which must be positive, with frozen move %d, which must be 0",
+			t.Namespace.GetName(), t.Revision, t.FrozenMoveID)
+	}
+	return t.Revision
+}
+
+// isOutOfTokens reports whether only the reserve of the epoch's range is left.
+func (t *Store) isOutOfTokens() bool {
+	floor, limit := directory.GetTokenRange(t.Namespace)
+	return t.Revision > limit-min(SequenceReserve, (limit-floor)/8)
+}
+
+// FindLock returns the lock name, or 0 if it has no record.
+func (t *Store) FindLock(name string) LockSlot {
+	return t.LockIndex.find(t.RequestName.getHash(name), func(index LockSlot) bool { return t.Locks.Get(index).Name.equals(t.Cells.Pages, name) })
+}
+
+// CreateLock requires that name has no record.
+func (t *Store) CreateLock(name string) LockSlot {
+	index, record := t.Locks.Allocate()
+	record.Name.store(&t.Cells, name)
+	record.nameHash = t.RequestName.getHash(name)
+	t.LockIndex.insert(record.nameHash, index)
+	return index
+}
+
+// DeleteLock requires that the lock has no grant and no waiters.
+func (t *Store) DeleteLock(index LockSlot) {
+	if record := t.Locks.Get(index); record.State != StateNone || record.WaiterCount != 0 {
+		invariant.Failf("lock %q is deleted with token %d and %d waiters", t.GetLockName(index), record.Token, record.WaiterCount)
+	}
+	t.LockIndex.remove(t.Locks.Get(index).nameHash, index)
+	freeBytes(&t.Cells, t.Locks.Get(index).Name.overflow)
+	t.Locks.Free(index)
+}
+
+// GetLockName returns bytes that the next call overwrites.
+func (t *Store) GetLockName(index LockSlot) []byte {
+	t.nameBuffer = t.Locks.Get(index).Name.appendTo(t.nameBuffer[:0], t.Cells.Pages)
+	return t.nameBuffer
+}
+
+// EditLock returns a lock for writing, and marks it as changed for the second part of a move.
+func (t *Store) EditLock(index LockSlot) *Lock {
+	record := t.Locks.Edit(index)
+	t.lockVersion++
+	record.version = t.lockVersion
+	return record
+}

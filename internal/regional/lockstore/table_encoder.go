@@ -1,0 +1,172 @@
+package lockstore
+
+import (
+	"io"
+
+	"github.com/cinderholt/meridian/internal/platform/cpucache"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+// TableEncoder writes the records that turn base into capture, a later capture of
+// the same table. It can pause between chunks, so a caller needs no buffer for the
+// whole table. One thread at a time may use it.
+type TableEncoder struct {
+	capture, base *TableCapture
+	// These three are nil until the first write, which may be on another thread.
+	tombstones [][]uint64
+	lockOrder  []LockSlot
+	sections   []encoderSection
+	// These are reused for each record of their kind.
+	session statepb.Session
+	lock    statepb.Lock
+	waiter  statepb.Waiter
+	record  statepb.Record
+}
+
+// encoderSection is a run of records of one kind. It has written the items before nextIndex.
+type encoderSection struct {
+	nextIndex, itemCount int
+	writeItem            func(writer *RecordWriter, index int)
+}
+
+// NewTableEncoder returns an encoder that has written nothing.
+func NewTableEncoder(capture, base *TableCapture) *TableEncoder {
+	return &TableEncoder{capture: capture, base: base}
+}
+
+// WriteChunks continues the encoding with about chunkCount writes, and at least
+// one. Each write is a valid import chunk.
+func (e *TableEncoder) WriteChunks(destination io.Writer, chunkCount int) (isComplete bool, err error) {
+	writer := &RecordWriter{Destination: destination}
+	isComplete = e.WriteRecords(writer, chunkCount)
+	writer.Flush()
+	return isComplete, writer.Err
+}
+
+// WriteRecords continues the encoding until writer has written maxChunkCount chunks.
+func (e *TableEncoder) WriteRecords(writer *RecordWriter, maxChunkCount int) (isComplete bool) {
+	if e.sections == nil {
+		e.tombstones, e.lockOrder = e.listNewTombstones(), e.capture.listLocksByHolder()
+		e.sections = []encoderSection{
+			{itemCount: 1, writeItem: e.writeHeader},
+			{itemCount: len(e.tombstones), writeItem: e.writeTombstones},
+			{itemCount: int(e.base.locks.GetCapacity()), writeItem: e.writeRemovedLock},
+			{itemCount: int(e.base.sessions.GetCapacity()), writeItem: e.writeRemovedSession},
+			{itemCount: int(e.capture.sessions.GetCapacity()), writeItem: e.writeSession},
+			{itemCount: len(e.lockOrder), writeItem: e.writeLock},
+			{itemCount: 1, writeItem: e.writeEnd},
+		}
+	}
+	for i := range e.sections {
+		for section := &e.sections[i]; section.nextIndex < section.itemCount; section.nextIndex++ {
+			if writer.chunkCount >= maxChunkCount || writer.Err != nil {
+				return false
+			}
+			section.writeItem(writer, section.nextIndex)
+		}
+	}
+	return true
+}
+
+func (e *TableEncoder) writeHeader(writer *RecordWriter, _ int) {
+	if header := e.capture.header; header.HasHeader {
+		writer.WriteRecord(&statepb.Record{TableHeader: &statepb.TableHeader{
+			AgeMs: uint64(header.Age.Milliseconds()), HasPredecessor: header.HasPredecessor,
+			StartIndex: header.StartIndex,
+		}})
+	}
+}
+
+func (e *TableEncoder) writeTombstones(writer *RecordWriter, index int) {
+	writer.WriteRecord(&statepb.Record{TableEnd: &statepb.TableEnd{FirstTombstoneIndex: e.capture.tombstones.FirstIndex, Tombstones: e.tombstones[index]}})
+}
+
+func (e *TableEncoder) writeRemovedLock(writer *RecordWriter, index int) {
+	if record := e.base.locks.Get(LockSlot(index)); *record != (Lock{}) && *record != e.capture.locks.GetOrZero(LockSlot(index)) {
+		writer.WriteRecord(&statepb.Record{RemovedLock: string(record.Name.appendTo(nil, e.base.cells))})
+	}
+}
+
+func (e *TableEncoder) writeRemovedSession(writer *RecordWriter, index int) {
+	record := e.base.sessions.Get(SessionSlot(index))
+	if *record != (Session{}) && record.Incarnation != e.capture.sessions.GetOrZero(SessionSlot(index)).Incarnation {
+		writer.WriteRecord(&statepb.Record{RemovedSession: record.ID})
+	}
+}
+
+func (e *TableEncoder) writeSession(writer *RecordWriter, index int) {
+	record, cells := e.capture.sessions.Get(SessionSlot(index)), e.capture.cells
+	if *record == (Session{}) || *record == e.base.sessions.GetOrZero(SessionSlot(index)) {
+		return
+	}
+	e.session = statepb.Session{
+		Id: record.ID, Nonce: record.Nonce, Identity: uint64(record.Identity), Connection: uint64(record.Connection),
+		Incarnation: record.Incarnation, LastRequestId: record.LastRequestID, NotificationCount: record.NotificationCount,
+		TtlMs: record.TTLMilliseconds, Label: AppendBytes(e.session.Label[:0], cells, record.Label),
+		Ended: record.HasEnded, Revoked: record.IsRevoked, Disconnected: record.IsDisconnected, Unresponsive: record.IsUnresponsive,
+		Stale: record.IsStale, FirstTentativeToken: int64(record.FirstTentativeToken),
+		MissedLockChecksum: record.MissedLockChecksum, PromotedAcquireId: record.PromotedAcquireID,
+		UsedAcquireIds: AppendBytes(e.session.UsedAcquireIds[:0], cells, record.UsedAcquireIDs),
+		SkippedTurns:   AppendBytes(e.session.SkippedTurns[:0], cells, record.SkippedTurns),
+	}
+	e.record = statepb.Record{Session: &e.session}
+	writer.WriteRecord(&e.record)
+}
+
+// writeLock writes the lock at index of lockOrder, and its waiters.
+func (e *TableEncoder) writeLock(writer *RecordWriter, index int) {
+	c := e.capture
+	if ahead := index + PrefetchWindow; ahead < len(e.lockOrder) {
+		cpucache.Prefetch(c.locks.Get(e.lockOrder[ahead]))
+	}
+	record := c.locks.Get(e.lockOrder[index])
+	if *record == e.base.locks.GetOrZero(e.lockOrder[index]) {
+		return
+	}
+	e.lock = statepb.Lock{
+		Name: record.Name.appendTo(e.lock.Name[:0], c.cells), SessionId: c.sessions.GetOrZero(record.Holder).ID,
+		AcquireId: record.AcquireID, Token: int64(record.Token), ValueSequence: record.ValueSequence,
+		Value: AppendBytes(e.lock.Value[:0], c.cells, record.Value), Urgent: record.isUrgent, Revoked: record.State == StateRevoked,
+		RemoteTurnCount: uint32(record.RemoteTurnCount), RejectedReleaseSequence: record.RejectedReleaseSequence, Abandoned: record.IsAbandoned,
+	}
+	if record.Hold != 0 {
+		terms := c.holds.Get(record.Hold)
+		e.lock.Hold = &statepb.Hold{
+			EndAgeMs: uint64(terms.EndAge.Milliseconds()), ValidityMs: terms.ValidityMilliseconds, Identity: uint64(terms.Identity),
+		}
+	}
+	e.record = statepb.Record{Lock: &e.lock}
+	writer.WriteRecord(&e.record)
+	for _, first := range [...]WaiterSlot{record.Waiters, record.Suspended} {
+		for waiterIndex := range IterateQueue(c.waiters, first) {
+			e.writeWaiter(writer, c.waiters.Get(waiterIndex))
+		}
+	}
+}
+
+// writeWaiter writes a waiter of e.lock.
+func (e *TableEncoder) writeWaiter(writer *RecordWriter, record *Waiter) {
+	c := e.capture
+	e.waiter = statepb.Waiter{
+		Name: e.lock.Name, SessionId: c.sessions.Get(record.Session).ID,
+		AcquireId: record.AcquireID, Revision: int64(record.Revision),
+		Value:         AppendBytes(e.waiter.Value[:0], c.cells, record.value),
+		AllNames:      AppendBytes(e.waiter.AllNames[:0], c.cells, record.AllNames),
+		LastRequestId: record.LastRequestID, Abandoned: record.IsAbandoned,
+		SingleUse: record.IsSingleUse, Promoted: record.IsPromoted, MinHoldMs: record.MinHoldMilliseconds,
+		Gateway: c.gateways[record.Gateway], Connection: uint64(record.Connection),
+	}
+	if record.State != StateQueued { // Earlier formats have only that state, and no such field.
+		e.waiter.State = statepb.AcquisitionState(record.State)
+	}
+	e.record = statepb.Record{Waiter: &e.waiter}
+	writer.WriteRecord(&e.record)
+}
+
+func (e *TableEncoder) writeEnd(writer *RecordWriter, _ int) {
+	c := e.capture
+	writer.WriteRecord(&statepb.Record{TableEnd: &statepb.TableEnd{
+		Revision: int64(c.revision), UrgentSessionIds: c.listSessionIDs(c.urgentSessions), RemainingSessionIds: c.listSessionIDs(c.remainingSessions),
+		FirstTombstoneIndex: c.tombstones.FirstIndex,
+	}})
+}

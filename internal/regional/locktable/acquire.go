@@ -1,0 +1,206 @@
+package locktable
+
+import (
+	"cmp"
+	"strings"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
+)
+
+// AcquireCommand starts an acquisition, or repeats one.
+type AcquireCommand struct {
+	Names     []string
+	AcquireID uint64
+	Value     []byte
+	// RequestID, gateway and connection identify the transmission.
+	RequestID  uint64
+	Gateway    string
+	Connection protocol.ConnectionID
+	// MinHoldMilliseconds is how long after the grant no other acquisition gets the locks.
+	MinHoldMilliseconds uint32
+	// wait, ExistingOnly and IsSingleUse are as in meridianv1.Request.
+	Wait, ExistingOnly, IsSingleUse bool
+	// IsRemote is set if the gateway is in another region.
+	IsRemote bool
+}
+
+var (
+	rejectionLocked  = &lockstore.Rejection{Status: meridianv1.Status_STATUS_LOCKED}
+	rejectionNotHeld = &lockstore.Rejection{Status: meridianv1.Status_STATUS_NOT_HELD}
+	rejectionOffered = &lockstore.Rejection{Status: meridianv1.Status_STATUS_RETRY, Message: "the lock is being granted to a waiter"}
+)
+
+// Acquire returns the token of the acquisition's grant, or 0 if the acquisition waits or is rejected.
+func (t *Table) Acquire(sessionIndex lockstore.SessionSlot, command *AcquireCommand) (protocol.Token, *lockstore.Rejection) {
+	t.findCurrentLocks(command.Names)
+	var grantedCount, waitingCount, freeCount int
+	var waiterIndex lockstore.WaiterSlot
+	for _, index := range t.lockSlots {
+		if index == 0 || t.Locks.Get(index).IsFree() {
+			freeCount++
+		}
+		if key := (lockstore.WaiterKey{Session: sessionIndex, Lock: index, AcquireID: command.AcquireID}); t.IsGrantedTo(key) {
+			grantedCount++
+		} else if found := t.FindWaiter(key); found != 0 {
+			waitingCount, waiterIndex = waitingCount+1, found
+		}
+	}
+	switch nameCount := len(command.Names); {
+	case grantedCount == nameCount:
+		for _, index := range t.lockSlots {
+			t.startMinimumHold(index, command.MinHoldMilliseconds)
+		}
+		return t.Locks.Get(t.lockSlots[0]).Token, nil
+	case waitingCount == nameCount:
+		return t.repeatAcquisition(t.GetAcquisition(waiterIndex), command), nil
+	case grantedCount+waitingCount > 0:
+		return 0, lockstore.NewRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "acquire_id %d is in use for a different set of locks", command.AcquireID)
+	case command.ExistingOnly, command.IsSingleUse && t.IsUsedID(sessionIndex, command.AcquireID):
+		return 0, rejectionNotHeld
+	default:
+		return t.startAcquisition(sessionIndex, command, freeCount == nameCount && t.getUnknownHold(command.MinHoldMilliseconds) == 0)
+	}
+}
+
+// findCurrentLocks sets t.lockSlots, with 0 for a name that has no record. It first hands
+// on those of the locks that an ended session holds or is first for.
+func (t *Table) findCurrentLocks(names []string) {
+	if t.HasEndedSessions() {
+		for _, name := range names {
+			if index := t.FindLock(name); index != 0 && t.Sessions.GetOrZero(t.Locks.Get(index).Holder).HasEnded {
+				t.endGrant(index, causeSessionEnded)
+			} else if index != 0 {
+				t.changedLocks = append(t.changedLocks, index)
+			}
+		}
+		t.advanceQueues()
+	}
+	t.lockSlots = t.lockSlots[:0]
+	for _, name := range names {
+		t.lockSlots = append(t.lockSlots, t.FindLock(name))
+	}
+}
+
+// repeatAcquisition is the only way in which a waiter shows that it is alive.
+func (t *Table) repeatAcquisition(a Acquisition, command *AcquireCommand) protocol.Token {
+	for _, index := range a {
+		t.SetSender(index, t.buildSender(command))
+		record := t.EditWaiter(index)
+		record.MinHoldMilliseconds = cmp.Or(record.MinHoldMilliseconds, command.MinHoldMilliseconds)
+	}
+	if first := t.Waiters.Get(a[0]); first.State == lockstore.StateSuspended && t.getUnknownHold(first.MinHoldMilliseconds) == 0 {
+		t.resume(a)
+	}
+	return t.claimLocks(a)
+}
+
+func (t *Table) buildSender(command *AcquireCommand) lockstore.Sender {
+	return lockstore.Sender{LastRequestID: command.RequestID, Connection: command.Connection, Gateway: t.InternGateway(command.Gateway), IsSingleUse: command.IsSingleUse}
+}
+
+// claimLocks grants a waiting acquisition during its own ACQUIRE, if its turn has come. It returns the token, or 0.
+func (t *Table) claimLocks(a Acquisition) protocol.Token {
+	key := t.Waiters.Get(a[0]).WaiterKey
+	for _, index := range a {
+		t.changedLocks = append(t.changedLocks, t.Waiters.Get(index).Lock)
+	}
+	t.claimantRevision = t.Waiters.Get(a[0]).Revision
+	t.advanceQueues()
+	if t.claimantRevision = 0; t.IsGrantedTo(key) {
+		return t.Locks.Get(key.Lock).Token
+	}
+	return 0
+}
+
+// startAcquisition grants the locks at t.lockSlots if isGrantable, and else queues for them or rejects a try.
+func (t *Table) startAcquisition(sessionIndex lockstore.SessionSlot, command *AcquireCommand, isGrantable bool) (protocol.Token, *lockstore.Rejection) {
+	if !isGrantable && !command.Wait {
+		return 0, t.rejectTry(sessionIndex, command)
+	}
+	if failure := t.checkLimits(t.Sessions.Get(sessionIndex), len(command.Names), isGrantable); failure != nil {
+		return 0, failure
+	}
+	if command.IsSingleUse {
+		t.RecordUsedID(sessionIndex, command.AcquireID)
+	}
+	for i, name := range command.Names {
+		if t.lockSlots[i] == 0 {
+			t.lockSlots[i] = t.CreateLock(name)
+		}
+	}
+	revision := t.AdvanceRevision()
+	if !isGrantable {
+		return t.claimLocks(t.enqueue(sessionIndex, command, revision)), nil
+	}
+	for _, index := range t.lockSlots {
+		t.startGrant(lockstore.WaiterKey{Session: sessionIndex, Lock: index, AcquireID: command.AcquireID}, lockstore.StoreBytes(&t.Cells, command.Value), command.MinHoldMilliseconds)
+	}
+	return revision, nil
+}
+
+func (t *Table) checkLimits(owner *lockstore.Session, nameCount int, isGrantable bool) *lockstore.Rejection {
+	if int(owner.LockCount+owner.WaiterCount)+nameCount > protocol.MaxLocksPerSession ||
+		!isGrantable && int(owner.WaiterCount)+nameCount > protocol.MaxWaitersPerSession {
+		return lockstore.NewRejection(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "the session holds %d locks (limit %d) and waits for %d (limit %d) in namespace %s",
+			owner.LockCount, protocol.MaxLocksPerSession, owner.WaiterCount, protocol.MaxWaitersPerSession, t.Namespace.Name)
+	}
+	return t.checkGrowth(owner.Identity, false)
+}
+
+// enqueue creates the waiters of a new acquisition. One that must outlast an unknown hold blocks nobody meanwhile.
+func (t *Table) enqueue(sessionIndex lockstore.SessionSlot, command *AcquireCommand, revision protocol.Token) (a Acquisition) {
+	template := lockstore.Waiter{Revision: revision, Sender: t.buildSender(command), MinHoldMilliseconds: command.MinHoldMilliseconds, State: lockstore.StateQueued}
+	if t.getUnknownHold(command.MinHoldMilliseconds) > 0 {
+		template.State = lockstore.StateSuspended
+	}
+	var allNames string
+	if len(command.Names) > 1 {
+		allNames = strings.Join(command.Names, lockstore.NameSeparator)
+	}
+	for _, index := range t.lockSlots {
+		template.WaiterKey = lockstore.WaiterKey{Session: sessionIndex, Lock: index, AcquireID: command.AcquireID}
+		a = append(a, t.CreateWaiter(template, command.Value, allNames))
+		t.MarkUrgent(index)
+	}
+	if template.State == lockstore.StateQueued {
+		t.takeMissedTurn(a[0], command)
+	}
+	return a
+}
+
+// rejectTry answers an ACQUIRE that neither waits nor can be granted.
+func (t *Table) rejectTry(sessionIndex lockstore.SessionSlot, command *AcquireCommand) *lockstore.Rejection {
+	failure := t.findObstacle(command)
+	if failure == rejectionOffered || !command.IsSingleUse {
+		return failure
+	}
+	if exhausted := t.checkGrowth(t.Sessions.Get(sessionIndex).Identity, false); exhausted != nil {
+		return exhausted
+	}
+	t.RecordUsedID(sessionIndex, command.AcquireID) // LOCKED is final, so a delayed copy must not get the lock.
+	return failure
+}
+
+// findObstacle returns LOCKED, or RETRY if only offers are in the way: readers see those locks as free, and they may stay free.
+func (t *Table) findObstacle(command *AcquireCommand) *lockstore.Rejection {
+	failure := rejectionOffered
+	if remainder := t.getUnknownHold(command.MinHoldMilliseconds); remainder > 0 {
+		failure = newHoldRejection(remainder, "the namespace has lost its locks, which may have included one with this minimum hold")
+	}
+	for _, index := range t.lockSlots {
+		if index == 0 || t.Locks.Get(index).IsFree() || t.findOffer(index) != 0 {
+			continue
+		}
+		if record := t.Locks.Get(index); record.State == lockstore.StateNone {
+			t.reportBlocking(record.Waiters)
+		}
+		if remainder := t.GetHold(index).EndAge - t.Age; remainder > failure.RetryAfter {
+			failure = newHoldRejection(remainder, "the last grant has a minimum hold")
+		} else if failure == rejectionOffered {
+			failure = rejectionLocked
+		}
+	}
+	return failure
+}

@@ -1,0 +1,26 @@
+// Package locktable has the rules of a namespace's lock table, from regional format 6 on. It takes typed
+// commands, changes a lockstore.Store, and reports events. It reads no clock and knows no format version,
+// so every replica computes the same state from the log.
+//
+// An acquisition names one or more locks, and is in one state (states.go):
+//
+//	new ---------------------------------+
+//	 |                                   v
+//	 +--> queued <--> offered --------> held --> revoked
+//	       | ^  \        |               ^ |        |
+//	       v |   +-------|---------------+ v        |
+//	    suspended <------+              retained <--+
+//
+// The first waiter of a free lock is granted it if its client is known to be alive, and is else offered it.
+// Only its own ACQUIRE takes an offer. An acquisition that does not answer is suspended: it blocks nobody, and
+// its next ACQUIRE returns it to its position. Only a cancellation or the end of its session removes a waiter.
+// A grant is retained, without a holder, for its minimum hold or for the validity of its revoked token.
+//
+// Invariants between commands, which Table.CheckInvariants verifies:
+//
+//   - A lock has at most one grant, whose token is a revision of the table.
+//   - An acquisition is offered exactly if it is first for each of its locks, and they are all free.
+//   - A queue has its promoted waiters first, and then the others in the order of their revisions.
+//
+// spec/queue.pml models the queue, and spec/holds.pml the minimum hold. docs/design/lock-table.md explains both.
+package locktable

@@ -1,0 +1,73 @@
+package locktable
+
+// A minimum hold is measured in the table's age, which advances no faster than real time and travels with the table
+// (spec/holds.pml). An operator can end one early.
+
+import (
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
+)
+
+// startMinimumHold does nothing if the grant has one already.
+func (t *Table) startMinimumHold(index lockstore.LockSlot, minHoldMilliseconds uint32) {
+	if minHoldMilliseconds != 0 && t.Locks.Get(index).Hold == 0 {
+		t.SetHold(lockstore.Hold{Lock: index, EndAge: t.Age + clock.FromMilliseconds(minHoldMilliseconds)})
+	}
+}
+
+// getUnknownHold returns how long the table's predecessor may still have a minimum hold of that length, or 0. All hosts of
+// a job ask for the same length, so no grant with that hold before then means that the job runs at most once. Guard HOLD_AFTER_LOSS.
+func (t *Table) getUnknownHold(minHoldMilliseconds uint32) time.Duration {
+	if !t.HasPredecessor {
+		return 0
+	}
+	return max(clock.FromMilliseconds(minHoldMilliseconds)-t.Age, 0)
+}
+
+func newHoldRejection(remainder time.Duration, cause string) *lockstore.Rejection {
+	failure := lockstore.NewRejection(meridianv1.Status_STATUS_LOCKED, "%s, which lasts for another %s", cause, remainder)
+	failure.RetryAfter, failure.Reason = remainder, meridianv1.ErrorReason_ERROR_REASON_MINIMUM_HOLD
+	return failure
+}
+
+// findRetainedGrant returns the lock name if its grant is retained, under token. The locks
+// of an ended session count, although they are not reclaimed yet. It returns 0 otherwise.
+func (t *Table) findRetainedGrant(name string, token protocol.Token) lockstore.LockSlot {
+	if index := t.FindLock(name); index != 0 && t.Locks.Get(index).Token == token && t.IsRetained(index) {
+		return index
+	}
+	return 0
+}
+
+// IsRetained reports whether the lock has no holder, but its last grant still excludes others.
+func (t *Table) IsRetained(index lockstore.LockSlot) bool {
+	record := t.Locks.Get(index)
+	return record.State == lockstore.StateRetained || record.Hold != 0 && t.Sessions.Get(record.Holder).HasEnded && t.GetHold(index).EndAge > t.Age
+}
+
+// EndRetention frees a retained lock whose minimum hold has passed. The leader proposes
+// it only after every validity of a revoked token.
+func (t *Table) EndRetention(name string, token protocol.Token) {
+	if index := t.findRetainedGrant(name, token); index != 0 && t.GetHold(index).EndAge <= t.Age {
+		t.freeRetained(index)
+	}
+}
+
+// cancelMinimumHold reports whether the lock name was retained under token for a minimum hold. It stays so while a revoked token may be valid.
+func (t *Table) cancelMinimumHold(name string, token protocol.Token) bool {
+	t.findCurrentLocks([]string{name})
+	index := t.findRetainedGrant(name, token)
+	if index == 0 || t.GetHold(index).EndAge == 0 {
+		return false
+	}
+	if t.GetHold(index).ValidityMilliseconds == 0 {
+		t.freeRetained(index)
+	} else {
+		t.Holds.Edit(t.EditLock(index).Hold).EndAge = 0
+	}
+	return true
+}

@@ -1,0 +1,48 @@
+package locktable
+
+// In an oversubscribed queue, a waiter's turn comes just before its timeout. A remote caller has by then given up,
+// and its CANCEL crosses the grant or offer, while a local one succeeds. So a session whose CANCEL gives up its turn
+// for a contended lock is promoted if it next queues for that lock. That acquisition cannot keep its turn again, so
+// a session that always cancels gets at most two turns for each pass through the queue.
+//
+// A caller may retry in a new session, as each run of a command does. So the lock also counts the turns that
+// remote callers have missed, and the next remote acquisitions take them. The other waiters lose nothing by that,
+// because those turns were ahead of them.
+
+import (
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
+)
+
+// keepMissedTurn follows the end of the grant or offer key by command.
+func (t *Table) keepMissedTurn(key lockstore.WaiterKey, command *CancelCommand) {
+	owner := t.Sessions.Edit(key.Session)
+	if t.Locks.Get(key.Lock).Waiters == 0 || key.AcquireID == owner.PromotedAcquireID {
+		return
+	}
+	if !command.IsSingleUse { // A single-use acquisition stays queued when its call times out.
+		owner.MissedLockChecksum = lockstore.ChecksumName(command.Names[0])
+	}
+	if command.IsRemote {
+		record := t.EditLock(key.Lock)
+		record.RemoteTurnCount = min(record.RemoteTurnCount+1, lockstore.MaxRemoteTurns)
+	}
+}
+
+// takeMissedTurn promotes a new waiter, if its session or its lock has a missed turn for it.
+func (t *Table) takeMissedTurn(index lockstore.WaiterSlot, command *AcquireCommand) {
+	key := t.Waiters.Get(index).WaiterKey
+	owner, awaited := t.Sessions.Edit(key.Session), t.EditLock(key.Lock)
+	hasOwnTurn := owner.MissedLockChecksum != 0 && owner.MissedLockChecksum == lockstore.ChecksumName(command.Names[0])
+	takesRemoteTurn := command.IsRemote && awaited.RemoteTurnCount > 0
+	owner.MissedLockChecksum = 0
+	isReserved := awaited.State == lockstore.StateNone && t.findOffer(key.Lock) == 0
+	if !hasOwnTurn && !takesRemoteTurn || len(command.Names) > 1 || isReserved {
+		return
+	}
+	if takesRemoteTurn {
+		awaited.RemoteTurnCount--
+	}
+	owner.PromotedAcquireID, t.EditWaiter(index).IsPromoted = key.AcquireID, true
+	t.QueueList.Remove(&awaited.Waiters, index)
+	t.insertInOrder(index)
+}

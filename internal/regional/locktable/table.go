@@ -1,0 +1,75 @@
+package locktable
+
+import (
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
+)
+
+// Table applies the commands of the current format to one namespace's store.
+type Table struct {
+	*lockstore.Store
+	// events has the effects that the caller has yet to take.
+	events []Event
+	// changedLocks has the locks whose first waiter may be able to advance. It is empty between commands.
+	changedLocks []lockstore.LockSlot
+	// claimantRevision identifies the waiting acquisition whose own ACQUIRE is in progress, or is 0.
+	claimantRevision protocol.Token
+	// lockSlots is reused across commands.
+	lockSlots []lockstore.LockSlot
+}
+
+// New requires a store that is empty, or has the records of the current format.
+func New(records *lockstore.Store) *Table {
+	records.HasHeader = true
+	return &Table{Store: records}
+}
+
+// eventKind is what an event reports.
+type eventKind uint8
+
+const (
+	// eventGranted is a grant from a queue that no response reports.
+	eventGranted eventKind = iota
+	// EventOffered asks for the acquisition's own ACQUIRE.
+	EventOffered
+	// EventSuspended tells a live client to send the ACQUIRE again.
+	EventSuspended
+	// EventBlocking is a multi-lock acquisition that keeps a free lock from another acquisition.
+	EventBlocking
+	// EventRetained is a grant that has outlasted its holder.
+	EventRetained
+)
+
+// Event is an effect of a command on one acquisition. The store reports the changes of holders and values itself.
+type Event struct {
+	Kind eventKind
+	// Key has the acquisition's first lock. A later effect of the command may have ended the acquisition.
+	Key    lockstore.WaiterKey
+	Sender lockstore.Sender
+	// Token is set for a grant.
+	Token protocol.Token
+	// NotificationCount is the session's count after an event that raises it.
+	NotificationCount uint64
+}
+
+// TakeEvents returns the events since its last call. The next command overwrites them.
+func (t *Table) TakeEvents() []Event {
+	events := t.events
+	t.events = events[:0]
+	return events
+}
+
+// notifyClient counts an event, so that a client that misses it sees a gap at its next renewal.
+func (t *Table) notifyClient(kind eventKind, record *lockstore.Waiter, token protocol.Token) {
+	owner := t.Sessions.Edit(record.Session)
+	owner.NotificationCount++
+	t.events = append(t.events, Event{kind, record.WaiterKey, record.Sender, token, owner.NotificationCount})
+}
+
+// checkGrowth returns a rejection if identity may not add records, or the table may issue no token.
+func (t *Table) checkGrowth(identity protocol.IdentityID, hasMargin bool) *lockstore.Rejection {
+	if failure := t.CheckGroupCapacity(); failure != nil {
+		return failure
+	}
+	return t.CheckIdentityShare(identity, hasMargin)
+}
