@@ -15,6 +15,8 @@ export fence_parameters='VALIDITY'
 export duplicates_parameters='JOINS RECOVERIES'
 export successors_parameters='IS_VOTER'
 export transfers_parameters='TTL'
+export queue_parameters='FAULTS'
+export holds_parameters='HOLD'
 quick_cases='
 transfers 0                       1
 transfers 0                       2
@@ -57,6 +59,23 @@ fence FENCE_CHALLENGE   1
 fence MARKER_EXPIRY     1
 fence FENCE_KEPT        1
 fence COMPLETE_FILE     1
+queue 0                   3
+queue OFFER_WITHOUT_TOKEN 3
+queue OWN_ACQUIRE         3
+queue FIRST_IN_ALL        3
+queue SUSPEND_KEEPS       3
+queue SUSPEND_NOTIFIES    3
+queue SUSPEND_UNANSWERED  3
+queue RESUME_IN_ORDER     3
+queue DISPLACE_OFFER      3
+queue PROBE_TOGETHER      3
+queue PROBE_BLOCKING      3
+queue PUBLISH_RELEASE     3
+holds 0                     3
+holds HOLD_RETAINS          3
+holds HOLD_AFTER_LOSS       3
+holds CLOCK_FROM_LAST_ENTRY 3
+holds HOLD_MOVES            3
 revocation 0                            3
 revocation REVOCATION_ENDS_GRANT        3
 revocation REVOCATION_WAITS             3
