@@ -187,7 +187,7 @@ func (t *Table) rejectTry(sessionIndex lockstore.SessionSlot, command *AcquireCo
 func (t *Table) findObstacle(command *AcquireCommand) *lockstore.Rejection {
 	failure := rejectionOffered
 	if remainder := t.getUnknownHold(command.MinHoldMilliseconds); remainder > 0 {
-		failure = newHoldRejection(remainder, "the namespace has lost its locks, which may have included one with this minimum hold")
+		failure = newHoldRejection(remainder, "a takeover or a recovery may have lost a minimum hold of this length")
 	}
 	for _, index := range t.lockSlots {
 		if index == 0 || t.Locks.Get(index).IsFree() || t.findOffer(index) != 0 {
