@@ -28,6 +28,7 @@ func TestRetainedGrantMovesOnlyToAGroupThatHidesIt(t *testing.T) {
 		require.NoError(t, source.state.Apply(source.refreshContext(), lockstate.EncodeEntry(nil, lockstate.LatestVersion, source.leadership.pendingCommands)))
 
 		source.leadership.pendingCommands = nil
+		source.acceptor.globalLeader, source.acceptor.announcedAt = "a", g.now
 		stream := &exportStream{isComplete: true, destinationVersion: version}
 		source.queueOutcome(&outgoingMove{move: &meridianv1.Move{DestinationGroup: "west"}, table: source.state.Tables()[0], stream: stream}, false, g.now)
 		require.Len(t, source.leadership.pendingCommands, 1)

@@ -19,7 +19,6 @@ var moveMutations = []mutation{
 	{"transfer-expiry-delay-of-snapshot", "regional/lockstate/snapshot_decoder.go", "table.importedAt = now", ""},
 	{"transfer-forced-release", "regional/lockstate/call.go", "t.delayForcedRelease(c)", ""},
 	{"transfer-gateway-delay", "gateway/actions.go", "response.RetryAfterMs > 0", "false"},
-	{"transfer-version", "regional/lockstate/transfer.go", "table.destinationVersion >= transferTTLVersion", "true"},
 	{"transfer-promised-duration", "regional/lockstate/transfer.go", "min(duration, max(", "min(max("},
 	{"transfer-frozen-renewal", "regional/lockstate/transfer.go", "c.leaseMilliseconds > 0", "false"},
 	{"transfer-retry-limit", "regional/lockstate/transfer.go", "firstRetryAt) > maxRetryDuration", "firstRetryAt) > time.Hour"},

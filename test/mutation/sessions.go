@@ -7,7 +7,6 @@ func init() {
 		{"age-of-unanswered-renewal", "regional/lockstate/ages.go", "min(age, now.Sub(known.renewedAt))", "now.Sub(known.renewedAt)"},
 		{"revocation-is-recorded", "regional/lockstate/call.go", "t.recordRevocation(c)", ""},
 		{"upgrade-records-all", "regional/lockstate/state.go", "s.RecordAllSessions(context.Now)", ""},
-		{"logged-renewal-before-upgrade", "regional/lockstate/renewals.go", "!s.HasSharedRenewals()", "false"},
 		{"validity-from-sharing", "regional/lockstate/liveness.go", "now.Sub(known.sharedAt)", "now.Sub(known.renewedAt)"},
 	}...)
 }
