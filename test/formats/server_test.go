@@ -86,6 +86,7 @@ func formatItems(page *meridianv1.ListPage) (items []string) {
 	}
 	for _, session := range page.GetSessions() {
 		session.ExpiresInMs = 0 // It is not stored.
+		session.RequestedTtlMs = 0 // No recorded listing has it.
 		items = append(items, session.String())
 	}
 	return items
