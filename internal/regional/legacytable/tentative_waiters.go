@@ -45,18 +45,18 @@ func (t *Table) rebuildTentativeWaiters() {
 	}
 }
 
-// visibleWaiters is the waiters that clients see: the queued and the tentative ones.
-type visibleWaiters struct {
+// VisibleWaiters is the waiters that clients see: the queued and the tentative ones.
+type VisibleWaiters struct {
 	lockstore.Pages[lockstore.Waiter]
 	tentative tentativeWaiters
 }
 
 // GetVisibleWaiters returns the waiters that a listing shows.
-func (t *Table) GetVisibleWaiters() visibleWaiters {
-	return visibleWaiters{t.Waiters.Pages, t.tentative}
+func (t *Table) GetVisibleWaiters() VisibleWaiters {
+	return VisibleWaiters{t.Waiters.Pages, t.tentative}
 }
 
-func (v visibleWaiters) Iterate(start, end lockstore.WaiterSlot) iter.Seq2[lockstore.WaiterSlot, *lockstore.Waiter] {
+func (v VisibleWaiters) Iterate(start, end lockstore.WaiterSlot) iter.Seq2[lockstore.WaiterSlot, *lockstore.Waiter] {
 	return func(yield func(lockstore.WaiterSlot, *lockstore.Waiter) bool) {
 		for index := start; index < min(end, v.GetCapacity()); index++ {
 			record := v.Get(index)

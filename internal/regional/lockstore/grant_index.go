@@ -8,15 +8,15 @@ import (
 
 // grantIndex finds a session's locks by acquire ID, so that a CANCEL need not scan them. A session is
 // indexed from its first lookup on. This is derived from the replicated state, and is in no snapshot.
-type grantIndex map[SessionSlot]*sessionGrants
+type grantIndex map[SessionSlot]*SessionGrants
 
-// sessionGrants has one linked list of held locks for each acquire ID.
-type sessionGrants struct {
+// SessionGrants has one linked list of held locks for each acquire ID.
+type SessionGrants struct {
 	firstLocks  map[uint64]LockSlot
 	linksByLock map[LockSlot]*Links[Lock]
 }
 
-func (s *sessionGrants) getLinks(index LockSlot) *Links[Lock] { return s.linksByLock[index] }
+func (s *SessionGrants) getLinks(index LockSlot) *Links[Lock] { return s.linksByLock[index] }
 
 func (g grantIndex) addGrant(key WaiterKey) {
 	if grants := g[key.Session]; grants != nil {
@@ -39,9 +39,9 @@ func (g grantIndex) removeGrant(key WaiterKey) {
 }
 
 // EnsureSessionGrants indexes the grants of a session, unless they are indexed.
-func (t *Store) EnsureSessionGrants(sessionIndex SessionSlot) *sessionGrants {
+func (t *Store) EnsureSessionGrants(sessionIndex SessionSlot) *SessionGrants {
 	if t.grantIndex[sessionIndex] == nil {
-		t.grantIndex[sessionIndex] = &sessionGrants{map[uint64]LockSlot{}, map[LockSlot]*Links[Lock]{}}
+		t.grantIndex[sessionIndex] = &SessionGrants{map[uint64]LockSlot{}, map[LockSlot]*Links[Lock]{}}
 		holder := t.Sessions.Get(sessionIndex)
 		for _, first := range [...]LockSlot{holder.UrgentLocks, holder.OtherLocks} {
 			for index := range t.IterateHeldLocks(first) {

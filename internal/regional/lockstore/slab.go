@@ -11,7 +11,7 @@ import (
 // between replicas, so no replicated behavior may depend on their order.
 type Slot[T any] uint32
 
-// These are the slots of each kind of record.
+// SessionSlot and each type below it, is the slot of one kind of record.
 type (
 	SessionSlot = Slot[Session]
 	LockSlot    = Slot[Lock]
