@@ -9,6 +9,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [One thread per role, with all I/O outside](actors.md)
 - [A rejected admin call must stay rejected](admin-tickets.md)
 - [Coalescing at the host agent](agent-coalescing.md)
+- [The asyncio elector separates a term's work from its cleanup](asyncio-terms.md)
 - [Election sets with bad instances](bad-electors.md)
 - [Baseline](baseline.md)
 - [Pacing batches, and the distance to the null pipeline](batch-pacing.md)

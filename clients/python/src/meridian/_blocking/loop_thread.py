@@ -14,7 +14,7 @@ from meridian._blocking.latch import Latch, get_poll_interval
 from meridian._blocking.notifier import Notifier
 from meridian._fork import ForkDetector, create_fork_error
 from meridian._log import log_error
-from meridian.errors import ClosedError
+from meridian.errors import ClosedError, FailedPreconditionError
 
 Result = TypeVar("Result")
 
@@ -168,10 +168,11 @@ class LoopThread:
 
         self._thread_id = threading.get_ident()
         try:
+            _reject_shared_thread()
             self.waker.start()
             with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
                 runner.run(serve_calls())
-        except Exception as error:  # The process is at its limit of threads or descriptors.
+        except Exception as error:  # For example, the process is at its limit of threads or descriptors.
             self._exit_error = error
         finally:
             self.listeners.stop()
@@ -185,6 +186,18 @@ class LoopThread:
 def _reject_finalization() -> None:
     if sys.is_finalizing():  # A daemon thread never runs again.
         raise ClosedError("the interpreter is exiting")
+
+
+def _reject_shared_thread() -> None:
+    """Green threads share one system thread, on which asyncio permits one running loop."""
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        return
+    raise FailedPreconditionError(
+        "under gevent or eventlet, a process can run only one event loop, and it already has one; "
+        "share one meridian.Client, or close it before the next connect"
+    )
 
 
 def _log_loop_error(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
