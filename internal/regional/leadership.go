@@ -61,7 +61,6 @@ type leadership struct {
 	watchersExpiredAt   clock.Instant
 	moves               moveState
 	load                loadMeter
-	failedSets          failedSetAnnouncer
 }
 
 // SetLeadership implements replication.StateMachine. A deposed leader drops its
@@ -121,7 +120,6 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	r.reportGlobalVersion(now)
 	r.reportRecovery()
 	r.reportLoad(now)
-	r.announceFailedSets(now)
 	r.spreadLeaders(now)
 }
 

@@ -219,10 +219,6 @@ func (r *Replica) shareLeases(from string, request *peerpb.LeaseRequest) {
 			})
 		}
 	}
-	if r.leadership != nil {
-		reply.FailedElectionSets = r.state.ElectionSets().ExportFailedSets(context.Now)
-		r.shareLedSets(from)
-	}
 	r.environment.Send(&peerpb.Envelope{To: from, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_LeaseReply{LeaseReply: reply}})
 }
 
@@ -235,9 +231,6 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 		r.queryDirectory(sender)
 	}
 	sentAt := clock.Instant(reply.SentAt)
-	if sender.Group == r.group && !reply.FromAcceptor && sender.Node == r.member.Leader() && r.leadership == nil {
-		r.state.ImportFailedElectionSets(reply.FailedElectionSets, sentAt)
-	}
 	if sender.Group != "" {
 		r.leases.roundTrips.recordSample(r.environment.Config().FindNode(sender.Node).Region, r.environment.Now().Sub(sentAt))
 	}

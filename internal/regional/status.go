@@ -64,13 +64,14 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 			RemainingMs: clock.ToMilliseconds(r.getLeaseRemainder(lease.Policy, context.Now)),
 		})
 	}
-	electionSets := r.state.SummarizeElectionSets()
+	var electionSets map[string][]*meridianv1.ElectionSetStatus
+	if r.leadership != nil {
+		electionSets = r.state.SummarizeElectionSets(context.Now)
+	}
 	for _, table := range r.state.Tables() {
 		described := table.GetStatus(context)
 		described.SurrenderedMs = clock.ToMilliseconds(r.getOwnershipReleaseAge(table, context.Now))
-		if r.leadership != nil {
-			described.ElectionSets = electionSets[described.Name]
-		}
+		described.ElectionSets = electionSets[described.Name]
 		status.Namespaces = append(status.Namespaces, described)
 	}
 	if r.leadership != nil {

@@ -2,8 +2,6 @@ package knownissues
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
 const (
@@ -78,46 +75,3 @@ func hasSuccessorDespiteMoves(t *testing.T, timeout time.Duration) bool {
 	return isOnTime
 }
 
-// The names are so long that a list of crashed sets has room for only 297.
-func TestEveryCrashedSetIsCountedAfterALeaderChange(t *testing.T) {
-	t.Parallel()
-	const setCount, copyDelay, reportTimeout = 520, 5 * time.Second, 5 * time.Second
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	connection, proxy := c.newProxiedClient()
-	for index := range setCount {
-		_, err := connection.StartElector(c.ctx, client.ElectorConfig{
-			Set: fmt.Sprintf("%s%0480d", setPath, index), Label: "matcher", Elections: []string{"book"},
-			Lead: func(ctx context.Context, _ string, _ *client.Leadership) { <-ctx.Done() },
-		})
-		require.NoError(t, err)
-	}
-	hasCounts := func(expectedMemberCount, expectedLeaderlessCount int) func() bool {
-		return func() bool {
-			var report clusterstatus.Report
-			output, _ := c.newCommand("status", "--json").Output() // A warning changes the exit code.
-			if len(output) == 0 {
-				return false // No gateway has answered.
-			}
-			require.NoError(t, json.Unmarshal(output, &report))
-			memberCount, leaderlessCount := 0, 0
-			for _, set := range report.ElectionSets {
-				memberCount, leaderlessCount = memberCount+int(set.MemberCount), leaderlessCount+int(set.LeaderlessCount)
-			}
-			return memberCount == expectedMemberCount && leaderlessCount == expectedLeaderlessCount
-		}
-	}
-	require.True(t, isMetWithin(stepTimeout, hasCounts(setCount, 0)))
-	proxy.CutLinks()
-	isCounted := isMetWithin(stepTimeout, hasCounts(0, setCount)) // On a busy machine, the leader can change earlier.
-	time.Sleep(copyDelay)
-
-	c.changeLeader()
-	expectFailure(t, isCounted && isMetWithin(reportTimeout, hasCounts(0, setCount)), "status counts %d leaderless elections; before the leader change: %t", setCount, isCounted)
-}
-
-// changeLeader replaces the leader of usEast, whichever replica that is.
-func (c *testCluster) changeLeader() {
-	for _, replica := range c.Config().ListReplicas(usEast)[:2] {
-		c.runCommand("member", "transfer-leadership", "--group", usEast, replica)
-	}
-}

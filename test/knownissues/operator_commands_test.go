@@ -34,6 +34,3 @@ func TestRepeatedRestoreOfReturnedReplicasNeedsNoAttestation(t *testing.T) {
 	expectSeededFailure(t, simulation.RepeatedRestoreOfReplicas, 60) // About one seed in five fails.
 }
 
-func TestHTTPCallerKeepsItsTurnAfterAPlannedStopOfItsGateway(t *testing.T) {
-	expectSimulatedFailure(t, simulation.PlannedStopOfGateway)
-}

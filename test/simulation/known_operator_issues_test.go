@@ -12,7 +12,6 @@ func TestOperatorCommandsHaveTheExpectedOutcome(t *testing.T) {
 		{"token-range-without-setback", func(s *simulation) { s.runMoveOfTokenRange(false) }},
 		{"reconnection-of-restored-voter", func(s *simulation) { s.runReconnectionOfVoter(true) }},
 		{"late-restore-of-replicas", func(s *simulation) { s.runLateRestoreOfReplicas(false) }},
-		{"crash-of-gateway", func(s *simulation) { s.runStopOfGateway(false) }},
 	} {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()

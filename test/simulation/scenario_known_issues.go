@@ -22,7 +22,7 @@ var (
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, PowerFailureDuringRejoin, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup, ReturnOfSoleVoterInOutage, ReturnBesideDestroyedReplica, ReturnOfVoterWithTheOnlyReplica,
 		FalseAttestationInRecovery, ReturnOfOutdatedReplica, MistakenInitOfMostReplicas, RevocationDuringLeaderChange, TokenRangeAfterClockSetback,
-		ReconnectionOfOldVoter, RepeatedRestoreOfReplicas, PlannedStopOfGateway, CrashOfNewElectionSet,
+		ReconnectionOfOldVoter, RepeatedRestoreOfReplicas,
 	}
 )
 

@@ -294,7 +294,6 @@ type Envelope struct {
 	//	*Envelope_LoadReport
 	//	*Envelope_SessionAgeQuery
 	//	*Envelope_SessionAgeReply
-	//	*Envelope_FailedSetAnnouncement
 	//	*Envelope_RevocationList
 	//	*Envelope_DriftQuery
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -652,15 +651,6 @@ func (x *Envelope) GetSessionAgeReply() *SessionAgeReply {
 	return nil
 }
 
-func (x *Envelope) GetFailedSetAnnouncement() *FailedSetAnnouncement {
-	if x != nil {
-		if x, ok := x.Body.(*Envelope_FailedSetAnnouncement); ok {
-			return x.FailedSetAnnouncement
-		}
-	}
-	return nil
-}
-
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -792,10 +782,6 @@ type Envelope_SessionAgeReply struct {
 	SessionAgeReply *SessionAgeReply `protobuf:"bytes,131,opt,name=session_age_reply,json=sessionAgeReply,proto3,oneof"`
 }
 
-type Envelope_FailedSetAnnouncement struct {
-	FailedSetAnnouncement *FailedSetAnnouncement `protobuf:"bytes,140,opt,name=failed_set_announcement,json=failedSetAnnouncement,proto3,oneof"`
-}
-
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -858,8 +844,6 @@ func (*Envelope_LoadReport) isEnvelope_Body() {}
 func (*Envelope_SessionAgeQuery) isEnvelope_Body() {}
 
 func (*Envelope_SessionAgeReply) isEnvelope_Body() {}
-
-func (*Envelope_FailedSetAnnouncement) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -1730,11 +1714,9 @@ type LeaseReply struct {
 	DirectoryIndex uint64                 `protobuf:"varint,5,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
 	GlobalLogId    uint64                 `protobuf:"fixed64,20,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
 	// Distinguishes the answer of a replica's acceptor from a leader's deadlines.
-	FromAcceptor bool `protobuf:"varint,21,opt,name=from_acceptor,json=fromAcceptor,proto3" json:"from_acceptor,omitempty"`
-	// Set by a leader for its followers.
-	FailedElectionSets []*FailedElectionSet `protobuf:"bytes,180,rep,name=failed_election_sets,json=failedElectionSets,proto3" json:"failed_election_sets,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	FromAcceptor  bool `protobuf:"varint,21,opt,name=from_acceptor,json=fromAcceptor,proto3" json:"from_acceptor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseReply) Reset() {
@@ -1809,155 +1791,6 @@ func (x *LeaseReply) GetFromAcceptor() bool {
 	return false
 }
 
-func (x *LeaseReply) GetFailedElectionSets() []*FailedElectionSet {
-	if x != nil {
-		return x.FailedElectionSets
-	}
-	return nil
-}
-
-// FailedElectionSet is an election set whose members have all crashed.
-type FailedElectionSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	ElectionCount uint32                 `protobuf:"varint,3,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
-	// For how much longer it is listed.
-	RemainingMs uint32 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
-	// If not 0, the set has not failed yet. It fails if this session ends with a lock, and no member polls.
-	HolderSessionId uint64 `protobuf:"fixed64,5,opt,name=holder_session_id,json=holderSessionId,proto3" json:"holder_session_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *FailedElectionSet) Reset() {
-	*x = FailedElectionSet{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FailedElectionSet) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FailedElectionSet) ProtoMessage() {}
-
-func (x *FailedElectionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FailedElectionSet.ProtoReflect.Descriptor instead.
-func (*FailedElectionSet) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *FailedElectionSet) GetNamespace() string {
-	if x != nil {
-		return x.Namespace
-	}
-	return ""
-}
-
-func (x *FailedElectionSet) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *FailedElectionSet) GetElectionCount() uint32 {
-	if x != nil {
-		return x.ElectionCount
-	}
-	return 0
-}
-
-func (x *FailedElectionSet) GetRemainingMs() uint32 {
-	if x != nil {
-		return x.RemainingMs
-	}
-	return 0
-}
-
-func (x *FailedElectionSet) GetHolderSessionId() uint64 {
-	if x != nil {
-		return x.HolderSessionId
-	}
-	return 0
-}
-
-// FailedSetAnnouncement goes from a regional leader to the replicas of every group.
-type FailedSetAnnouncement struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Sets  []*FailedElectionSet   `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
-	// If set, this namespace is about to move, and sets replaces the earlier announcements for it.
-	MovingNamespace string `protobuf:"bytes,2,opt,name=moving_namespace,json=movingNamespace,proto3" json:"moving_namespace,omitempty"`
-	// Sets that the sender has not heard of lately. Their owner retracts those that it does not list.
-	UnconfirmedSets []*FailedElectionSet `protobuf:"bytes,3,rep,name=unconfirmed_sets,json=unconfirmedSets,proto3" json:"unconfirmed_sets,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *FailedSetAnnouncement) Reset() {
-	*x = FailedSetAnnouncement{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FailedSetAnnouncement) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FailedSetAnnouncement) ProtoMessage() {}
-
-func (x *FailedSetAnnouncement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FailedSetAnnouncement.ProtoReflect.Descriptor instead.
-func (*FailedSetAnnouncement) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *FailedSetAnnouncement) GetSets() []*FailedElectionSet {
-	if x != nil {
-		return x.Sets
-	}
-	return nil
-}
-
-func (x *FailedSetAnnouncement) GetMovingNamespace() string {
-	if x != nil {
-		return x.MovingNamespace
-	}
-	return ""
-}
-
-func (x *FailedSetAnnouncement) GetUnconfirmedSets() []*FailedElectionSet {
-	if x != nil {
-		return x.UnconfirmedSets
-	}
-	return nil
-}
-
 type LeaseGrant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Policy v1.Policy              `protobuf:"varint,1,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
@@ -1970,7 +1803,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +1815,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +1828,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LeaseGrant) GetPolicy() v1.Policy {
@@ -2037,7 +1870,7 @@ type AcceptorReport struct {
 
 func (x *AcceptorReport) Reset() {
 	*x = AcceptorReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +1882,7 @@ func (x *AcceptorReport) String() string {
 func (*AcceptorReport) ProtoMessage() {}
 
 func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +1895,7 @@ func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptorReport.ProtoReflect.Descriptor instead.
 func (*AcceptorReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptorReport) GetPromises() []*PromiseReport {
@@ -2118,7 +1951,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +1963,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +1976,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RoundTrip) GetRegion() string {
@@ -2182,7 +2015,7 @@ type PromiseReport struct {
 
 func (x *PromiseReport) Reset() {
 	*x = PromiseReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2027,7 @@ func (x *PromiseReport) String() string {
 func (*PromiseReport) ProtoMessage() {}
 
 func (x *PromiseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2040,7 @@ func (x *PromiseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReport.ProtoReflect.Descriptor instead.
 func (*PromiseReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PromiseReport) GetGroup() string {
@@ -2278,7 +2111,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2123,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2136,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LoadReport) GetRequestsPerSecond() uint32 {
@@ -2330,7 +2163,7 @@ type NamespaceLoad struct {
 
 func (x *NamespaceLoad) Reset() {
 	*x = NamespaceLoad{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2175,7 @@ func (x *NamespaceLoad) String() string {
 func (*NamespaceLoad) ProtoMessage() {}
 
 func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2188,7 @@ func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceLoad.ProtoReflect.Descriptor instead.
 func (*NamespaceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NamespaceLoad) GetName() string {
@@ -2387,7 +2220,7 @@ type NamespaceReport struct {
 
 func (x *NamespaceReport) Reset() {
 	*x = NamespaceReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2232,7 @@ func (x *NamespaceReport) String() string {
 func (*NamespaceReport) ProtoMessage() {}
 
 func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2245,7 @@ func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReport.ProtoReflect.Descriptor instead.
 func (*NamespaceReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NamespaceReport) GetKind() NamespaceReportKind {
@@ -2476,7 +2309,7 @@ type LogRegistration struct {
 
 func (x *LogRegistration) Reset() {
 	*x = LogRegistration{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2321,7 @@ func (x *LogRegistration) String() string {
 func (*LogRegistration) ProtoMessage() {}
 
 func (x *LogRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2334,7 @@ func (x *LogRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
 func (*LogRegistration) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogRegistration) GetGroup() string {
@@ -2575,7 +2408,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2420,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2433,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -2677,7 +2510,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2522,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2535,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -2773,7 +2606,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2618,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2631,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2856,7 +2689,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2701,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2714,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -2909,7 +2742,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\x8e\x13\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xb5\x12\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -2955,12 +2788,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vload_report\x18p \x01(\v2\x19.meridian.peer.LoadReportH\x00R\n" +
 	"loadReport\x12M\n" +
 	"\x11session_age_query\x18\x82\x01 \x01(\v2\x1e.meridian.peer.SessionAgeQueryH\x00R\x0fsessionAgeQuery\x12M\n" +
-	"\x11session_age_reply\x18\x83\x01 \x01(\v2\x1e.meridian.peer.SessionAgeReplyH\x00R\x0fsessionAgeReply\x12_\n" +
-	"\x17failed_set_announcement\x18\x8c\x01 \x01(\v2$.meridian.peer.FailedSetAnnouncementH\x00R\x15failedSetAnnouncement\x12H\n" +
+	"\x11session_age_reply\x18\x83\x01 \x01(\v2\x1e.meridian.peer.SessionAgeReplyH\x00R\x0fsessionAgeReply\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationList\x12<\n" +
 	"\vdrift_query\x18] \x01(\v2\x19.meridian.peer.DriftQueryH\x00R\n" +
 	"driftQueryB\x06\n" +
-	"\x04body\"\f\n" +
+	"\x04bodyJ\x06\b\x8c\x01\x10\x8d\x01\"\f\n" +
 	"\n" +
 	"DriftQuery\"*\n" +
 	"\x0eRevocationList\x12\x18\n" +
@@ -3030,7 +2862,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\bR\x05probe\x121\n" +
 	"\x06leases\x18\x05 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12!\n" +
-	"\ffor_acceptor\x18\x15 \x01(\bR\vforAcceptor\"\xbe\x02\n" +
+	"\ffor_acceptor\x18\x15 \x01(\bR\vforAcceptor\"\xf1\x01\n" +
 	"\n" +
 	"LeaseReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
@@ -3038,18 +2870,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x06leases\x18\x04 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\x12'\n" +
 	"\x0fdirectory_index\x18\x05 \x01(\x04R\x0edirectoryIndex\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12#\n" +
-	"\rfrom_acceptor\x18\x15 \x01(\bR\ffromAcceptor\x12S\n" +
-	"\x14failed_election_sets\x18\xb4\x01 \x03(\v2 .meridian.peer.FailedElectionSetR\x12failedElectionSetsJ\x04\b\x03\x10\x04\"\xbb\x01\n" +
-	"\x11FailedElectionSet\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12%\n" +
-	"\x0eelection_count\x18\x03 \x01(\rR\relectionCount\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\x12*\n" +
-	"\x11holder_session_id\x18\x05 \x01(\x06R\x0fholderSessionId\"\xc5\x01\n" +
-	"\x15FailedSetAnnouncement\x124\n" +
-	"\x04sets\x18\x01 \x03(\v2 .meridian.peer.FailedElectionSetR\x04sets\x12)\n" +
-	"\x10moving_namespace\x18\x02 \x01(\tR\x0fmovingNamespace\x12K\n" +
-	"\x10unconfirmed_sets\x18\x03 \x03(\v2 .meridian.peer.FailedElectionSetR\x0funconfirmedSets\"p\n" +
+	"\rfrom_acceptor\x18\x15 \x01(\bR\ffromAcceptorJ\x04\b\x03\x10\x04J\x06\b\xb4\x01\x10\xb5\x01\"p\n" +
 	"\n" +
 	"LeaseGrant\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
@@ -3166,7 +2987,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                     // 0: meridian.peer.Lane
 	(BatchKind)(0),                // 1: meridian.peer.BatchKind
@@ -3185,104 +3006,98 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*DirectoryQuery)(nil),        // 14: meridian.peer.DirectoryQuery
 	(*LeaseRequest)(nil),          // 15: meridian.peer.LeaseRequest
 	(*LeaseReply)(nil),            // 16: meridian.peer.LeaseReply
-	(*FailedElectionSet)(nil),     // 17: meridian.peer.FailedElectionSet
-	(*FailedSetAnnouncement)(nil), // 18: meridian.peer.FailedSetAnnouncement
-	(*LeaseGrant)(nil),            // 19: meridian.peer.LeaseGrant
-	(*AcceptorReport)(nil),        // 20: meridian.peer.AcceptorReport
-	(*RoundTrip)(nil),             // 21: meridian.peer.RoundTrip
-	(*PromiseReport)(nil),         // 22: meridian.peer.PromiseReport
-	(*LoadReport)(nil),            // 23: meridian.peer.LoadReport
-	(*NamespaceLoad)(nil),         // 24: meridian.peer.NamespaceLoad
-	(*NamespaceReport)(nil),       // 25: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),       // 26: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),           // 27: meridian.peer.ImportChunk
-	(*ImportReply)(nil),           // 28: meridian.peer.ImportReply
-	(*AdminCall)(nil),             // 29: meridian.peer.AdminCall
-	(*AdminReply)(nil),            // 30: meridian.peer.AdminReply
-	(v1.Role)(0),                  // 31: meridian.v1.Role
-	(*ReplicationMessage)(nil),    // 32: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),          // 33: meridian.v1.Directory
-	(*DirectoryConfirmation)(nil), // 34: meridian.peer.DirectoryConfirmation
-	(*RecoveryReport)(nil),        // 35: meridian.peer.RecoveryReport
-	(*WallClockQuery)(nil),        // 36: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 37: meridian.peer.WallClockReply
-	(*GatewayReport)(nil),         // 38: meridian.peer.GatewayReport
-	(*PlacementReport)(nil),       // 39: meridian.peer.PlacementReport
-	(*SessionAgeQuery)(nil),       // 40: meridian.peer.SessionAgeQuery
-	(*SessionAgeReply)(nil),       // 41: meridian.peer.SessionAgeReply
-	(*v1.LockState)(nil),          // 42: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 43: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 44: meridian.peer.Challenge
-	(v1.Policy)(0),                // 45: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 46: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 47: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 48: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 49: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 50: meridian.v1.Response
+	(*LeaseGrant)(nil),            // 17: meridian.peer.LeaseGrant
+	(*AcceptorReport)(nil),        // 18: meridian.peer.AcceptorReport
+	(*RoundTrip)(nil),             // 19: meridian.peer.RoundTrip
+	(*PromiseReport)(nil),         // 20: meridian.peer.PromiseReport
+	(*LoadReport)(nil),            // 21: meridian.peer.LoadReport
+	(*NamespaceLoad)(nil),         // 22: meridian.peer.NamespaceLoad
+	(*NamespaceReport)(nil),       // 23: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),       // 24: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),           // 25: meridian.peer.ImportChunk
+	(*ImportReply)(nil),           // 26: meridian.peer.ImportReply
+	(*AdminCall)(nil),             // 27: meridian.peer.AdminCall
+	(*AdminReply)(nil),            // 28: meridian.peer.AdminReply
+	(v1.Role)(0),                  // 29: meridian.v1.Role
+	(*ReplicationMessage)(nil),    // 30: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),          // 31: meridian.v1.Directory
+	(*DirectoryConfirmation)(nil), // 32: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 33: meridian.peer.RecoveryReport
+	(*WallClockQuery)(nil),        // 34: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 35: meridian.peer.WallClockReply
+	(*GatewayReport)(nil),         // 36: meridian.peer.GatewayReport
+	(*PlacementReport)(nil),       // 37: meridian.peer.PlacementReport
+	(*SessionAgeQuery)(nil),       // 38: meridian.peer.SessionAgeQuery
+	(*SessionAgeReply)(nil),       // 39: meridian.peer.SessionAgeReply
+	(*v1.LockState)(nil),          // 40: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 41: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 42: meridian.peer.Challenge
+	(v1.Policy)(0),                // 43: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 44: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 45: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 46: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 47: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 48: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	31, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	31, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	29, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	29, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	32, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	30, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
 	8,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
 	9,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
 	12, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
 	13, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
 	14, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	33, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	31, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
 	15, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
 	16, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
-	20, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
-	25, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	27, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	28, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	29, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	30, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	26, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	18, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
+	23, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
+	25, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	26, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	27, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	28, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	24, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
 	7,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
-	34, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
-	35, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
-	36, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
-	37, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	33, // 24: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
-	38, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
-	39, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
-	23, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
-	40, // 28: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
-	41, // 29: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
-	18, // 30: meridian.peer.Envelope.failed_set_announcement:type_name -> meridian.peer.FailedSetAnnouncement
-	6,  // 31: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	5,  // 32: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
-	1,  // 33: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 34: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	11, // 35: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	10, // 36: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	42, // 37: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	42, // 38: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	43, // 39: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	44, // 40: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	19, // 41: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	19, // 42: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	17, // 43: meridian.peer.LeaseReply.failed_election_sets:type_name -> meridian.peer.FailedElectionSet
-	17, // 44: meridian.peer.FailedSetAnnouncement.sets:type_name -> meridian.peer.FailedElectionSet
-	17, // 45: meridian.peer.FailedSetAnnouncement.unconfirmed_sets:type_name -> meridian.peer.FailedElectionSet
-	45, // 46: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	22, // 47: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	46, // 48: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	21, // 49: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	47, // 50: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	45, // 51: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	24, // 52: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 53: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	48, // 54: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	49, // 55: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	50, // 56: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	32, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
+	33, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
+	34, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
+	35, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
+	31, // 24: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
+	36, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
+	37, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
+	21, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
+	38, // 28: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
+	39, // 29: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
+	6,  // 30: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 31: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 32: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 33: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	11, // 34: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	10, // 35: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	40, // 36: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	40, // 37: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	41, // 38: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	42, // 39: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	17, // 40: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	17, // 41: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	43, // 42: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	20, // 43: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	44, // 44: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	19, // 45: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	45, // 46: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	43, // 47: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	22, // 48: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 49: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	46, // 50: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	47, // 51: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	48, // 52: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3322,7 +3137,6 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_LoadReport)(nil),
 		(*Envelope_SessionAgeQuery)(nil),
 		(*Envelope_SessionAgeReply)(nil),
-		(*Envelope_FailedSetAnnouncement)(nil),
 		(*Envelope_RevocationList)(nil),
 		(*Envelope_DriftQuery)(nil),
 	}
@@ -3332,7 +3146,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

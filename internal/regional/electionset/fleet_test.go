@@ -84,6 +84,8 @@ func (f *fleet) GetSessionStart(sessionID uint64) int64 {
 	return f.instances[slices.IndexFunc(f.instances, func(i *instance) bool { return i.sessionID == sessionID })].sessionStart
 }
 
+func (f *fleet) HasSetRecord(string) bool { return true }
+
 func (f *fleet) ListRevocations() []Revocation { return f.revocations }
 
 func (f *fleet) RequestPoll(_ Sender, memberID uint64) {

@@ -161,7 +161,7 @@ func TestRandomChangesConverge(t *testing.T) {
 
 			f.instances = nil
 			f.runFor(settleTime)
-			f.now = f.now.Add(failedSetRetention)
+			f.now = f.now.Add(FailedSetRetention)
 			f.runFor(fleetTick)
 			require.Zero(t, len(f.registry.sets)+len(f.registry.accounts)+f.registry.size, "state that outlives its members")
 		})

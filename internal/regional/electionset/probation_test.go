@@ -168,54 +168,9 @@ func TestSetStaysVisibleAfterAllMembersHaveCrashed(t *testing.T) {
 	f, _ := startFleet(t, 1, 10)
 	f.removeInstance(f.instances[0])
 	f.runFor(time.Minute)
-	require.EqualValues(t, 10, f.registry.SummarizeSets()["orders"][0].LeaderlessCount)
-	f.runFor(failedSetRetention)
+	require.EqualValues(t, 10, f.registry.SummarizeSets(nil)["orders"][0].LeaderlessCount)
+	f.runFor(FailedSetRetention)
 	require.Nil(t, f.getStatus())
-}
-
-func TestFailedSetIsInheritedUntilItExpiresOrGetsAMember(t *testing.T) {
-	for _, isRestarted := range []bool{false, true} {
-		f, elections := startFleet(t, 1, 10)
-		f.removeInstance(f.instances[0])
-		f.runFor(time.Minute)
-		exported := f.registry.ExportFailedSets(f.now)
-		f.registry = Registry{}
-		f.registry.ImportFailedSets(f.now, exported)
-		f.runFor(failedSetRetention - 2*time.Minute)
-		f.registry.DropSets()
-		require.EqualValues(t, 10, f.getStatus().GetLeaderlessCount())
-
-		if isRestarted {
-			f.addInstances(1, elections)
-			f.runFor(settleTime)
-			require.Len(t, f.registry.SummarizeSets()["orders"], 1)
-			require.Zero(t, f.getStatus().LeaderlessCount)
-		} else {
-			f.runFor(2 * time.Minute)
-			require.Nil(t, f.getStatus())
-		}
-	}
-}
-
-func TestNextOwnerInheritsARecentlyAnnouncedSetUnlessItHasMembers(t *testing.T) {
-	source, _ := startFleet(t, 1, 10)
-	source.removeInstance(source.instances[0])
-	source.runFor(time.Second)
-	announced := source.registry.ExportFailedSets(source.now)
-	for age, expectedCount := range map[time.Duration]uint32{time.Minute: 10, failedSetRetention - time.Minute: 10, failedSetRetention + time.Minute: 0} {
-		f := newFleet(t)
-		f.registry.RecordForeignSets(f.now, announced)
-		f.now = f.now.Add(age)
-		f.registry.Tick(f.now, func(string) Table { return nil })
-		require.Nil(t, f.getStatus())
-		f.runFor(time.Second)
-		require.Equal(t, expectedCount, f.getStatus().GetLeaderlessCount())
-	}
-
-	f, _ := startFleet(t, 1, 10)
-	f.registry.RecordForeignSets(f.now, announced)
-	f.runFor(time.Second)
-	require.Zero(t, f.getStatus().LeaderlessCount)
 }
 
 func TestProcessesWithOneLabelThatEndTogetherCountOnce(t *testing.T) {

@@ -55,6 +55,8 @@ type Table interface {
 	GetSessionStart(sessionID uint64) int64
 	// ListRevocations returns the namespace's revoked grants that are still held.
 	ListRevocations() []Revocation
+	// HasSetRecord reports whether the next leader or owner would know of the set name.
+	HasSetRecord(name string) bool
 	// RequestPoll sends an event, which may be lost.
 	RequestPoll(sender Sender, memberID uint64)
 }
@@ -95,18 +97,10 @@ type Registry struct {
 	// hasNewEnd is set from the end of a member's session until the next tick.
 	hasNewEnd bool
 	handovers handoverHistory
-	// inheritedSets failed under earlier leaders, or were compacted. None of them is in sets.
-	inheritedSets []failedSet
-	// foreignSets failed in other groups.
-	foreignSets map[setKey]foreignSet
-	// ledSets were reported by other planners, each under the session of one of its leaders.
-	ledSets map[sessionKey]failedSet
 }
 
 // DropSets is for a replica that no longer leads. Members declare themselves to the next leader.
-func (r *Registry) DropSets() {
-	*r = Registry{handovers: r.handovers, inheritedSets: r.listFailedSets(), foreignSets: r.foreignSets, ledSets: r.ledSets}
-}
+func (r *Registry) DropSets() { *r = Registry{handovers: r.handovers} }
 
 // AnswerPoll answers a valid POLL_ELECTION_SET request, which it does not retain. It
 // fails only if a new member or a new list of elections would exceed a limit.
@@ -125,7 +119,7 @@ func (r *Registry) AnswerPoll(now clock.Instant, table Table, sender Sender, req
 	default:
 		var err error
 		if m, err = r.registerMember(s, m, now, sender.Identity, poll); err != nil {
-			if r.compactFailedSets(now, func(failed *set) bool { return failed == s || errors.Is(err, errMemoryLimit) }) {
+			if r.dropEmptySets(func(failed *set) bool { return failed == s || errors.Is(err, errMemoryLimit) }) {
 				return r.AnswerPoll(now, table, sender, request)
 			}
 			return nil, err
@@ -140,6 +134,10 @@ func (r *Registry) AnswerPoll(now clock.Instant, table Table, sender Sender, req
 	}
 	m.recordPoll(now, sender, poll)
 	r.runPassIfDue(s, now, table, sender.Identity)
+	if !m.isLeaving && !table.HasSetRecord(s.key.name) { // A set that crashes after its first term must be known.
+		m.pollDueAt = now.Add(recordInterval)
+		return &meridianv1.ElectionSetReply{PollAfterMs: clock.ToMilliseconds(recordInterval)}, nil
+	}
 	return s.buildReply(m, now, poll.AssignmentVersion), nil
 }
 
@@ -170,7 +168,6 @@ func (r *Registry) registerMember(s *set, m *member, now clock.Instant, identity
 	}
 	if r.setsByKey[s.key] == nil {
 		r.sets, r.setsByKey[s.key] = append(r.sets, s), s
-		r.inheritedSets = slices.DeleteFunc(r.inheritedSets, func(f failedSet) bool { return f.key == s.key })
 	}
 	if shared == nil {
 		shared = s.addCatalog(identity, poll)
@@ -194,7 +191,6 @@ func (r *Registry) addSize(identity protocol.IdentityID, size int) {
 func (r *Registry) indexSession(m *member, sessionID uint64) {
 	if sessionID != 0 {
 		r.membersBySession[sessionKey{m.set.key.namespace, sessionID}] = m
-		delete(r.ledSets, sessionKey{m.set.key.namespace, sessionID})
 	}
 }
 
@@ -244,8 +240,6 @@ func (r *Registry) Tick(now clock.Instant, findTable func(namespace string) Tabl
 		return
 	}
 	r.hasUrgentSet, r.hasNewEnd = false, false
-	r.inheritForeignSets(now, findTable)
-	r.inheritedSets = slices.DeleteFunc(r.inheritedSets, func(f failedSet) bool { return now >= f.retainedUntil || findTable(f.key.namespace) == nil })
 	r.sets = slices.DeleteFunc(r.sets, func(s *set) bool {
 		if !isSweepDue && !s.isUrgent {
 			return false

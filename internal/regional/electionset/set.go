@@ -17,8 +17,6 @@ const (
 	removalTimeout  = 2 * time.Second
 	// maxGracePeriod bounds the extension of both while most members are late.
 	maxGracePeriod = 4 * time.Second
-	// failedSetRetention is how long operators still see a set whose last member did not leave.
-	failedSetRetention = 15 * time.Minute
 	// maxListChanges is the largest difference between two IDs of one member.
 	maxListChanges = 1 << 32
 )
@@ -112,7 +110,7 @@ func (s *set) removeMember(m *member, now clock.Instant) {
 	}
 	s.addSize(m.identity, -memberSize)
 	if s.needsPass, s.retainedUntil = true, now; !m.isLeaving {
-		s.retainedUntil = now.Add(failedSetRetention)
+		s.retainedUntil = now.Add(FailedSetRetention)
 	}
 }
 

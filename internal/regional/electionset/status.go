@@ -19,39 +19,38 @@ const (
 // unresponsiveLeaderDelay exceeds responseTimeout, so that one late poll raises no warning.
 const unresponsiveLeaderDelay = 2 * responseTimeout
 
-// SummarizeSets returns the sets of each namespace in the order of their names.
+// NamespaceSet is the status of a set, and its namespace.
+type NamespaceSet struct {
+	Namespace string
+	*meridianv1.ElectionSetStatus
+}
+
+// SummarizeSets returns the registry's sets and others, for each namespace in the order of their names.
 // Those beyond maxListedSets are summed in one entry for each namespace.
-func (r *Registry) SummarizeSets() map[string][]*meridianv1.ElectionSetStatus {
-	type summary struct {
-		namespace string
-		*meridianv1.ElectionSetStatus
-	}
-	var sets []summary
+func (r *Registry) SummarizeSets(others []NamespaceSet) map[string][]*meridianv1.ElectionSetStatus {
+	sets := slices.Clip(others)
 	for _, s := range r.sets {
-		sets = append(sets, summary{s.key.namespace, s.buildSummary()})
+		sets = append(sets, NamespaceSet{s.key.namespace, s.buildSummary()})
 	}
-	for _, f := range r.inheritedSets {
-		sets = append(sets, summary{f.key.namespace, f.buildSummary()})
-	}
-	slices.SortStableFunc(sets, func(a, b summary) int { return cmp.Compare(b.LeaderlessCount, a.LeaderlessCount) })
+	slices.SortStableFunc(sets, func(a, b NamespaceSet) int { return cmp.Compare(b.LeaderlessCount, a.LeaderlessCount) })
 	// Sets with leaderless elections have priority.
 	boundary := sort.Search(len(sets), func(index int) bool { return sets[index].LeaderlessCount == 0 })
-	getNamespace := func(s summary) string { return s.namespace }
+	getNamespace := func(s NamespaceSet) string { return s.Namespace }
 	leaderless, omittedLeaderless := splitAtLimit(sets[:boundary], maxListedSets, getNamespace)
-	others, omittedOthers := splitAtLimit(sets[boundary:], maxListedSets-len(leaderless), getNamespace)
+	led, omittedLed := splitAtLimit(sets[boundary:], maxListedSets-len(leaderless), getNamespace)
 	summaries := map[string][]*meridianv1.ElectionSetStatus{}
 	totalsByNamespace := map[string]*meridianv1.ElectionSetStatus{}
-	for _, s := range slices.Concat(leaderless, others) {
-		summaries[s.namespace] = append(summaries[s.namespace], s.ElectionSetStatus)
+	for _, s := range slices.Concat(leaderless, led) {
+		summaries[s.Namespace] = append(summaries[s.Namespace], s.ElectionSetStatus)
 		if s.Name == protocol.OmittedSetsName { // Metric series must be distinct.
-			totalsByNamespace[s.namespace] = s.ElectionSetStatus
+			totalsByNamespace[s.Namespace] = s.ElectionSetStatus
 		}
 	}
-	for _, s := range slices.Concat(omittedLeaderless, omittedOthers) {
-		total := totalsByNamespace[s.namespace]
+	for _, s := range slices.Concat(omittedLeaderless, omittedLed) {
+		total := totalsByNamespace[s.Namespace]
 		if total == nil {
 			total = &meridianv1.ElectionSetStatus{Name: protocol.OmittedSetsName}
-			totalsByNamespace[s.namespace], summaries[s.namespace] = total, append(summaries[s.namespace], total)
+			totalsByNamespace[s.Namespace], summaries[s.Namespace] = total, append(summaries[s.Namespace], total)
 		}
 		addGauges(total, s.ElectionSetStatus)
 	}
@@ -92,11 +91,6 @@ func splitAtLimit[T any](sets []T, limit int, getNamespace func(T) string) (kept
 
 // DescribeSet returns nil if the set is unknown.
 func (r *Registry) DescribeSet(now clock.Instant, namespace, name string) *meridianv1.ElectionSetStatus {
-	for _, f := range r.inheritedSets {
-		if f.key == (setKey{namespace, name}) {
-			return f.buildSummary()
-		}
-	}
 	s := r.setsByKey[setKey{namespace, name}]
 	if s == nil {
 		return nil

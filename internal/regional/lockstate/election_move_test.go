@@ -19,6 +19,7 @@ func (f *fixture) pollFor(duration time.Duration) (revokedTokens []int64) {
 	for range duration / interval {
 		f.context.Now = f.context.Now.Add(interval)
 		reply := f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_POLL_ELECTION_SET, Name: "set", ElectionSet: poll}).ElectionSet
+		f.apply(f.state.appendSetCommands(nil, f.context.Now)...)
 		revokedTokens = reply.Assignment.GetRevokedTokens()
 	}
 	return revokedTokens

@@ -1,11 +1,10 @@
 package lockstate
 
 import (
-	"slices"
+	"cmp"
+	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/platform/clock"
-	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/electionset"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
@@ -13,39 +12,23 @@ import (
 // maxPlannerQueueDepth bounds the planner's scan of one queue. Its own members have at most three waiters there.
 const maxPlannerQueueDepth = 64
 
-// ElectionSets returns the registry, which is not replicated.
-func (s *State) ElectionSets() *electionset.Registry { return &s.electionSets }
-
 // DropElectionSets is for a replica that no longer leads.
 func (s *State) DropElectionSets() { s.electionSets.DropSets() }
-
-// RecordForeignElectionSets ignores the regular announcements of this group's own failed sets.
-func (s *State) RecordForeignElectionSets(announcement *peerpb.FailedSetAnnouncement, now clock.Instant) {
-	s.electionSets.DropForeignSets(func(namespace string) bool { return namespace == announcement.MovingNamespace })
-	s.electionSets.RecordForeignSets(now, slices.DeleteFunc(slices.Clone(announcement.Sets), func(set *peerpb.FailedElectionSet) bool {
-		return s.HasTable(set.Namespace) && announcement.MovingNamespace == "" && set.HolderSessionId == 0
-	}))
-}
-
-// ImportFailedElectionSets takes the list of this follower's leader, which is complete for the group's namespaces.
-func (s *State) ImportFailedElectionSets(sets []*peerpb.FailedElectionSet, now clock.Instant) {
-	s.electionSets.DropForeignSets(s.HasTable)
-	s.electionSets.ImportFailedSets(now, sets)
-}
-
-// HasTable reports whether the group has the namespace's table.
-func (s *State) HasTable(namespace string) bool { return s.tablesByName[namespace] != nil }
-
-// KnowsElectionSets reports whether this leader has had the namespace for long enough to have inherited its failed sets.
-func (s *State) KnowsElectionSets(namespace string, now clock.Instant) bool {
-	return s.HasTable(namespace) && !s.electionSets.MayLackMembers(s.tablesByName[namespace].arrivedAt, now)
-}
 
 func (t *Table) pollElectionSet(c *call) {
 	// The planner attributes the locks of the poll's session to its member.
 	if index := t.FindSession(c.request.ElectionSet.GetSessionId()); index != 0 && t.Sessions.Get(index).Identity != c.identity {
 		c.setRejection(lockstore.NewForeignSessionRejection(c.request.ElectionSet.SessionId))
 		return
+	}
+	if !t.hasSetRecord(c.request.Name) {
+		if failure := cmp.Or(t.CheckGroupCapacity(), t.CheckIdentityShare(c.identity, false)); failure != nil {
+			c.setRejection(failure)
+			return
+		}
+		t.shared.nextSetCheck = 0
+	} else if c.request.ElectionSet.GetLeaving() {
+		t.shared.nextSetCheck = 0 // The next leader must not report a clean stop as a crash.
 	}
 	sender := electionset.Sender{Identity: c.identity, Gateway: uint32(c.route.Gateway), Connection: c.route.Connection}
 	reply, err := c.electionSets.AnswerPoll(c.Now, plannerView{t, c.Context}, sender, c.request)
@@ -58,14 +41,12 @@ func (t *Table) pollElectionSet(c *call) {
 func (t *Table) describeElectionSet(c *call) {
 	if c.electionSets.MayLackMembers(t.arrivedAt, c.Now) {
 		c.reject(meridianv1.Status_STATUS_RETRY, "%s", electionset.ErrRecovering)
-	} else {
-		c.response.ElectionSetStatus = c.electionSets.DescribeSet(c.Now, c.request.Namespace, c.request.Name)
+		return
 	}
-}
-
-// SummarizeElectionSets returns the sets of each namespace. Only a leader may report them.
-func (s *State) SummarizeElectionSets() map[string][]*meridianv1.ElectionSetStatus {
-	return s.electionSets.SummarizeSets()
+	c.response.ElectionSetStatus = c.electionSets.DescribeSet(c.Now, c.request.Namespace, c.request.Name)
+	if record, exists := t.ElectionSets()[c.request.Name]; exists && c.response.ElectionSetStatus == nil {
+		c.response.ElectionSetStatus = describeAbsentSet(strings.Clone(c.request.Name), record)
+	}
 }
 
 // ReplaceEndedMembers plans at once for the election sets that have lost a member, and reports whether there are any.
@@ -118,6 +99,8 @@ func (v plannerView) ReadLock(name string, lock *electionset.Lock) {
 		}
 	}
 }
+
+func (v plannerView) HasSetRecord(name string) bool { return v.table.hasSetRecord(name) }
 
 func (v plannerView) GetSessionStart(sessionID uint64) int64 {
 	if index := v.table.FindSession(sessionID); index != 0 {

@@ -16,7 +16,7 @@ func TestPollCannotNameAnotherIdentitysSession(t *testing.T) {
 	poll := &meridianv1.ElectionSetPoll{MemberId: 1, SessionId: 1, Label: "other", Weight: 1, Elections: elections, ElectionsDigest: protocol.HashElections(elections)}
 	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_POLL_ELECTION_SET, Name: "set", ElectionSet: poll}
 	require.Equal(t, meridianv1.Status_STATUS_PERMISSION_DENIED, f.read(request).Status)
-	require.Empty(t, f.state.SummarizeElectionSets())
+	require.Empty(t, f.state.SummarizeElectionSets(f.context.Now))
 
 	poll.SessionId = 2 // A poll may overtake the first command of its own session.
 	require.Equal(t, statusOK, f.read(request).Status)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func TestExpiryWaitsForDriftAndStopsRenewals(t *testing.T) {
@@ -172,4 +173,28 @@ func TestExpiryIsReportedOnlyOnceItIsApplied(t *testing.T) {
 		require.False(t, f.response.Stale)
 		require.Equal(t, !isApplied, f.getLock("a").Held)
 	}
+}
+
+func TestAnswerThatPrecedesItsSuspensionKeepsTheWaiter(t *testing.T) {
+	f, waiting := newFixture(t), buildAcquire(3, true, "a")
+	f.acquire(1, "a")
+	f.acquire(2, "a")
+	waiting.AcquireId = 1
+	f.write(waiting.CloneVT())
+	f.advanceClock(time.Second)
+	f.releaseHolder("a")
+	timeouts := f.advanceClock(protocol.ProbeTimeout)
+	require.Len(t, timeouts[0].GetSuspend().GetAcquisitions(), 2)
+	require.Equal(t, statusQueued, f.write(waiting).Status)
+	f.apply(timeouts...)
+	require.EqualValues(t, 3, f.getLock("a").SessionId)
+}
+
+func TestAttachFromAnotherGlobalLogIsRepeated(t *testing.T) {
+	f, request := newFixture(t), buildAcquire(1, false, "a")
+	request.Attach = &meridianv1.Attach{TtlMs: 1000, DirectoryIndex: 100, DirectoryLogId: f.state.view.LogId + 1}
+	response := f.write(request.CloneVT())
+	require.Equal(t, statusRetry, response.Status)
+	request.Attach.DirectoryIndex, request.Attach.DirectoryLogId = response.DirectoryIndex, response.DirectoryLogId
+	require.Equal(t, statusOK, f.write(request).Status)
 }

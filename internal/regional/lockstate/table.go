@@ -56,6 +56,8 @@ type sharedState struct {
 	clock   logClock
 	// context is that of the entry, the reads or the scan in progress.
 	context *Context
+	// nextSetCheck is when a leader next compares the records of election sets with its registry.
+	nextSetCheck clock.Instant
 }
 
 // newTable requires records that are completely loaded. It gives every session a full TTL.

@@ -68,7 +68,7 @@ func (s *State) ListTimeoutCommands(context *Context) (commands []*statepb.Comma
 	for _, table := range s.getWorklist().scans.appendDueTables(nil, 0, context.Now) {
 		commands = table.appendTimeoutCommands(commands, context)
 	}
-	return commands
+	return s.appendSetCommands(commands, context.Now)
 }
 
 // tableHeap implements heap.Interface, ordered by nextScanTime.

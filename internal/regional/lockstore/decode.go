@@ -85,6 +85,9 @@ func (t *Store) LoadRecord(record *statepb.Record) error {
 		return t.unloadSession(record.RemovedSession)
 	case record.TableEnd != nil:
 		return t.loadEnd(record.TableEnd)
+	case record.ElectionSet != nil:
+		t.ApplyElectionSet(record.ElectionSet)
+		return nil
 	case record.TableHeader != nil:
 		header := record.TableHeader
 		t.TableHeader = TableHeader{true, decodeAge(header.AgeMs), header.HasPredecessor, header.StartIndex}

@@ -11,13 +11,16 @@ import (
 // between replicas, so no replicated behavior may depend on their order.
 type Slot[T any] uint32
 
-// SessionSlot and each type below it, is the slot of one kind of record.
 type (
+	// SessionSlot is the slot of a Session.
 	SessionSlot = Slot[Session]
-	LockSlot    = Slot[Lock]
-	WaiterSlot  = Slot[Waiter]
-	holdSlot    = Slot[Hold]
-	CellSlot    = Slot[cell]
+	// LockSlot is the slot of a Lock.
+	LockSlot = Slot[Lock]
+	// WaiterSlot is the slot of a Waiter.
+	WaiterSlot = Slot[Waiter]
+	holdSlot   = Slot[Hold]
+	// CellSlot is the slot of the first cell of a byte string.
+	CellSlot = Slot[cell]
 )
 
 // RecordsPerPage is the number of records that a change copies after a capture.

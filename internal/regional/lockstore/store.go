@@ -19,6 +19,7 @@ type Store struct {
 	// Each ended session passes through UrgentSessions, then RemainingSessions.
 	UrgentSessions, RemainingSessions []SessionSlot
 	Tombstones                        TombstoneSet
+	electionSets                      electionSets
 	// Gateways only grows, so a capture can share it. Its order differs between replicas.
 	Gateways []string
 

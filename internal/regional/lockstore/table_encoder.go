@@ -47,8 +47,11 @@ func (e *TableEncoder) WriteChunks(destination io.Writer, chunkCount int) (isCom
 func (e *TableEncoder) WriteRecords(writer *RecordWriter, maxChunkCount int) (isComplete bool) {
 	if e.sections == nil {
 		e.tombstones, e.lockOrder = e.listNewTombstones(), e.capture.listLocksByHolder()
+		sets := e.listChangedElectionSets()
+		writeSet := func(writer *RecordWriter, index int) { writer.WriteRecord(&statepb.Record{ElectionSet: sets[index]}) }
 		e.sections = []encoderSection{
 			{itemCount: 1, writeItem: e.writeHeader},
+			{itemCount: len(sets), writeItem: writeSet},
 			{itemCount: len(e.tombstones), writeItem: e.writeTombstones},
 			{itemCount: int(e.base.locks.GetCapacity()), writeItem: e.writeRemovedLock},
 			{itemCount: int(e.base.sessions.GetCapacity()), writeItem: e.writeRemovedSession},

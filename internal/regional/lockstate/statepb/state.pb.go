@@ -230,6 +230,7 @@ type Command struct {
 	//	*Command_TrimTombstones
 	//	*Command_Suspend
 	//	*Command_EndRetention
+	//	*Command_RecordElectionSets
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -425,6 +426,15 @@ func (x *Command) GetEndRetention() *GrantList {
 	return nil
 }
 
+func (x *Command) GetRecordElectionSets() *ElectionSetList {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecordElectionSets); ok {
+			return x.RecordElectionSets
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -512,6 +522,11 @@ type Command_EndRetention struct {
 	EndRetention *GrantList `protobuf:"bytes,12,opt,name=end_retention,json=endRetention,proto3,oneof"`
 }
 
+type Command_RecordElectionSets struct {
+	// From version 6.
+	RecordElectionSets *ElectionSetList `protobuf:"bytes,13,opt,name=record_election_sets,json=recordElectionSets,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_ApplyView) isCommand_Kind() {}
@@ -545,6 +560,8 @@ func (*Command_TrimTombstones) isCommand_Kind() {}
 func (*Command_Suspend) isCommand_Kind() {}
 
 func (*Command_EndRetention) isCommand_Kind() {}
+
+func (*Command_RecordElectionSets) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -856,6 +873,146 @@ func (x *Grant) GetToken() int64 {
 	return 0
 }
 
+type ElectionSetList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	TableId       uint64                 `protobuf:"varint,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Sets          []*ElectionSet         `protobuf:"bytes,3,rep,name=sets,proto3" json:"sets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ElectionSetList) Reset() {
+	*x = ElectionSetList{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ElectionSetList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ElectionSetList) ProtoMessage() {}
+
+func (x *ElectionSetList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ElectionSetList.ProtoReflect.Descriptor instead.
+func (*ElectionSetList) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ElectionSetList) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *ElectionSetList) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *ElectionSetList) GetSets() []*ElectionSet {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
+// ElectionSet replaces the table's record of the set name.
+type ElectionSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ElectionCount uint32                 `protobuf:"varint,2,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
+	// The identity that the record counts against.
+	Identity uint64 `protobuf:"fixed64,3,opt,name=identity,proto3" json:"identity,omitempty"`
+	// 0 while the set may have a leader. Else the table's age until which it is listed as leaderless.
+	ListedUntilAgeMs uint64 `protobuf:"varint,4,opt,name=listed_until_age_ms,json=listedUntilAgeMs,proto3" json:"listed_until_age_ms,omitempty"`
+	// Deletes the record instead.
+	Removed       bool `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ElectionSet) Reset() {
+	*x = ElectionSet{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ElectionSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ElectionSet) ProtoMessage() {}
+
+func (x *ElectionSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ElectionSet.ProtoReflect.Descriptor instead.
+func (*ElectionSet) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ElectionSet) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ElectionSet) GetElectionCount() uint32 {
+	if x != nil {
+		return x.ElectionCount
+	}
+	return 0
+}
+
+func (x *ElectionSet) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
+func (x *ElectionSet) GetListedUntilAgeMs() uint64 {
+	if x != nil {
+		return x.ListedUntilAgeMs
+	}
+	return 0
+}
+
+func (x *ElectionSet) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
 type TombstoneTrim struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -868,7 +1025,7 @@ type TombstoneTrim struct {
 
 func (x *TombstoneTrim) Reset() {
 	*x = TombstoneTrim{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1037,7 @@ func (x *TombstoneTrim) String() string {
 func (*TombstoneTrim) ProtoMessage() {}
 
 func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1050,7 @@ func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneTrim.ProtoReflect.Descriptor instead.
 func (*TombstoneTrim) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TombstoneTrim) GetNamespace() string {
@@ -927,7 +1084,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1096,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1109,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveStep) GetNamespace() string {
@@ -985,14 +1142,16 @@ type Record struct {
 	RemovedSession uint64 `protobuf:"fixed64,8,opt,name=removed_session,json=removedSession,proto3" json:"removed_session,omitempty"`
 	// From version 6, this precedes a table's other records, in both parts of a move. A destination
 	// with an earlier version rejects it as a record of an unknown kind, and so rejects the move.
-	TableHeader   *TableHeader `protobuf:"bytes,9,opt,name=table_header,json=tableHeader,proto3" json:"table_header,omitempty"`
+	TableHeader *TableHeader `protobuf:"bytes,9,opt,name=table_header,json=tableHeader,proto3" json:"table_header,omitempty"`
+	// From version 6.
+	ElectionSet   *ElectionSet `protobuf:"bytes,10,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1163,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1176,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetHeader() *Header {
@@ -1083,6 +1242,13 @@ func (x *Record) GetTableHeader() *TableHeader {
 	return nil
 }
 
+func (x *Record) GetElectionSet() *ElectionSet {
+	if x != nil {
+		return x.ElectionSet
+	}
+	return nil
+}
+
 type TableHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A lower bound on the time since the table started empty.
@@ -1097,7 +1263,7 @@ type TableHeader struct {
 
 func (x *TableHeader) Reset() {
 	*x = TableHeader{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1275,7 @@ func (x *TableHeader) String() string {
 func (*TableHeader) ProtoMessage() {}
 
 func (x *TableHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1288,7 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TableHeader) GetAgeMs() uint64 {
@@ -1161,7 +1327,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1339,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1352,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -1247,7 +1413,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1425,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1438,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -1345,7 +1511,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1523,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1536,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Session) GetId() uint64 {
@@ -1533,7 +1699,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1711,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1724,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lock) GetName() []byte {
@@ -1660,7 +1826,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1838,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1851,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Hold) GetEndAgeMs() uint64 {
@@ -1737,7 +1903,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1915,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1928,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -1880,7 +2046,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2058,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2071,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -1952,7 +2118,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
 	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\xdf\a\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\xb8\b\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
 	"\n" +
@@ -1976,7 +2142,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\tset_stale\x18= \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\bsetStale\x12L\n" +
 	"\x0ftrim_tombstones\x18n \x01(\v2!.meridian.lockstate.TombstoneTrimH\x00R\x0etrimTombstones\x12?\n" +
 	"\asuspend\x18\v \x01(\v2#.meridian.lockstate.AcquisitionListH\x00R\asuspend\x12D\n" +
-	"\rend_retention\x18\f \x01(\v2\x1d.meridian.lockstate.GrantListH\x00R\fendRetentionB\x06\n" +
+	"\rend_retention\x18\f \x01(\v2\x1d.meridian.lockstate.GrantListH\x00R\fendRetention\x12W\n" +
+	"\x14record_election_sets\x18\r \x01(\v2#.meridian.lockstate.ElectionSetListH\x00R\x12recordElectionSetsB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
@@ -2001,7 +2168,17 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x06grants\x18\x03 \x03(\v2\x19.meridian.lockstate.GrantR\x06grants\"1\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x03R\x05token\"i\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\"\x7f\n" +
+	"\x0fElectionSetList\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
+	"\btable_id\x18\x02 \x01(\x04R\atableId\x123\n" +
+	"\x04sets\x18\x03 \x03(\v2\x1f.meridian.lockstate.ElectionSetR\x04sets\"\xad\x01\n" +
+	"\vElectionSet\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0eelection_count\x18\x02 \x01(\rR\relectionCount\x12\x1a\n" +
+	"\bidentity\x18\x03 \x01(\x06R\bidentity\x12-\n" +
+	"\x13listed_until_age_ms\x18\x04 \x01(\x04R\x10listedUntilAgeMs\x12\x18\n" +
+	"\aremoved\x18\x05 \x01(\bR\aremoved\"i\n" +
 	"\rTombstoneTrim\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
@@ -2009,7 +2186,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"firstIndex\"A\n" +
 	"\bMoveStep\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
-	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\xe1\x03\n" +
+	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\xa5\x04\n" +
 	"\x06Record\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.meridian.lockstate.HeaderR\x06header\x12?\n" +
 	"\vtable_start\x18\x02 \x01(\v2\x1e.meridian.lockstate.TableStartR\n" +
@@ -2020,7 +2197,9 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\ttable_end\x18\x06 \x01(\v2\x1c.meridian.lockstate.TableEndR\btableEnd\x12!\n" +
 	"\fremoved_lock\x18\a \x01(\tR\vremovedLock\x12'\n" +
 	"\x0fremoved_session\x18\b \x01(\x06R\x0eremovedSession\x12B\n" +
-	"\ftable_header\x18\t \x01(\v2\x1f.meridian.lockstate.TableHeaderR\vtableHeader\"n\n" +
+	"\ftable_header\x18\t \x01(\v2\x1f.meridian.lockstate.TableHeaderR\vtableHeader\x12B\n" +
+	"\felection_set\x18\n" +
+	" \x01(\v2\x1f.meridian.lockstate.ElectionSetR\velectionSet\"n\n" +
 	"\vTableHeader\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12'\n" +
 	"\x0fhas_predecessor\x18\x02 \x01(\bR\x0ehasPredecessor\x12\x1f\n" +
@@ -2140,7 +2319,7 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),             // 0: meridian.lockstate.TermEvent
 	(AcquisitionState)(0),      // 1: meridian.lockstate.AcquisitionState
@@ -2151,55 +2330,60 @@ var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(*Acquisition)(nil),        // 6: meridian.lockstate.Acquisition
 	(*GrantList)(nil),          // 7: meridian.lockstate.GrantList
 	(*Grant)(nil),              // 8: meridian.lockstate.Grant
-	(*TombstoneTrim)(nil),      // 9: meridian.lockstate.TombstoneTrim
-	(*MoveStep)(nil),           // 10: meridian.lockstate.MoveStep
-	(*Record)(nil),             // 11: meridian.lockstate.Record
-	(*TableHeader)(nil),        // 12: meridian.lockstate.TableHeader
-	(*Header)(nil),             // 13: meridian.lockstate.Header
-	(*TableStart)(nil),         // 14: meridian.lockstate.TableStart
-	(*Session)(nil),            // 15: meridian.lockstate.Session
-	(*Lock)(nil),               // 16: meridian.lockstate.Lock
-	(*Hold)(nil),               // 17: meridian.lockstate.Hold
-	(*Waiter)(nil),             // 18: meridian.lockstate.Waiter
-	(*TableEnd)(nil),           // 19: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),       // 20: meridian.peer.Batch
-	(*v1.Directory)(nil),       // 21: meridian.v1.Directory
-	(*peerpb.ImportChunk)(nil), // 22: meridian.peer.ImportChunk
-	(*peerpb.ImportReply)(nil), // 23: meridian.peer.ImportReply
+	(*ElectionSetList)(nil),    // 9: meridian.lockstate.ElectionSetList
+	(*ElectionSet)(nil),        // 10: meridian.lockstate.ElectionSet
+	(*TombstoneTrim)(nil),      // 11: meridian.lockstate.TombstoneTrim
+	(*MoveStep)(nil),           // 12: meridian.lockstate.MoveStep
+	(*Record)(nil),             // 13: meridian.lockstate.Record
+	(*TableHeader)(nil),        // 14: meridian.lockstate.TableHeader
+	(*Header)(nil),             // 15: meridian.lockstate.Header
+	(*TableStart)(nil),         // 16: meridian.lockstate.TableStart
+	(*Session)(nil),            // 17: meridian.lockstate.Session
+	(*Lock)(nil),               // 18: meridian.lockstate.Lock
+	(*Hold)(nil),               // 19: meridian.lockstate.Hold
+	(*Waiter)(nil),             // 20: meridian.lockstate.Waiter
+	(*TableEnd)(nil),           // 21: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),       // 22: meridian.peer.Batch
+	(*v1.Directory)(nil),       // 23: meridian.v1.Directory
+	(*peerpb.ImportChunk)(nil), // 24: meridian.peer.ImportChunk
+	(*peerpb.ImportReply)(nil), // 25: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	3,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	20, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	21, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
+	22, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	23, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
 	4,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
 	4,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	10, // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	22, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	12, // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
+	24, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 7: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	10, // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
-	10, // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	12, // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
+	12, // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
 	4,  // 10: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
-	9,  // 11: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
+	11, // 11: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
 	5,  // 12: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
 	7,  // 13: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
-	6,  // 14: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
-	8,  // 15: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
-	13, // 16: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	14, // 17: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	15, // 18: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	16, // 19: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	18, // 20: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	19, // 21: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	12, // 22: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
-	21, // 23: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	23, // 24: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	17, // 25: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
-	1,  // 26: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	9,  // 14: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
+	6,  // 15: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
+	8,  // 16: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
+	10, // 17: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
+	15, // 18: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	16, // 19: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	17, // 20: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	18, // 21: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	20, // 22: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	21, // 23: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	14, // 24: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	10, // 25: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
+	23, // 26: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	25, // 27: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	19, // 28: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 29: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -2225,6 +2409,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_TrimTombstones)(nil),
 		(*Command_Suspend)(nil),
 		(*Command_EndRetention)(nil),
+		(*Command_RecordElectionSets)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2232,7 +2417,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_regional_lockstate_statepb_state_proto_rawDesc), len(file_internal_regional_lockstate_statepb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,8 +7,9 @@ import (
 	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
-// CrashOfNewElectionSet is one of KnownIssues.
-var CrashOfNewElectionSet = Scenario{"crash-of-new-election-set", func(s *simulation) { s.runCrashOfElectionSet(0) }}
+func init() {
+	Directed = append(Directed, Scenario{"crash-of-new-election-set", func(s *simulation) { s.runCrashOfElectionSet(0) }})
+}
 
 // runCrashOfElectionSet kills the only member of a set, and the group's leader, once that member has led for termDuration.
 //
@@ -26,5 +27,7 @@ func (s *simulation) runCrashOfElectionSet(termDuration time.Duration) {
 	leader.kill(s.now + scriptDuration)
 	s.runFor(member.ttl + s.getRecoveryTime())
 	isReported := slices.ContainsFunc(s.buildStatusReport().Warnings, func(w clusterstatus.Warning) bool { return w.Code == "elections_leaderless" })
-	s.finishKnownIssue(isReported, "status has no warning elections_leaderless after a term of %s", termDuration)
+	if s.finishScript(); !isReported {
+		s.failCheck(checkLiveness, "status has no warning elections_leaderless after a term of %s", termDuration)
+	}
 }

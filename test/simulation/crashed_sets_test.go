@@ -5,7 +5,6 @@ import (
 	"time"
 )
 
-// This is CrashOfNewElectionSet without its trigger: the followers have a copy of the set.
 func TestEstablishedElectionSetIsReportedAfterACrashWithTheLeader(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, Scenario{"crash-of-established-election-set", func(s *simulation) { s.runCrashOfElectionSet(2 * time.Second) }}, 6)

@@ -1,0 +1,52 @@
+package lockstate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+func buildAcquireWithHold(sessionID uint64, minHold time.Duration) *meridianv1.Request {
+	request := buildAcquire(sessionID, false, "job")
+	request.MinHoldMs = clock.ToMilliseconds(minHold)
+	return request
+}
+
+// A leader that has restarted has lost the time since the last entry. Its successor has not.
+func TestSuccessorOfALateLeaderShortensNoHold(t *testing.T) {
+	const minHold = time.Minute
+	successor := newFixture(t)
+	successor.context.Now = successor.context.Now.Add(time.Hour)
+	restarted := successor.newLeader()
+	token := restarted.write(buildAcquireWithHold(1, minHold)).Token
+	require.Equal(t, statusOK, restarted.write(buildRelease(1, token, "job")).Status)
+
+	successor.catchUpWith(restarted)
+	successor.state.StartLeading(successor.context.Now)
+	successor.runFor(successor.context.Drift.Stretch(minHold) - time.Second)
+	require.Equal(t, statusLocked, successor.write(buildAcquireWithHold(2, minHold)).Status)
+	successor.runFor(2 * time.Second)
+	require.Equal(t, statusOK, successor.write(buildAcquireWithHold(2, minHold)).Status)
+}
+
+func TestIdleGroupLogsItsTimeOnlyDuringAHold(t *testing.T) {
+	const minHold = time.Minute
+	f := newFixture(t)
+	countEntries := func(duration time.Duration) int {
+		previousCount := len(f.entries)
+		for range duration / time.Second {
+			if f.context.Now = f.context.Now.Add(time.Second); f.state.NeedsClockEntry(f.context) {
+				f.apply()
+			}
+		}
+		return len(f.entries) - previousCount
+	}
+	require.Zero(t, countEntries(minHold))
+	f.write(buildAcquireWithHold(1, minHold))
+	require.InDelta(t, int(minHold/clockEntryInterval), countEntries(2*minHold), 6)
+	require.Zero(t, countEntries(minHold))
+}

@@ -1,0 +1,85 @@
+package lockstore
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+// electionSetOverhead is the size of an ElectionSet besides its name.
+const electionSetOverhead = 48
+
+// ElectionSet records that an election set exists. Crashed members declare nothing to the next
+// leader or owner, which would otherwise not know that their elections have no leader.
+type ElectionSet struct {
+	ElectionCount uint32
+	// Identity is charged for the record.
+	Identity protocol.IdentityID
+	// ListedUntilAge is 0 while the set may have a leader. After that, it is the table's age at the record's expiry.
+	ListedUntilAge time.Duration
+}
+
+// electionSets is a copy-on-write map.
+type electionSets struct {
+	byName map[string]ElectionSet
+	// isShared is set if a capture may still read byName.
+	isShared bool
+}
+
+func (s *electionSets) capture() map[string]ElectionSet {
+	s.isShared = true
+	return s.byName
+}
+
+// ElectionSets returns the records by name. The caller must not modify the map.
+func (t *Store) ElectionSets() map[string]ElectionSet { return t.electionSets.byName }
+
+// ApplyElectionSet adds, replaces or removes the record of a set.
+func (t *Store) ApplyElectionSet(encoded *statepb.ElectionSet) {
+	sets, size := &t.electionSets, electionSetOverhead+len(encoded.Name)
+	if sets.isShared {
+		sets.byName, sets.isShared = maps.Clone(sets.byName), false
+	}
+	if previous, exists := sets.byName[encoded.Name]; exists {
+		delete(sets.byName, encoded.Name)
+		t.addIdentitySize(previous.Identity, -size)
+	}
+	if encoded.Removed {
+		return
+	}
+	if sets.byName == nil {
+		sets.byName = map[string]ElectionSet{}
+	}
+	record := ElectionSet{encoded.ElectionCount, protocol.IdentityID(encoded.Identity), decodeAge(encoded.ListedUntilAgeMs)}
+	sets.byName[strings.Clone(encoded.Name)] = record
+	t.addIdentitySize(record.Identity, size)
+}
+
+// Encode returns the message that makes s the record of the set name.
+func (s ElectionSet) Encode(name string) *statepb.ElectionSet {
+	return &statepb.ElectionSet{
+		Name: name, ElectionCount: s.ElectionCount, Identity: uint64(s.Identity),
+		ListedUntilAgeMs: uint64(s.ListedUntilAge.Milliseconds()),
+	}
+}
+
+// listChangedElectionSets returns the records that turn the sets of e.base into those of e.capture.
+func (e *TableEncoder) listChangedElectionSets() (changes []*statepb.ElectionSet) {
+	for name := range e.base.electionSets {
+		if _, exists := e.capture.electionSets[name]; !exists {
+			changes = append(changes, &statepb.ElectionSet{Name: name, Removed: true})
+		}
+	}
+	for name, record := range e.capture.electionSets {
+		if previous, exists := e.base.electionSets[name]; !exists || previous != record {
+			changes = append(changes, record.Encode(name))
+		}
+	}
+	slices.SortFunc(changes, func(a, b *statepb.ElectionSet) int { return cmp.Compare(a.Name, b.Name) })
+	return changes
+}
