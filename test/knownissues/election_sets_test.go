@@ -74,4 +74,3 @@ func hasSuccessorDespiteMoves(t *testing.T, timeout time.Duration) bool {
 	t.Log("the revocation took", timeout+time.Since(deadline))
 	return isOnTime
 }
-

@@ -33,4 +33,3 @@ func TestRestoredVotersSurviveTheReconnectionOfAnOldOne(t *testing.T) {
 func TestRepeatedRestoreOfReturnedReplicasNeedsNoAttestation(t *testing.T) {
 	expectSeededFailure(t, simulation.RepeatedRestoreOfReplicas, 60) // About one seed in five fails.
 }
-

@@ -56,6 +56,7 @@ func (t *Table) GetVisibleWaiters() VisibleWaiters {
 	return VisibleWaiters{t.Waiters.Pages, t.tentative}
 }
 
+// Iterate yields the waiters in the slots from start up to end.
 func (v VisibleWaiters) Iterate(start, end lockstore.WaiterSlot) iter.Seq2[lockstore.WaiterSlot, *lockstore.Waiter] {
 	return func(yield func(lockstore.WaiterSlot, *lockstore.Waiter) bool) {
 		for index := start; index < min(end, v.GetCapacity()); index++ {

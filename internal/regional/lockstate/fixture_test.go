@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +58,9 @@ func newFixture(t testing.TB) *fixture {
 	f.setLease(12_000)
 	f.state.StartLeading(f.context.Now)
 	f.applyView(1, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1})
+	if strings.HasPrefix(t.Name(), "TestFormat5/") {
+		f.setVersion(5)
+	}
 	return f
 }
 

@@ -10,7 +10,9 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
-func buildAcquireWithHold(sessionID uint64, minHold time.Duration) *meridianv1.Request {
+const minHold = time.Minute
+
+func buildAcquireWithHold(sessionID uint64) *meridianv1.Request {
 	request := buildAcquire(sessionID, false, "job")
 	request.MinHoldMs = clock.ToMilliseconds(minHold)
 	return request
@@ -18,23 +20,21 @@ func buildAcquireWithHold(sessionID uint64, minHold time.Duration) *meridianv1.R
 
 // A leader that has restarted has lost the time since the last entry. Its successor has not.
 func TestSuccessorOfALateLeaderShortensNoHold(t *testing.T) {
-	const minHold = time.Minute
 	successor := newFixture(t)
 	successor.context.Now = successor.context.Now.Add(time.Hour)
 	restarted := successor.newLeader()
-	token := restarted.write(buildAcquireWithHold(1, minHold)).Token
+	token := restarted.write(buildAcquireWithHold(1)).Token
 	require.Equal(t, statusOK, restarted.write(buildRelease(1, token, "job")).Status)
 
 	successor.catchUpWith(restarted)
 	successor.state.StartLeading(successor.context.Now)
 	successor.runFor(successor.context.Drift.Stretch(minHold) - time.Second)
-	require.Equal(t, statusLocked, successor.write(buildAcquireWithHold(2, minHold)).Status)
+	require.Equal(t, statusLocked, successor.write(buildAcquireWithHold(2)).Status)
 	successor.runFor(2 * time.Second)
-	require.Equal(t, statusOK, successor.write(buildAcquireWithHold(2, minHold)).Status)
+	require.Equal(t, statusOK, successor.write(buildAcquireWithHold(2)).Status)
 }
 
 func TestIdleGroupLogsItsTimeOnlyDuringAHold(t *testing.T) {
-	const minHold = time.Minute
 	f := newFixture(t)
 	countEntries := func(duration time.Duration) int {
 		previousCount := len(f.entries)
@@ -46,7 +46,7 @@ func TestIdleGroupLogsItsTimeOnlyDuringAHold(t *testing.T) {
 		return len(f.entries) - previousCount
 	}
 	require.Zero(t, countEntries(minHold))
-	f.write(buildAcquireWithHold(1, minHold))
+	f.write(buildAcquireWithHold(1))
 	require.InDelta(t, int(minHold/clockEntryInterval), countEntries(2*minHold), 6)
 	require.Zero(t, countEntries(minHold))
 }
