@@ -14,7 +14,9 @@ but another command of the session now withdraws it (`TestOnlyItsOwnCallClaimsAn
 
 [Its first version skipped live waiters](abandonment-skipped-live-waiters.md), and [its second removed multi-lock ones](reports-removed-multi-lock-waiters.md).
 
-**Open.** A report takes about 1 s, so it misses an earlier turn (`TestHTTPWaiterAbandonedJustBeforeItsTurnIsSkipped`). A gateway that stops or crashes reports nothing (`TestHTTPWaiterOfACrashedGatewayIsSkipped`, an expected failure). Covering that would need a log entry for every open call at regular intervals,
+Regional format 6 [replaces these mechanisms](../lock-table-rebuild.md). The rest of this entry describes format 5.
+
+**Open in format 5.** A report takes about 1 s, so it misses an earlier turn (`TestHTTPWaiterAbandonedJustBeforeItsTurnIsSkipped`). A gateway that stops or crashes reports nothing (`TestHTTPWaiterOfACrashedGatewayIsSkipped`, an expected failure). Covering that would need a log entry for every open call at regular intervals,
 or the attempt below.
 
 **Failed attempt.** Each grant from a queue to a gRPC or HTTP session stayed tentative until its own `ACQUIRE`, and was withdrawn after 1.32 s.
