@@ -43,7 +43,15 @@ type SetSummary struct {
 func (r *Registry) IterateSets(now clock.Instant) iter.Seq[SetSummary] {
 	return func(yield func(SetSummary) bool) {
 		for _, s := range r.sets {
-			if !yield(SetSummary{s.key.namespace, s.key.name, s.catalogs[0].owner, uint32(len(s.elections)), s.getCondition(now)}) {
+			if !yield(
+				SetSummary{
+					s.key.namespace,
+					s.key.name,
+					s.catalogs[0].owner,
+					uint32(len(s.elections)),
+					s.getCondition(now),
+				},
+			) {
 				return
 			}
 		}
@@ -54,7 +62,8 @@ func (s *set) getCondition(now clock.Instant) Condition {
 	switch {
 	case slices.ContainsFunc(s.members, func(m *member) bool { return !m.hasEnded && !m.isLeaving }):
 		return ConditionRunning
-	case slices.ContainsFunc(s.members, func(m *member) bool { return m.isLeaving }), len(s.members) == 0 && now >= s.retainedUntil:
+	case slices.ContainsFunc(s.members, func(m *member) bool { return m.isLeaving }),
+		len(s.members) == 0 && now >= s.retainedUntil:
 		return ConditionStopped
 	case int(s.leaderlessCount) == len(s.elections):
 		return ConditionFailed
@@ -71,7 +80,8 @@ func (r *Registry) HasSet(namespace, name string) bool {
 // StartedAt returns the time of this leader's first tick.
 func (r *Registry) StartedAt() clock.Instant { return r.startedAt }
 
-// dropEmptySets frees the memory of the selected sets without members, whose records remain. It reports whether there was one.
+// dropEmptySets frees the memory of the selected sets without members, whose records remain. It reports whether there
+// was one.
 func (r *Registry) dropEmptySets(isSelected func(*set) bool) bool {
 	previousCount := len(r.sets)
 	r.sets = slices.DeleteFunc(r.sets, func(s *set) bool {

@@ -22,9 +22,14 @@ func (t *Table) checkCapacity(c *Command) bool {
 		hasMargin := t.FindSession(c.Request.SessionId) == 0 || protocol.HasPriority(c.Request.Operation)
 		failure = t.CheckIdentityShare(c.Identity, hasMargin)
 	case size >= maxSize/4*3 && t.SizesByIdentity.Flush()[c.Identity] >= maxSize/reserveShareDivisor:
-		failure = lockstore.NewRejection(meridianv1.Status_STATUS_UNAVAILABLE,
-			"the identity's sessions, locks and waiters in namespace %s (%d bytes) must be below %d bytes while its group is over 75%% full",
-			c.Request.Namespace, t.SizesByIdentity.Flush()[c.Identity], maxSize/reserveShareDivisor)
+		failure = lockstore.NewRejection(
+			meridianv1.Status_STATUS_UNAVAILABLE,
+			"the identity's sessions, locks and waiters in namespace %s (%d bytes) "+
+				"must be below %d bytes while its group is over 75%% full",
+			c.Request.Namespace,
+			t.SizesByIdentity.Flush()[c.Identity],
+			maxSize/reserveShareDivisor,
+		)
 	}
 	if failure != nil {
 		c.setRejection(failure)

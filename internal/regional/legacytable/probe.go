@@ -30,10 +30,11 @@ type sessionProbe struct {
 	retestAcquireID uint64
 	// mayBeSlow is set while the client may be too slow for probes.
 	mayBeSlow bool
-	// skipsMultiLockProbes lasts from a multi-lock acquisition's return after a missed probe until the session has no waiter.
-	// A multi-lock acquisition keeps no turn, so recurring delay spikes would starve it.
+	// skipsMultiLockProbes lasts from a multi-lock acquisition's return after a missed probe until the session has no
+	// waiter. A multi-lock acquisition keeps no turn, so recurring delay spikes would starve it.
 	skipsMultiLockProbes bool
-	// awaitsMultiLockReturn lasts from a timeout of a session with a multi-lock waiter until it queues such an acquisition again.
+	// awaitsMultiLockReturn lasts from a timeout of a session with a multi-lock waiter until it queues such an
+	// acquisition again.
 	awaitsMultiLockReturn bool
 }
 
@@ -85,7 +86,8 @@ func (t *Table) CheckProbe(index lockstore.SessionSlot, now clock.Instant) clock
 // NeedsDisconnection reports whether a timeout of the session has any effect.
 func (t *Table) NeedsDisconnection(index lockstore.SessionSlot) bool {
 	record := t.Sessions.Get(index)
-	return (record.WaiterCount > 0 || record.FirstTentativeToken != 0) && (!record.IsDisconnected || t.AwaitsReconnection(index))
+	return (record.WaiterCount > 0 || record.FirstTentativeToken != 0) &&
+		(!record.IsDisconnected || t.AwaitsReconnection(index))
 }
 
 // SendEvents reports the effects of the last command, or only discards them unless isServing.
@@ -101,7 +103,10 @@ func (t *Table) SendEvents(now clock.Instant, isServing bool) {
 			continue
 		}
 		t.host.SendEvent(event.Session, &meridianv1.Response{
-			Event: meridianv1.Event_EVENT_GRANTED, AcquireId: event.AcquireID, Token: int64(event.token), NotificationCount: event.notificationCount,
+			Event:             meridianv1.Event_EVENT_GRANTED,
+			AcquireId:         event.AcquireID,
+			Token:             int64(event.token),
+			NotificationCount: event.notificationCount,
 		})
 	}
 	for _, key := range reservations {
@@ -112,7 +117,14 @@ func (t *Table) SendEvents(now clock.Instant, isServing bool) {
 // sendProbe takes the NotificationCount 0 unless the waiter has a tentative grant.
 func (t *Table) sendProbe(key lockstore.WaiterKey, notificationCount uint64, now clock.Instant) {
 	t.startProbeTimeout(key.Session, now)
-	t.host.SendEvent(key.Session, &meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: key.AcquireID, NotificationCount: notificationCount})
+	t.host.SendEvent(
+		key.Session,
+		&meridianv1.Response{
+			Event:             meridianv1.Event_EVENT_RESYNC,
+			AcquireId:         key.AcquireID,
+			NotificationCount: notificationCount,
+		},
+	)
 }
 
 func (t *Table) startProbeTimeout(index lockstore.SessionSlot, now clock.Instant) {
@@ -126,7 +138,9 @@ func (t *Table) startProbeTimeout(index lockstore.SessionSlot, now clock.Instant
 // for a renewal, which answers the probe, so a client that stays unresponsive is not alive.
 func (t *Table) ProbeWaiter(waiterIndex lockstore.WaiterSlot, now clock.Instant) {
 	record := t.Waiters.Get(waiterIndex)
-	if probe := t.getProbe(record.Session); probe.deadline == 0 && (record.AllNames == 0 || !probe.skipsMultiLockProbes) && t.IsEligible(waiterIndex) {
+	probe := t.getProbe(record.Session)
+	if probe.deadline == 0 && (record.AllNames == 0 || !probe.skipsMultiLockProbes) &&
+		t.IsEligible(waiterIndex) {
 		t.sendProbe(record.WaiterKey, 0, now)
 	}
 }
@@ -150,7 +164,10 @@ func (t *Table) DisconnectUnresponsiveSession(index lockstore.SessionSlot) {
 	if probe.deadline != 0 && !t.Sessions.Get(index).IsDisconnected {
 		probe.mayBeSlow, probe.retestDeadline = true, clock.Never
 	}
-	if t.HasSessionWaiter(index, func(queued lockstore.WaiterSlot) bool { return t.Waiters.Get(queued).AllNames != 0 }) {
+	if t.HasSessionWaiter(
+		index,
+		func(queued lockstore.WaiterSlot) bool { return t.Waiters.Get(queued).AllNames != 0 },
+	) {
 		probe.awaitsMultiLockReturn = true
 	}
 	t.MarkDisconnected(index)
@@ -168,7 +185,10 @@ func (t *Table) RetestClient(index lockstore.SessionSlot, c *Command, now clock.
 	switch {
 	case probe.retestDeadline == clock.Never:
 		probe.retestDeadline, probe.retestAcquireID = now.Add(protocol.ProbeTimeout), c.getAcquireID()
-		t.host.SendEvent(index, &meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: probe.retestAcquireID})
+		t.host.SendEvent(
+			index,
+			&meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC, AcquireId: probe.retestAcquireID},
+		)
 	case now < probe.retestDeadline && c.getAcquireID() == probe.retestAcquireID:
 		probe.mayBeSlow = false
 	}

@@ -66,8 +66,15 @@ func (t *Table) convertTentativeGrants(sessionIndex lockstore.SessionSlot) {
 		value := lockstore.AppendBytes(nil, t.Cells.Pages, granted.Value)
 		t.ClearHolder(index)
 		offer := t.CreateWaiter(lockstore.Waiter{
-			WaiterKey: lockstore.WaiterKey{Session: sessionIndex, Lock: index, AcquireID: granted.AcquireID}, Revision: granted.Token, State: lockstore.StateOffered, IsPromoted: true,
-			Sender: lockstore.Sender{IsSingleUse: t.Sessions.Get(sessionIndex).UsedAcquireIDs != 0},
+			WaiterKey: lockstore.WaiterKey{
+				Session:   sessionIndex,
+				Lock:      index,
+				AcquireID: granted.AcquireID,
+			},
+			Revision:   granted.Token,
+			State:      lockstore.StateOffered,
+			IsPromoted: true,
+			Sender:     lockstore.Sender{IsSingleUse: t.Sessions.Get(sessionIndex).UsedAcquireIDs != 0},
 		}, value, allNames)
 		t.QueueList.MoveToFront(&t.EditLock(index).Waiters, offer)
 	}
@@ -78,7 +85,14 @@ func (t *Table) convertPlaceholder(sessionIndex lockstore.SessionSlot) {
 	for _, index := range t.ListHeldLocks(sessionIndex) {
 		token := t.Locks.Get(index).Token
 		t.ClearHolder(index)
-		t.SetRetained(token, lockstore.Hold{Lock: index, ValidityMilliseconds: placeholder.TTLMilliseconds, Identity: placeholder.Identity})
+		t.SetRetained(
+			token,
+			lockstore.Hold{
+				Lock:                 index,
+				ValidityMilliseconds: placeholder.TTLMilliseconds,
+				Identity:             placeholder.Identity,
+			},
+		)
 	}
 	t.DeleteSession(sessionIndex)
 }

@@ -54,14 +54,25 @@ func (r *currentRules) executeCommand(c *call, index lockstore.SessionSlot) (isR
 		return r.acquire(c, index)
 	case meridianv1.Operation_OPERATION_RELEASE:
 		hasEffect, failure = r.records.Release(index, &locktable.ReleaseCommand{
-			Names: c.listNames(), Token: c.getToken(), Successor: request.Successor, Sequence: uint32(min(request.ValueSequence, math.MaxUint32)),
+			Names:     c.listNames(),
+			Token:     c.getToken(),
+			Successor: request.Successor,
+			Sequence:  uint32(min(request.ValueSequence, math.MaxUint32)),
 		})
 	case meridianv1.Operation_OPERATION_CANCEL:
 		hasEffect, failure = r.records.Cancel(index, &locktable.CancelCommand{
 			Names: c.listNames(), AcquireID: c.getAcquireID(), IsSingleUse: request.SingleUse, IsRemote: c.isRemote,
 		})
 	case meridianv1.Operation_OPERATION_PROCLAIM:
-		failure = r.records.Proclaim(index, &locktable.ProclaimCommand{Name: request.Name, Token: c.getToken(), Value: request.Value, Sequence: request.ValueSequence})
+		failure = r.records.Proclaim(
+			index,
+			&locktable.ProclaimCommand{
+				Name:     request.Name,
+				Token:    c.getToken(),
+				Value:    request.Value,
+				Sequence: request.ValueSequence,
+			},
+		)
 	case meridianv1.Operation_OPERATION_CLOSE_SESSION:
 		r.records.Close(index)
 	}
@@ -75,9 +86,17 @@ func (r *currentRules) executeCommand(c *call, index lockstore.SessionSlot) (isR
 func (r *currentRules) acquire(c *call, index lockstore.SessionSlot) (isRenewal bool) {
 	request := c.request
 	token, failure := r.records.Acquire(index, &locktable.AcquireCommand{
-		Names: c.listNames(), AcquireID: c.getAcquireID(), Value: request.Value,
-		RequestID: request.Id, Gateway: c.gateway, Connection: c.route.Connection, MinHoldMilliseconds: request.MinHoldMs,
-		Wait: request.Wait, ExistingOnly: request.ExistingOnly, IsSingleUse: request.SingleUse, IsRemote: c.isRemote,
+		Names:               c.listNames(),
+		AcquireID:           c.getAcquireID(),
+		Value:               request.Value,
+		RequestID:           request.Id,
+		Gateway:             c.gateway,
+		Connection:          c.route.Connection,
+		MinHoldMilliseconds: request.MinHoldMs,
+		Wait:                request.Wait,
+		ExistingOnly:        request.ExistingOnly,
+		IsSingleUse:         request.SingleUse,
+		IsRemote:            c.isRemote,
 	})
 	if request.MinHoldMs != 0 {
 		c.clock.keepRunning(clock.FromMilliseconds(request.MinHoldMs))
@@ -89,7 +108,9 @@ func (r *currentRules) acquire(c *call, index lockstore.SessionSlot) (isRenewal 
 		return true
 	}
 	c.response.Status = meridianv1.Status_STATUS_QUEUED
-	r.recordAnswer(lockstore.WaiterKey{Session: index, Lock: r.records.FindLock(request.Name), AcquireID: c.getAcquireID()})
+	r.recordAnswer(
+		lockstore.WaiterKey{Session: index, Lock: r.records.FindLock(request.Name), AcquireID: c.getAcquireID()},
+	)
 	// A gateway repeats the ACQUIRE of an open call by itself, which does not show that the caller is alive.
 	isFromGateway := request.SingleUse && request.ExistingOnly
 	return !isFromGateway || r.records.Sessions.Get(index).LockCount == 0
@@ -118,7 +139,12 @@ func (r *currentRules) reclaimSessions(isUrgent bool, budget int) int {
 func (r *currentRules) suspendAcquisitions(list *statepb.AcquisitionList) {
 	commands := make([]locktable.SuspendCommand, len(list.Acquisitions))
 	for i, silent := range list.Acquisitions {
-		commands[i] = locktable.SuspendCommand{SessionID: silent.SessionId, AcquireID: silent.AcquireId, Name: silent.Name, LastRequestID: silent.LastRequestId}
+		commands[i] = locktable.SuspendCommand{
+			SessionID:     silent.SessionId,
+			AcquireID:     silent.AcquireId,
+			Name:          silent.Name,
+			LastRequestID: silent.LastRequestId,
+		}
 	}
 	r.records.SuspendAcquisitions(commands)
 }
@@ -134,8 +160,13 @@ func (r *currentRules) sendEvents() {
 		case reported.Kind == locktable.EventBlocking:
 			r.probeBlockingWaiter(r.records.FindWaiter(reported.Key), staleTimeout)
 		case reported.Kind == locktable.EventSuspended:
-			// The answer to a renewal shows a gap in the notifications. A probe instead would falsify the measured round trip.
-			r.sendToAcquisition(reported.Key, reported.Sender, &meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC})
+			// The answer to a renewal shows a gap in the notifications. A probe instead would falsify the measured
+			// round trip.
+			r.sendToAcquisition(
+				reported.Key,
+				reported.Sender,
+				&meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC},
+			)
 		case r.table.isServing():
 			r.sendToAcquisition(reported.Key, reported.Sender, &meridianv1.Response{
 				Event: meridianv1.Event_EVENT_GRANTED, AcquireId: reported.Key.AcquireID, Token: int64(reported.Token),

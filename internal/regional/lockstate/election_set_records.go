@@ -48,9 +48,17 @@ func (s *State) appendSetCommands(commands []*statepb.Command, now clock.Instant
 		if table.current == nil || table.IsFrozen() || len(changes) == 0 && len(table.ElectionSets()) == 0 {
 			continue
 		}
-		for sets := range slices.Chunk(append(changes[table], table.checkAbsentSets(&s.electionSets, now)...), maxRecordedSets) {
-			list := &statepb.ElectionSetList{Namespace: table.Namespace.Name, TableId: table.Namespace.TableId, Sets: sets}
-			commands = append(commands, &statepb.Command{Kind: &statepb.Command_RecordElectionSets{RecordElectionSets: list}})
+		absentChanges := table.checkAbsentSets(&s.electionSets, now)
+		for sets := range slices.Chunk(append(changes[table], absentChanges...), maxRecordedSets) {
+			list := &statepb.ElectionSetList{
+				Namespace: table.Namespace.Name,
+				TableId:   table.Namespace.TableId,
+				Sets:      sets,
+			}
+			commands = append(
+				commands,
+				&statepb.Command{Kind: &statepb.Command_RecordElectionSets{RecordElectionSets: list}},
+			)
 		}
 	}
 	return commands
@@ -99,7 +107,8 @@ func (t *Table) checkAbsentSets(registry *electionset.Registry, now clock.Instan
 	return changes
 }
 
-// hasSilentHolder reports whether a session holds locks, and has not been renewed after since. It may be a crashed member.
+// hasSilentHolder reports whether a session holds locks, and has not been renewed after since. It may be a crashed
+// member.
 func (t *Table) hasSilentHolder(since clock.Instant) bool {
 	for index, record := range t.Sessions.Iterate(0, t.Sessions.GetCapacity()) {
 		if record.LockCount > 0 && !record.HasEnded && t.liveness[index].renewedAt <= since {
@@ -135,7 +144,10 @@ func (s *State) SummarizeElectionSets(now clock.Instant) map[string][]*meridianv
 		for _, name := range slices.Sorted(maps.Keys(table.ElectionSets())) {
 			record := table.ElectionSets()[name]
 			if !s.electionSets.HasSet(namespace, name) && (record.ListedUntilAge != 0 || !mayLackMembers) {
-				absent = append(absent, electionset.NamespaceSet{Namespace: namespace, ElectionSetStatus: describeAbsentSet(name, record)})
+				absent = append(
+					absent,
+					electionset.NamespaceSet{Namespace: namespace, ElectionSetStatus: describeAbsentSet(name, record)},
+				)
 			}
 		}
 	}

@@ -84,9 +84,13 @@ func TestCrashedSetIsReportedByTheNextLeaderOrOwner(t *testing.T) {
 			f = f.newLeader()
 			require.Equal(t, [2]uint32{2, 0}, f.sumSets())
 			f.runFor(electionset.FailedSetRetention)
-			described := f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET_ELECTION_SET, Name: "set"})
+			described := f.read(
+				&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET_ELECTION_SET, Name: "set"},
+			)
 			require.EqualValues(t, 2, described.ElectionSetStatus.LeaderlessCount)
-			f.runFor(f.context.Drift.Stretch(electionset.FailedSetRetention) - electionset.FailedSetRetention + time.Second)
+			f.runFor(
+				f.context.Drift.Stretch(electionset.FailedSetRetention) - electionset.FailedSetRetention + time.Second,
+			)
 			require.Empty(t, f.getTable().ElectionSets())
 			require.Empty(t, f.getTable().SizesByIdentity.Flush())
 		})

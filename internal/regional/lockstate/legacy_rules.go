@@ -48,7 +48,12 @@ func (r *legacyRules) executeCommand(c *call, index lockstore.SessionSlot) (isRe
 	}
 	if c.request.MinHoldMs != 0 {
 		// Every replica must ignore the field, as release 0.6.0 does. A repetition after the upgrade adds the hold.
-		c.reject(meridianv1.Status_STATUS_RETRY, "a minimum hold needs format version %d, but the group has version %d", CurrentRulesVersion, c.version)
+		c.reject(
+			meridianv1.Status_STATUS_RETRY,
+			"a minimum hold needs format version %d, but the group has version %d",
+			CurrentRulesVersion,
+			c.version,
+		)
 	}
 	return !r.command.SkipsRenewal()
 }

@@ -91,7 +91,8 @@ func (r *currentRules) sendProbe(index lockstore.WaiterSlot, notificationCount u
 }
 
 func (r *currentRules) sendOffer(offered locktable.Event) {
-	if index := r.records.FindWaiter(offered.Key); index != 0 && r.records.Waiters.Get(index).State == lockstore.StateOffered {
+	index := r.records.FindWaiter(offered.Key)
+	if index != 0 && r.records.Waiters.Get(index).State == lockstore.StateOffered {
 		r.sendProbe(index, offered.NotificationCount)
 		r.probeQueues(index)
 	}

@@ -56,7 +56,13 @@ func (r *currentRules) appendRetentionCommand(commands []*statepb.Command) []*st
 		endTime := r.getRetentionEnd(terms.Lock)
 		if now >= endTime {
 			if endTime = now.Add(scanInterval); len(list.Grants) < maxEndedRetentions {
-				list.Grants = append(list.Grants, &statepb.Grant{Name: string(t.GetLockName(terms.Lock)), Token: int64(t.Locks.Get(terms.Lock).Token)})
+				list.Grants = append(
+					list.Grants,
+					&statepb.Grant{
+						Name:  string(t.GetLockName(terms.Lock)),
+						Token: int64(t.Locks.Get(terms.Lock).Token),
+					},
+				)
 			}
 		}
 		r.nextRetentionCheck = min(r.nextRetentionCheck, endTime)

@@ -31,7 +31,8 @@ type tableRules interface {
 	recordRenewal(c *call, index lockstore.SessionSlot)
 	// restartProbes is for a leader whose probes and offers may have been lost.
 	restartProbes()
-	// probeWaiter asks a waiter to show that it is alive, unless it is known to be. isSilent is set if its session has been.
+	// probeWaiter asks a waiter to show that it is alive, unless it is known to be. isSilent is set if its session has
+	// been.
 	probeWaiter(index lockstore.WaiterSlot, isSilent bool)
 	// checkWaiters adds the due timeouts of a session's waiters, and schedules the check for later ones.
 	checkWaiters(index lockstore.SessionSlot, due *timeouts)

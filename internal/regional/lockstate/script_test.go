@@ -76,7 +76,12 @@ func formatState(state *meridianv1.LockState) string {
 	case state.Held:
 		return fmt.Sprintf("%s is held by s%d with %s", state.Name, state.SessionId, formatToken(state.Token))
 	case state.RetainedToken != 0:
-		return fmt.Sprintf("%s is retained with %s for %dms", state.Name, formatToken(state.RetainedToken), state.RetainedMs)
+		return fmt.Sprintf(
+			"%s is retained with %s for %dms",
+			state.Name,
+			formatToken(state.RetainedToken),
+			state.RetainedMs,
+		)
 	default:
 		return fmt.Sprintf("%s is free, with %d waiters", state.Name, state.WaiterCount)
 	}
@@ -111,7 +116,10 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) {
 		s.move(t)
 	case "takeover":
 		index := s.state.view.Index + 1
-		s.applyView(index, &meridianv1.Namespace{Group: "local", Epoch: s.getTable().Namespace.Epoch + 1, TableId: index})
+		s.applyView(
+			index,
+			&meridianv1.Namespace{Group: "local", Epoch: s.getTable().Namespace.Epoch + 1, TableId: index},
+		)
 		clear(s.incarnations)
 	default:
 		s.sendRequest(t, data)
@@ -235,7 +243,12 @@ func (s *script) formatLocks() string {
 		for _, first := range []lockstore.WaiterSlot{record.Waiters, record.Suspended} {
 			for waiterIndex := range lockstore.IterateQueue(table.Waiters.Pages, first) {
 				waiter := table.Waiters.Get(waiterIndex)
-				line += fmt.Sprintf(" | s%d#%d %s", table.Sessions.Get(waiter.Session).ID, waiter.AcquireID, waiter.State)
+				line += fmt.Sprintf(
+					" | s%d#%d %s",
+					table.Sessions.Get(waiter.Session).ID,
+					waiter.AcquireID,
+					waiter.State,
+				)
 			}
 		}
 		lines = append(lines, "= "+line+"\n")

@@ -38,17 +38,31 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	}
 	t.scheduleScan(earliestCheckTime)
 	if len(due.stale) > 0 {
-		commands = append(commands, &statepb.Command{Kind: &statepb.Command_SetStale{SetStale: t.buildSessionList(due.stale)}})
+		commands = append(
+			commands,
+			&statepb.Command{Kind: &statepb.Command_SetStale{SetStale: t.buildSessionList(due.stale)}},
+		)
 	}
 	if len(due.silent) > 0 {
-		list := &statepb.AcquisitionList{Namespace: t.Namespace.Name, TableId: t.Namespace.TableId, Acquisitions: due.silent}
+		list := &statepb.AcquisitionList{
+			Namespace:    t.Namespace.Name,
+			TableId:      t.Namespace.TableId,
+			Acquisitions: due.silent,
+		}
 		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Suspend{Suspend: list}})
 	}
 	if len(due.unresponsive) > 0 {
-		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Disconnect{Disconnect: t.buildSessionList(due.unresponsive)}})
+		commands = append(
+			commands,
+			&statepb.Command{Kind: &statepb.Command_Disconnect{Disconnect: t.buildSessionList(due.unresponsive)}},
+		)
 	}
-	if expired := slices.Concat(due.expiredLeaders, due.expired); len(expired) > 0 { // Sessions are reclaimed in this order.
-		commands = append(commands, &statepb.Command{Kind: &statepb.Command_Expire{Expire: t.buildSessionList(expired)}})
+	expired := slices.Concat(due.expiredLeaders, due.expired)
+	if len(expired) > 0 { // Sessions are reclaimed in this order.
+		commands = append(
+			commands,
+			&statepb.Command{Kind: &statepb.Command_Expire{Expire: t.buildSessionList(expired)}},
+		)
 	}
 	if t.current != nil {
 		commands = t.current.appendRetentionCommand(commands)
@@ -73,7 +87,8 @@ func (t *Table) checkSession(index lockstore.SessionSlot, context *Context, due 
 	}
 }
 
-// checkUnexpiredSession probes the waiters for the locks of a session that is about to expire, and schedules the next check.
+// checkUnexpiredSession probes the waiters for the locks of a session that is about to expire, and schedules the next
+// check.
 func (t *Table) checkUnexpiredSession(index lockstore.SessionSlot, context *Context) {
 	nextCheckTime := t.getExpiryTime(index, context.Drift)
 	if probeTime := nextCheckTime.Add(-probeLeadTime); context.Now < probeTime {

@@ -94,14 +94,15 @@ func (t *Store) CheckGroupCapacity() *Rejection {
 	}
 }
 
-// CheckIdentityShare returns a rejection if identity may not grow. With hasMargin it may grow slightly beyond its share.
-// A session attaches with that margin, so that the answer to its first acquire can be RESOURCE_EXHAUSTED.
+// CheckIdentityShare returns a rejection if identity may not grow. With hasMargin it may grow slightly beyond its
+// share. A session attaches with that margin, so that the answer to its first acquire can be RESOURCE_EXHAUSTED.
 func (t *Store) CheckIdentityShare(identity protocol.IdentityID, hasMargin bool) *Rejection {
 	share := t.Capacity.GetIdentityShare()
 	if t.Capacity.Size < share {
 		return nil
 	}
-	size, limit, status := t.Capacity.SizesByIdentity.Flush()[identity], share, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED
+	size := t.Capacity.SizesByIdentity.Flush()[identity]
+	limit, status := share, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED
 	if hasMargin {
 		limit, status = share+share/shareFactor, meridianv1.Status_STATUS_UNAVAILABLE
 	}

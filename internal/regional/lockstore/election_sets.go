@@ -55,7 +55,11 @@ func (t *Store) ApplyElectionSet(encoded *statepb.ElectionSet) {
 	if sets.byName == nil {
 		sets.byName = map[string]ElectionSet{}
 	}
-	record := ElectionSet{encoded.ElectionCount, protocol.IdentityID(encoded.Identity), decodeAge(encoded.ListedUntilAgeMs)}
+	record := ElectionSet{
+		encoded.ElectionCount,
+		protocol.IdentityID(encoded.Identity),
+		decodeAge(encoded.ListedUntilAgeMs),
+	}
 	sets.byName[strings.Clone(encoded.Name)] = record
 	t.addIdentitySize(record.Identity, size)
 }

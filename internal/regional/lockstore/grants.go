@@ -26,7 +26,12 @@ func (t *Store) IterateHeldLocks(first LockSlot) iter.Seq[LockSlot] {
 func (t *Store) SetHolder(key WaiterKey, token protocol.Token, value CellSlot) {
 	record, holder := t.EditLock(key.Lock), t.Sessions.Edit(key.Session)
 	if record.State != StateNone {
-		invariant.Failf("lock %q is granted with token %d while token %d holds it", t.GetLockName(key.Lock), token, record.Token)
+		invariant.Failf(
+			"lock %q is granted with token %d while token %d holds it",
+			t.GetLockName(key.Lock),
+			token,
+			record.Token,
+		)
 	}
 	record.Holder, record.AcquireID, record.Token, record.Value = key.Session, key.AcquireID, token, value
 	record.State, record.isUrgent = StateHeld, value != 0 || record.Waiters != 0
@@ -46,7 +51,8 @@ func (t *Store) ClearHolder(index LockSlot) {
 	holder.LockCount--
 	t.addSize(record.Holder, -t.getGrantSize(record))
 	freeBytes(&t.Cells, record.Value)
-	record.Holder, record.AcquireID, record.Token, record.Value, record.ValueSequence, record.isUrgent = 0, 0, 0, 0, 0, false
+	record.Holder, record.AcquireID, record.Token = 0, 0, 0
+	record.Value, record.ValueSequence, record.isUrgent = 0, 0, false
 	if record.State == StateRevoked {
 		t.RevokedLockCount--
 	}
@@ -91,7 +97,8 @@ func (t *Store) PrioritizeElection(index LockSlot) {
 
 // IsGrantedTo reports whether the acquisition key holds its lock, which may be 0.
 func (t *Store) IsGrantedTo(key WaiterKey) bool {
-	return key.Lock != 0 && t.Locks.Get(key.Lock).Holder == key.Session && t.Locks.Get(key.Lock).AcquireID == key.AcquireID
+	return key.Lock != 0 && t.Locks.Get(key.Lock).Holder == key.Session &&
+		t.Locks.Get(key.Lock).AcquireID == key.AcquireID
 }
 
 // FindHeldLock returns the lock name if a live session holds it, under token
@@ -101,7 +108,9 @@ func (t *Store) FindHeldLock(name string, token protocol.Token) LockSlot {
 	if index == 0 {
 		return 0
 	}
-	if record := t.Locks.Get(index); record.Holder == 0 || token != 0 && token != record.Token || t.Sessions.Get(record.Holder).HasEnded {
+	record := t.Locks.Get(index)
+	if record.Holder == 0 || token != 0 && token != record.Token ||
+		t.Sessions.Get(record.Holder).HasEnded {
 		return 0
 	}
 	return index
@@ -109,7 +118,9 @@ func (t *Store) FindHeldLock(name string, token protocol.Token) LockSlot {
 
 // FindOwnLock returns the lock name if the session holds it under token.
 func (t *Store) FindOwnLock(sessionIndex SessionSlot, name string, token protocol.Token) LockSlot {
-	if index := t.FindLock(name); index != 0 && t.Locks.Get(index).Holder == sessionIndex && t.Locks.Get(index).Token == token {
+	index := t.FindLock(name)
+	if index != 0 && t.Locks.Get(index).Holder == sessionIndex &&
+		t.Locks.Get(index).Token == token {
 		return index
 	}
 	return 0
@@ -118,7 +129,10 @@ func (t *Store) FindOwnLock(sessionIndex SessionSlot, name string, token protoco
 // ListHeldLocks returns the locks of a session, the urgent ones first.
 func (t *Store) ListHeldLocks(index SessionSlot) []LockSlot {
 	holder := t.Sessions.Get(index)
-	return slices.AppendSeq(slices.Collect(t.IterateHeldLocks(holder.UrgentLocks)), t.IterateHeldLocks(holder.OtherLocks))
+	return slices.AppendSeq(
+		slices.Collect(t.IterateHeldLocks(holder.UrgentLocks)),
+		t.IterateHeldLocks(holder.OtherLocks),
+	)
 }
 
 // MarkRevoked requires a lock in StateHeld.

@@ -114,7 +114,8 @@ type Hold struct {
 	Identity protocol.IdentityID
 }
 
-// Waiter is the entry of one acquisition at one lock. The entries of an acquisition differ only in their lock and links.
+// Waiter is the entry of one acquisition at one lock. The entries of an acquisition differ only in their lock and
+// links.
 type Waiter struct {
 	WaiterKey
 	// Revision is that of the acquisition's arrival. No two acquisitions share it.

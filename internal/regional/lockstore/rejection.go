@@ -28,15 +28,24 @@ func NewRejection(status meridianv1.Status, format string, values ...any) *Rejec
 
 // NewForeignSessionRejection has a message that clients of release 0.6.0 recognize by its text.
 func NewForeignSessionRejection(sessionID uint64) *Rejection {
-	failure := NewRejection(meridianv1.Status_STATUS_PERMISSION_DENIED, "session %016x was opened by another identity", sessionID)
+	failure := NewRejection(
+		meridianv1.Status_STATUS_PERMISSION_DENIED,
+		"session %016x was opened by another identity",
+		sessionID,
+	)
 	failure.Reason = meridianv1.ErrorReason_ERROR_REASON_FOREIGN_SESSION
 	return failure
 }
 
 // NewLongTTLRejection has a message that clients of release 0.6.0 recognize by its text.
 func NewLongTTLRejection(ttlMilliseconds, maxTTLMilliseconds uint32, namespace string) *Rejection {
-	failure := NewRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "session TTL (%s) exceeds the delegation duration (%s) of namespace %s",
-		clock.FromMilliseconds(ttlMilliseconds), clock.FromMilliseconds(maxTTLMilliseconds), namespace)
+	failure := NewRejection(
+		meridianv1.Status_STATUS_INVALID_ARGUMENT,
+		"session TTL (%s) exceeds the delegation duration (%s) of namespace %s",
+		clock.FromMilliseconds(ttlMilliseconds),
+		clock.FromMilliseconds(maxTTLMilliseconds),
+		namespace,
+	)
 	failure.Reason = meridianv1.ErrorReason_ERROR_REASON_TTL_TOO_LONG
 	return failure
 }

@@ -11,7 +11,10 @@ import (
 
 // FindSession returns the session with id, even if it has ended, or 0.
 func (t *Store) FindSession(id uint64) SessionSlot {
-	return t.SessionIndex.find(HashSessionID(id), func(index SessionSlot) bool { return t.Sessions.Get(index).ID == id })
+	return t.SessionIndex.find(
+		HashSessionID(id),
+		func(index SessionSlot) bool { return t.Sessions.Get(index).ID == id },
+	)
 }
 
 // FindLiveSession returns 0 if that incarnation has ended.
@@ -38,7 +41,12 @@ func (t *Store) DeleteSession(index SessionSlot) {
 	t.ReplaceSessionBytes(index, &t.Sessions.Edit(index).SkippedTurns, nil)
 	record := t.Sessions.Get(index)
 	if record.LockCount+record.WaiterCount != 0 {
-		invariant.Failf("session %016x is deleted with %d locks and %d waiters", record.ID, record.LockCount, record.WaiterCount)
+		invariant.Failf(
+			"session %016x is deleted with %d locks and %d waiters",
+			record.ID,
+			record.LockCount,
+			record.WaiterCount,
+		)
 	}
 	delete(t.grantIndex, index)
 	t.SessionIndex.remove(HashSessionID(record.ID), index)
@@ -78,7 +86,10 @@ func (t *Store) LeadsElection(sessionIndex SessionSlot) bool {
 
 // IterateSessionWaiters has an order that differs between replicas, because a snapshot does not keep it.
 func (t *Store) IterateSessionWaiters(sessionIndex SessionSlot) iter.Seq[WaiterSlot] {
-	return IterateList(t.Sessions.Get(sessionIndex).Waiters, func(index WaiterSlot) WaiterSlot { return t.Waiters.Get(index).sessionLinks.Next })
+	return IterateList(
+		t.Sessions.Get(sessionIndex).Waiters,
+		func(index WaiterSlot) WaiterSlot { return t.Waiters.Get(index).sessionLinks.Next },
+	)
 }
 
 // ListSessionWaiters returns the selected waiters in the order of their revisions.
@@ -88,7 +99,10 @@ func (t *Store) ListSessionWaiters(sessionIndex SessionSlot, isSelected func(Wai
 			indexes = append(indexes, index)
 		}
 	}
-	slices.SortFunc(indexes, func(a, b WaiterSlot) int { return cmp.Compare(t.Waiters.Get(a).Revision, t.Waiters.Get(b).Revision) })
+	slices.SortFunc(
+		indexes,
+		func(a, b WaiterSlot) int { return cmp.Compare(t.Waiters.Get(a).Revision, t.Waiters.Get(b).Revision) },
+	)
 	return indexes
 }
 

@@ -66,8 +66,12 @@ func New() *Store {
 // AdvanceRevision returns the next revision. The table must not be frozen.
 func (t *Store) AdvanceRevision() protocol.Token {
 	if t.Revision++; t.Revision <= 0 || t.IsFrozen() {
-		invariant.Failf("namespace %s reached revision %d, which must be positive, with frozen move %d, which must be 0",
-			t.Namespace.GetName(), t.Revision, t.FrozenMoveID)
+		invariant.Failf(
+			"namespace %s reached revision %d, which must be positive, with frozen move %d, which must be 0",
+			t.Namespace.GetName(),
+			t.Revision,
+			t.FrozenMoveID,
+		)
 	}
 	return t.Revision
 }
@@ -80,7 +84,10 @@ func (t *Store) isOutOfTokens() bool {
 
 // FindLock returns the lock name, or 0 if it has no record.
 func (t *Store) FindLock(name string) LockSlot {
-	return t.LockIndex.find(t.RequestName.getHash(name), func(index LockSlot) bool { return t.Locks.Get(index).Name.equals(t.Cells.Pages, name) })
+	return t.LockIndex.find(
+		t.RequestName.getHash(name),
+		func(index LockSlot) bool { return t.Locks.Get(index).Name.equals(t.Cells.Pages, name) },
+	)
 }
 
 // CreateLock requires that name has no record.
@@ -95,7 +102,12 @@ func (t *Store) CreateLock(name string) LockSlot {
 // DeleteLock requires that the lock has no grant and no waiters.
 func (t *Store) DeleteLock(index LockSlot) {
 	if record := t.Locks.Get(index); record.State != StateNone || record.WaiterCount != 0 {
-		invariant.Failf("lock %q is deleted with token %d and %d waiters", t.GetLockName(index), record.Token, record.WaiterCount)
+		invariant.Failf(
+			"lock %q is deleted with token %d and %d waiters",
+			t.GetLockName(index),
+			record.Token,
+			record.WaiterCount,
+		)
 	}
 	t.LockIndex.remove(t.Locks.Get(index).nameHash, index)
 	freeBytes(&t.Cells, t.Locks.Get(index).Name.overflow)

@@ -50,7 +50,10 @@ func (t *Store) FindWaiter(key WaiterKey) WaiterSlot {
 	if key.Lock == 0 || t.Locks.Get(key.Lock).WaiterCount == 0 {
 		return 0
 	}
-	return t.waiterIndex.find(hashWaiterKey(key), func(index WaiterSlot) bool { return t.Waiters.Get(index).WaiterKey == key })
+	return t.waiterIndex.find(
+		hashWaiterKey(key),
+		func(index WaiterSlot) bool { return t.Waiters.Get(index).WaiterKey == key },
+	)
 }
 
 // getWaiterList returns the list of a lock that has its waiters in waiterState.

@@ -29,11 +29,17 @@ type AcquireCommand struct {
 var (
 	rejectionLocked  = &lockstore.Rejection{Status: meridianv1.Status_STATUS_LOCKED}
 	rejectionNotHeld = &lockstore.Rejection{Status: meridianv1.Status_STATUS_NOT_HELD}
-	rejectionOffered = &lockstore.Rejection{Status: meridianv1.Status_STATUS_RETRY, Message: "the lock is being granted to a waiter"}
+	rejectionOffered = &lockstore.Rejection{
+		Status:  meridianv1.Status_STATUS_RETRY,
+		Message: "the lock is being granted to a waiter",
+	}
 )
 
 // Acquire returns the token of the acquisition's grant, or 0 if the acquisition waits or is rejected.
-func (t *Table) Acquire(sessionIndex lockstore.SessionSlot, command *AcquireCommand) (protocol.Token, *lockstore.Rejection) {
+func (t *Table) Acquire(
+	sessionIndex lockstore.SessionSlot,
+	command *AcquireCommand,
+) (protocol.Token, *lockstore.Rejection) {
 	t.findCurrentLocks(command.Names)
 	var grantedCount, waitingCount, freeCount int
 	var waiterIndex lockstore.WaiterSlot
@@ -41,7 +47,8 @@ func (t *Table) Acquire(sessionIndex lockstore.SessionSlot, command *AcquireComm
 		if index == 0 || t.Locks.Get(index).IsFree() {
 			freeCount++
 		}
-		if key := (lockstore.WaiterKey{Session: sessionIndex, Lock: index, AcquireID: command.AcquireID}); t.IsGrantedTo(key) {
+		key := lockstore.WaiterKey{Session: sessionIndex, Lock: index, AcquireID: command.AcquireID}
+		if t.IsGrantedTo(key) {
 			grantedCount++
 		} else if found := t.FindWaiter(key); found != 0 {
 			waitingCount, waiterIndex = waitingCount+1, found
@@ -56,11 +63,19 @@ func (t *Table) Acquire(sessionIndex lockstore.SessionSlot, command *AcquireComm
 	case waitingCount == nameCount:
 		return t.repeatAcquisition(t.GetAcquisition(waiterIndex), command), nil
 	case grantedCount+waitingCount > 0:
-		return 0, lockstore.NewRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "acquire_id %d is in use for a different set of locks", command.AcquireID)
+		return 0, lockstore.NewRejection(
+			meridianv1.Status_STATUS_INVALID_ARGUMENT,
+			"acquire_id %d is in use for a different set of locks",
+			command.AcquireID,
+		)
 	case command.ExistingOnly, command.IsSingleUse && t.IsUsedID(sessionIndex, command.AcquireID):
 		return 0, rejectionNotHeld
 	default:
-		return t.startAcquisition(sessionIndex, command, freeCount == nameCount && t.getUnknownHold(command.MinHoldMilliseconds) == 0)
+		return t.startAcquisition(
+			sessionIndex,
+			command,
+			freeCount == nameCount && t.getUnknownHold(command.MinHoldMilliseconds) == 0,
+		)
 	}
 }
 
@@ -90,14 +105,20 @@ func (t *Table) repeatAcquisition(a Acquisition, command *AcquireCommand) protoc
 		record := t.EditWaiter(index)
 		record.MinHoldMilliseconds = cmp.Or(record.MinHoldMilliseconds, command.MinHoldMilliseconds)
 	}
-	if first := t.Waiters.Get(a[0]); first.State == lockstore.StateSuspended && t.getUnknownHold(first.MinHoldMilliseconds) == 0 {
+	first := t.Waiters.Get(a[0])
+	if first.State == lockstore.StateSuspended && t.getUnknownHold(first.MinHoldMilliseconds) == 0 {
 		t.resume(a)
 	}
 	return t.claimLocks(a)
 }
 
 func (t *Table) buildSender(command *AcquireCommand) lockstore.Sender {
-	return lockstore.Sender{LastRequestID: command.RequestID, Connection: command.Connection, Gateway: t.InternGateway(command.Gateway), IsSingleUse: command.IsSingleUse}
+	return lockstore.Sender{
+		LastRequestID: command.RequestID,
+		Connection:    command.Connection,
+		Gateway:       t.InternGateway(command.Gateway),
+		IsSingleUse:   command.IsSingleUse,
+	}
 }
 
 // claimLocks grants a waiting acquisition during its own ACQUIRE, if its turn has come. It returns the token, or 0.
@@ -115,7 +136,11 @@ func (t *Table) claimLocks(a Acquisition) protocol.Token {
 }
 
 // startAcquisition grants the locks at t.lockSlots if isGrantable, and else queues for them or rejects a try.
-func (t *Table) startAcquisition(sessionIndex lockstore.SessionSlot, command *AcquireCommand, isGrantable bool) (protocol.Token, *lockstore.Rejection) {
+func (t *Table) startAcquisition(
+	sessionIndex lockstore.SessionSlot,
+	command *AcquireCommand,
+	isGrantable bool,
+) (protocol.Token, *lockstore.Rejection) {
 	if !isGrantable && !command.Wait {
 		return 0, t.rejectTry(sessionIndex, command)
 	}
@@ -135,7 +160,11 @@ func (t *Table) startAcquisition(sessionIndex lockstore.SessionSlot, command *Ac
 		return t.claimLocks(t.enqueue(sessionIndex, command, revision)), nil
 	}
 	for _, index := range t.lockSlots {
-		t.startGrant(lockstore.WaiterKey{Session: sessionIndex, Lock: index, AcquireID: command.AcquireID}, lockstore.StoreBytes(&t.Cells, command.Value), command.MinHoldMilliseconds)
+		t.startGrant(
+			lockstore.WaiterKey{Session: sessionIndex, Lock: index, AcquireID: command.AcquireID},
+			lockstore.StoreBytes(&t.Cells, command.Value),
+			command.MinHoldMilliseconds,
+		)
 	}
 	return revision, nil
 }
@@ -143,15 +172,31 @@ func (t *Table) startAcquisition(sessionIndex lockstore.SessionSlot, command *Ac
 func (t *Table) checkLimits(owner *lockstore.Session, nameCount int, isGrantable bool) *lockstore.Rejection {
 	if int(owner.LockCount+owner.WaiterCount)+nameCount > protocol.MaxLocksPerSession ||
 		!isGrantable && int(owner.WaiterCount)+nameCount > protocol.MaxWaitersPerSession {
-		return lockstore.NewRejection(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "the session holds %d locks (limit %d) and waits for %d (limit %d) in namespace %s",
-			owner.LockCount, protocol.MaxLocksPerSession, owner.WaiterCount, protocol.MaxWaitersPerSession, t.Namespace.Name)
+		return lockstore.NewRejection(
+			meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
+			"the session holds %d locks (limit %d) and waits for %d (limit %d) in namespace %s",
+			owner.LockCount,
+			protocol.MaxLocksPerSession,
+			owner.WaiterCount,
+			protocol.MaxWaitersPerSession,
+			t.Namespace.Name,
+		)
 	}
 	return t.checkGrowth(owner.Identity, false)
 }
 
 // enqueue creates the waiters of a new acquisition. One that must outlast an unknown hold blocks nobody meanwhile.
-func (t *Table) enqueue(sessionIndex lockstore.SessionSlot, command *AcquireCommand, revision protocol.Token) (a Acquisition) {
-	template := lockstore.Waiter{Revision: revision, Sender: t.buildSender(command), MinHoldMilliseconds: command.MinHoldMilliseconds, State: lockstore.StateQueued}
+func (t *Table) enqueue(
+	sessionIndex lockstore.SessionSlot,
+	command *AcquireCommand,
+	revision protocol.Token,
+) (a Acquisition) {
+	template := lockstore.Waiter{
+		Revision:            revision,
+		Sender:              t.buildSender(command),
+		MinHoldMilliseconds: command.MinHoldMilliseconds,
+		State:               lockstore.StateQueued,
+	}
 	if t.getUnknownHold(command.MinHoldMilliseconds) > 0 {
 		template.State = lockstore.StateSuspended
 	}
@@ -183,7 +228,8 @@ func (t *Table) rejectTry(sessionIndex lockstore.SessionSlot, command *AcquireCo
 	return failure
 }
 
-// findObstacle returns LOCKED, or RETRY if only offers are in the way: readers see those locks as free, and they may stay free.
+// findObstacle returns LOCKED, or RETRY if only offers are in the way: readers see those locks as free, and they may
+// stay free.
 func (t *Table) findObstacle(command *AcquireCommand) *lockstore.Rejection {
 	failure := rejectionOffered
 	if remainder := t.getUnknownHold(command.MinHoldMilliseconds); remainder > 0 {

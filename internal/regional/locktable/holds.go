@@ -19,8 +19,9 @@ func (t *Table) startMinimumHold(index lockstore.LockSlot, minHoldMilliseconds u
 	}
 }
 
-// getUnknownHold returns how long the table's predecessor may still have a minimum hold of that length, or 0. All hosts of
-// a job ask for the same length, so no grant with that hold before then means that the job runs at most once. Guard HOLD_AFTER_LOSS.
+// getUnknownHold returns how long the table's predecessor may still have a minimum hold of that length, or 0. All hosts
+// of a job ask for the same length, so no grant with that hold before then means that the job runs at most once. Guard
+// HOLD_AFTER_LOSS.
 func (t *Table) getUnknownHold(minHoldMilliseconds uint32) time.Duration {
 	if !t.HasPredecessor {
 		return 0
@@ -29,7 +30,12 @@ func (t *Table) getUnknownHold(minHoldMilliseconds uint32) time.Duration {
 }
 
 func newHoldRejection(remainder time.Duration, cause string) *lockstore.Rejection {
-	failure := lockstore.NewRejection(meridianv1.Status_STATUS_LOCKED, "%s, which lasts for another %s", cause, remainder)
+	failure := lockstore.NewRejection(
+		meridianv1.Status_STATUS_LOCKED,
+		"%s, which lasts for another %s",
+		cause,
+		remainder,
+	)
 	failure.RetryAfter, failure.Reason = remainder, meridianv1.ErrorReason_ERROR_REASON_MINIMUM_HOLD
 	return failure
 }
@@ -46,7 +52,8 @@ func (t *Table) findRetainedGrant(name string, token protocol.Token) lockstore.L
 // IsRetained reports whether the lock has no holder, but its last grant still excludes others.
 func (t *Table) IsRetained(index lockstore.LockSlot) bool {
 	record := t.Locks.Get(index)
-	return record.State == lockstore.StateRetained || record.Hold != 0 && t.Sessions.Get(record.Holder).HasEnded && t.GetHold(index).EndAge > t.Age
+	return record.State == lockstore.StateRetained ||
+		record.Hold != 0 && t.Sessions.Get(record.Holder).HasEnded && t.GetHold(index).EndAge > t.Age
 }
 
 // EndRetention frees a retained lock whose minimum hold has passed. The leader proposes
@@ -57,7 +64,8 @@ func (t *Table) EndRetention(name string, token protocol.Token) {
 	}
 }
 
-// cancelMinimumHold reports whether the lock name was retained under token for a minimum hold. It stays so while a revoked token may be valid.
+// cancelMinimumHold reports whether the lock name was retained under token for a minimum hold. It stays so while a
+// revoked token may be valid.
 func (t *Table) cancelMinimumHold(name string, token protocol.Token) bool {
 	t.findCurrentLocks([]string{name})
 	index := t.findRetainedGrant(name, token)

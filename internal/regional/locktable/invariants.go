@@ -20,8 +20,15 @@ func (t *Table) CheckInvariants() error {
 	}
 	for index, record := range t.Sessions.Iterate(0, t.Sessions.GetCapacity()) {
 		lockCount, waiterCount := len(t.ListHeldLocks(index)), len(slices.Collect(t.IterateSessionWaiters(index)))
-		if lockCount != int(record.LockCount) || waiterCount != int(record.WaiterCount) || record.LegacySession != (lockstore.LegacySession{}) {
-			return fmt.Errorf("session %016x has %d locks and %d waiters, but the record %+v", record.ID, lockCount, waiterCount, *record)
+		if lockCount != int(record.LockCount) || waiterCount != int(record.WaiterCount) ||
+			record.LegacySession != (lockstore.LegacySession{}) {
+			return fmt.Errorf(
+				"session %016x has %d locks and %d waiters, but the record %+v",
+				record.ID,
+				lockCount,
+				waiterCount,
+				*record,
+			)
 		}
 	}
 	return nil
@@ -33,7 +40,8 @@ func (t *Table) checkGrant(index lockstore.LockSlot) error {
 		return fmt.Errorf("the state is %s, and the holder's slot is %d", record.State, record.Holder)
 	case (record.Token != 0) != (record.State != lockstore.StateNone) || record.Token > t.Revision:
 		return fmt.Errorf("the state is %s, and the token is %d at revision %d", record.State, record.Token, t.Revision)
-	case record.Hold == 0 && record.State == lockstore.StateRetained, record.Hold != 0 && (record.State == lockstore.StateNone || t.GetHold(index).Lock != index):
+	case record.Hold == 0 && record.State == lockstore.StateRetained,
+		record.Hold != 0 && (record.State == lockstore.StateNone || t.GetHold(index).Lock != index):
 		return fmt.Errorf("the state is %s, and the hold is %+v", record.State, t.GetHold(index))
 	case record.State == lockstore.StateNone && record.WaiterCount == 0:
 		return errors.New("the record has neither a grant nor a waiter")
@@ -44,22 +52,43 @@ func (t *Table) checkGrant(index lockstore.LockSlot) error {
 
 func (t *Table) checkWaiters(lockIndex lockstore.LockSlot) error {
 	record := t.Locks.Get(lockIndex)
-	queue, suspended := slices.Collect(t.IterateLockQueue(lockIndex)), slices.Collect(lockstore.IterateQueue(t.Waiters.Pages, record.Suspended))
+	queue, suspended := slices.Collect(
+		t.IterateLockQueue(lockIndex),
+	), slices.Collect(
+		lockstore.IterateQueue(t.Waiters.Pages, record.Suspended),
+	)
 	if len(queue)+len(suspended) != int(record.WaiterCount) {
-		return fmt.Errorf("%d waiters are queued and %d suspended, but the count is %d", len(queue), len(suspended), record.WaiterCount)
+		return fmt.Errorf(
+			"%d waiters are queued and %d suspended, but the count is %d",
+			len(queue),
+			len(suspended),
+			record.WaiterCount,
+		)
 	}
 	var previousRevision protocol.Token // 0 while all were promoted.
 	for position, index := range slices.Concat(queue, suspended) {
 		queued, a := t.Waiters.Get(index), t.GetAcquisition(index)
-		hasTurn := !slices.ContainsFunc(a, func(sibling lockstore.WaiterSlot) bool { return !t.isFirstForFreeLock(sibling) })
+		hasOtherState := func(sibling lockstore.WaiterSlot) bool { return t.Waiters.Get(sibling).State != queued.State }
 		switch {
-		case slices.ContainsFunc(a, func(sibling lockstore.WaiterSlot) bool { return t.Waiters.Get(sibling).State != queued.State }):
+		case slices.ContainsFunc(a, hasOtherState):
 			return fmt.Errorf("the waiters of acquisition %d differ in their state", queued.AcquireID)
-		case (queued.State == lockstore.StateSuspended) != (position >= len(queue)), (queued.State == lockstore.StateOffered) != hasTurn:
-			return fmt.Errorf("acquisition %d is %s at position %d, with %d in the queue", queued.AcquireID, queued.State, position, len(queue))
+		case (queued.State == lockstore.StateSuspended) != (position >= len(queue)),
+			(queued.State == lockstore.StateOffered) != t.hasTurn(a):
+			return fmt.Errorf(
+				"acquisition %d is %s at position %d, with %d in the queue",
+				queued.AcquireID,
+				queued.State,
+				position,
+				len(queue),
+			)
 		case queued.State == lockstore.StateSuspended, queued.IsPromoted && previousRevision == 0:
 		case queued.IsPromoted || queued.Revision <= previousRevision:
-			return fmt.Errorf("acquisition %d with revision %d follows revision %d", queued.AcquireID, queued.Revision, previousRevision)
+			return fmt.Errorf(
+				"acquisition %d with revision %d follows revision %d",
+				queued.AcquireID,
+				queued.Revision,
+				previousRevision,
+			)
 		default:
 			previousRevision = queued.Revision
 		}

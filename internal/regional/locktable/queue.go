@@ -35,7 +35,7 @@ func (t *Table) advanceWaiter(index lockstore.WaiterSlot) {
 		t.remove(a)
 	case !t.IsResponsive(index):
 		t.suspend(a)
-	case slices.ContainsFunc(a, func(sibling lockstore.WaiterSlot) bool { return !t.isFirstForFreeLock(sibling) }): // Guard FIRST_IN_ALL.
+	case !t.hasTurn(a): // Guard FIRST_IN_ALL.
 		if t.IsBlocking(index) {
 			t.reportBlocking(index)
 		}
@@ -61,7 +61,13 @@ func (t *Table) NeedsOffer(index lockstore.WaiterSlot) bool {
 func (t *Table) IsResponsive(index lockstore.WaiterSlot) bool {
 	record := t.Waiters.Get(index)
 	owner := t.Sessions.Get(record.Session)
-	return record.State != lockstore.StateSuspended && !owner.HasEnded && !owner.IsRevoked && (record.IsSingleUse || !owner.IsDisconnected)
+	return record.State != lockstore.StateSuspended && !owner.HasEnded && !owner.IsRevoked &&
+		(record.IsSingleUse || !owner.IsDisconnected)
+}
+
+// hasTurn reports whether an acquisition is first for each of its locks, and they are all free.
+func (t *Table) hasTurn(a Acquisition) bool {
+	return !slices.ContainsFunc(a, func(sibling lockstore.WaiterSlot) bool { return !t.isFirstForFreeLock(sibling) })
 }
 
 func (t *Table) isFirstForFreeLock(index lockstore.WaiterSlot) bool {
@@ -93,7 +99,9 @@ func (t *Table) insertInOrder(index lockstore.WaiterSlot) {
 	record := *t.Waiters.Get(index)
 	var successor lockstore.WaiterSlot
 	for other := range t.IterateLockQueue(record.Lock) {
-		if queued := t.Waiters.Get(other); !queued.IsPromoted && (record.IsPromoted || queued.Revision > record.Revision) {
+		queued := t.Waiters.Get(other)
+		if !queued.IsPromoted &&
+			(record.IsPromoted || queued.Revision > record.Revision) {
 			successor = other
 			break
 		}
@@ -115,7 +123,8 @@ func (t *Table) insertInOrder(index lockstore.WaiterSlot) {
 func (t *Table) FindSuccessor(lockIndex lockstore.LockSlot, label string) lockstore.WaiterSlot {
 	for index := range t.IterateLockQueue(lockIndex) {
 		record := t.Waiters.Get(index)
-		if record.AllNames == 0 && t.IsResponsive(index) && lockstore.EqualsBytes(t.Cells.Pages, t.Sessions.Get(record.Session).Label, label) {
+		if record.AllNames == 0 && t.IsResponsive(index) &&
+			lockstore.EqualsBytes(t.Cells.Pages, t.Sessions.Get(record.Session).Label, label) {
 			return index
 		}
 	}
@@ -133,7 +142,13 @@ type SuspendCommand struct {
 // SuspendAcquisitions suspends all that have not answered meanwhile, before it offers their locks to others.
 func (t *Table) SuspendAcquisitions(commands []SuspendCommand) {
 	for _, command := range commands {
-		index := t.FindWaiter(lockstore.WaiterKey{Session: t.FindSession(command.SessionID), Lock: t.FindLock(command.Name), AcquireID: command.AcquireID})
+		index := t.FindWaiter(
+			lockstore.WaiterKey{
+				Session:   t.FindSession(command.SessionID),
+				Lock:      t.FindLock(command.Name),
+				AcquireID: command.AcquireID,
+			},
+		)
 		if index == 0 || t.Waiters.Get(index).State == lockstore.StateSuspended {
 			continue
 		}

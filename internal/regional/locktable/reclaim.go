@@ -47,7 +47,8 @@ func (t *Table) Reclaim(isUrgent bool, budget int) int {
 	return budget
 }
 
-// reclaimRecords removes all waiters of an ended session and ends one list of its grants. It returns what is left of budget.
+// reclaimRecords removes all waiters of an ended session and ends one list of its grants. It returns what is left of
+// budget.
 func (t *Table) reclaimRecords(sessionIndex lockstore.SessionSlot, isUrgent bool, budget int) int {
 	budget -= t.removeWaiters(sessionIndex)
 	for list := t.Sessions.Edit(sessionIndex).GetLockList(isUrgent); *list != 0 && budget > 0; budget-- {

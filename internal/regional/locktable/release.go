@@ -17,7 +17,10 @@ type ReleaseCommand struct {
 }
 
 // Release reports whether the session held any of the locks.
-func (t *Table) Release(sessionIndex lockstore.SessionSlot, command *ReleaseCommand) (hasReleased bool, failure *lockstore.Rejection) {
+func (t *Table) Release(
+	sessionIndex lockstore.SessionSlot,
+	command *ReleaseCommand,
+) (hasReleased bool, failure *lockstore.Rejection) {
 	for _, name := range command.Names {
 		index := t.FindOwnLock(sessionIndex, name, command.Token)
 		if index == 0 {
@@ -40,13 +43,22 @@ func (t *Table) Release(sessionIndex lockstore.SessionSlot, command *ReleaseComm
 func (t *Table) promoteNamedSuccessor(lockIndex lockstore.LockSlot, command *ReleaseCommand) *lockstore.Rejection {
 	record := t.EditLock(lockIndex)
 	if command.Sequence != 0 && command.Sequence <= record.RejectedReleaseSequence {
-		return lockstore.NewRejection(meridianv1.Status_STATUS_FAILED_PRECONDITION, "a release of %q with this sequence or a higher one was rejected, "+
-			"and the call may be a delayed copy; increase sequence to try again", command.Names[0])
+		return lockstore.NewRejection(
+			meridianv1.Status_STATUS_FAILED_PRECONDITION,
+			"a release of %q with this sequence or a higher one was rejected, "+
+				"and the call may be a delayed copy; increase sequence to try again",
+			command.Names[0],
+		)
 	}
 	index := t.FindSuccessor(lockIndex, command.Successor)
 	if index == 0 {
 		record.RejectedReleaseSequence = max(record.RejectedReleaseSequence, command.Sequence)
-		return lockstore.NewRejection(meridianv1.Status_STATUS_FAILED_PRECONDITION, "no connected session with label %q waits for %q", command.Successor, command.Names[0])
+		return lockstore.NewRejection(
+			meridianv1.Status_STATUS_FAILED_PRECONDITION,
+			"no connected session with label %q waits for %q",
+			command.Successor,
+			command.Names[0],
+		)
 	}
 	t.EditWaiter(index).IsPromoted = true
 	t.QueueList.MoveToFront(&record.Waiters, index)
@@ -61,7 +73,10 @@ type CancelCommand struct {
 }
 
 // Cancel reports whether the acquisition existed.
-func (t *Table) Cancel(sessionIndex lockstore.SessionSlot, command *CancelCommand) (hasCanceled bool, failure *lockstore.Rejection) {
+func (t *Table) Cancel(
+	sessionIndex lockstore.SessionSlot,
+	command *CancelCommand,
+) (hasCanceled bool, failure *lockstore.Rejection) {
 	hasReleased, hasRemoved := t.cancelLocks(sessionIndex, command, command.Names)
 	// A CANCEL that names no lock of the grant may follow an ACQUIRE that was rejected for reusing its ID.
 	if hasReleased && command.IsSingleUse {
@@ -81,7 +96,11 @@ func (t *Table) Cancel(sessionIndex lockstore.SessionSlot, command *CancelComman
 	return hasReleased || hasRemoved, failure
 }
 
-func (t *Table) cancelLocks(sessionIndex lockstore.SessionSlot, command *CancelCommand, names []string) (hasReleased, hasRemoved bool) {
+func (t *Table) cancelLocks(
+	sessionIndex lockstore.SessionSlot,
+	command *CancelCommand,
+	names []string,
+) (hasReleased, hasRemoved bool) {
 	// A native client cancels only what it has not given to its application. Another caller may have used the grant.
 	cause := causeUnused
 	if command.IsSingleUse {
@@ -113,7 +132,8 @@ type ProclaimCommand struct {
 	Sequence uint64
 }
 
-// Proclaim accepts a superseded command if the lock has its value, so that a caller can repeat a call whose response was lost.
+// Proclaim accepts a superseded command if the lock has its value, so that a caller can repeat a call whose response
+// was lost.
 func (t *Table) Proclaim(sessionIndex lockstore.SessionSlot, command *ProclaimCommand) *lockstore.Rejection {
 	index := t.FindOwnLock(sessionIndex, command.Name, command.Token)
 	if index == 0 {
@@ -123,10 +143,15 @@ func (t *Table) Proclaim(sessionIndex lockstore.SessionSlot, command *ProclaimCo
 		if t.HasValue(index, command.Value) {
 			return nil
 		}
-		return lockstore.NewRejection(meridianv1.Status_STATUS_FAILED_PRECONDITION,
-			"the call may be a delayed copy: its sequence (%d) must exceed the grant's last, %d", command.Sequence, lastSequence)
+		return lockstore.NewRejection(
+			meridianv1.Status_STATUS_FAILED_PRECONDITION,
+			"the call may be a delayed copy: its sequence (%d) must exceed the grant's last, %d",
+			command.Sequence,
+			lastSequence,
+		)
 	}
-	if failure := t.checkGrowth(t.Sessions.Get(sessionIndex).Identity, protocol.HasPriority(meridianv1.Operation_OPERATION_PROCLAIM)); failure != nil {
+	failure := t.checkGrowth(t.Sessions.Get(sessionIndex).Identity, protocol.HasPriority(meridianv1.Operation_OPERATION_PROCLAIM))
+	if failure != nil {
 		return failure
 	}
 	t.SetValue(index, command.Value, command.Sequence)

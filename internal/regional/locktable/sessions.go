@@ -18,7 +18,10 @@ type Caller struct {
 }
 
 // Admit returns the session that may execute the caller's command. current is the applied directory.
-func (t *Table) Admit(sender *Caller, current *meridianv1.Directory) (index lockstore.SessionSlot, isNew bool, failure *lockstore.Rejection) {
+func (t *Table) Admit(
+	sender *Caller,
+	current *meridianv1.Directory,
+) (index lockstore.SessionSlot, isNew bool, failure *lockstore.Rejection) {
 	if index = t.FindSession(sender.SessionID); index == 0 {
 		index, failure = t.attach(sender, current)
 		isNew = true
@@ -29,7 +32,8 @@ func (t *Table) Admit(sender *Caller, current *meridianv1.Directory) (index lock
 		return 0, false, failure
 	}
 	owner := t.Sessions.Edit(index)
-	owner.LastRequestID, owner.Connection, owner.IsDisconnected, owner.IsStale = sender.RequestID, sender.Connection, false, false
+	owner.LastRequestID, owner.Connection = sender.RequestID, sender.Connection
+	owner.IsDisconnected, owner.IsStale = false, false
 	return index, isNew, nil
 }
 
@@ -42,7 +46,12 @@ func (t *Table) checkCaller(sender *Caller, record *lockstore.Session) *lockstor
 	case !isSameIncarnation || record.HasEnded || record.IsRevoked && !sender.MayBeRevoked:
 		return t.newExpiredRejection(sender)
 	case sender.RequestID <= record.LastRequestID:
-		failure := lockstore.NewRejection(meridianv1.Status_STATUS_RETRY, "request id %d does not exceed the session's last, %d", sender.RequestID, record.LastRequestID)
+		failure := lockstore.NewRejection(
+			meridianv1.Status_STATUS_RETRY,
+			"request id %d does not exceed the session's last, %d",
+			sender.RequestID,
+			record.LastRequestID,
+		)
 		failure.LastRequestID = record.LastRequestID
 		return failure
 	default:
@@ -51,16 +60,26 @@ func (t *Table) checkCaller(sender *Caller, record *lockstore.Session) *lockstor
 }
 
 func (t *Table) newExpiredRejection(sender *Caller) *lockstore.Rejection {
-	return lockstore.NewRejection(meridianv1.Status_STATUS_SESSION_EXPIRED, "session %016x has ended in namespace %s", sender.SessionID, t.Namespace.Name)
+	return lockstore.NewRejection(
+		meridianv1.Status_STATUS_SESSION_EXPIRED,
+		"session %016x has ended in namespace %s",
+		sender.SessionID,
+		t.Namespace.Name,
+	)
 }
 
 func (t *Table) attach(sender *Caller, current *meridianv1.Directory) (lockstore.SessionSlot, *lockstore.Rejection) {
 	attach := sender.Attach
 	switch {
-	case sender.Incarnation != 0 || attach == nil || t.Tombstones.ContainsKey(lockstore.GetTombstoneKey(sender.SessionID, attach.Nonce)):
+	case sender.Incarnation != 0 || attach == nil ||
+		t.Tombstones.ContainsKey(lockstore.GetTombstoneKey(sender.SessionID, attach.Nonce)):
 		return 0, t.newExpiredRejection(sender)
 	case t.mayPredateTable(attach, current):
-		failure := lockstore.NewRejection(meridianv1.Status_STATUS_RETRY, "the request may be older than the table of namespace %s", t.Namespace.Name)
+		failure := lockstore.NewRejection(
+			meridianv1.Status_STATUS_RETRY,
+			"the request may be older than the table of namespace %s",
+			t.Namespace.Name,
+		)
 		failure.NeedsDirectory = true
 		return 0, failure
 	case attach.TtlMs > current.DurationMs:
@@ -78,7 +97,8 @@ func (t *Table) attach(sender *Caller, current *meridianv1.Directory) (lockstore
 // mayPredateTable reports whether an earlier table, whose tombstones are lost, may have closed the session
 // since the attach was sent. Only a live client sends it again, with the directory from the rejection.
 func (t *Table) mayPredateTable(attach *meridianv1.Attach, current *meridianv1.Directory) bool {
-	return attach.DirectoryIndex != 0 && (attach.DirectoryLogId != current.LogId || attach.DirectoryIndex < t.StartIndex)
+	return attach.DirectoryIndex != 0 &&
+		(attach.DirectoryLogId != current.LogId || attach.DirectoryIndex < t.StartIndex)
 }
 
 // listAcquisitions returns the waiting acquisitions of a session, oldest first.
@@ -93,7 +113,8 @@ func (t *Table) listAcquisitions(sessionIndex lockstore.SessionSlot) (acquisitio
 }
 
 // Disconnect follows the loss of the session's connection. Its waiters are suspended only at their turn, so most keep
-// their places in their queues. It counts as a notification, so that a live client sends them again, which clears the mark.
+// their places in their queues. It counts as a notification, so that a live client sends them again, which clears the
+// mark.
 func (t *Table) Disconnect(sessionIndex lockstore.SessionSlot) {
 	record := t.Sessions.Edit(sessionIndex)
 	record.IsDisconnected = true

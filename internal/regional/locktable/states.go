@@ -9,9 +9,19 @@ import (
 
 // nextStates lists the states that may follow each state of an acquisition. StateNone precedes and follows it.
 var nextStates = [...][]lockstore.State{
-	lockstore.StateNone:      {lockstore.StateHeld, lockstore.StateQueued, lockstore.StateSuspended},
-	lockstore.StateQueued:    {lockstore.StateHeld, lockstore.StateOffered, lockstore.StateSuspended, lockstore.StateNone},
-	lockstore.StateOffered:   {lockstore.StateHeld, lockstore.StateQueued, lockstore.StateSuspended, lockstore.StateNone},
+	lockstore.StateNone: {lockstore.StateHeld, lockstore.StateQueued, lockstore.StateSuspended},
+	lockstore.StateQueued: {
+		lockstore.StateHeld,
+		lockstore.StateOffered,
+		lockstore.StateSuspended,
+		lockstore.StateNone,
+	},
+	lockstore.StateOffered: {
+		lockstore.StateHeld,
+		lockstore.StateQueued,
+		lockstore.StateSuspended,
+		lockstore.StateNone,
+	},
 	lockstore.StateSuspended: {lockstore.StateQueued, lockstore.StateNone},
 	lockstore.StateHeld:      {lockstore.StateRevoked, lockstore.StateRetained, lockstore.StateNone},
 	lockstore.StateRevoked:   {lockstore.StateRetained, lockstore.StateNone},
@@ -98,10 +108,15 @@ func (t *Table) grant(a Acquisition) {
 	}
 }
 
-// startGrant grants key.lock under the current revision, which the caller advances once for all locks of the acquisition.
+// startGrant grants key.lock under the current revision, which the caller advances once for all locks of the
+// acquisition.
 func (t *Table) startGrant(key lockstore.WaiterKey, value lockstore.CellSlot, minHoldMilliseconds uint32) {
 	if holder := t.Sessions.Get(key.Session); holder.HasEnded || holder.IsRevoked {
-		invariant.Failf("lock %q is granted to session %016x, which has ended or is revoked", t.GetLockName(key.Lock), holder.ID)
+		invariant.Failf(
+			"lock %q is granted to session %016x, which has ended or is revoked",
+			t.GetLockName(key.Lock),
+			holder.ID,
+		)
 	}
 	t.SetHolder(key, t.Revision, value)
 	t.PrioritizeElection(key.Lock)
@@ -123,10 +138,19 @@ const (
 // endGrant frees a lock, or retains its grant while its minimum hold or a validity of its revoked token may last.
 func (t *Table) endGrant(index lockstore.LockSlot, cause endCause) {
 	record := t.Locks.Get(index)
-	previous, token, key := record.State, record.Token, lockstore.WaiterKey{Session: record.Holder, Lock: index, AcquireID: record.AcquireID}
+	previous, token, key := record.State, record.Token, lockstore.WaiterKey{
+		Session:   record.Holder,
+		Lock:      index,
+		AcquireID: record.AcquireID,
+	}
 	if record.Holder == 0 || token > t.Revision {
 		// The next token of the lock would not exceed this one.
-		invariant.Failf("released lock %q has token %d, which must be from 1 to the revision %d", t.GetLockName(index), token, t.Revision)
+		invariant.Failf(
+			"released lock %q has token %d, which must be from 1 to the revision %d",
+			t.GetLockName(index),
+			token,
+			t.Revision,
+		)
 	}
 	terms := lockstore.Hold{Lock: index}
 	if record.Hold != 0 && cause != causeUnused && t.GetHold(index).EndAge > t.Age { // Guard HOLD_RETAINS.
