@@ -3,10 +3,11 @@ package directory
 // A copy of the directory can route a request. It cannot prove that a namespace is
 // absent, or that its log is the current one: a delayed message or a forgotten voter
 // may be its source. A confirmation is a linearizable read, which needs a majority
-// of its log's voters after the query was sent. minority.go decides between two such logs.
+// of its log's voters after the query was sent. endorsement.go decides between two such logs.
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -21,7 +22,7 @@ const minConfirmationInterval = 200 * time.Millisecond
 type confirmationState struct {
 	bootID      uint64
 	requestedAt clock.Instant
-	// confirmedAt is the send time of the latest query that was answered.
+	// confirmedAt is the send time of the latest query that enough voters have answered.
 	confirmedAt clock.Instant
 }
 
@@ -48,20 +49,37 @@ func (f *Follower) RequestConfirmation() {
 	}
 }
 
-// AcceptConfirmation is the only way to another log or branch. Guard CONFIRMED_SWITCH.
-func (f *Follower) AcceptConfirmation(confirmation *peerpb.DirectoryConfirmation) (changed bool) {
-	state, sentAt := &f.confirmation, clock.Instant(confirmation.GetChallenge().GetSentAt())
-	changed = !Includes(f.current, GetPosition(confirmation.GetPosition()))
-	if confirmation.GetChallenge().GetBootId() != state.bootID || changed && confirmation.Directory == nil {
+// AcceptConfirmation handles the answer of voter. It is the only way from a confirmed directory
+// to another log or branch. Guard CONFIRMED_SWITCH.
+func (f *Follower) AcceptConfirmation(voter string, confirmation *peerpb.DirectoryConfirmation) (changed bool) {
+	state, challenge := &f.confirmation, cmp.Or(confirmation.GetChallenge(), confirmation.GetAbstention())
+	if challenge.GetBootId() != state.bootID || !slices.Contains(f.environment.Config().ListVoters(), voter) {
 		return false
 	}
-	if !f.admitAnswer(cmp.Or(confirmation.Directory, f.current)) || sentAt <= state.confirmedAt {
+	position, sentAt := GetPosition(confirmation.GetPosition()), clock.Instant(challenge.GetSentAt())
+	f.recordAnswer(voter, voterAnswer{position, sentAt})
+	changed = !Includes(f.current, position)
+	if confirmation.Challenge == nil || changed && confirmation.Directory == nil {
 		return false
 	}
-	if state.confirmedAt = sentAt; changed {
-		f.current = confirmation.Directory
+	candidate := f.current
+	if changed {
+		candidate = confirmation.Directory
 	}
+	endorsedAt := f.getEndorsedAt(candidate, position, sentAt)
+	if endorsedAt == 0 && changed {
+		f.warnOfSecondLog(voter, candidate)
+	}
+	if endorsedAt <= state.confirmedAt {
+		return false
+	}
+	state.confirmedAt, f.current = endorsedAt, candidate
 	return changed
+}
+
+// NewAbstention answers query for a voter that is a member of no log.
+func NewAbstention(query *peerpb.DirectoryQuery) *peerpb.DirectoryConfirmation {
+	return &peerpb.DirectoryConfirmation{Abstention: query.Challenge}
 }
 
 // NewConfirmation answers query with current, the result of a linearizable read.

@@ -25,7 +25,7 @@ type Follower struct {
 	local        sourceRotation
 	remote       sourceRotation
 	confirmation confirmationState
-	minority     minorityState
+	endorsement  endorsementState
 	// nextBroadcastAt is 0 before the first tick.
 	nextBroadcastAt clock.Instant
 }
@@ -41,7 +41,10 @@ type sourceRotation struct {
 
 // NewFollower returns a Follower that has no directory yet.
 func NewFollower(environment actor.Environment) *Follower {
-	return &Follower{environment: environment, local: sourceRotation{isLocal: true}}
+	return &Follower{
+		environment: environment, local: sourceRotation{isLocal: true},
+		endorsement: endorsementState{answers: map[string]voterAnswer{}},
+	}
 }
 
 // Current returns the newest accepted directory, or nil before the first.
@@ -52,7 +55,7 @@ func (f *Follower) Current() *meridianv1.Directory { return f.current }
 func (f *Follower) Accept(directory *meridianv1.Directory) (changed bool) {
 	switch {
 	case Includes(f.current, GetPosition(directory)):
-	case Includes(directory, GetPosition(f.current)):
+	case Includes(directory, GetPosition(f.current)), f.isBetterFirstDirectory(directory):
 		f.current, changed = directory, true
 	default:
 		f.RequestConfirmation()
@@ -62,7 +65,6 @@ func (f *Follower) Accept(directory *meridianv1.Directory) (changed bool) {
 
 // Tick sends the queries that are due.
 func (f *Follower) Tick() {
-	f.queryMajorityLog()
 	if f.current == nil {
 		f.Refresh()
 		f.queryRemoteReplicas()

@@ -38,8 +38,8 @@ func TestFollowerChangesLogOrBranchOnlyOnConfirmation(t *testing.T) {
 		now += clock.Instant(time.Second)
 		require.True(t, IsUnknownTo(current, follower.newQuery()), name)
 		require.False(t, follower.Accept(current), name)
-		require.True(t, follower.AcceptConfirmation(NewConfirmation(environment.GetLastSent().GetDirectoryQuery(), current)), name)
-		require.False(t, follower.Accept(lost) || follower.AcceptConfirmation(delayed), name)
+		require.True(t, follower.AcceptConfirmation("voter", NewConfirmation(environment.GetLastSent().GetDirectoryQuery(), current)), name)
+		require.False(t, follower.Accept(lost) || follower.AcceptConfirmation("voter", delayed), name)
 		require.Same(t, current, follower.Current(), name)
 		require.Equal(t, current.LogId == lost.LogId, Lacks(current, GetPosition(lost)), name)
 	}

@@ -45,12 +45,18 @@ func (v *Voter) sendDirectory(node string, role meridianv1.Role, group string) {
 }
 
 func (v *Voter) answerDirectoryQuery(envelope *peerpb.Envelope, query *peerpb.DirectoryQuery) {
-	if query.GetChallenge() != nil {
-		v.readDirectory(func() {
-			body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: directory.NewConfirmation(query, v.Directory())}
-			v.environment.Send(&peerpb.Envelope{To: envelope.From, ToRole: envelope.FromRole, ToGroup: envelope.FromGroup, Lane: peerpb.Lane_LANE_DATA, Body: body})
+	sendConfirmation := func(confirmation *peerpb.DirectoryConfirmation) {
+		v.environment.Send(&peerpb.Envelope{
+			To: envelope.From, ToRole: envelope.FromRole, ToGroup: envelope.FromGroup, Lane: peerpb.Lane_LANE_DATA,
+			Body: &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: confirmation},
 		})
-	} else if directory.IsUnknownTo(v.publication.directory, query) {
+	}
+	switch {
+	case query.GetChallenge() != nil && v.member.IsJoining():
+		sendConfirmation(directory.NewAbstention(query))
+	case query.GetChallenge() != nil:
+		v.readDirectory(func() { sendConfirmation(directory.NewConfirmation(query, v.Directory())) })
+	case directory.IsUnknownTo(v.publication.directory, query):
 		v.sendDirectory(envelope.From, envelope.FromRole, envelope.FromGroup)
 	}
 }

@@ -29,14 +29,14 @@ func (r *Replica) applyDirectory() {
 		return
 	case newest.Version > 0 && r.state.Version() < lockstate.GlobalLogIDVersion:
 		return // A replica of an earlier release would ignore the log ID and the token ranges.
-	case directory.Includes(newest, view.queued):
-	case newest.LogId != view.queued.LogID && !r.directory.MayEnterLog(newest): // Guard minority-view.
-		return // After a restart, the follower starts with the first directory that it receives.
+	case directory.Includes(newest, view.queued) && (view.queued.Index != 0 || r.directory.ListsConfiguredMajority(newest)):
 	case !r.directory.IsConfirmedSince(r.leadership.startedAt): // Guard CONFIRMED_SWITCH.
 		r.directory.RequestConfirmation()
 		return
 	case r.contradictsDirectory(newest): // Guard APPLY_DESCENDANT.
-		r.sendRecoveryReport(&peerpb.RecoveryReport{Contradicted: directory.GetPosition(newest).ToMessage()})
+		if !r.ignoresLog(newest) { // Guard RECOVERING_LOG.
+			r.sendRecoveryReport(&peerpb.RecoveryReport{Contradicted: directory.GetPosition(newest).ToMessage()})
+		}
 		return
 	}
 	view.queued = directory.GetPosition(newest)
@@ -66,6 +66,12 @@ func (r *Replica) contradictsDirectory(current *meridianv1.Directory) bool {
 	isRolledBack := (awaited == nil || awaited.Reported) && (!r.member.IsHistoryProven() || group.GetHistoryId() != r.state.HistoryID())
 	hasServedAnotherLog := r.isRegistered() || hasLeftCurrent && !isRolledBack
 	return hasServedAnotherLog && group.GetLogId() != 0 && !group.Destroyed
+}
+
+// ignoresLog reports whether current is from a log that has not asked for this group, which serves in another.
+// Its voters were replaced without noticing. A contradiction would restart that log, and the group would follow it.
+func (r *Replica) ignoresLog(current *meridianv1.Directory) bool {
+	return r.isRegistered() && current.LogId != r.leadership.view.queued.LogID && current.Recovery == nil
 }
 
 func (r *Replica) isAwaitedByRecovery() bool {

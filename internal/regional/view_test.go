@@ -1,6 +1,7 @@
 package regional
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,7 @@ type viewTestNode struct {
 	replica *Replica
 	// confirmed is the result of the voter's linearizable reads.
 	confirmed       *meridianv1.Directory
+	confirmingVoter string
 	lastReport      *peerpb.RecoveryReport
 	reportedMembers *meridianv1.GroupMembers
 }
@@ -35,7 +37,9 @@ func (n *viewTestNode) Send(envelope *peerpb.Envelope) {
 	}
 	if query := envelope.GetDirectoryQuery(); query.GetChallenge() != nil && n.confirmed != nil {
 		body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: directory.NewConfirmation(query, n.confirmed)}
-		n.postEvent(n.name, func(r *Replica) { r.Receive(&peerpb.Envelope{Body: body}) })
+		n.postEvent(n.name, func(r *Replica) {
+			r.Receive(&peerpb.Envelope{From: cmp.Or(n.confirmingVoter, envelope.To), Body: body})
+		})
 	}
 }
 
@@ -44,8 +48,7 @@ func (n *viewTestNode) pushDirectory(pushed *meridianv1.Directory) {
 	n.requireSettledVersion(lockstate.LatestVersion)
 }
 
-// startViewTestNode returns a replica that serves a pinned namespace, and its directory.
-func startViewTestNode(t *testing.T) (*viewTestNode, *meridianv1.Directory) {
+func openViewTestNode(t *testing.T) *viewTestNode {
 	group := newUpgradingGroup(t, config.Node{Name: "a", Group: "east", Voter: true, DataDirectory: "/data"})
 	n := &viewTestNode{upgradingNode: group.addNode("a")}
 	fs := vfs.NewMemory()
@@ -54,7 +57,13 @@ func startViewTestNode(t *testing.T) (*viewTestNode, *meridianv1.Directory) {
 	require.NoError(t, err)
 	n.replica, n.replicas = replica, map[string]*Replica{"a": replica}
 	n.requireSettledVersion(lockstate.LatestVersion)
+	return n
+}
 
+// startViewTestNode returns a replica that serves a pinned namespace, and its directory.
+func startViewTestNode(t *testing.T) (*viewTestNode, *meridianv1.Directory) {
+	n := openViewTestNode(t)
+	replica := n.replica
 	const pinned = meridianv1.Policy_POLICY_PINNED
 	serving := &meridianv1.Directory{
 		Version: directory.LatestVersion, LogId: 1, BranchId: 10, Index: 5, DurationMs: 120_000, LongestDurationMs: 120_000, TokenLimit: 1 << 62,
@@ -93,15 +102,33 @@ func TestRestartedGroupStaysOffALogWithoutTheConfiguredVoters(t *testing.T) {
 	n.confirmed = &meridianv1.Directory{
 		Version: directory.LatestVersion, LogId: 2, Index: 2, Groups: []*meridianv1.Group{{Name: "east"}}, Voters: []*meridianv1.Voter{{Node: "other"}},
 	}
+	n.confirmingVoter = "other"
 	n.replica.directory = directory.NewFollower(n) // As after a restart.
 	n.pushDirectory(n.confirmed)
 	require.Equal(t, directory.GetPosition(serving), directory.GetPosition(n.replica.state.View()))
 }
 
+func TestNewGroupAppliesNoUnconfirmedLogWithoutTheConfiguredVoters(t *testing.T) {
+	n := openViewTestNode(t)
+	n.pushDirectory(&meridianv1.Directory{
+		Version: directory.LatestVersion, LogId: 2, Index: 2, Groups: []*meridianv1.Group{{Name: "east"}}, Voters: []*meridianv1.Voter{{Node: "other"}},
+	})
+	require.Zero(t, n.replica.state.View().Index)
+}
+
+func TestServingGroupIgnoresAnotherLogThatIsNotRecovering(t *testing.T) {
+	n, serving := startViewTestNode(t)
+	n.confirmed = serving.CloneVT()
+	n.confirmed.LogId = 7
+	n.pushDirectory(n.confirmed)
+	require.Equal(t, directory.GetPosition(serving), directory.GetPosition(n.replica.state.View()))
+	require.Nil(t, n.lastReport)
+}
+
 func TestGroupContradictsALogThatLacksItsHistory(t *testing.T) {
 	for name, edit := range map[string]func(*meridianv1.Directory){
 		"rolled back": func(d *meridianv1.Directory) { d.Index = 4; directory.AdvancePosition(d, 11, 9) },
-		"earlier log": func(d *meridianv1.Directory) { d.LogId = 7 },
+		"earlier log": func(d *meridianv1.Directory) { d.LogId, d.Recovery = 7, &meridianv1.Recovery{Verifying: true} },
 	} {
 		n, serving := startViewTestNode(t)
 		n.confirmed = serving.CloneVT()

@@ -13,10 +13,5 @@
   applies the same rule to its view, and a node's first confirmation by a minority log waits 1 s. The rule only ignores answers, as the network may, so `spec/restore.pml` covers it unchanged.
 - **Cost.** Those two recoveries take 15 s longer. While the file lists twice the voters that the log has, a node's first confirmation takes 1 s longer.
   While the other log runs, nodes query the voters five times a second.
-- **Open.** If the true global group does not answer for 15 s while the other log runs, the groups still change logs. A second independent model-run test found no regression,
-  but showed that 1 s suffices for a gateway that has just restarted. A longer first wait would also delay restarts while voters are being added, and was not tried.
-- **Tests.** `TestLockSurvivesTheReturnOfASoleVoterAfterARestore`, `TestFollowerConfirmsNoMinorityLogWhileAMajorityLogAnswers` and `TestRestartedGroupStaysOffALogWithoutTheConfiguredVoters` fail without the fix.
-  `TestFollowerConfirmsAMinorityLogIfNoOtherAnswers` covers the regressions. The fixtures of older unit tests had directories without voters, and now name the configured ones.
-  The simulator cannot run the second trigger: its agreement check rejects two states at one index of the global group, which the mistaken `init` creates.
-  `TestLockSurvivesASecondLogWhileTheGlobalGroupIsDown` and `TestRestartedNodeConfirmsNoSecondLogInAShortOutage` are the expected failures for the open cases.
-  The scripts of the second trigger and of the failed attempt's three faults pass.
+- **Replaced.** If the true global group did not answer for 15 s while the other log ran, the groups still changed logs, and 1 s sufficed for a gateway that had just restarted.
+  Nodes now [count the configured voters' answers](../second-global-log.md), without a timeout.

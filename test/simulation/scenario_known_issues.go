@@ -20,7 +20,7 @@ var (
 		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterSetbackInRecovery, UpgradeOfOneNodeWithALock,
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, PowerFailureDuringRejoin, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
-		TakeoverBesideStalledGroup, ReturnOfSoleVoterInOutage, ReturnBesideDestroyedReplica, ReturnOfVoterWithTheOnlyReplica,
+		TakeoverBesideStalledGroup, ReturnBesideDestroyedReplica, ReturnOfVoterWithTheOnlyReplica,
 		FalseAttestationInRecovery, ReturnOfOutdatedReplica, MistakenInitOfMostReplicas, RevocationDuringLeaderChange, TokenRangeAfterClockSetback,
 		ReconnectionOfOldVoter, RepeatedRestoreOfReplicas,
 	}

@@ -10,7 +10,6 @@ import (
 
 // These scenarios are elements of KnownIssues in which a machine is powered off during a restore, and returns with its disk.
 var (
-	ReturnOfSoleVoterInOutage       = Scenario{"return-of-sole-voter-in-outage", func(s *simulation) { s.runReturnOfSoleVoter(false, true) }}
 	ReturnBesideDestroyedReplica    = Scenario{"return-beside-destroyed-replica", func(s *simulation) { s.runReturnOfReplica(true, false) }}
 	ReturnOfVoterWithTheOnlyReplica = Scenario{"return-of-voter-with-the-only-replica", func(s *simulation) { s.runReturnOfOnlyReplica(true) }}
 )
@@ -39,39 +38,6 @@ func (s *simulation) restoreWithout(missing *node, isAttested bool) (backup *mer
 		s.runFor(10 * time.Second)
 	}
 	return backup
-}
-
-// runReturnOfSoleVoter restores a cluster with two more voters while its only voter is powered off. That one then boots.
-// If isGlobalGroupDown, the other voters stop before that.
-//
-// Expected: a holder in the restored cluster keeps its lock.
-func (s *simulation) runReturnOfSoleVoter(hasCurrentConfig, isGlobalGroupDown bool) {
-	s.startPinnedScript(1, 1)
-	addedVoters, soleVoter := s.global.nodes[1:], s.global.nodes[0]
-	s.removeMembers(s.global, addedVoters)
-	for _, n := range addedVoters {
-		n.kill(never)
-	}
-	reloadConfig(s.nodes, s.buildConfigWithoutNodes(addedVoters...))
-	s.runFor(scriptDuration)
-
-	s.restoreWithout(soleVoter, true)
-	s.runFor(s.getRecoveryTime())
-	held := s.holdLock("a", scriptDuration)
-	s.runFor(time.Minute)
-	s.requireHeld(held)
-	if hasCurrentConfig {
-		soleVoter.config = s.config
-	}
-	if isGlobalGroupDown {
-		for _, n := range addedVoters {
-			n.kill(never)
-		}
-	}
-	soleVoter.start()
-	if s.runFor(time.Minute); held.Deadline() == 0 {
-		s.failCheck(CheckKnownIssue, "%s did not survive the return of %s", held, soleVoter)
-	}
 }
 
 // runReturnOfReplica restores a cluster while one of three replicas is powered off. The file adds a replica, and omits a destroyed one.

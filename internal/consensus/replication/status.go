@@ -65,6 +65,12 @@ func (m *Member) HasAcknowledgedTerm(node string) bool {
 // IsEmpty reports whether the member has neither founded nor started to join a group.
 func (m *Member) IsEmpty() bool { return m.getID() == 0 && m.node.LastPosition().Index == 0 }
 
+// IsJoining reports whether the member has applied its log, and only a leader can give it a vote.
+func (m *Member) IsJoining() bool {
+	local := m.describeLocal()
+	return local.Applied.Index >= local.Commit && m.recovery.IsJoining(local)
+}
+
 // GetStatus describes the member to an operator.
 func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 	status := &meridianv1.ConsensusStatus{

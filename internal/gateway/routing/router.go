@@ -192,7 +192,7 @@ func (r *Router) Receive(envelope *peerpb.Envelope) {
 	case *peerpb.Envelope_Directory:
 		r.acceptDirectory(body.Directory)
 	case *peerpb.Envelope_DirectoryConfirmation:
-		r.acceptConfirmation(body.DirectoryConfirmation)
+		r.acceptConfirmation(envelope.From, body.DirectoryConfirmation)
 	case *peerpb.Envelope_AppliedView:
 		r.acceptView(body.AppliedView)
 	case *peerpb.Envelope_AdminCall:

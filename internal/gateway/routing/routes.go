@@ -87,8 +87,8 @@ func (r *Router) acceptDirectory(received *meridianv1.Directory) {
 	}
 }
 
-func (r *Router) acceptConfirmation(confirmation *peerpb.DirectoryConfirmation) {
-	if r.follower.AcceptConfirmation(confirmation) {
+func (r *Router) acceptConfirmation(voter string, confirmation *peerpb.DirectoryConfirmation) {
+	if r.follower.AcceptConfirmation(voter, confirmation) {
 		r.views = nil
 		r.updateRoutes()
 	}

@@ -19,7 +19,8 @@ func (f *fixture) confirmDirectory() {
 	for _, sent := range takeSent[*peerpb.Envelope_DirectoryQuery](f) {
 		if query := sent.GetDirectoryQuery(); query.Challenge != nil {
 			confirmation := directory.NewConfirmation(query, f.router.follower.Current())
-			f.receive(&peerpb.Envelope{Body: &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: confirmation}})
+			body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: confirmation}
+			f.receive(&peerpb.Envelope{From: sent.To, Body: body})
 		}
 	}
 	f.advanceClock(actor.TickInterval)

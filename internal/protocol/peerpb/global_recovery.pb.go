@@ -145,7 +145,9 @@ type DirectoryConfirmation struct {
 	Challenge *Challenge             `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Position  *DirectoryPosition     `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Unset if the query named position.
-	Directory     *v1.Directory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Directory *v1.Directory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Set instead of every other field: the voter is a member of no global log.
+	Abstention    *Challenge `protobuf:"bytes,70,opt,name=abstention,proto3" json:"abstention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +199,13 @@ func (x *DirectoryConfirmation) GetPosition() *DirectoryPosition {
 func (x *DirectoryConfirmation) GetDirectory() *v1.Directory {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *DirectoryConfirmation) GetAbstention() *Challenge {
+	if x != nil {
+		return x.Abstention
 	}
 	return nil
 }
@@ -543,11 +552,14 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"=\n" +
 	"\tChallenge\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xc3\x01\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xfd\x01\n" +
 	"\x15DirectoryConfirmation\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\x12<\n" +
 	"\bposition\x18\x02 \x01(\v2 .meridian.peer.DirectoryPositionR\bposition\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\"\xfc\x01\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
+	"\n" +
+	"abstention\x18F \x01(\v2\x18.meridian.peer.ChallengeR\n" +
+	"abstention\"\xfc\x01\n" +
 	"\x0eRecoveryReport\x120\n" +
 	"\x05group\x18\x01 \x01(\v2\x1a.meridian.v1.RecoveryGroupR\x05group\x121\n" +
 	"\brecovery\x18\x02 \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12D\n" +
@@ -602,17 +614,18 @@ var file_internal_protocol_peerpb_global_recovery_proto_depIdxs = []int32{
 	1,  // 0: meridian.peer.DirectoryConfirmation.challenge:type_name -> meridian.peer.Challenge
 	0,  // 1: meridian.peer.DirectoryConfirmation.position:type_name -> meridian.peer.DirectoryPosition
 	8,  // 2: meridian.peer.DirectoryConfirmation.directory:type_name -> meridian.v1.Directory
-	9,  // 3: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
-	10, // 4: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
-	0,  // 5: meridian.peer.RecoveryReport.contradicted:type_name -> meridian.peer.DirectoryPosition
-	5,  // 6: meridian.peer.RecoveryFence.unlisted_nodes:type_name -> meridian.peer.UnlistedNode
-	1,  // 7: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
-	1,  // 8: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	1,  // 3: meridian.peer.DirectoryConfirmation.abstention:type_name -> meridian.peer.Challenge
+	9,  // 4: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
+	10, // 5: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
+	0,  // 6: meridian.peer.RecoveryReport.contradicted:type_name -> meridian.peer.DirectoryPosition
+	5,  // 7: meridian.peer.RecoveryFence.unlisted_nodes:type_name -> meridian.peer.UnlistedNode
+	1,  // 8: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
+	1,  // 9: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_global_recovery_proto_init() }

@@ -66,6 +66,7 @@ func (m *DirectoryConfirmation) CloneVT() *DirectoryConfirmation {
 	r := new(DirectoryConfirmation)
 	r.Challenge = m.Challenge.CloneVT()
 	r.Position = m.Position.CloneVT()
+	r.Abstention = m.Abstention.CloneVT()
 	if rhs := m.Directory; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
 			r.Directory = vtpb.CloneVT()
@@ -267,6 +268,9 @@ func (this *DirectoryConfirmation) EqualVT(that *DirectoryConfirmation) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Directory, that.Directory) {
+		return false
+	}
+	if !this.Abstention.EqualVT(that.Abstention) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -561,6 +565,18 @@ func (m *DirectoryConfirmation) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Abstention != nil {
+		size, err := m.Abstention.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Directory != nil {
 		if vtmsg, ok := interface{}(m.Directory).(interface {
@@ -991,6 +1007,10 @@ func (m *DirectoryConfirmation) SizeVT() (n int) {
 			l = proto.Size(m.Directory)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Abstention != nil {
+		l = m.Abstention.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1435,6 +1455,42 @@ func (m *DirectoryConfirmation) UnmarshalVT(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Directory); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abstention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Abstention == nil {
+				m.Abstention = &Challenge{}
+			}
+			if err := m.Abstention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -2479,6 +2535,42 @@ func (m *DirectoryConfirmation) UnmarshalVTUnsafe(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Directory); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abstention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Abstention == nil {
+				m.Abstention = &Challenge{}
+			}
+			if err := m.Abstention.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
