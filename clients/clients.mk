@@ -64,7 +64,7 @@ python-lint: $(VIRTUALENV)
 python-test: $(VIRTUALENV)
 	cd $(PYTHON) && .venv/bin/pytest --quiet
 
-$(JAVA_BUILD): $(JAVA)/pom.xml $(wildcard api/meridian/v1/*.proto fence/pgfence/sql/*) $(shell find $(JAVA)/src)
+$(JAVA_BUILD): $(JAVA)/pom.xml $(wildcard api/meridian/v1/*.proto fence/pgfence/sql/* fence/redisfence/lua/*) $(shell find $(JAVA)/src)
 	$(MAVEN) -DskipTests $(JAVA_GOALS)
 	touch $@
 

@@ -3,7 +3,8 @@
 // A holder can pause after it checks its grant, and resume after the lock has
 // been granted again. So the resource keeps a high-water mark for each lock, the
 // highest fencing token that it has seen, and rejects lower tokens atomically with
-// the operation. Guard does that in memory, and package pgfence in PostgreSQL.
+// the operation. Guard does that in memory, package pgfence in PostgreSQL, and
+// package redisfence in Redis and Valkey.
 //
 // A stale holder is rejected only once its successor has reached the resource, so
 // a new holder must advance the mark before its first read.

@@ -44,12 +44,22 @@
       <version>42.7.15</version>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>redis.clients</groupId>
+      <artifactId>jedis</artifactId>
+      <version>8.0.2</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
     <resources>
       <resource>
         <directory>../../fence/pgfence/sql</directory>
+        <targetPath>io/github/cinderholt/meridian/fence</targetPath>
+      </resource>
+      <resource>
+        <directory>../../fence/redisfence/lua</directory>
         <targetPath>io/github/cinderholt/meridian/fence</targetPath>
       </resource>
     </resources>

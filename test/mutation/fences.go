@@ -15,4 +15,14 @@ func init() {
 		{"fence-foreign-table", "../fence/pgfence/table.go", "EXIT WHEN older_table.relowner <> ALL (trusted_roles);", ""},
 		{"fence-search-path", "../fence/pgfence/table.go", "SET LOCAL search_path = pg_catalog, pg_temp;", ""},
 	}...)
+
+	// Without these, a stale holder's script would run in Redis.
+	const script = "../fence/redisfence/lua/fence.lua"
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"redis-exact-comparison", script, "mark and is_below(token, mark)", "mark and tonumber(token) < tonumber(mark)"},
+		{"redis-token-length", script, "#a < #b or #a == #b and a < b", "a < b"},
+		{"redis-valid-mark", script, "mark and not is_token(mark)", "false"},
+		{"redis-evicted-mark", script, "if lacks_mark then", "if false then"},
+		{"redis-pipeline", "../fence/redisfence/redisfence.go", "; isPipeline {", "; isPipeline && false {"},
+	}...)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"go/parser"
 	"go/token"
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,8 +14,10 @@ func TestEveryMutationMatchesTheSource(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			source, err := m.mutateSource("../..")
 			require.NoError(t, err)
-			_, err = parser.ParseFile(token.NewFileSet(), m.file, source, 0)
-			require.NoError(t, err)
+			if path.Ext(m.file) == ".go" {
+				_, err = parser.ParseFile(token.NewFileSet(), m.file, source, 0)
+				require.NoError(t, err)
+			}
 		})
 	}
 }

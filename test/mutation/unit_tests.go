@@ -13,6 +13,9 @@ var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 // listTestPackages returns the packages whose tests must catch a mutation of file.
 func listTestPackages(file string) []string {
 	directory := "./" + path.Join("internal", path.Dir(file))
+	if path.Ext(file) == ".lua" { // The package that embeds it is one level up.
+		return []string{"./" + path.Dir(directory)}
+	}
 	// The tests of replication also cover the two packages that it drives.
 	replicationPackages := []string{"./internal/consensus/replication", "./internal/consensus/raftadapter", "./internal/consensus/recovery"}
 	if slices.Contains(replicationPackages, directory) {

@@ -13,7 +13,7 @@ const STATUS_CODES = [
 
 /** The class of an error. UNKNOWN is a status from a later protocol revision. */
 export type ErrorCode =
-  (typeof STATUS_CODES)[number] | "LOCK_LOST" | "CLOSED" | "HANDOVER" | "SHUTDOWN_TIMEOUT" | "UNKNOWN";
+  (typeof STATUS_CODES)[number] | "LOCK_LOST" | "CLOSED" | "HANDOVER" | "SHUTDOWN_TIMEOUT" | "STALE_TOKEN" | "UNKNOWN";
 
 /** Every failure other than an abort, which rejects with the signal's reason. */
 export class MeridianError extends Error {

@@ -3,10 +3,6 @@ package io.github.cinderholt.meridian.fence;
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.internal.core.Arguments;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,11 +16,11 @@ import java.sql.Statement;
  */
 public final class PostgresFence {
   /** The statement that {@link #createTable} runs, for use in a migration tool. */
-  public static final String SCHEMA = readStatement("schema.sql");
+  public static final String SCHEMA = Resources.readText("schema.sql");
 
   private static final String UNDEFINED_TABLE = "42P01";
   private static final String RAISE_MARK =
-      readStatement("raise_mark.sql").replaceAll("\\$\\d", "?");
+      Resources.readText("raise_mark.sql").replaceAll("\\$\\d", "?");
 
   /**
    * After a rollback, the caller's next statement would start a transaction that is not fenced. So
@@ -166,14 +162,6 @@ public final class PostgresFence {
             "table meridian.meridian_fence does not exist; call createTable");
       }
       throw error;
-    }
-  }
-
-  private static String readStatement(String name) {
-    try (InputStream input = PostgresFence.class.getResourceAsStream(name)) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
     }
   }
 }

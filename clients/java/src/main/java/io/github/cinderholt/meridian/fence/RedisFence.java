@@ -1,0 +1,84 @@
+package io.github.cinderholt.meridian.fence;
+
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import io.github.cinderholt.meridian.internal.core.Arguments;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Fences Lua scripts on Redis and Valkey, with the same marks as the Go, Python and TypeScript
+ * fences. It is as thread-safe as its {@link Evaluator}.
+ */
+public final class RedisFence {
+  private static final String CHECK_SCRIPT = Resources.readText("fence.lua");
+  private static final String KEY_PREFIX = "meridian:fence:";
+  private static final List<Code> REJECTION_CODES =
+      List.of(Code.STALE_TOKEN, Code.INVALID_ARGUMENT, Code.FAILED_PRECONDITION);
+
+  /** Sends EVAL through any Redis library, such as {@code jedis::eval}. */
+  @FunctionalInterface
+  public interface Evaluator {
+    /** Returns the script's result, or throws an exception that has the server's error. */
+    Object evaluateScript(String script, List<String> keys, List<String> arguments);
+  }
+
+  private final Evaluator evaluator;
+
+  public RedisFence(Evaluator evaluator) {
+    this.evaluator = Objects.requireNonNull(evaluator, "evaluator");
+  }
+
+  /**
+   * Raises the marks of {@code locks} to {@code token} and runs {@code script}, as one atomic step,
+   * and returns the script's result. The marks stay raised if the script fails.
+   *
+   * @param script Lua source without a shebang line. It finds {@code keys} in {@code KEYS}, and
+   *     {@code arguments} in {@code ARGV}
+   * @throws MeridianException with {@code STALE_TOKEN} if {@code token} is below one of the marks.
+   *     Nothing has changed then
+   */
+  public Object runScript(
+      List<String> locks, long token, String script, List<String> keys, List<String> arguments) {
+    List<String> allKeys = new ArrayList<>(keys);
+    for (String lock : locks) {
+      allKeys.add(KEY_PREFIX.concat(lock));
+    }
+    List<String> allArguments = new ArrayList<>(arguments);
+    allArguments.addAll(List.of(Long.toString(token), Integer.toString(locks.size())));
+    try {
+      return evaluator.evaluateScript(CHECK_SCRIPT.concat(script), allKeys, allArguments);
+    } catch (RuntimeException error) {
+      throw convertRejection(error);
+    }
+  }
+
+  /**
+   * Raises the marks of {@code locks} to {@code token}. Afterwards no fenced script with a lower
+   * token runs. A new holder calls it before its first read.
+   *
+   * @throws MeridianException with {@code STALE_TOKEN} if {@code token} is below one of the marks
+   */
+  public void advanceMark(List<String> locks, long token) {
+    Object result = runScript(locks, token, "return 1", List.of(), List.of());
+    Arguments.check(
+        result instanceof Number,
+        "the evaluator must return the script's result, not queue the script; it returned %s",
+        result);
+  }
+
+  /** Frameworks wrap the exception of their Redis library, so this examines each cause. */
+  private static RuntimeException convertRejection(RuntimeException error) {
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      String message = String.valueOf(cause.getMessage());
+      for (Code code : REJECTION_CODES) {
+        String prefix = "MERIDIAN_" + code + " ";
+        if (message.startsWith(prefix)) {
+          return new MeridianException(code, message.substring(prefix.length()));
+        }
+      }
+    }
+    return error;
+  }
+}

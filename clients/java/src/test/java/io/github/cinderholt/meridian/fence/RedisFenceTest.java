@@ -1,0 +1,110 @@
+package io.github.cinderholt.meridian.fence;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.exceptions.JedisDataException;
+
+@Timeout(120)
+class RedisFenceTest {
+  /** A token that a cluster has issued. Its neighbors round to the same double. */
+  private static final long TOKEN = 1799544679595577842L;
+
+  private static final String APPEND = "return redis.call('RPUSH', KEYS[1], ARGV[1])";
+  private static final int TIMEOUT_MILLISECONDS = 60_000;
+
+  private Process server;
+  private Jedis jedis;
+  private RedisFence fence;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    // Jedis cannot open a Unix socket. Another process may take the port first, so this retries.
+    for (int attemptCount = 0; jedis == null; attemptCount++) {
+      assertTrue(attemptCount < 10, "valkey-server does not start");
+      int port;
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        port = socket.getLocalPort();
+      }
+      try {
+        server =
+            new ProcessBuilder(
+                    "valkey-server", "--bind", "127.0.0.1", "--port", "" + port, "--save", "")
+                .start();
+      } catch (IOException error) {
+        assumeTrue("true".equals(System.getenv("CI")), "valkey-server is not installed");
+        throw error;
+      }
+      if (server.inputReader().lines().anyMatch(line -> line.contains("Ready to accept"))) {
+        jedis = new Jedis("127.0.0.1", port, TIMEOUT_MILLISECONDS);
+      }
+    }
+    fence = new RedisFence(jedis::eval);
+  }
+
+  @AfterEach
+  void stopServer() throws InterruptedException {
+    if (server != null) {
+      server.destroyForcibly().waitFor();
+    }
+    if (jedis != null) {
+      jedis.close();
+    }
+  }
+
+  private Object appendToken(long token, String... locks) {
+    return fence.runScript(List.of(locks), token, APPEND, List.of("ledger"), List.of("entry"));
+  }
+
+  private static void assertRejected(Code expected, Executable call) {
+    assertEquals(expected, assertThrows(MeridianException.class, call).getCode());
+  }
+
+  @Test
+  void rejectsATokenBelowTheMarkByOne() {
+    assertEquals(1L, appendToken(TOKEN, "a/zürich"));
+    fence.advanceMark(List.of("a/zürich", "a/other"), TOKEN + 1);
+    assertRejected(Code.STALE_TOKEN, () -> appendToken(TOKEN, "a/zürich"));
+    assertRejected(Code.STALE_TOKEN, () -> appendToken(TOKEN, "a/new", "a/other"));
+    assertEquals(2L, appendToken(TOKEN + 1, "a/zürich"));
+    assertEquals(Long.toString(TOKEN + 1), jedis.get("meridian:fence:a/zürich"));
+  }
+
+  @Test
+  void rejectsInvalidArguments() {
+    assertRejected(Code.INVALID_ARGUMENT, () -> appendToken(0, "a/b"));
+    assertRejected(Code.INVALID_ARGUMENT, () -> appendToken(TOKEN, ""));
+    assertRejected(Code.INVALID_ARGUMENT, () -> appendToken(TOKEN));
+    assertEquals(0, jedis.dbSize());
+    RedisFence pipelined = new RedisFence(jedis.pipelined()::eval);
+    assertRejected(Code.INVALID_ARGUMENT, () -> pipelined.advanceMark(List.of("a/b"), TOKEN));
+  }
+
+  @Test
+  void passesOnTheErrorOfTheScript() {
+    String script = "return redis.error_reply('NO funds')";
+    assertThrows(
+        JedisDataException.class,
+        () -> fence.runScript(List.of("a/b"), TOKEN, script, List.of(), List.of()));
+  }
+
+  @Test
+  void rejectsAServerThatEvictsMarks() {
+    jedis.configSet("maxmemory-policy", "allkeys-lru");
+    assertRejected(Code.FAILED_PRECONDITION, () -> appendToken(TOKEN, "a/b"));
+  }
+}

@@ -1,0 +1,92 @@
+import asyncio
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import redis
+import redis.asyncio
+
+from meridian import FailedPreconditionError, InvalidArgumentError, StaleTokenError, redisfence
+
+TOKEN = 1799544679595577842
+"""A token that a cluster has issued. Its neighbors round to the same float."""
+APPEND = "return redis.call('RPUSH', KEYS[1], ARGV[1])"
+
+
+@pytest.fixture
+def socket_path() -> Iterator[str]:
+    if not shutil.which("valkey-server") and os.environ.get("CI") != "true":
+        pytest.skip("valkey-server is not installed")
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        path = Path(directory) / "socket"
+        with subprocess.Popen(["valkey-server", "--port", "0", "--unixsocket", path, "--save", ""]) as server:
+            try:
+                while not path.exists():
+                    assert server.poll() is None
+                    time.sleep(0.01)
+                yield str(path)
+            finally:
+                server.kill()
+
+
+@pytest.fixture
+def client(socket_path: str) -> Iterator[redis.Redis]:
+    with redis.Redis(unix_socket_path=socket_path, encoding="latin-1") as connection:
+        yield connection
+
+
+def append_token(client, locks, token):
+    return redisfence.run_script(client, locks, token, APPEND, ["ledger"], ["entry"])
+
+
+def test_token_below_the_mark_by_one_is_rejected(client):
+    assert append_token(client, "a/zürich", TOKEN) == 1
+    redisfence.advance_mark(client, ["a/zürich", "a/other"], TOKEN + 1)
+    for locks in ("a/zürich", ["a/new", "a/other"]):
+        with pytest.raises(StaleTokenError, match=str(TOKEN + 1)):
+            append_token(client, locks, TOKEN)
+    assert append_token(client, "a/zürich", TOKEN + 1) == 2
+    assert client.get("meridian:fence:a/zürich".encode()) == str(TOKEN + 1).encode()
+
+
+def test_asyncio_client_is_fenced(socket_path):
+    async def run_holders() -> None:
+        async with redis.asyncio.Redis(unix_socket_path=socket_path) as client:
+            await redisfence.advance_mark_async(client, "a/b", TOKEN + 1)
+            with pytest.raises(StaleTokenError):
+                await redisfence.run_script_async(client, "a/b", TOKEN, APPEND, ["ledger"], ["stale"])
+            assert await redisfence.run_script_async(client, "a/b", TOKEN + 1, APPEND, ["ledger"], ["current"]) == 1
+            with pytest.raises(InvalidArgumentError, match="pipeline"):
+                await redisfence.advance_mark_async(client.pipeline(), "a/b", TOKEN + 2)
+
+    asyncio.run(run_holders())
+
+
+def test_invalid_arguments_change_nothing(client):
+    for token in (float(TOKEN), True, str(TOKEN), 0, 2**63):
+        with pytest.raises(InvalidArgumentError, match="token"):
+            append_token(client, "a/b", token)
+    for locks in ("", (), b"a/b"):
+        with pytest.raises(InvalidArgumentError, match="lock"):
+            append_token(client, locks, TOKEN)
+    with pytest.raises(InvalidArgumentError, match="keys"):
+        redisfence.run_script(client, "a/b", TOKEN, APPEND, "ledger", ["entry"])
+    with pytest.raises(InvalidArgumentError, match="pipeline"):
+        redisfence.advance_mark(client.pipeline(), "a/b", TOKEN)
+    assert client.dbsize() == 0
+
+
+def test_error_of_the_script_is_unchanged(client):
+    with pytest.raises(redis.ResponseError, match="NO funds"):
+        redisfence.run_script(client, "a/b", TOKEN, "return redis.error_reply('NO funds')")
+
+
+def test_server_that_evicts_marks_is_rejected(client):
+    client.config_set("maxmemory-policy", "allkeys-lru")
+    with pytest.raises(FailedPreconditionError, match="can evict marks"):
+        append_token(client, "a/b", TOKEN)

@@ -1,0 +1,60 @@
+/** Fences Lua scripts on Redis and Valkey, with the same marks as the Go, Java and Python fences. */
+
+import { MeridianError } from "./errors.js";
+import { CHECK_SCRIPT } from "./redis-fence-script.js";
+
+const KEY_PREFIX = "meridian:fence:";
+const REJECTION_CODES = ["STALE_TOKEN", "INVALID_ARGUMENT", "FAILED_PRECONDITION"] as const;
+
+/** Sends EVAL through any Redis library, and rejects with the server's error. */
+export type Evaluate = (script: string, keys: string[], args: string[]) => Promise<unknown>;
+
+export class RedisFence {
+  readonly #evaluate: Evaluate;
+
+  constructor(evaluate: Evaluate) {
+    this.#evaluate = evaluate;
+  }
+
+  /**
+   * Raises the marks of locks to token and runs script, as one atomic step. If token is below one of the marks, it
+   * changes nothing and rejects with STALE_TOKEN.
+   *
+   * script is Lua source without a shebang line, and finds keys in KEYS and args in ARGV. The call resolves to its
+   * result. The marks stay raised if it fails.
+   */
+  async runScript(
+    locks: string | readonly string[],
+    token: bigint,
+    script: string,
+    { keys = [], args = [] }: { keys?: readonly string[]; args?: readonly string[] } = {},
+  ): Promise<unknown> {
+    if (typeof token !== "bigint") {
+      throw new MeridianError("INVALID_ARGUMENT", `token (${String(token)}) must be a bigint; a number rounds it`);
+    }
+    const markKeys = [locks].flat().map((lock) => {
+      if (typeof lock !== "string") {
+        throw new MeridianError("INVALID_ARGUMENT", `lock (${String(lock)}) must be a string`);
+      }
+      return KEY_PREFIX + lock;
+    });
+    try {
+      const allArgs = [...args, String(token), String(markKeys.length)];
+      return await this.#evaluate(CHECK_SCRIPT + script, [...keys, ...markKeys], allArgs);
+    } catch (error) {
+      const message = error instanceof Error ? error.message : "";
+      const code = REJECTION_CODES.find((name) => message.startsWith(`MERIDIAN_${name} `));
+      throw code ? new MeridianError(code, message.slice(message.indexOf(" ") + 1)) : error;
+    }
+  }
+
+  /**
+   * Raises the marks of locks to token, or rejects with STALE_TOKEN. Afterwards no fenced script with a lower token
+   * runs. A new holder calls it before its first read.
+   */
+  async advanceMark(locks: string | readonly string[], token: bigint): Promise<void> {
+    if (Number(await this.runScript(locks, token, "return 1")) !== 1) {
+      throw new MeridianError("INVALID_ARGUMENT", "evaluate must resolve to the script's result, not queue the script");
+    }
+  }
+}

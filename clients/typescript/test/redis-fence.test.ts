@@ -1,0 +1,60 @@
+import assert from "node:assert/strict";
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, rm } from "node:fs/promises";
+import { test } from "node:test";
+import { createClient } from "redis";
+import { RedisFence } from "../src/redis-fence.js";
+
+/** A token that a cluster has issued. Its neighbors round to the same number. */
+const TOKEN = 1799544679595577842n;
+const APPEND = "return redis.call('RPUSH', KEYS[1], ARGV[1])";
+const isMissing = spawnSync("valkey-server", ["--version"]).error !== undefined;
+const skip = isMissing && process.env.CI !== "true" && "valkey-server is not installed";
+
+await test("the Redis fence", { skip }, async (t) => {
+  const directory = await mkdtemp("/tmp/meridian-valkey-");
+  const path = `${directory}/socket`;
+  const server = spawn("valkey-server", ["--port", "0", "--unixsocket", path, "--save", ""], { stdio: "ignore" });
+  await once(server, "spawn");
+  const redis = createClient({ socket: { path, tls: false, reconnectStrategy: 20 } });
+  t.after(async () => {
+    redis.destroy();
+    server.kill();
+    await once(server, "exit");
+    await rm(directory, { recursive: true });
+  });
+  await redis.on("error", () => undefined).connect(); // It retries until the server listens.
+  const fence = new RedisFence((script, keys, args) => redis.eval(script, { keys, arguments: args }));
+  const append = (locks: string | string[], token: bigint) =>
+    fence.runScript(locks, token, APPEND, { keys: ["ledger"], args: [String(token)] });
+
+  await t.test("rejects a token that is one below the mark", async () => {
+    assert.equal(await append("a/zürich", TOKEN), 1);
+    await fence.advanceMark(["a/zürich", "a/other"], TOKEN + 1n);
+    await assert.rejects(append("a/zürich", TOKEN), { code: "STALE_TOKEN" });
+    await assert.rejects(append(["a/new", "a/other"], TOKEN), { code: "STALE_TOKEN" });
+    assert.equal(await append("a/zürich", TOKEN + 1n), 2);
+    assert.equal(await redis.get("meridian:fence:a/zürich"), String(TOKEN + 1n));
+  });
+
+  await t.test("rejects invalid arguments", async () => {
+    for (const token of [0n, 1n << 63n, Number(TOKEN) as unknown as bigint]) {
+      await assert.rejects(append("a/b", token), { code: "INVALID_ARGUMENT" });
+    }
+    for (const locks of ["", [], undefined as unknown as string]) {
+      await assert.rejects(append(locks, TOKEN), { code: "INVALID_ARGUMENT" });
+    }
+    const queued = new RedisFence(() => Promise.resolve("QUEUED"));
+    await assert.rejects(queued.advanceMark("a/b", TOKEN), { code: "INVALID_ARGUMENT" });
+  });
+
+  await t.test("passes on the script's error", async () => {
+    await assert.rejects(fence.runScript("a/b", TOKEN, "return redis.error_reply('NO funds')"), /NO funds/);
+  });
+
+  await t.test("rejects a server that evicts marks", async () => {
+    await redis.configSet("maxmemory-policy", "allkeys-lru");
+    await assert.rejects(append("a/evicted", TOKEN), { code: "FAILED_PRECONDITION" });
+  });
+});

@@ -1,0 +1,62 @@
+// Package redisfence fences Lua scripts on Redis and Valkey. It keeps each lock's high-water mark
+// in the key "meridian:fence:LOCK", as the Java, Python and TypeScript fences do.
+package redisfence
+
+import (
+	"context"
+	_ "embed" // For checkScript.
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/cinderholt/meridian/fence"
+)
+
+const keyPrefix = "meridian:fence:"
+
+// checkScript precedes the caller's script. It also validates the arguments, for every language.
+//
+//go:embed lua/fence.lua
+var checkScript string
+
+// Run raises the marks of locks to token and runs script, as one atomic step. If token is below
+// one of the marks, it changes nothing and returns fence.ErrStaleToken.
+//
+// script is Lua source without a shebang line, and finds keys in KEYS and arguments in ARGV. Run
+// returns its result, which is nil if it has none. The marks stay raised if script fails.
+// client must not be a pipeline.
+func Run(
+	ctx context.Context, client redis.Scripter, locks []string, token int64,
+	script string, keys []string, arguments ...any,
+) (any, error) {
+	if _, isPipeline := client.(redis.Pipeliner); isPipeline {
+		return nil, fmt.Errorf("%w: client must not be a pipeline, which has no result yet", fence.ErrInvalidArgument)
+	}
+	keys = slices.Clone(keys)
+	for _, lock := range locks {
+		keys = append(keys, keyPrefix+lock)
+	}
+	arguments = slices.Concat(arguments, []any{strconv.FormatInt(token, 10), len(locks)})
+	result, err := redis.NewScript(checkScript+script).Run(ctx, client, keys, arguments...).Result()
+	if err == nil || errors.Is(err, redis.Nil) {
+		return result, nil
+	}
+	switch code, detail, _ := strings.Cut(err.Error(), " "); code {
+	case "MERIDIAN_STALE_TOKEN":
+		return nil, fmt.Errorf("%w: %s", fence.ErrStaleToken, detail)
+	case "MERIDIAN_INVALID_ARGUMENT":
+		return nil, fmt.Errorf("%w: %s", fence.ErrInvalidArgument, detail)
+	}
+	return nil, fmt.Errorf("run a fenced script with token %d of locks %q: %w", token, locks, err)
+}
+
+// Advance raises the marks of locks to token, or returns fence.ErrStaleToken. Once it has returned
+// nil, no fenced script with a lower token runs. A new holder calls it before its first read.
+func Advance(ctx context.Context, client redis.Scripter, locks []string, token int64) error {
+	_, err := Run(ctx, client, locks, token, "", nil)
+	return err
+}
