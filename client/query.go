@@ -36,7 +36,8 @@ func (c *Client) ValidateToken(ctx context.Context, path string, token int64, op
 
 // ForceRelease stops the renewals of the session that holds path, and returns
 // that holder or ErrNotHeld. A token other than 0 must be the holder's. All of
-// that session's locks in the namespace are free once it expires.
+// that session's locks in the namespace are free once it expires. If only the
+// minimum hold of an ended grant remains, it ends that, and the result has RetainedToken.
 func (c *Client) ForceRelease(ctx context.Context, path string, token int64, options ...CallOption) (*LockState, error) {
 	if token == 0 {
 		// Name the current holder, so that a retry cannot revoke its successor.
@@ -44,10 +45,9 @@ func (c *Client) ForceRelease(ctx context.Context, path string, token int64, opt
 		if err != nil {
 			return nil, err
 		}
-		if !state.GetHeld() {
+		if token = cmp.Or(state.GetToken(), state.GetRetainedToken()); token == 0 {
 			return nil, ErrNotHeld
 		}
-		token = state.Token
 	}
 	query, err := c.queryLock(ctx, meridianv1.Operation_OPERATION_FORCE_RELEASE, path, token, options)
 	if err != nil {

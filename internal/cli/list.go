@@ -77,10 +77,14 @@ func listSessions(ctx context.Context, call *invocation, namespace, prefix strin
 	return sessions, err
 }
 
-const waiterHeader = "LOCK POSITION SESSION LABEL"
+const waiterHeader = "LOCK POSITION SESSION LABEL STATE"
 
 func getWaiterCells(waiter clusterstatus.Waiter) []any {
-	return []any{waiter.Path, waiter.Position, waiter.SessionID, waiter.Label}
+	state := "queued"
+	if waiter.Suspended {
+		state = "suspended"
+	}
+	return []any{waiter.Path, waiter.Position, waiter.SessionID, waiter.Label, state}
 }
 
 const sessionHeader = "SESSION LABEL STATE TTL EXPIRES-IN LOCKS WAITERS"

@@ -38,46 +38,23 @@ before the release.`,
 			if len(holder.paths) == 0 || len(holder.commandLine) == 0 {
 				return errors.New("expected NAMESPACE/NAME -- COMMAND")
 			}
-			if minHoldTime < 0 {
-				return fmt.Errorf("--min-hold (%s) must not be negative", minHoldTime)
+			if minHoldTime < 0 || minHoldTime > protocol.MaxMinHold {
+				return fmt.Errorf("--min-hold (%s) must be from 0 to %s", minHoldTime, protocol.MaxMinHold)
 			}
 			return validatePaths(holder.paths...)
 		},
 	}
 	command.SetErr(timeoutWriter{os.Stderr})
 	holder.addFlags(command)
-	command.Flags().DurationVar(&minHoldTime, "min-hold", 0, "keep the lock for at least this long, even if COMMAND ends sooner")
+	command.Flags().DurationVar(&minHoldTime, "min-hold", 0,
+		"have the service grant the lock to nobody else for this long, even if COMMAND ends sooner")
 	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
 		return holder.holdLocks(ctx, call, func(grant *client.Grant) error {
-			minHoldEnd := time.Now().Add(minHoldTime)
 			err := holder.runCommand(call, grant)
-			// A command that started has run, however it ended.
-			if getStartFailureCode(err) == 0 {
-				holder.waitForMinHold(call, grant, time.Until(minHoldEnd))
-			}
 			holder.releaseLocks(call, grant.Release)
 			return err
-		})
+		}, client.WithMinHold(minHoldTime))
 	})
-}
-
-// waitForMinHold only warns about a loss: exitLockLost would make a caller repeat a command that has finished.
-func (h *lockHolder) waitForMinHold(call *invocation, grant *client.Grant, remaining time.Duration) {
-	if remaining <= 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(grant.Context(), remaining)
-	defer cancel()
-	for !h.isTerminating && ctx.Err() == nil {
-		select {
-		case received := <-h.signals:
-			h.observeSignal(received)
-		case <-ctx.Done():
-		}
-	}
-	if !grant.Valid() {
-		printDiagnostic(call.stderr, "%s was lost during the wait for --min-hold, so another instance may run the command again", h.formatPaths())
-	}
 }
 
 func validatePaths(paths ...string) error {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -30,54 +29,14 @@ func TestLockRunsCommandAndReleases(t *testing.T) {
 	require.Equal(t, []string{"b"}, (<-releases).AdditionalNames)
 }
 
-func TestMinHoldDelaysTheReleaseHoweverTheCommandEnds(t *testing.T) {
-	for script, expectedCode := range map[string]int{
-		"exit 3": 3, "exit 128": 128, "exit 143": 143, "exit 255": 255, "kill -KILL $$": 137, "kill -INT $$": -1,
-		"trap '' USR1; kill -USR1 $(ps -o ppid= $(ps -o ppid= $PPID)); sleep 0.1": 0,
-	} {
-		t.Run(script, func(t *testing.T) {
-			t.Parallel()
-			record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
-			startedAt := time.Now()
-			process := startCommand(t, record, "lock", "--min-hold", "700ms", "ns/a", "--", "sh", "-c", script)
-			<-releases
-			require.GreaterOrEqual(t, time.Since(startedAt), 700*time.Millisecond)
-			process.requireExit(expectedCode)
-		})
+func TestMinHoldIsLeftToTheService(t *testing.T) {
+	record, acquires := recordRequests(meridianv1.Operation_OPERATION_ACQUIRE)
+	startCommand(t, record, "lock", "--min-hold", "24h", "ns/a", "--", "sh", "-c", "exit 3").requireExit(3)
+	require.EqualValues(t, (24 * time.Hour).Milliseconds(), (<-acquires).MinHoldMs)
+	for _, minHold := range []string{"-1s", "24h1ms"} {
+		output := runCommandLine(t, nil, "lock --min-hold="+minHold+" ns/a -- echo executed", exitUsage)
+		require.Contains(t, output, "must be from 0 to 24h")
 	}
-}
-
-func TestLossDuringMinHoldIsReported(t *testing.T) {
-	t.Parallel()
-	var isExpired atomic.Bool
-	process := startCommand(t, func(_ *meridianv1.Request, response *meridianv1.Response) {
-		if isExpired.Load() {
-			response.Renewals = []uint64{0}
-		}
-	}, "lock", "--min-hold", "1h", "ns/a", "--", "sh", "-c", "echo $PPID")
-	watchdog, err := strconv.Atoi(process.readLine())
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return syscall.Kill(watchdog, 0) != nil }, time.Minute, time.Millisecond)
-	isExpired.Store(true)
-	require.Contains(t, process.requireExit(0), "ns/a was lost during the wait for --min-hold")
-}
-
-func TestTerminationSignalCancelsMinHold(t *testing.T) {
-	record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
-	process := startCommand(t, record, "lock", "--min-hold", "1h", "ns/a", "--", "sh", "-c", "trap 'exit 4' TERM; echo ready; sleep 60 & wait")
-	process.readLine()
-	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
-	process.requireExit(4)
-	require.NotEmpty(t, releases)
-}
-
-func TestIgnoredInterruptDoesNotCancelMinHold(t *testing.T) {
-	t.Parallel()
-	process := newCommandProcess(t, nil, "lock", "--min-hold", "2s", "ns/a", "--", "sh", "-c", "kill -INT $HOLDER_PID")
-	process.Path, process.Args = "/bin/sh", append([]string{"sh", "-c", `trap '' INT; export HOLDER_PID=$$; exec "$0" "$@"`}, process.Args...)
-	startedAt := time.Now()
-	require.NoError(t, process.Run())
-	require.GreaterOrEqual(t, time.Since(startedAt), 2*time.Second)
 }
 
 func TestRejectedLockDoesNotRunCommand(t *testing.T) {

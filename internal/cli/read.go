@@ -12,6 +12,7 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -112,6 +113,8 @@ func formatLockHolder(lock clusterstatus.Lock) string {
 	state := "free"
 	if lock.Held {
 		state = fmt.Sprintf("held token=%d session=%s label=%q", lock.Token, lock.SessionID, lock.Label)
+	} else if lock.RetainedToken != 0 {
+		state = fmt.Sprintf("retained token=%d remaining=%s", lock.RetainedToken, clock.FromMilliseconds(lock.RetainedMs))
 	}
 	if value := getLockValue(lock); value != "" {
 		state += fmt.Sprintf(" value=%q", value)

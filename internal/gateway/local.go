@@ -89,8 +89,7 @@ func (c *LocalConnection) Receive(ctx context.Context) ([]*meridianv1.Response, 
 	return decodeResponses(frames.data)
 }
 
-// Close ends the connection's watches, and makes owners skip the waiters of
-// the sessions that sent a waiting ACQUIRE on it. Held locks are not affected.
+// Close ends the connection's watches. Held locks are not affected.
 func (c *LocalConnection) Close() {
 	c.closeOnce.Do(func() {
 		c.cancel()

@@ -21,6 +21,7 @@ var scenarios = map[string]func(*fixture){
 	"TryAcquireExcludes":               checkTryAcquireExcludes,
 	"WaitersAreGrantedInOrder":         checkWaitersAreGrantedInOrder,
 	"MultiLockIsAtomic":                checkMultiLockIsAtomic,
+	"MinimumHold":                      checkMinimumHold,
 	"Election":                         checkElection,
 	"CloseFreesLocks":                  checkCloseFreesLocks,
 	"RevokedGatewayIsRejected":         checkRevokedGatewayIsRejected,

@@ -43,7 +43,6 @@ func TestAbandonedHTTPWaiterIsSkipped(t *testing.T) {
 	repeatedCall := startCall(c.ctx, second, repeatedPath, 3, 60000)
 	liveWaiter := c.startAcquire(c.newSession(usEast), timedOutPath, canceledPath)
 	c.waitForWaiterCount(timedOutPath, 2)
-	time.Sleep(4 * time.Second)
 
 	require.NoError(t, timedOutGrant.Release(c.ctx))
 	require.NoError(t, canceledGrant.Release(c.ctx))
@@ -61,13 +60,12 @@ func TestAbandonedMultiLockHTTPWaiterIsSkipped(t *testing.T) {
 	c.acquireLock(usEast, otherPath)
 	opened, err := service.OpenSession(c.ctx, &meridianv1.OpenSessionRequest{Namespace: usEast, TtlMs: uint32(c.Config().Timing.DelegationDuration.Milliseconds())})
 	require.NoError(t, err)
-	go func() { // This call renews the session, and answers its probes.
+	go func() { // This call renews the session.
 		_, _ = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: otherPath, AcquireId: 1, WaitMs: uint32(testTimeout.Milliseconds())})
 	}()
 	c.waitForWaiterCount(otherPath, 1)
 	_, err = service.Acquire(c.ctx, &meridianv1.AcquireRequest{Session: opened.Session, Lock: heldPath, AdditionalLocks: []string{freePath}, AcquireId: 2, WaitMs: 1})
 	require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(err))
-	time.Sleep(10 * time.Second) // The reports are due after 1 s, and have no visible effect before the turn.
 
 	require.NoError(t, grant.Release(c.ctx))
 	receiveValue(t, c.startAcquire(c.newSession(usEast), heldPath, freePath)).requireGrant(t)

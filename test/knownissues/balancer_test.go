@@ -72,3 +72,11 @@ func TestWaitOutlastsOneInvalidCertificateBehindAStickyBalancer(t *testing.T) {
 	}
 	expectFailure(t, err == nil, "the waiter gets the lock once the load balancer chooses a valid gateway")
 }
+
+func (c *testCluster) waitForWaiterCount(path string, expectedCount int) {
+	connection := c.newClient()
+	require.True(c.t, isMetWithin(stepTimeout, func() bool {
+		state, err := connection.Get(c.ctx, path)
+		return err == nil && int(state.WaiterCount) == expectedCount
+	}), "%s does not have %d waiters", path, expectedCount)
+}

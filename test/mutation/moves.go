@@ -23,6 +23,6 @@ var moveMutations = []mutation{
 	{"transfer-frozen-renewal", "regional/lockstate/transfer.go", "c.leaseMilliseconds > 0", "false"},
 	{"transfer-retry-limit", "regional/lockstate/transfer.go", "firstRetryAt) > maxRetryDuration", "firstRetryAt) > time.Hour"},
 	{"transfer-missing-table", "regional/lockstate/transfer.go", "return now.Sub(period.firstAt)", "return 0"},
-	{"transfer-adapter-resync", "gateway/rpcadapter/acquisitions.go", "key == (acquisitionKey{})", "false"},
+	{"transfer-adapter-resync", "gateway/rpcadapter/connection.go", "acquisitions.requestPoll(key.sessionID)", ""},
 	{"transfer-withdrawal-reset", "regional/lockstate/liveness.go", "t.rules.restartProbes()", ""},
 }

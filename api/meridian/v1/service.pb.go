@@ -380,7 +380,7 @@ type AcquireRequest struct {
 	Lock            string                 `protobuf:"bytes,2,opt,name=lock,proto3" json:"lock,omitempty"`
 	AdditionalLocks []string               `protobuf:"bytes,3,rep,name=additional_locks,json=additionalLocks,proto3" json:"additional_locks,omitempty"`
 	// How long to wait in the queue, at most one hour. 0 does not wait. The
-	// gateway renews the session while the call waits.
+	// waiting call renews the session only while that holds no lock.
 	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	Value  []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// Identifies the acquisition within its session. Required. Take it from a counter:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -48,12 +47,8 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 	defer caller.acquisitions.removeAcquisition(started)
 	// A failed call cancels nothing: the caller may have repeated it elsewhere and be using the grant.
 	grant, err := s.awaitGrant(ctx, &waiter{
-		connection: caller.sessions, poller: caller.poller, request: request, changed: started.changed, rerouted: started.rerouted, isQueued: &started.isQueued,
+		connection: caller.sessions, poller: caller.poller, request: request, changed: started.changed, needsPoll: started.needsPoll,
 	}, wait)
-	mayBeQueued := started.isQueued.Load() || request.Wait && request.Id != 0 && ctx.Err() != nil
-	if err != nil && mayBeQueued && getStatus(err) != meridianv1.Status_STATUS_ACQUISITION_ENDED && !isSessionLoss(err) {
-		go caller.reportAbandonment(request)
-	}
 	if errors.Is(err, errWaitElapsed) {
 		return nil, newStatusError(meridianv1.Status_STATUS_QUEUED,
 			"acquire_id %d is still queued after wait_ms (%d); repeat the call or call Cancel", call.AcquireId, call.WaitMs)
@@ -67,14 +62,11 @@ type waiter struct {
 	poller     *poller
 	request    *meridianv1.Request
 	changed    <-chan struct{}
-	rerouted   <-chan struct{}
-	isQueued   *atomic.Bool
-	// isPollUrgent is set from a signal on rerouted until the next poll is joined.
+	needsPoll  <-chan struct{}
+	// isPollUrgent is set from a signal on needsPoll until the next poll is joined.
 	isPollUrgent bool
 	// timeout is nil until the acquisition has been queued.
 	timeout <-chan time.Time
-	// notificationCount was read before the latest transmission of request.
-	notificationCount uint64
 	// outageErr is set if the latest poll found the namespace unavailable. The queue may then be gone.
 	outageErr error
 }
@@ -100,8 +92,7 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 			return &meridianv1.AcquireResponse{Token: response.Token, ValidityMs: clock.ToMilliseconds(validity), AcquireId: w.request.AcquireId}, nil
 		case w.timeout == nil:
 			w.timeout = time.After(wait - clock.Now().Sub(receivedAt))
-			w.request.ExistingOnly = true
-			w.isQueued.Store(true)
+			w.request.ExistingOnly = true // While it is queued, such a request renews no session that holds a lock.
 		}
 		if err := w.waitForChange(ctx, err != nil); err != nil {
 			return nil, err
@@ -109,7 +100,7 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 	}
 }
 
-// waitForChange renews the session until the ACQUIRE should be sent again.
+// waitForChange polls the session until the ACQUIRE should be sent again.
 // hasFailed says that its latest transmission was not answered by the owner.
 func (w *waiter) waitForChange(ctx context.Context, hasFailed bool) error {
 	for {
@@ -128,7 +119,7 @@ func (w *waiter) waitForPoll(ctx context.Context, hasFailed bool) (needsTransmis
 	select {
 	case <-w.changed:
 		return true, nil
-	case <-w.rerouted:
+	case <-w.needsPoll:
 		w.isPollUrgent = true // The joined poll may be on its way to the previous owner.
 		return false, nil
 	case <-w.timeout:
@@ -140,17 +131,12 @@ func (w *waiter) waitForPoll(ctx context.Context, hasFailed bool) (needsTransmis
 	if w.outageErr = nil; getStatus(joined.err) == meridianv1.Status_STATUS_UNAVAILABLE {
 		w.outageErr = joined.err
 	}
-	switch renewal := joined.renewals[session]; {
+	switch {
 	case isTransient(joined.err) && !isSessionLoss(joined.err) && !w.connection.isClosed():
 		return false, nil // The queue outlasts an outage.
 	case joined.err != nil:
 		return false, joined.err
-	case hasFailed || renewal <= w.notificationCount || !w.poller.reports.containsRange(session, w.notificationCount+1, renewal):
-		// If the session has expired, the ACQUIRE reports that.
-		w.notificationCount = max(renewal, 1) - 1
-		return true, nil
 	default:
-		w.notificationCount = renewal - 1
-		return false, nil
+		return hasFailed || joined.endedSessions[session], nil // If the session has ended, the ACQUIRE reports that.
 	}
 }

@@ -3,7 +3,6 @@ package rpcadapter
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
@@ -19,23 +18,39 @@ type acquisition struct {
 	key       acquisitionKey
 	namespace string
 	interrupt context.CancelCauseFunc
-	// changed holds an element after a grant, a probe or a Cancel.
+	// changed holds an element after an offer, a probe, a Cancel or a notification that did not arrive.
 	changed chan struct{}
-	// rerouted holds an element after a change of owner or leader.
-	rerouted chan struct{}
-	// isQueued is set once the owner has answered the call with QUEUED.
-	isQueued atomic.Bool
+	// needsPoll holds an element after a suspension, or a change of owner or leader.
+	needsPoll chan struct{}
+}
+
+// waitingSession has the calls of one session at this gateway.
+type waitingSession struct {
+	callsByAcquireID map[uint64]*acquisition
+	// Invariant: each notification up to notificationCount has been signaled to its call, or to all calls.
+	notificationCount uint64
+}
+
+// recordNotifications takes the owner's notificationCount, from a message that itself delivers deliveredCount
+// notifications. Any other was lost, or went to another gateway, so it may concern any of the calls.
+func (s *waitingSession) recordNotifications(notificationCount, deliveredCount uint64) {
+	if notificationCount > s.notificationCount+deliveredCount {
+		for _, call := range s.callsByAcquireID {
+			sendSignal(call.changed)
+		}
+	}
+	s.notificationCount = max(s.notificationCount, notificationCount)
 }
 
 // acquisitionTable holds the acquisitions of one identity.
 type acquisitionTable struct {
 	mutex             sync.Mutex
-	byKey             map[acquisitionKey]*acquisition
+	sessionsByID      map[uint64]*waitingSession
 	countsByNamespace map[string]int
 }
 
 func newAcquisitionTable() *acquisitionTable {
-	return &acquisitionTable{byKey: map[acquisitionKey]*acquisition{}, countsByNamespace: map[string]int{}}
+	return &acquisitionTable{sessionsByID: map[uint64]*waitingSession{}, countsByNamespace: map[string]int{}}
 }
 
 // addAcquisition registers request until removeAcquisition. It interrupts an
@@ -43,7 +58,7 @@ func newAcquisitionTable() *acquisitionTable {
 func (t *acquisitionTable) addAcquisition(request *meridianv1.Request, interrupt context.CancelCauseFunc) (*acquisition, error) {
 	added := &acquisition{
 		key: acquisitionKey{request.SessionId, request.AcquireId}, namespace: request.Namespace, interrupt: interrupt,
-		changed: make(chan struct{}, 1), rerouted: make(chan struct{}, 1),
+		changed: make(chan struct{}, 1), needsPoll: make(chan struct{}, 1),
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -51,11 +66,16 @@ func (t *acquisitionTable) addAcquisition(request *meridianv1.Request, interrupt
 		return nil, newStatusError(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED,
 			"the identity has reached this gateway's limit of %d unfinished acquisitions in namespace %q", maxAcquisitionsPerNamespace, added.namespace)
 	}
-	if earlier := t.byKey[added.key]; earlier != nil {
+	session := t.sessionsByID[request.SessionId]
+	if session == nil {
+		session = &waitingSession{callsByAcquireID: map[uint64]*acquisition{}}
+		t.sessionsByID[request.SessionId] = session
+	}
+	if earlier := session.callsByAcquireID[request.AcquireId]; earlier != nil {
 		earlier.interrupt(newStatusError(meridianv1.Status_STATUS_UNAVAILABLE,
 			"a later call with acquire_id %d has replaced this call; the acquisition continues", request.AcquireId))
 	}
-	t.byKey[added.key] = added
+	session.callsByAcquireID[request.AcquireId] = added
 	t.countsByNamespace[added.namespace]++
 	return added, nil
 }
@@ -63,31 +83,56 @@ func (t *acquisitionTable) addAcquisition(request *meridianv1.Request, interrupt
 func (t *acquisitionTable) removeAcquisition(removed *acquisition) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.byKey[removed.key] == removed {
-		delete(t.byKey, removed.key)
+	if session := t.sessionsByID[removed.key.sessionID]; session != nil && session.callsByAcquireID[removed.key.acquireID] == removed {
+		if delete(session.callsByAcquireID, removed.key.acquireID); len(session.callsByAcquireID) == 0 {
+			delete(t.sessionsByID, removed.key.sessionID)
+		}
 	}
 	if t.countsByNamespace[removed.namespace]--; t.countsByNamespace[removed.namespace] == 0 {
 		delete(t.countsByNamespace, removed.namespace)
 	}
 }
 
-func (t *acquisitionTable) findAcquisition(key acquisitionKey) *acquisition {
+// notifyChange makes the call for key, if one is open, send its ACQUIRE again. An acquisition without
+// an open call stays silent, so the owner suspends it at its turn. notificationCount is that of the
+// event, or 0 if the change is no notification.
+func (t *acquisitionTable) notifyChange(key acquisitionKey, notificationCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.byKey[key]
+	if session := t.sessionsByID[key.sessionID]; session != nil {
+		if call := session.callsByAcquireID[key.acquireID]; call != nil {
+			sendSignal(call.changed)
+		}
+		session.recordNotifications(notificationCount, 1)
+	}
 }
 
-// notifyChange makes a waiting call ask the owner for its outcome. The zero key is that of
-// the gateway's own EVENT_RESYNC, which makes every waiting call renew its session.
-func (t *acquisitionTable) notifyChange(key acquisitionKey) {
+// recordPoll takes a session's notification count from a RENEW.
+func (t *acquisitionTable) recordPoll(sessionID, notificationCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if key == (acquisitionKey{}) {
-		for _, waiting := range t.byKey {
-			sendSignal(waiting.rerouted)
+	if session := t.sessionsByID[sessionID]; session != nil {
+		session.recordNotifications(notificationCount, 0)
+	}
+}
+
+// requestPoll makes the waiting calls of a session poll at once, after a suspension. For
+// sessionID 0 it makes all of them poll, because a change of leader may have lost events.
+func (t *acquisitionTable) requestPoll(sessionID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if session := t.sessionsByID[sessionID]; session != nil {
+		session.requestPoll()
+	} else if sessionID == 0 {
+		for _, session := range t.sessionsByID {
+			session.requestPoll()
 		}
-	} else if waiting := t.byKey[key]; waiting != nil {
-		sendSignal(waiting.changed)
+	}
+}
+
+func (s *waitingSession) requestPoll() {
+	for _, call := range s.callsByAcquireID {
+		sendSignal(call.needsPoll)
 	}
 }
 

@@ -15,6 +15,6 @@ func (*Service) Cancel(ctx context.Context, call *meridianv1.CancelRequest) (*me
 	request.AcquireId, request.SingleUse = call.AcquireId, true
 	caller := getCaller(ctx)
 	_, err = caller.sessions.execute(ctx, request)
-	caller.acquisitions.notifyChange(acquisitionKey{request.SessionId, request.AcquireId})
+	caller.acquisitions.notifyChange(acquisitionKey{request.SessionId, request.AcquireId}, 0)
 	return &meridianv1.CancelResponse{}, err
 }

@@ -55,10 +55,13 @@ func (c *connection) receiveResponses(ctx context.Context, acquisitions *acquisi
 			return
 		}
 		for _, response := range responses {
-			if response.Event != meridianv1.Event_EVENT_UNSPECIFIED {
-				acquisitions.notifyChange(acquisitionKey{response.SessionId, response.AcquireId})
-			} else {
+			switch key := (acquisitionKey{response.SessionId, response.AcquireId}); {
+			case response.Event == meridianv1.Event_EVENT_UNSPECIFIED:
 				c.deliverResponse(protocol.DecompressResponse(response))
+			case key.acquireID == 0:
+				acquisitions.requestPoll(key.sessionID)
+			default:
+				acquisitions.notifyChange(key, response.NotificationCount)
 			}
 		}
 	}

@@ -19,6 +19,7 @@ import (
 // Metadata keys of an error.
 const (
 	statusKey     = "Meridian-Status"
+	reasonKey     = "Meridian-Reason"
 	retryAfterKey = "Meridian-Retry-After-Ms"
 	ticketKey     = "Meridian-Ticket"
 )
@@ -52,6 +53,9 @@ func convertRejection(rejection *meridianv1.Response) error {
 	}
 	err := connect.NewError(cmp.Or(codesByStatus[rejection.Status], connect.CodeUnknown), cause)
 	err.Meta().Set(statusKey, rejection.Status.String())
+	if rejection.Reason != meridianv1.ErrorReason_ERROR_REASON_UNSPECIFIED {
+		err.Meta().Set(reasonKey, rejection.Reason.String())
+	}
 	if rejection.RetryAfterMs > 0 {
 		err.Meta().Set(retryAfterKey, strconv.Itoa(int(rejection.RetryAfterMs)))
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// pollInterval is how often a waiting call renews its session. It bounds the
-// delay of a grant whose event was lost or went to another gateway.
+// pollInterval is how often a waiting call polls its session. It bounds the delay of an
+// offer whose event was lost.
 const pollInterval = protocol.MinSessionTTL / protocol.RenewalsPerTTL
 
 // urgentPollDelay lets the calls that one EVENT_RESYNC wakes share a poll.
@@ -28,11 +28,12 @@ func (k pollKey) getDelay() time.Duration {
 	return pollInterval
 }
 
-// poller renews the sessions of one identity's waiting calls, with one RENEW per
-// namespace and pollInterval, however many calls and sessions wait.
+// poller reads the notification counts of one identity's waiting calls, with one RENEW per
+// namespace and pollInterval, however many calls and sessions wait. It renews only the sessions
+// that hold no lock: an open call is no proof that its caller still runs.
 type poller struct {
-	connection *connection
-	reports    reportLog
+	connection   *connection
+	acquisitions *acquisitionTable
 
 	mutex sync.Mutex
 	// openPolls has the polls that further calls can join.
@@ -45,15 +46,14 @@ type sessionKey struct{ id, incarnation uint64 }
 type poll struct {
 	// callCounts has the calls that wait for the result. poller.mutex guards it.
 	callCounts map[sessionKey]int
-	// done is closed once renewals or err is set.
-	done chan struct{}
-	// renewals has each session's element of Response.renewals.
-	renewals map[sessionKey]uint64
-	err      error
+	// done is closed once endedSessions or err is set.
+	done          chan struct{}
+	endedSessions map[sessionKey]bool
+	err           error
 }
 
-func newPoller(sessions *connection) *poller {
-	return &poller{connection: sessions, openPolls: map[pollKey]*poll{}}
+func newPoller(sessions *connection, acquisitions *acquisitionTable) *poller {
+	return &poller{connection: sessions, acquisitions: acquisitions, openPolls: map[pollKey]*poll{}}
 }
 
 // joinPoll returns a poll that is sent within pollInterval. The caller must call leavePoll.
@@ -87,9 +87,13 @@ func (p *poller) sendPoll(key pollKey, due *poll) {
 	}
 	// The call ends by its own timeouts, or when the connection closes.
 	response, err := p.connection.execute(context.Background(), request)
-	due.renewals, due.err = map[sessionKey]uint64{}, err
+	due.endedSessions, due.err = map[sessionKey]bool{}, err
 	for index, renewal := range response.GetRenewals() {
-		due.renewals[sessionKey{request.SessionIds[index], request.Incarnations[index]}] = renewal
+		if renewal == 0 {
+			due.endedSessions[sessionKey{request.SessionIds[index], request.Incarnations[index]}] = true
+		} else {
+			p.acquisitions.recordPoll(request.SessionIds[index], renewal-1)
+		}
 	}
 }
 
@@ -100,7 +104,7 @@ func (p *poller) sealPoll(key pollKey, due *poll) *meridianv1.Request {
 	if p.openPolls[key] == due {
 		delete(p.openPolls, key)
 	}
-	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_RENEW, Namespace: key.namespace}
+	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_RENEW, Namespace: key.namespace, UnlessHolding: true}
 	for session := range due.callCounts {
 		request.SessionIds, request.Incarnations = append(request.SessionIds, session.id), append(request.Incarnations, session.incarnation)
 	}

@@ -1,6 +1,7 @@
 package rpcadapter
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,20 +11,145 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
+const testSessionID = 1
+
+// scriptedOwner queues every ACQUIRE, and answers each request after roundTrip. It must be used in a synctest bubble.
+type scriptedOwner struct {
+	roundTrip time.Duration
+	caller    *Caller
+	responses chan []*meridianv1.Response
+	// state is a mutex that synctest counts as blocking.
+	state chan *ownerState
+}
+
+type ownerState struct {
+	notificationCount uint64
+	dropsPolls        bool
+	// acquireTimes has the send times of each acquisition's transmissions.
+	acquireTimes map[uint64][]time.Time
+}
+
+// startCalls returns once the calls with the IDs 1 to callCount are queued.
+func startCalls(t *testing.T, roundTrip time.Duration, callCount uint64) *scriptedOwner {
+	o := &scriptedOwner{roundTrip: roundTrip, responses: make(chan []*meridianv1.Response, 1000), state: make(chan *ownerState, 1)}
+	o.state <- &ownerState{acquireTimes: map[uint64][]time.Time{}}
+	sessions := &connection{local: o, closed: make(chan struct{}), ids: newRequestIDAllocator(), mailboxes: map[uint64]mailbox{}}
+	acquisitions := newAcquisitionTable()
+	o.caller = &Caller{identity: &identity{sessions: sessions, acquisitions: acquisitions, poller: newPoller(sessions, acquisitions)}}
+	go sessions.receiveResponses(t.Context(), acquisitions)
+	handle := session{id: testSessionID, incarnation: 1, namespace: "orders"}.formatHandle()
+	for index := range callCount {
+		go func() {
+			call := &meridianv1.AcquireRequest{Session: handle, Lock: "orders/a", AcquireId: index + 1, WaitMs: 60_000}
+			_, _ = new(Service).Acquire(o.caller.BindContext(t.Context()), call)
+		}()
+	}
+	t.Cleanup(func() { time.Sleep(time.Second) }) // The last poll ends.
+	time.Sleep(time.Second)
+	o.takeAcquireTimes()
+	return o
+}
+
+func (o *scriptedOwner) editState(edit func(*ownerState)) {
+	state := <-o.state
+	edit(state)
+	o.state <- state
+}
+
+func (o *scriptedOwner) takeAcquireTimes() (times map[uint64][]time.Time) {
+	o.editState(func(state *ownerState) { times, state.acquireTimes = state.acquireTimes, map[uint64][]time.Time{} })
+	return times
+}
+
+// addNotification sends its event unless acquireID is 0.
+func (o *scriptedOwner) addNotification(acquireID uint64) {
+	o.editState(func(state *ownerState) {
+		if state.notificationCount++; acquireID != 0 {
+			o.responses <- []*meridianv1.Response{{
+				Event: meridianv1.Event_EVENT_RESYNC, SessionId: testSessionID, AcquireId: acquireID, NotificationCount: state.notificationCount,
+			}}
+		}
+	})
+}
+
+func (o *scriptedOwner) Send(_ context.Context, request *meridianv1.Request) error {
+	o.editState(func(state *ownerState) {
+		response := &meridianv1.Response{Id: request.Id, Status: meridianv1.Status_STATUS_QUEUED}
+		if request.Operation == meridianv1.Operation_OPERATION_ACQUIRE {
+			state.acquireTimes[request.AcquireId] = append(state.acquireTimes[request.AcquireId], time.Now())
+		} else if response = (&meridianv1.Response{Id: request.Id, Renewals: []uint64{state.notificationCount + 1}}); state.dropsPolls {
+			return
+		}
+		time.AfterFunc(o.roundTrip, func() { o.responses <- []*meridianv1.Response{response} })
+	})
+	return nil
+}
+
+func (o *scriptedOwner) Receive(ctx context.Context) ([]*meridianv1.Response, error) {
+	select {
+	case responses := <-o.responses:
+		return responses, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (*scriptedOwner) Close() {}
+
+// The owner allows 440 ms for a round trip of up to 250 ms, so the answer must not wait for a poll.
+func TestDistantSessionWithCallsAtTwoGatewaysAnswersAProbe(t *testing.T) {
+	const roundTrip = 250 * time.Millisecond
+	for offset := time.Duration(0); offset <= roundTrip+pollInterval; offset += 10 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			owner := startCalls(t, roundTrip, 1)
+			time.Sleep(offset)
+			offeredAt := time.Now()
+			owner.addNotification(0) // Its event goes to the session's call at another gateway.
+			owner.addNotification(1)
+			synctest.Wait()
+			require.Contains(t, owner.takeAcquireTimes()[1], offeredAt)
+		})
+	}
+}
+
+func TestDeliveredNotificationsCostNoTransmissionOfOtherCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, abandonedID = 50, 1000
+		owner := startCalls(t, time.Millisecond, callCount)
+		for _, acquireID := range []uint64{7, abandonedID, abandonedID} {
+			owner.addNotification(acquireID)
+			time.Sleep(time.Second)
+		}
+		times := owner.takeAcquireTimes()
+		require.Len(t, times, 1)
+		require.Len(t, times[7], 1)
+	})
+}
+
+func TestMissedNotificationRepeatsEveryCallOnce(t *testing.T) {
+	for _, followingID := range []uint64{0, 1000} { // The gap shows in a poll, or in the next event.
+		synctest.Test(t, func(t *testing.T) {
+			owner := startCalls(t, time.Millisecond, 2)
+			owner.addNotification(0)
+			owner.addNotification(followingID)
+			time.Sleep(5 * time.Second)
+			times := owner.takeAcquireTimes()
+			require.Len(t, times[1], 1)
+			require.Len(t, times[2], 1)
+		})
+	}
+}
+
 func TestResyncEndsTheWaitForAnEarlierPoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		request, acquisitions := &meridianv1.Request{Namespace: "orders", SessionId: 1, Incarnation: 1, AcquireId: 1}, newAcquisitionTable()
-		started, err := acquisitions.addAcquisition(request, func(error) {})
-		require.NoError(t, err)
+		owner := startCalls(t, time.Millisecond, 1)
 		// The previous owner does not answer, and the next one reports a notification.
-		unanswered := &poll{callCounts: map[sessionKey]int{}}
-		answered := &poll{callCounts: map[sessionKey]int{}, done: make(chan struct{}), renewals: map[sessionKey]uint64{{1, 1}: 2}}
-		close(answered.done)
-		polls := &poller{openPolls: map[pollKey]*poll{{"orders", false}: unanswered, {"orders", true}: answered}}
-		w := &waiter{poller: polls, request: request, changed: started.changed, rerouted: started.rerouted, timeout: time.After(time.Minute)}
-
-		time.AfterFunc(time.Second, func() { acquisitions.notifyChange(acquisitionKey{}) })
-		require.NoError(t, w.waitForChange(t.Context(), false))
-		require.EqualValues(t, 1, w.notificationCount)
+		owner.editState(func(state *ownerState) { state.dropsPolls = true })
+		time.Sleep(time.Second)
+		owner.editState(func(state *ownerState) { state.dropsPolls = false })
+		owner.addNotification(0)
+		owner.responses <- []*meridianv1.Response{{Event: meridianv1.Event_EVENT_RESYNC}}
+		time.Sleep(10 * time.Millisecond)
+		require.Len(t, owner.takeAcquireTimes()[1], 1)
 	})
 }

@@ -28,10 +28,8 @@ type Service struct {
 
 // identity is what the callers with one name share.
 type identity struct {
-	// sessions carries session commands and renewals. It outlives the callers'
-	// network connections, because closing it makes owners skip all the
-	// waiters of its sessions, and because a grant is announced on the connection
-	// that the session used last.
+	// sessions carries session commands and renewals. It outlives the callers' network connections,
+	// because an acquisition's offer arrives on the connection of its latest ACQUIRE.
 	sessions     *connection
 	acquisitions *acquisitionTable
 	poller       *poller
@@ -78,11 +76,11 @@ func (s *Service) ensureIdentity(name string) (*identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.identities[name] = &identity{sessions: sessions, acquisitions: acquisitions, poller: newPoller(sessions)}
+	s.identities[name] = &identity{sessions: sessions, acquisitions: acquisitions, poller: newPoller(sessions, acquisitions)}
 	return s.identities[name], nil
 }
 
-// Close fails the calls in progress, and makes owners skip their waiters.
+// Close fails the calls in progress. Their acquisitions stay queued.
 func (s *Service) Close() { s.cancel() }
 
 // BindContext returns a context in which the Service acts for c.

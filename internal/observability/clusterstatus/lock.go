@@ -22,6 +22,9 @@ type Lock struct {
 	SessionID   string `json:"session_id,omitempty"`
 	Label       string `json:"label,omitempty"`
 	WaiterCount uint32 `json:"waiter_count"`
+	// RetainedToken is that of an ended grant which keeps the lock from being granted for about RetainedMs.
+	RetainedToken int64  `json:"retained_token,string,omitempty"`
+	RetainedMs    uint32 `json:"retained_ms,omitempty"`
 	// Stale is set by a watch that is not current.
 	Stale bool `json:"stale,omitempty"`
 }
@@ -33,6 +36,8 @@ type Waiter struct {
 	Position  int    `json:"position"`
 	SessionID string `json:"session_id"`
 	Label     string `json:"label"`
+	// Suspended is set while the waiter is passed over, because it does not answer.
+	Suspended bool `json:"suspended,omitempty"`
 }
 
 // Session is the JSON form of a namespace session.
@@ -55,6 +60,7 @@ func formatSessionID(id uint64) string { return fmt.Sprintf("%016x", id) }
 func DescribeLock(namespace string, state *meridianv1.LockState) Lock {
 	lock := Lock{Held: state.GetHeld(), Region: state.GetRegion(), Path: namespace + "/" + state.GetName(), WaiterCount: state.GetWaiterCount(), Stale: state.GetStale()}
 	if !lock.Held {
+		lock.RetainedToken, lock.RetainedMs = state.GetRetainedToken(), state.GetRetainedMs()
 		return lock
 	}
 	lock.Token, lock.SessionID, lock.Label = state.Token, formatSessionID(state.SessionId), state.Label
@@ -74,6 +80,7 @@ func DescribeWaiters(namespace string, states []*meridianv1.WaiterState) []Waite
 	waiters := make([]Waiter, len(states))
 	for i, state := range states {
 		waiters[i] = Waiter{Path: namespace + "/" + state.Name, Position: 1, SessionID: formatSessionID(state.SessionId), Label: state.Label}
+		waiters[i].Suspended = state.Suspended
 		if i > 0 && states[i-1].Name == state.Name {
 			waiters[i].Position += waiters[i-1].Position
 		}

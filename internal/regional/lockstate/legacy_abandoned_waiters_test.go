@@ -1,6 +1,7 @@
 package lockstate
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +17,7 @@ func (f *fixture) sendCall(acquireID uint64, names ...string) (report *meridianv
 	request := buildAcquire(2, true, names...)
 	request.AcquireId, request.SingleUse = acquireID, true
 	f.write(request)
-	return protocol.BuildAbandonmentReport(request)
+	return buildReleasedReport(request)
 }
 
 func TestAbandonedWaiterIsSkippedUnlessItsCallIsRepeated(t *testing.T) {
@@ -187,4 +188,12 @@ func TestTryAllocatesNoMoreBehindASessionWithManyWaiters(t *testing.T) {
 		})
 	}
 	require.Less(t, countAllocations(protocol.MaxWaitersPerSession/2), countAllocations(1)+5)
+}
+
+// buildReleasedReport returns the abandonment report that a gateway of 0.6.0 sends after lastRequest.
+func buildReleasedReport(lastRequest *meridianv1.Request) *meridianv1.Request {
+	report := lastRequest.CloneVT()
+	report.Id, report.ExistingOnly, report.Value, report.ValueSequence = 0, true, nil, lastRequest.Id
+	report.Attach, report.Incarnation = nil, math.MaxUint64
+	return report
 }

@@ -62,7 +62,11 @@ func TestElectionLifecycle(t *testing.T) {
 	api.releaseLock(release)
 	grant, err := awaitGrant()
 	require.NoError(t, err)
-	require.Equal(t, grant.Token, receiveState().Token)
+	state := receiveState()
+	if !state.Held { // The lock is free during its offer, and a watch may skip that state.
+		state = receiveState()
+	}
+	require.Equal(t, grant.Token, state.Token)
 	_, err = api.ValidateToken(ctx, &meridianv1.ValidateTokenRequest{Lock: lockPath, Token: release.Token})
 	requireStatus(t, err, connect.CodeFailedPrecondition, meridianv1.Status_STATUS_NOT_HELD)
 
