@@ -56,9 +56,11 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Recovery by a majority](majority-recovery.md)
 - [Mass expiry: probes, reclaim rate, elections first](mass-expiry.md)
 - [Metrics without a cost per request](metrics-from-status.md)
+- [`meridian lock --min-hold` leaves the hold to the service](minimum-hold-in-clients.md)
 - [Nodes with different max_clock_drift](mixed-clock-drift.md)
 - [Monitoring that reports outages](monitoring.md)
 - [Moves: unfreezing, and many at once](move-unfreeze-and-batches.md)
+- [The gRPC and HTTP adapter only answers offers](offers-in-the-adapter.md)
 - [One way to start a cluster](one-bootstrap.md)
 - [One mutual exclusion checker, and one benchmark harness](one-checker-and-harness.md)
 - [The paths other than acquire and release](other-paths.md)

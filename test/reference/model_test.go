@@ -1,0 +1,331 @@
+// Package reference_test compares the lock table with a model of the rules in docs/using/queues.md.
+//
+// The model shares no code or data structure with the table. It has no queues and tracks no changes: it keeps
+// one list of acquisitions, and after each command applies the rules to all of them until none applies.
+// It omits values, capacity limits and the missed turns of remote callers and of multi-lock acquisitions.
+package reference_test
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+type session struct {
+	id                                          uint64
+	isStale, isDisconnected, isRevoked, isEnded bool
+	// missedLock is the lock whose turn the session has just canceled.
+	missedLock string
+	// promoted has taken the session's last missed turn.
+	promoted *acquisition
+}
+
+type acquisition struct {
+	session     *session
+	id          uint64
+	names       []string
+	minHold     time.Duration
+	isSingleUse bool
+	// connection is that of its latest ACQUIRE.
+	connection uint64
+	// A waiter with a promotion precedes all without. Lower values are earlier.
+	promotion, arrival     int
+	isOffered, isSuspended bool
+	// isUsed is set once a single-use acquisition must never start again.
+	isUsed bool
+}
+
+// grant is one lock of a granted acquisition. It is retained while it has no holder.
+type grant struct {
+	acquisition *acquisition
+	isHeld      bool
+	holdEnd     time.Duration
+}
+
+// notification is an event for an acquisition.
+type notification struct {
+	event                            meridianv1.Event
+	sessionID, acquireID, connection uint64
+}
+
+type model struct {
+	age            time.Duration
+	hasPredecessor bool
+	// connection carries the current command.
+	connection    uint64
+	waiters       []*acquisition
+	grants        map[string]*grant
+	sequence      int
+	notifications []notification
+	// ruleCounts shows that a run has reached each rule.
+	ruleCounts map[string]int
+}
+
+func (m *model) takeSequence() int { m.sequence++; return m.sequence }
+
+// listQueue returns the waiters for name that are not suspended, in order.
+func (m *model) listQueue(name string) (queue []*acquisition) {
+	for _, a := range m.waiters {
+		if !a.isSuspended && slices.Contains(a.names, name) {
+			queue = append(queue, a)
+		}
+	}
+	slices.SortFunc(queue, func(a, b *acquisition) int {
+		const noPromotion = 1 << 30
+		return cmp.Or(cmp.Compare(cmp.Or(a.promotion, noPromotion), cmp.Or(b.promotion, noPromotion)), cmp.Compare(a.arrival, b.arrival))
+	})
+	return queue
+}
+
+func (m *model) countWaiters(name string) (count int) {
+	for _, a := range m.waiters {
+		if slices.Contains(a.names, name) {
+			count++
+		}
+	}
+	return count
+}
+
+// countTurns returns the number of a's locks that have no grant, and for which it is first.
+func (m *model) countTurns(a *acquisition) (count int) {
+	for _, name := range a.names {
+		if queue := m.listQueue(name); m.grants[name] == nil && len(queue) > 0 && queue[0] == a {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *model) listHeldNames(a *acquisition) []string {
+	return slices.DeleteFunc(slices.Clone(a.names), func(name string) bool {
+		return m.grants[name] == nil || !m.grants[name].isHeld || m.grants[name].acquisition != a
+	})
+}
+
+func (*model) isReachable(a *acquisition) bool { return a.isSingleUse || !a.session.isDisconnected }
+
+func (m *model) mustOutwaitPredecessor(a *acquisition) bool {
+	return m.hasPredecessor && m.age < a.minHold
+}
+
+// notify takes 0 as acquireID for a suspension.
+func (m *model) notify(event meridianv1.Event, a *acquisition, acquireID uint64) {
+	m.notifications = append(m.notifications, notification{event, a.session.id, acquireID, a.connection})
+}
+
+func (m *model) removeWaiters(matches func(*acquisition) bool) {
+	m.waiters = slices.DeleteFunc(m.waiters, matches)
+}
+
+func (m *model) grantLocks(a *acquisition) {
+	m.removeWaiters(func(other *acquisition) bool { return other == a })
+	for _, name := range a.names {
+		m.grants[name] = &grant{acquisition: a, isHeld: true, holdEnd: m.age + a.minHold}
+	}
+}
+
+func (m *model) suspend(a *acquisition) {
+	a.isSuspended, a.isOffered, a.promotion = true, false, 0
+	m.notify(meridianv1.Event_EVENT_RESYNC, a, 0)
+}
+
+// settle applies the rules of the queue until none applies. claimant has sent the current ACQUIRE, or is nil.
+func (m *model) settle(claimant *acquisition) {
+	for slices.ContainsFunc(slices.Clone(m.waiters), func(a *acquisition) bool {
+		rule := m.applyRule(a, a == claimant)
+		m.ruleCounts[rule]++
+		return rule != ""
+	}) {
+		continue
+	}
+}
+
+// applyRule returns the name of the rule that it has applied to a, or "".
+func (m *model) applyRule(a *acquisition, isClaimant bool) string {
+	switch turnCount := m.countTurns(a); {
+	case turnCount > 0 && !m.isReachable(a):
+		m.suspend(a)
+		return "suspension after a disconnect"
+	case turnCount < len(a.names) && a.isOffered:
+		a.isOffered = false
+		return "withdrawn offer"
+	case turnCount < len(a.names):
+		return ""
+	case isClaimant:
+		m.grantLocks(a)
+		return "claim"
+	case a.isOffered:
+		return ""
+	case a.isSingleUse || a.session.isStale:
+		a.isOffered = true
+		m.notify(meridianv1.Event_EVENT_RESYNC, a, a.id)
+		return "offer"
+	default:
+		m.grantLocks(a)
+		m.notify(meridianv1.Event_EVENT_GRANTED, a, a.id)
+		return "direct grant"
+	}
+}
+
+// admit reports whether the session may execute a command, which then shows that it is alive.
+func (*model) admit(s *session) bool {
+	if s.isEnded || s.isRevoked {
+		return false
+	}
+	s.isStale, s.isDisconnected = false, false
+	return true
+}
+
+func (m *model) acquire(a *acquisition, wait, existingOnly bool) meridianv1.Status {
+	switch heldCount := len(m.listHeldNames(a)); {
+	case !m.admit(a.session):
+		return meridianv1.Status_STATUS_SESSION_EXPIRED
+	case heldCount == len(a.names):
+		return meridianv1.Status_STATUS_OK
+	case heldCount > 0:
+		return meridianv1.Status_STATUS_INVALID_ARGUMENT
+	case slices.Contains(m.waiters, a):
+		if a.isSuspended && !m.mustOutwaitPredecessor(a) {
+			a.isSuspended = false
+			m.ruleCounts["resumption"]++
+		}
+	case existingOnly || a.isUsed:
+		return meridianv1.Status_STATUS_NOT_HELD
+	case !m.mustOutwaitPredecessor(a) && !slices.ContainsFunc(a.names, func(name string) bool { return m.grants[name] != nil || len(m.listQueue(name)) > 0 }):
+		a.isUsed = a.isSingleUse
+		m.grantLocks(a)
+		return meridianv1.Status_STATUS_OK
+	case !wait:
+		return m.rejectTry(a)
+	default:
+		m.enqueue(a)
+	}
+	a.connection = m.connection
+	if m.settle(a); len(m.listHeldNames(a)) > 0 {
+		return meridianv1.Status_STATUS_OK
+	}
+	return meridianv1.Status_STATUS_QUEUED
+}
+
+// isReserved reports whether name has no grant, but a multi-lock waiter that still lacks another lock.
+func (m *model) isReserved(name string) bool {
+	queue := m.listQueue(name)
+	return m.grants[name] == nil && len(queue) > 0 && !queue[0].isOffered
+}
+
+func (m *model) rejectTry(a *acquisition) meridianv1.Status {
+	if !m.mustOutwaitPredecessor(a) && !slices.ContainsFunc(a.names, func(name string) bool { return m.grants[name] != nil || m.isReserved(name) }) {
+		m.ruleCounts["try during an offer"]++
+		return meridianv1.Status_STATUS_RETRY
+	}
+	a.isUsed = a.isSingleUse
+	return meridianv1.Status_STATUS_LOCKED
+}
+
+func (m *model) enqueue(a *acquisition) {
+	a.arrival, a.promotion, a.isOffered, a.isUsed = m.takeSequence(), 0, false, a.isSingleUse
+	if a.isSuspended = m.mustOutwaitPredecessor(a); a.isSuspended {
+		m.ruleCounts["wait for a predecessor's hold"]++
+	} else {
+		if len(a.names) == 1 && a.session.missedLock == a.names[0] && !m.isReserved(a.names[0]) {
+			a.promotion, a.session.promoted = a.arrival, a
+			m.ruleCounts["missed turn"]++
+		}
+		a.session.missedLock = ""
+	}
+	m.waiters = append(m.waiters, a)
+}
+
+// endGrant keeps the grant for its minimum hold, unless no application has seen it.
+func (m *model) endGrant(name string, mayHaveBeenUsed bool) {
+	if m.grants[name].isHeld = false; !mayHaveBeenUsed || m.grants[name].holdEnd <= m.age {
+		delete(m.grants, name)
+	} else {
+		m.ruleCounts["retention"]++
+	}
+}
+
+// release takes a successor only with one name.
+func (m *model) release(a *acquisition, names []string, successor *session) meridianv1.Status {
+	if !m.admit(a.session) {
+		return meridianv1.Status_STATUS_SESSION_EXPIRED
+	}
+	for _, name := range m.listHeldNames(a) {
+		if !slices.Contains(names, name) {
+			continue
+		}
+		if queue := m.listQueue(name); successor != nil {
+			index := slices.IndexFunc(queue, func(w *acquisition) bool { return w.session == successor && len(w.names) == 1 && m.isReachable(w) })
+			if index < 0 {
+				return meridianv1.Status_STATUS_FAILED_PRECONDITION
+			}
+			queue[index].promotion = -m.takeSequence()
+			m.ruleCounts["named successor"]++
+		}
+		m.endGrant(name, true)
+	}
+	m.settle(nil)
+	return meridianv1.Status_STATUS_OK
+}
+
+func (m *model) hasTurn(a *acquisition) bool {
+	return len(m.listHeldNames(a)) > 0 || a.isOffered && slices.Contains(m.waiters, a)
+}
+
+func (m *model) cancel(a *acquisition) meridianv1.Status {
+	if !m.admit(a.session) {
+		return meridianv1.Status_STATUS_SESSION_EXPIRED
+	}
+	hadTurn := m.hasTurn(a)
+	m.removeWaiters(func(other *acquisition) bool { return other == a })
+	for _, name := range m.listHeldNames(a) {
+		m.endGrant(name, a.isSingleUse)
+	}
+	if hadTurn && !a.isSingleUse && a.session.promoted != a && len(m.listQueue(a.names[0])) > 0 {
+		a.session.missedLock = a.names[0]
+	}
+	a.isUsed = a.isSingleUse
+	m.settle(nil)
+	return meridianv1.Status_STATUS_OK
+}
+
+func (m *model) endSession(s *session) {
+	s.isEnded = true
+	m.removeWaiters(func(a *acquisition) bool { return a.session == s })
+	for name, g := range m.grants {
+		if g.isHeld && g.acquisition.session == s {
+			m.endGrant(name, true)
+		}
+	}
+	m.settle(nil)
+}
+
+// timeOut suspends the waiters that match.
+func (m *model) timeOut(matches func(*acquisition) bool) {
+	for _, a := range m.waiters {
+		if !a.isSuspended && matches(a) {
+			m.suspend(a)
+		}
+	}
+	m.settle(nil)
+}
+
+func (m *model) forceRelease(name string) {
+	if g := m.grants[name]; g.isHeld {
+		g.acquisition.session.isRevoked = true
+		m.removeWaiters(func(a *acquisition) bool { return a.session == g.acquisition.session })
+	} else {
+		delete(m.grants, name)
+	}
+	m.settle(nil)
+}
+
+func (m *model) endRetention(name string) {
+	if g := m.grants[name]; !g.isHeld && g.holdEnd <= m.age {
+		delete(m.grants, name)
+		m.ruleCounts["end of a retention"]++
+	}
+	m.settle(nil)
+}
