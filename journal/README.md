@@ -31,6 +31,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The slowest acquire after a server fails](failover-time.md)
 - [The fencing quorum](fencing-quorum.md)
 - [The figures before they became one table](figures-before-one-table.md)
+- [`init --first-cluster` omits the wait, and looks for an earlier cluster](first-cluster.md)
 - [The fleet against 578a659, on an otherwise idle cluster](fleet-series.md)
 - [One flow controller](flow-control.md)
 - [Fixtures of released formats](format-fixtures.md)

@@ -25,7 +25,7 @@ needs the read right on "*".`,
 			return err
 		}
 		current := response.GetDirectory()
-		if err := backup.Write(call.args[0], response.GetCluster(), current); err != nil {
+		if err := backup.Write(call.args[0], response.GetCluster(), current, response.GetPeerAddresses()...); err != nil {
 			return err
 		}
 		return call.printResult("saved the directory at index %d to %s", current.GetIndex(), call.args[0])

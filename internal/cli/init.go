@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"time"
@@ -20,6 +21,7 @@ type restoreFlags struct {
 	backupPath     string
 	destroyedNodes []string
 	tokenFloor     int64
+	isFirstCluster bool
 }
 
 func newInitCommand() *cobra.Command {
@@ -27,12 +29,15 @@ func newInitCommand() *cobra.Command {
 	var restore restoreFlags
 	var isReplicaOnly bool
 	command := &cobra.Command{
-		Use:   "init --config FILE --node NAME [--from-backup FILE | --replica-only]",
+		Use:   "init --config FILE --node NAME [--first-cluster | --from-backup FILE | --replica-only]",
 		Short: "Format the data directory of a founding member",
 		Long: `Format a node's data directory. Run it once, on every member of a new group.
 A node that joins or returns to an existing group needs no init: start it with an empty data directory.
 
-To restore a cluster, run this command with --from-backup on every voter. With or without a backup, voters that
+Pass --first-cluster on every node if no cluster of this name has ever run. It then grants locks as soon as
+every member has started. The command fails if this node has an earlier cluster, or a running node reports one.
+
+To restore a cluster, run this command with --from-backup on every voter. Without --first-cluster, voters that
 were initialized grant nothing until every group has reported to them and all earlier grants have expired.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -43,7 +48,7 @@ were initialized grant nothing until every group has reported to them and all ea
 			if isReplicaOnly {
 				return server.InitializeReplica(cfg, flags.node)
 			}
-			previous, err := restore.describePreviousCluster(cfg, command.Flags().Changed)
+			previous, err := restore.describePreviousCluster(command.Context(), cfg, command.Flags().Changed)
 			if err != nil {
 				return err
 			}
@@ -52,23 +57,36 @@ were initialized grant nothing until every group has reported to them and all ea
 					return fmt.Errorf("invalid configuration: %w", err)
 				}
 			}
+			if restore.isFirstCluster {
+				if err := server.CheckFirstCluster(command.Context(), cfg, flags.node); err != nil {
+					return fmt.Errorf(`nothing was initialized: %w
+To join a running cluster, start this node without init. To replace a cluster, omit --first-cluster on every node`, err)
+				}
+			}
 			return server.Initialize(cfg, flags.node, previous)
 		},
 	}
 	flags.register(command)
 	command.Flags().StringVar(&restore.backupPath, "from-backup", "", `a file written by "meridian backup", or a directory of its parts in name order`)
-	command.Flags().StringSliceVar(&restore.destroyedNodes, "destroyed", nil, "members in the backup that the configuration omits, and that can never run again with their data")
+	command.Flags().StringSliceVar(&restore.destroyedNodes, "destroyed", nil,
+		"members in the backup that the configuration omits, and that can never run again with their data, as NODE or NODE=HOST:PORT")
+	command.Flags().BoolVar(&restore.isFirstCluster, "first-cluster", false,
+		"state that no cluster of this name has ever run, so that no earlier grant is awaited; pass it on every node")
 	command.Flags().Int64Var(&restore.tokenFloor, "token-floor", 0, "issue only tokens above this value; it must be equal on every voter")
 	command.Flags().BoolVar(&isReplicaOnly, "replica-only", false, "format only the node's replica, for a new or emptied group in a running cluster")
 	command.MarkFlagsMutuallyExclusive("from-backup", "replica-only")
 	command.MarkFlagsMutuallyExclusive("token-floor", "replica-only")
+	for _, name := range []string{"from-backup", "token-floor", "replica-only"} {
+		command.MarkFlagsMutuallyExclusive("first-cluster", name)
+	}
 	return command
 }
 
-// describePreviousCluster returns the argument of server.Initialize. A tool that has just
-// created a cluster's authority knows that it has no predecessor. An operator cannot
-// carry that claim over to production, because it is accepted only under one cluster name.
-func (f *restoreFlags) describePreviousCluster(cfg *config.Config, isFlagSet func(name string) bool) (*meridianv1.Directory, error) {
+// describePreviousCluster returns the argument of server.Initialize. devcluster.FirstStartVariable stands for
+// --first-cluster without its checks, so it is accepted only under one cluster name.
+func (f *restoreFlags) describePreviousCluster(
+	ctx context.Context, cfg *config.Config, isFlagSet func(name string) bool,
+) (*meridianv1.Directory, error) {
 	isFirstStart, hasTokenFloor := os.Getenv(devcluster.FirstStartVariable) != "", isFlagSet("token-floor")
 	switch {
 	case isFlagSet("from-backup") && f.backupPath == "":
@@ -79,10 +97,10 @@ func (f *restoreFlags) describePreviousCluster(cfg *config.Config, isFlagSet fun
 		return nil, newUsageError("--token-floor (%d) must be from 0 to %d", f.tokenFloor, int64(delegation.MaxTokenFloor))
 	case isFirstStart && (cfg.Cluster != devcluster.ClusterName || f.backupPath != "" || hasTokenFloor):
 		return nil, fmt.Errorf("%s is only for a new cluster called %q, without --from-backup or --token-floor: unset it", devcluster.FirstStartVariable, devcluster.ClusterName)
-	case isFirstStart:
+	case isFirstStart, f.isFirstCluster:
 		return nil, nil //nolint:nilnil // A nil directory means that there is no predecessor.
 	}
-	previous, err := f.readBackup(cfg, hasTokenFloor)
+	previous, err := f.readBackup(ctx, cfg, hasTokenFloor)
 	if err != nil {
 		return nil, err
 	}
@@ -95,19 +113,24 @@ Add --token-floor with a value that no earlier token exceeds, or with 0 if there
 }
 
 // readBackup returns an empty directory if there is no backup.
-func (f *restoreFlags) readBackup(cfg *config.Config, hasTokenFloor bool) (*meridianv1.Directory, error) {
+func (f *restoreFlags) readBackup(ctx context.Context, cfg *config.Config, hasTokenFloor bool) (*meridianv1.Directory, error) {
 	if f.backupPath == "" {
 		return &meridianv1.Directory{}, nil
 	}
-	saved, createdAt, err := backup.ReadWithTime(f.backupPath, cfg.Cluster)
+	content, err := backup.ReadContent(f.backupPath, cfg.Cluster)
 	if err != nil {
 		return nil, err
 	}
+	saved, createdAt := content.Directory, content.CreatedAt
 	// During a recovery, the next ranges start at its floor.
 	bound := &meridianv1.Directory{Generation: saved.Generation, TokenLimit: max(saved.TokenLimit, saved.Recovery.GetTokenFloor())}
 	if !hasTokenFloor && (&delegation.State{Directory: bound}).AreTokensAheadOfClock(createdAt.UnixNano()) {
 		return nil, fmt.Errorf(`the backup's token limit (%d) was ahead of the wall clock at created_at (%s), so tokens that were issued later may exceed both
 Add --token-floor with a value that no earlier token exceeds`, bound.TokenLimit, createdAt.Format(time.RFC3339))
 	}
-	return saved, checkOmittedMembers(cfg, saved, f.destroyedNodes)
+	destroyedNodes := parseDestroyedNodes(f.destroyedNodes, content.PeerAddresses)
+	if err := checkOmittedMembers(cfg, saved, destroyedNodes); err != nil {
+		return nil, err
+	}
+	return saved, checkNodesAreSilent(ctx, cfg, destroyedNodes)
 }

@@ -12,14 +12,16 @@ import (
 // checkOmittedMembers rejects a restore from saved if cfg omits a member that destroyedNodes does
 // not name. Even one such member can be part of a majority, with nodes that joined after the backup.
 // The restored cluster would neither stop that majority nor wait for it.
-func checkOmittedMembers(cfg *config.Config, saved *meridianv1.Directory, destroyedNodes []string) error {
+func checkOmittedMembers(cfg *config.Config, saved *meridianv1.Directory, destroyedNodes []destroyedNode) error {
 	omittedNodes := listOmittedMembers(cfg, saved)
 	for _, node := range destroyedNodes {
-		if cfg.FindNode(node) != nil && !slices.Contains(omittedNodes, node) {
-			return newUsageError("--destroyed names node %q, which is in the configuration file: delete its [[node]] table, or omit the name", node)
+		if cfg.FindNode(node.name) != nil && !slices.Contains(omittedNodes, node.name) {
+			return newUsageError("--destroyed names node %q, which is in the configuration file: delete its [[node]] table, or omit the name", node.name)
 		}
 	}
-	omittedNodes = slices.DeleteFunc(omittedNodes, func(node string) bool { return slices.Contains(destroyedNodes, node) })
+	omittedNodes = slices.DeleteFunc(omittedNodes, func(name string) bool {
+		return slices.ContainsFunc(destroyedNodes, func(node destroyedNode) bool { return node.name == name })
+	})
 	if len(omittedNodes) == 0 {
 		return nil
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -62,7 +63,18 @@ func TestInitRejectsOmittedMembersUnlessDestroyed(t *testing.T) {
 	require.Contains(t, f.runInit(exitFailure, backupFlag), "--destroyed east-2,east-3,old-voter\n")
 	require.Contains(t, f.runInit(exitFailure, backupFlag, "--destroyed", "east-2,east-3"), "--destroyed old-voter\n")
 	require.Contains(t, f.runInit(exitUsage, backupFlag, "--destroyed", "east-1,east-2,east-3,old-voter"), `"east-1"`)
-	f.runInit(0, backupFlag, "--destroyed", "east-2,east-3", "--destroyed", "old-voter")
+	require.Contains(t, f.runInit(exitUsage, backupFlag, "--destroyed", "east-2,east-3,old-voter"), "--destroyed east-2=HOST:PORT")
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	address := listener.Addr().String()
+	// The restored node east-1 has taken the address of east-2.
+	flags := []string{backupFlag, "--destroyed", "east-2=127.0.0.1:7400,east-3=" + address, "--destroyed"}
+	require.Contains(t, f.runInit(exitFailure, append(flags, "old-voter="+address)...), "accepts connections")
+	require.NoError(t, listener.Close())
+	require.Contains(t, f.runInit(exitUsage, append(flags, "old-voter=host")...), "must be HOST:PORT")
+	require.Contains(t, f.runInit(exitFailure, append(flags, "old-voter=127.0.0.1:99999")...), "was not contacted")
+	f.runInit(0, append(flags, "old-voter="+address)...)
 }
 
 func TestInitRejectsInvalidRestoreFlags(t *testing.T) {
@@ -72,6 +84,7 @@ func TestInitRejectsInvalidRestoreFlags(t *testing.T) {
 	require.Contains(t, f.runInit(exitUsage, "--destroyed", "east-2"), "requires --from-backup")
 	require.Contains(t, f.runInit(exitUsage, "--token-floor=-1"), "must be from 0")
 	require.Contains(t, f.runInit(exitUsage, "--token-floor=9223372036854775807"), "must be from 0")
+	require.Contains(t, f.runInit(exitUsage, "--first-cluster", "--token-floor=0"), "first-cluster")
 	f.runInit(0)
 }
 

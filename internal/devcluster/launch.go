@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -24,8 +25,8 @@ const (
 	// ClusterName is the name of a development cluster. One that Options.EditConfig
 	// renames waits for earlier grants, like a production cluster.
 	ClusterName = "dev"
-	// FirstStartVariable tells `meridian init` that no earlier cluster exists, so that
-	// the new one need not wait for its grants. It is accepted only for ClusterName.
+	// FirstStartVariable stands for `init --first-cluster` in a release that lacks that flag, or in a harness
+	// that runs such releases too. It is accepted only for ClusterName.
 	FirstStartVariable = "MERIDIAN_DEV_FIRST_START"
 
 	certificateValidity = 5 * 365 * 24 * time.Hour
@@ -38,38 +39,52 @@ const (
 func (c *Cluster) provisionNodes(ctx context.Context, nodes []*node, isNewCluster bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))
-	var options ProcessOptions
-	if c.config.Cluster == ClusterName {
-		options.Environment = []string{FirstStartVariable + "=1"}
-	}
 	for _, node := range nodes {
 		group.Go(func() error {
 			err := pki.IssueNodeCertificate(c.CertificateDirectory(), node.Name, []string{loopbackHost, "localhost"}, certificateValidity)
 			if err != nil || !node.hasDisk() || !isNewCluster {
 				return err
 			}
-			child, err := c.launchSubcommand(ctx, "init", node, options)
-			if err != nil {
-				return err
-			}
-			<-child.exited
-			if !child.command.ProcessState.Success() {
-				return describeExit(node, child)
-			}
-			return nil
+			return c.initializeNode(ctx, node)
 		})
 	}
 	return group.Wait()
 }
 
+func (c *Cluster) initializeNode(ctx context.Context, node *node) error {
+	if c.config.Cluster != ClusterName {
+		return c.runInit(ctx, node, ProcessOptions{})
+	}
+	err := c.runInit(ctx, node, ProcessOptions{}, "--first-cluster")
+	if err != nil && strings.Contains(err.Error(), "unknown flag: --first-cluster") { // An upgrade starts on 0.6.0.
+		return c.runInit(ctx, node, ProcessOptions{Environment: []string{FirstStartVariable + "=1"}})
+	}
+	return err
+}
+
+func (c *Cluster) runInit(ctx context.Context, node *node, options ProcessOptions, flags ...string) error {
+	child, err := c.launchSubcommand(ctx, "init", node, options, flags...)
+	if err != nil {
+		return err
+	}
+	<-child.exited
+	if !child.command.ProcessState.Success() {
+		return describeExit(node, child)
+	}
+	return nil
+}
+
 // launchSubcommand runs `meridian subcommand` for a node until ctx ends.
-func (c *Cluster) launchSubcommand(ctx context.Context, subcommand string, node *node, options ProcessOptions) (*process, error) {
+func (c *Cluster) launchSubcommand(
+	ctx context.Context, subcommand string, node *node, options ProcessOptions, flags ...string,
+) (*process, error) {
 	logFile, err := os.OpenFile(node.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
-	command := exec.CommandContext(ctx, c.options.Binary, subcommand, "--config", node.ConfigPath, "--node", node.Name)
+	arguments := append([]string{subcommand, "--config", node.ConfigPath, "--node", node.Name}, flags...)
+	command := exec.CommandContext(ctx, c.options.Binary, arguments...)
 	command.Stdout, command.Stderr = logFile, logFile
 	// Every node runs on this machine, which may have no hardware ID.
 	command.Env = slices.Concat([]string{vfs.MachineIDVariable + "=dev"}, os.Environ(), options.Environment)

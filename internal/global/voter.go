@@ -104,6 +104,11 @@ func (v *Voter) Member() *replication.Member { return v.member }
 // Directory returns the applied directory, or nil if the voter has not joined.
 func (v *Voter) Directory() *meridianv1.Directory { return v.promises.State().GetDirectory() }
 
+// HasEarlierCluster reports whether the voter has a log, other than that of a first cluster which has not served yet.
+func (v *Voter) HasEarlierCluster() bool {
+	return v.Directory() != nil && !v.promises.State().HasNoPredecessor
+}
+
 // Receive implements actor.Actor.
 func (v *Voter) Receive(envelope *peerpb.Envelope) {
 	if envelope.FromRole == meridianv1.Role_ROLE_REPLICA {

@@ -36,6 +36,14 @@ func CheckUninitialized(fs vfs.FS, cfg *config.Config, node *config.Node) error 
 	})
 }
 
+// CheckNoEarlierCluster fails if any replica of node has, or has had, a store.
+func CheckNoEarlierCluster(fs vfs.FS, cfg *config.Config, node *config.Node) (err error) {
+	for _, group := range node.ListGroups() {
+		err = errors.Join(err, replication.CheckNoEarlierCluster(fs, GetStoreDirectory(node, group), newStoreIdentity(cfg, node, group)))
+	}
+	return err
+}
+
 func newStoreIdentity(cfg *config.Config, node *config.Node, group string) storage.Identity {
 	return storage.Identity{Cluster: cfg.Cluster, Generation: cfg.Generation, Group: group, Node: node.Name}
 }

@@ -115,7 +115,7 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 
 	s.transport, err = transport.Start(transport.Options{
 		Config: cfg, Node: s.node.Name, Credentials: s.credentials, Logger: s.logger, Deliver: s.deliverEnvelope, ReportExit: s.reportExit,
-		ReportUnlistedNode: s.reportUnlistedNode,
+		ReportUnlistedNode: s.reportUnlistedNode, HasEarlierCluster: s.hasEarlierCluster,
 	})
 	if err != nil {
 		return err

@@ -41,7 +41,7 @@ func (t *Transport) serveConnection(socket net.Conn, endHandshake func()) {
 	sender, request, err := t.answerHello(stream)
 	endHandshake()
 	if err != nil {
-		if !isDisconnection(err) {
+		if !isDisconnection(err) && !errors.Is(err, errNoEarlierCluster) {
 			t.counters.rejectedIncoming.Add(1)
 			t.logRateLimited("rejected a peer connection", "address", socket.RemoteAddr().String(), "error", err)
 		}

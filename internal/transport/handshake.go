@@ -35,6 +35,8 @@ type hello struct {
 	IsShared bool `json:"shared,omitempty"`
 	// IsGatewayOnly is set by a node that is neither a voter nor a replica.
 	IsGatewayOnly bool `json:"gateway_only,omitempty"`
+	// IsHistoryQuery asks for a rejection that says whether the acceptor has an earlier cluster.
+	IsHistoryQuery bool `json:"history_query,omitempty"`
 	// ProcessID is random. It distinguishes two processes with one node name.
 	ProcessID string `json:"process,omitempty"`
 	// Secret asks the acceptor to open a datagram session with it.
@@ -139,6 +141,8 @@ func (t *Transport) readHello(stream *stream) (*peer, hello, error) {
 		err = fmt.Errorf(obsoletePeerFormat, request.From)
 	case request.Lane < 0 || request.Lane >= laneCount:
 		err = fmt.Errorf("lane (%d) is unknown", request.Lane)
+	case request.IsHistoryQuery:
+		err = t.answerHistoryQuery()
 	}
 	return sender, request, err
 }

@@ -54,6 +54,8 @@ type Options struct {
 	// ReportUnlistedNode, if set, receives an authenticated voter or replica of this cluster that was
 	// rejected because Config omits it. It is called like Deliver.
 	ReportUnlistedNode func(node string)
+	// HasEarlierCluster answers CheckNoEarlierCluster. It may block. If it is nil, the answer is true.
+	HasEarlierCluster func() bool
 
 	// ignoresSchedulingDelay lets tests of datagrams run on a saturated machine, which otherwise sends none.
 	ignoresSchedulingDelay bool
@@ -75,6 +77,7 @@ type Transport struct {
 
 	isGatewayOnly      bool
 	reportUnlistedNode func(node string)
+	hasEarlierCluster  func() bool
 
 	topology      atomic.Pointer[topology]
 	topologyMutex sync.Mutex
@@ -106,7 +109,8 @@ func Start(options Options) (*Transport, error) {
 		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region,
 		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver, listener: listener,
 		isGatewayOnly: !node.Voter && !node.IsReplica(), reportUnlistedNode: options.ReportUnlistedNode,
-		reportExit: options.ReportExit, processID: rand.Text(), scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
+		hasEarlierCluster: options.HasEarlierCluster,
+		reportExit:        options.ReportExit, processID: rand.Text(), scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if t.endpoint, err = datagram.Listen(listener.Addr().String()); err == nil {

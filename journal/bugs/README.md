@@ -40,6 +40,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Delay spikes reorder live waiters](delay-spikes-reorder-waiters.md)
 - [Store files that are deleted under a running node](deleted-store-files.md)
 - [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
+- [`init --destroyed` accepted a node that was running](destroyed-nodes-were-not-contacted.md)
 - [A distant HTTP waiter with calls at two gateways is skipped](distant-waiter-at-two-gateways.md)
 - [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
 - [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)

@@ -20,7 +20,7 @@ func init() {
 		{"registration-after-transfer", "global/leader.go", "l.mayHaveTransferredHolders(registration.Group, registration.ExpiredTransfersIndex)", "false"},
 		{"expired-transfers-index", "regional/history.go", "now.Sub(importedAt)", "now.Sub(min(importedAt, r.fence.since))"},
 		{"token-limit-in-marker", "regional/view.go", "r.member.TokenLimit()", "0"},
-		{"token-limit-across-generations", "consensus/replication/marker.go", "identity.Cluster, identity.Node)", "identity.Cluster, identity.Node, identity.Generation)"},
+		{"token-limit-across-generations", "consensus/replication/marker.go", "identity.Cluster, identity.Node}", "identity.Cluster, identity.Node, identity.Generation}"},
 		{"token-limit-of-follower", "consensus/replication/fence.go", "m.RaiseTokenLimit(reply.TokenLimit)", ""},
 		{"FENCE_RECORDED", "config/fencing.go", "(c.ListReplicas(group), recorded)", "(c.ListReplicas(group))"},
 		{"ACK_AFTER_READ", "lease/acceptor/acceptor.go", `case a.id.Group == "":`, "case true:"},

@@ -1287,6 +1287,8 @@ type AdminResponse struct {
 	TicketExpired bool `protobuf:"varint,131,opt,name=ticket_expired,json=ticketExpired,proto3" json:"ticket_expired,omitempty"`
 	// The max_clock_drift in effect at the gateway. Set with its copy of the directory.
 	MaxClockDrift float64 `protobuf:"fixed64,190,opt,name=max_clock_drift,json=maxClockDrift,proto3" json:"max_clock_drift,omitempty"`
+	// Those of the voters and replicas. Set with a complete directory.
+	PeerAddresses []*PeerAddress `protobuf:"bytes,70,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1370,6 +1372,66 @@ func (x *AdminResponse) GetMaxClockDrift() float64 {
 	return 0
 }
 
+func (x *AdminResponse) GetPeerAddresses() []*PeerAddress {
+	if x != nil {
+		return x.PeerAddresses
+	}
+	return nil
+}
+
+type PeerAddress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// HOST:PORT.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerAddress) Reset() {
+	*x = PeerAddress{}
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerAddress) ProtoMessage() {}
+
+func (x *PeerAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerAddress.ProtoReflect.Descriptor instead.
+func (*PeerAddress) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *PeerAddress) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *PeerAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // NodeStatus describes one role of one node.
 type NodeStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1420,7 +1482,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1494,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1507,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetNode() string {
@@ -1631,7 +1693,7 @@ type SteeringStatus struct {
 
 func (x *SteeringStatus) Reset() {
 	*x = SteeringStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1705,7 @@ func (x *SteeringStatus) String() string {
 func (*SteeringStatus) ProtoMessage() {}
 
 func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1718,7 @@ func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteeringStatus.ProtoReflect.Descriptor instead.
 func (*SteeringStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SteeringStatus) GetDegradation() string {
@@ -1697,7 +1759,7 @@ type StateSize struct {
 
 func (x *StateSize) Reset() {
 	*x = StateSize{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1771,7 @@ func (x *StateSize) String() string {
 func (*StateSize) ProtoMessage() {}
 
 func (x *StateSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1784,7 @@ func (x *StateSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
 func (*StateSize) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StateSize) GetBytes() uint64 {
@@ -1774,7 +1836,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1848,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1861,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeDescription) GetNode() string {
@@ -1859,7 +1921,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1933,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1946,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConsensusStatus) GetState() string {
@@ -1969,7 +2031,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2043,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2056,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LeaseStatus) GetGroup() string {
@@ -2047,7 +2109,7 @@ type NamespaceStatus struct {
 
 func (x *NamespaceStatus) Reset() {
 	*x = NamespaceStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2121,7 @@ func (x *NamespaceStatus) String() string {
 func (*NamespaceStatus) ProtoMessage() {}
 
 func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2134,7 @@ func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceStatus.ProtoReflect.Descriptor instead.
 func (*NamespaceStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NamespaceStatus) GetName() string {
@@ -2153,7 +2215,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2227,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2240,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RouteStatus) GetGroup() string {
@@ -2302,7 +2364,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"identityId\"\x13\n" +
 	"\x11AttestDiskCurrent\"%\n" +
 	"\rAttestStopped\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\xb6\x02\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\xf7\x02\n" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
@@ -2311,7 +2373,11 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x13compressed_response\x18\xab\x01 \x01(\fR\x12compressedResponse\x12\x17\n" +
 	"\x06ticket\x18\x82\x01 \x01(\x06R\x06ticket\x12&\n" +
 	"\x0eticket_expired\x18\x83\x01 \x01(\bR\rticketExpired\x12'\n" +
-	"\x0fmax_clock_drift\x18\xbe\x01 \x01(\x01R\rmaxClockDrift\"\xf1\b\n" +
+	"\x0fmax_clock_drift\x18\xbe\x01 \x01(\x01R\rmaxClockDrift\x12?\n" +
+	"\x0epeer_addresses\x18F \x03(\v2\x18.meridian.v1.PeerAddressR\rpeerAddresses\";\n" +
+	"\vPeerAddress\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf1\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2417,7 +2483,7 @@ func file_api_meridian_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(Role)(0),                  // 0: meridian.v1.Role
 	(*AdminRequest)(nil),       // 1: meridian.v1.AdminRequest
@@ -2438,18 +2504,19 @@ var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(*AttestDiskCurrent)(nil),  // 16: meridian.v1.AttestDiskCurrent
 	(*AttestStopped)(nil),      // 17: meridian.v1.AttestStopped
 	(*AdminResponse)(nil),      // 18: meridian.v1.AdminResponse
-	(*NodeStatus)(nil),         // 19: meridian.v1.NodeStatus
-	(*SteeringStatus)(nil),     // 20: meridian.v1.SteeringStatus
-	(*StateSize)(nil),          // 21: meridian.v1.StateSize
-	(*NodeDescription)(nil),    // 22: meridian.v1.NodeDescription
-	(*ConsensusStatus)(nil),    // 23: meridian.v1.ConsensusStatus
-	(*LeaseStatus)(nil),        // 24: meridian.v1.LeaseStatus
-	(*NamespaceStatus)(nil),    // 25: meridian.v1.NamespaceStatus
-	(*RouteStatus)(nil),        // 26: meridian.v1.RouteStatus
-	nil,                        // 27: meridian.v1.NodeStatus.CountersEntry
-	(Policy)(0),                // 28: meridian.v1.Policy
-	(*Directory)(nil),          // 29: meridian.v1.Directory
-	(*ElectionSetStatus)(nil),  // 30: meridian.v1.ElectionSetStatus
+	(*PeerAddress)(nil),        // 19: meridian.v1.PeerAddress
+	(*NodeStatus)(nil),         // 20: meridian.v1.NodeStatus
+	(*SteeringStatus)(nil),     // 21: meridian.v1.SteeringStatus
+	(*StateSize)(nil),          // 22: meridian.v1.StateSize
+	(*NodeDescription)(nil),    // 23: meridian.v1.NodeDescription
+	(*ConsensusStatus)(nil),    // 24: meridian.v1.ConsensusStatus
+	(*LeaseStatus)(nil),        // 25: meridian.v1.LeaseStatus
+	(*NamespaceStatus)(nil),    // 26: meridian.v1.NamespaceStatus
+	(*RouteStatus)(nil),        // 27: meridian.v1.RouteStatus
+	nil,                        // 28: meridian.v1.NodeStatus.CountersEntry
+	(Policy)(0),                // 29: meridian.v1.Policy
+	(*Directory)(nil),          // 30: meridian.v1.Directory
+	(*ElectionSetStatus)(nil),  // 31: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
@@ -2469,28 +2536,29 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	15, // 14: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
 	16, // 15: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
 	17, // 16: meridian.v1.AdminRequest.attest_stopped:type_name -> meridian.v1.AttestStopped
-	28, // 17: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
-	28, // 18: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	29, // 19: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
-	19, // 20: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
-	0,  // 21: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	23, // 22: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	24, // 23: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	25, // 24: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	26, // 25: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	27, // 26: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	22, // 27: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	21, // 28: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	24, // 29: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
-	20, // 30: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
-	0,  // 31: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	28, // 32: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	30, // 33: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	29, // 17: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
+	29, // 18: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
+	30, // 19: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	20, // 20: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
+	19, // 21: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
+	0,  // 22: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
+	24, // 23: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	25, // 24: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	26, // 25: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	27, // 26: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	28, // 27: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	23, // 28: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	22, // 29: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	25, // 30: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
+	21, // 31: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
+	0,  // 32: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	29, // 33: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	31, // 34: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -2524,7 +2592,7 @@ func file_api_meridian_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_admin_proto_rawDesc), len(file_api_meridian_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

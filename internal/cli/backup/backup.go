@@ -24,6 +24,8 @@ const (
 	formatName = "meridian-backup"
 	// latestVersion bounds the version of a file, which is that of its directory.
 	latestVersion = 5
+	// peerAddressVersion is the first version that has peer addresses. A reader rejects unknown fields.
+	peerAddressVersion = 5
 	// maxClockLag is how far a reader's wall clock may be behind the writer's.
 	maxClockLag = time.Minute
 )
@@ -34,6 +36,8 @@ type document struct {
 	CreatedAt time.Time `json:"created_at"`
 	// Cluster is empty if the directory came from a release before 0.6.0.
 	Cluster string `json:"cluster,omitempty"`
+	// PeerAddresses is indexed by node.
+	PeerAddresses map[string]string `json:"peer_addresses,omitempty"`
 	// Checksum is nil in the files of releases before 0.6.0.
 	Checksum  *string         `json:"sha256,omitempty"`
 	Directory json.RawMessage `json:"directory"`
@@ -58,12 +62,18 @@ func (d document) verifyChecksum() error {
 }
 
 // Write replaces the file at path with a backup of the directory of cluster, atomically and durably.
-func Write(path, cluster string, directory *meridianv1.Directory) error {
+func Write(path, cluster string, directory *meridianv1.Directory, addresses ...*meridianv1.PeerAddress) error {
 	encodedDirectory, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(directory)
 	if err != nil {
 		return fmt.Errorf("encode directory: %w", err)
 	}
 	content := document{Format: formatName, Version: max(int(directory.GetVersion()), 1), CreatedAt: time.Now().UTC(), Cluster: cluster, Directory: encodedDirectory}
+	if content.Version >= peerAddressVersion {
+		content.PeerAddresses = map[string]string{}
+		for _, peer := range addresses {
+			content.PeerAddresses[peer.Node] = peer.Address
+		}
+	}
 	checksum, err := content.computeChecksum()
 	if err != nil {
 		return fmt.Errorf("compute checksum: %w", err)
@@ -81,23 +91,32 @@ func Write(path, cluster string, directory *meridianv1.Directory) error {
 
 // Read returns the directory in the backup at path. It rejects a backup that names a cluster other than cluster.
 func Read(path, cluster string) (*meridianv1.Directory, error) {
-	directory, _, err := ReadWithTime(path, cluster)
-	return directory, err
+	content, err := ReadContent(path, cluster)
+	return content.Directory, err
 }
 
-// ReadWithTime is Read, and also returns the wall clock of the backup's writer.
-func ReadWithTime(path, cluster string) (*meridianv1.Directory, time.Time, error) {
+// Content is everything that a restore needs from a backup.
+type Content struct {
+	Directory *meridianv1.Directory
+	// CreatedAt is the wall clock of the backup's writer.
+	CreatedAt time.Time
+	// PeerAddresses is indexed by node. It is empty before version 5.
+	PeerAddresses map[string]string
+}
+
+// ReadContent is Read, and also returns the other fields.
+func ReadContent(path, cluster string) (Content, error) {
 	data, err := readParts(path)
 	if err != nil {
-		return nil, time.Time{}, fmt.Errorf("read backup: %w", err)
+		return Content{}, fmt.Errorf("read backup: %w", err)
 	}
 	directory, err := decodeDocument(data, cluster)
 	if err != nil {
-		return nil, time.Time{}, fmt.Errorf("read backup %s: %w", path, err)
+		return Content{}, fmt.Errorf("read backup %s: %w", path, err)
 	}
 	var decoded document
 	err = json.Unmarshal(data, &decoded)
-	return directory, decoded.CreatedAt, err
+	return Content{directory, decoded.CreatedAt, decoded.PeerAddresses}, err
 }
 
 // readParts returns the file at path or, for a directory, its files concatenated in the order of their names.

@@ -190,7 +190,7 @@ class AttestStopped(_message.Message):
     def __init__(self, nodes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class AdminResponse(_message.Message):
-    __slots__ = ("directory", "node_status", "cluster", "compressed_response", "ticket", "ticket_expired", "max_clock_drift")
+    __slots__ = ("directory", "node_status", "cluster", "compressed_response", "ticket", "ticket_expired", "max_clock_drift", "peer_addresses")
     DIRECTORY_FIELD_NUMBER: _ClassVar[int]
     NODE_STATUS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
@@ -198,6 +198,7 @@ class AdminResponse(_message.Message):
     TICKET_FIELD_NUMBER: _ClassVar[int]
     TICKET_EXPIRED_FIELD_NUMBER: _ClassVar[int]
     MAX_CLOCK_DRIFT_FIELD_NUMBER: _ClassVar[int]
+    PEER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     directory: _directory_pb2.Directory
     node_status: NodeStatus
     cluster: str
@@ -205,7 +206,16 @@ class AdminResponse(_message.Message):
     ticket: int
     ticket_expired: bool
     max_clock_drift: float
-    def __init__(self, directory: _Optional[_Union[_directory_pb2.Directory, _Mapping]] = ..., node_status: _Optional[_Union[NodeStatus, _Mapping]] = ..., cluster: _Optional[str] = ..., compressed_response: _Optional[bytes] = ..., ticket: _Optional[int] = ..., ticket_expired: bool = ..., max_clock_drift: _Optional[float] = ...) -> None: ...
+    peer_addresses: _containers.RepeatedCompositeFieldContainer[PeerAddress]
+    def __init__(self, directory: _Optional[_Union[_directory_pb2.Directory, _Mapping]] = ..., node_status: _Optional[_Union[NodeStatus, _Mapping]] = ..., cluster: _Optional[str] = ..., compressed_response: _Optional[bytes] = ..., ticket: _Optional[int] = ..., ticket_expired: bool = ..., max_clock_drift: _Optional[float] = ..., peer_addresses: _Optional[_Iterable[_Union[PeerAddress, _Mapping]]] = ...) -> None: ...
+
+class PeerAddress(_message.Message):
+    __slots__ = ("node", "address")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    address: str
+    def __init__(self, node: _Optional[str] = ..., address: _Optional[str] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
     __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "unlisted_nodes", "topology_hash", "identity_name", "busy_percent", "dominant_namespace", "steering", "audit_failure")
