@@ -17,6 +17,7 @@ export successors_parameters='IS_VOTER'
 export transfers_parameters='TTL'
 export queue_parameters='FAULTS'
 export holds_parameters='HOLD'
+export closes_parameters='TTL'
 quick_cases='
 transfers 0                       1
 transfers 0                       2
@@ -83,6 +84,10 @@ revocation REVOCATION_ENDS_VALIDITY     3
 revocation REVOCATION_OUTLASTS_VALIDITY 3
 revocation REVOCATION_INHERITS_VALIDITY 3
 revocation REVOCATION_RETAINS_GRANT     3
+revocation REVOCATION_LOGS_FINAL_END    3
+closes 0             2
+closes CLOSE_WAITS   2
+closes HANDLE_PERIOD 2
 history 0                     7 3 2 0
 history 0                     1 2 2 2
 history MARKER_TERM           7 4 2 0

@@ -11,6 +11,7 @@
 #define REVOCATION_OUTLASTS_VALIDITY 4
 #define REVOCATION_INHERITS_VALIDITY 5
 #define REVOCATION_RETAINS_GRANT     6
+#define REVOCATION_LOGS_FINAL_END    7
 
 #ifndef OMIT
 #define OMIT 0
@@ -22,7 +23,9 @@
 #define COUNT_DOWN(timer) timer = (timer > 0 -> timer - 1 : 0)
 
 /* Replicated. */
-bool is_held = true, is_revoked, is_retained;
+bool is_held = true, is_revoked, is_retained, has_logged_end;
+/* The logged end of the validities, by the log's clock, which may be slow. */
+byte logged_wait;
 /* The leader. A session that it renews lasts for TTL, even if the reply is lost. */
 byte session_left = TTL, validation_wait;
 bool has_planned;
@@ -38,11 +41,16 @@ byte work_left, resource_left;
 
 active proctype system() {
   do
-  :: d_step {
+  :: atomic {
+       if :: COUNT_DOWN(logged_wait) :: logged_wait = logged_wait fi;
        COUNT_DOWN(session_left); COUNT_DOWN(validation_wait); COUNT_DOWN(deadline_left);
        COUNT_DOWN(release_wait); COUNT_DOWN(work_left); COUNT_DOWN(resource_left);
        COUNT_DOWN(follower_wait); follower_wait = (is_revoked -> follower_wait : TTL)
      }
+  :: d_step {
+       !has_logged_end && GUARD(REVOCATION_LOGS_FINAL_END, is_revoked) -> has_logged_end = true; logged_wait = validation_wait
+     }
+  :: d_step { has_logged_end && logged_wait < validation_wait -> validation_wait = logged_wait }
   :: follower_wait = TTL /* It lags, restarts or imports the table. */
   :: d_step { session_left > 0 -> session_left = TTL }
   :: d_step { deadline_left > 0 -> session_left = TTL; deadline_left = TTL }

@@ -18,10 +18,6 @@ func TestStatusAdvisesNoRestoreAfterAMistakenInit(t *testing.T) {
 	expectSimulatedFailure(t, simulation.MistakenInitOfMostReplicas)
 }
 
-func TestRevocationTakesOneTTLDespiteALeaderChange(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RevocationDuringLeaderChange)
-}
-
 func TestMoveAfterAClockSetbackGetsAFullTokenRange(t *testing.T) {
 	expectSimulatedFailure(t, simulation.TokenRangeAfterClockSetback)
 }

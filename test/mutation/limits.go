@@ -23,7 +23,7 @@ func init() {
 		{"ticket-request-digest", "global/admin.go", "Version >= requestDigestVersion", "Version == 0"},
 		{"ticket-forgotten-call", "global/delegation/admin.go", "min(entryCount, len(s.GetCallHashes())) >= maxCallHashCount", "false"},
 		{"deletion-at-takeover", "global/delegation/lease.go", "cancelConditionalDeletion(namespace)", ""},
-		{"http-renewal-at-previous-owner", "regional/lockstate/transfer.go", "case c.request.SingleUse:", "case false:"},
+		{"http-renewal-at-previous-owner", "regional/lockstate/transfer.go", "case c.request.SingleUse && !table.mayRenewHandles(c):", "case false:"},
 		{"abandoned-reservation", "regional/legacytable/abandoned_waiters.go", "(len(siblings) == 1 || t.isGrantable(siblings))", "true"},
 		{"priority-beyond-rate-limit", "gateway/client.go", "protocol.HasPriority(request.Operation) &&", "false &&"},
 		{"attach-within-rate-limit", "gateway/client.go", " && request.Attach == nil", ""},

@@ -43,7 +43,11 @@ func init() {
 		{"table-retains-revoked-grant", "regional/locktable/states.go", "previous == lockstore.StateRevoked && cause != causeSessionEnded", "false"},
 		{"table-close-retains-revoked-grants", "regional/locktable/reclaim.go", "t.RevokedLockCount > 0", "false"},
 		{"retention-outlasts-validity", "regional/lockstate/retention.go", "return max(endTime, revoked.notBefore)", "return endTime"},
-		{"retention-inherits-validity", "regional/lockstate/retention.go", "context.Now).Add(validity)", "context.Now).Add(0*validity)"},
+		{"retention-inherits-validity", "regional/lockstate/retention.go", "t.boundValidity(revoked, t.getContext().Now,", "t.boundValidity(revoked, 0,"},
+		{"logged-validity-end", "regional/lockstate/retention.go", "t.getLeaderAge() + context.Drift.Shrink(", "t.getLeaderAge() + 0*context.Drift.Shrink("},
+		// The guards of spec/closes.pml.
+		{"CLOSE_WAITS", "regional/locktable/moves.go", "return t.Age < t.InheritedUntilAge &&", "return false &&"},
+		{"HANDLE_PERIOD", "regional/lockstate/transfer.go", "c.Now.Sub(t.releaseProposedAt) < locktable.TransferPeriod", "true"},
 		// The upgrade, and the records of election sets.
 		{"move-to-earlier-format", "regional/legacytable/decode.go", "record.TableHeader, record.ElectionSet = nil, nil", ""},
 		{"upgrade-keeps-promotions", "regional/legacytable/upgrade.go", "t.markPromotedWaiters(index)", "_ = index"},

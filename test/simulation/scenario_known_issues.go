@@ -21,7 +21,7 @@ var (
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, PowerFailureDuringRejoin, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup, ReturnBesideDestroyedReplica, ReturnOfVoterWithTheOnlyReplica,
-		FalseAttestationInRecovery, ReturnOfOutdatedReplica, MistakenInitOfMostReplicas, RevocationDuringLeaderChange, TokenRangeAfterClockSetback,
+		FalseAttestationInRecovery, ReturnOfOutdatedReplica, MistakenInitOfMostReplicas, TokenRangeAfterClockSetback,
 		ReconnectionOfOldVoter, RepeatedRestoreOfReplicas,
 	}
 )

@@ -4,18 +4,15 @@ import (
 	"strings"
 	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/directory"
 )
 
 // These scenarios are elements of KnownIssues in which an operator's command has an unexpected outcome.
 var (
-	FalseAttestationInRecovery   = Scenario{"false-attestation-in-recovery", func(s *simulation) { s.runFalseAttestation(true) }}
-	ReturnOfOutdatedReplica      = Scenario{"return-of-outdated-replica", runReturnOfOutdatedReplica}
-	MistakenInitOfMostReplicas   = Scenario{"mistaken-init-of-most-replicas", func(s *simulation) { s.runMistakenInit(2) }}
-	RevocationDuringLeaderChange = Scenario{"revocation-during-leader-change", func(s *simulation) { s.runRevocation(true) }}
-	TokenRangeAfterClockSetback  = Scenario{"token-range-after-clock-setback", func(s *simulation) { s.runMoveOfTokenRange(true) }}
+	FalseAttestationInRecovery  = Scenario{"false-attestation-in-recovery", func(s *simulation) { s.runFalseAttestation(true) }}
+	ReturnOfOutdatedReplica     = Scenario{"return-of-outdated-replica", runReturnOfOutdatedReplica}
+	MistakenInitOfMostReplicas  = Scenario{"mistaken-init-of-most-replicas", func(s *simulation) { s.runMistakenInit(2) }}
+	TokenRangeAfterClockSetback = Scenario{"token-range-after-clock-setback", func(s *simulation) { s.runMoveOfTokenRange(true) }}
 )
 
 // runFalseAttestation replaces the only replica of a group. The replaced one returns to an old image, and yields. Its
@@ -92,35 +89,6 @@ func (s *simulation) runMistakenInit(replicaCount int) {
 			s.failCheck(CheckKnownIssue, "without any restore, status advises: %s; %s", warning.Message, warning.Action)
 		}
 	}
-}
-
-// runRevocation revokes a term whose work hangs, and whose token is never validated.
-//
-// Expected: the election has a new term within one TTL and the time of the handover.
-func (s *simulation) runRevocation(doesLeaderChange bool) {
-	s.configureScript(3, 1)
-	s.startScript()
-	_, followers := s.splitMembers(s.groups[0])
-	f := &electionFleet{simulation: s, stoppedAt: map[string]time.Duration{}, region: "a"}
-	f.numberElections(0, 1)
-	holder := f.addMember("")
-	s.waitUntil(f.newStabilityCheck())
-	successor := f.addMember("")
-	s.waitUntil(f.newStabilityCheck())
-
-	revoked, election := holder.grants[0], f.elections[0]
-	revoked.isRevoked, holder.terms[election].hangsUntil = true, s.now+2*holder.ttl
-	move := &meridianv1.ElectionMove{Election: election, Revoke: true}
-	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_MOVE_ELECTION, Namespace: scriptNamespace, Name: fleetSetName, Token: revoked.token, ElectionMove: move}
-	s.operator.runStep(func() { s.operator.sendQuery(request, func(_ *clientcore.Query, err error) { s.requireNoError(err) }) })
-	revokedAt, timeout := s.now, holder.ttl+3*exchangeTime
-	if s.runFor(holder.ttl / 10); doesLeaderChange {
-		s.transferLeadership(s.groups[0], followers[0])
-	}
-	s.waitForInstant("the successor leads", func() bool { return len(successor.grants) > 0 })
-	duration := s.now - revokedAt
-	f.stopMembers()
-	s.finishKnownIssue(duration <= timeout, "the revocation took %s, with a TTL of %s", duration, holder.ttl)
 }
 
 // runMoveOfTokenRange moves a namespace of a new cluster after the voters' wall clocks have stepped back, if hasSetback.

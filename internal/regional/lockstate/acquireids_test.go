@@ -46,7 +46,7 @@ func TestSingleUseIDStartsAtMostOneAcquisition(t *testing.T) {
 }
 
 func TestLockedUsesTheIDFromVersion3(t *testing.T) {
-	for version, expected := range map[uint32]meridianv1.Status{2: statusOK, 3: statusNotHeld} {
+	for version, expected := range map[uint32]meridianv1.Status{2: statusOK, 3: statusNotHeld, LatestVersion: statusNotHeld} {
 		f := newFixture(t)
 		f.setVersion(version)
 		f.acquire(2, "a")

@@ -32,6 +32,7 @@ func (r *currentRules) admitCommand(c *call) (index lockstore.SessionSlot, isNew
 		SessionID: request.SessionId, Incarnation: request.Incarnation, RequestID: request.Id, Attach: request.Attach,
 		MatchesAnyIncarnation: request.Incarnation == protocol.AnyIncarnation && isFinalCancellation(request),
 		MayBeRevoked:          request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION,
+		OpensHandle:           request.Operation == meridianv1.Operation_OPERATION_OPEN_SESSION,
 	}, c.view)
 	if failure != nil {
 		c.setRejection(failure)
@@ -74,7 +75,7 @@ func (r *currentRules) executeCommand(c *call, index lockstore.SessionSlot) (isR
 			},
 		)
 	case meridianv1.Operation_OPERATION_CLOSE_SESSION:
-		r.records.Close(index)
+		failure = r.records.Close(index)
 	}
 	if failure != nil {
 		c.setRejection(failure)
@@ -122,7 +123,10 @@ func (r *currentRules) forceRelease(c *call) bool {
 	return r.records.ForceRelease(c.request.Name, c.getToken())
 }
 
-func (r *currentRules) revokeGrant(index lockstore.LockSlot) { r.records.RevokeGrant(index) }
+func (r *currentRules) revokeGrant(index lockstore.LockSlot) {
+	r.records.RevokeGrant(index)
+	r.table.scheduleScan(0)
+}
 
 func (r *currentRules) closeConnection(index lockstore.SessionSlot, _ clock.Instant) {
 	r.records.Disconnect(index)

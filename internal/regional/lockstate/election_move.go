@@ -8,11 +8,14 @@ package lockstate
 //   - The elector is told only after the earlier ones. Guard REVOCATION_OUTLASTS_VALIDITY.
 //   - A new leader or owner assumes that one was given just before it applied the revocation, or else just now.
 //     Guard REVOCATION_INHERITS_VALIDITY.
+//   - A leader that has applied the revocation logs when the last one ends, so that no move or election
+//     starts the wait again. Guard REVOCATION_LOGS_FINAL_END.
 
 import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -26,7 +29,7 @@ import (
 func (t *Table) moveElection(c *call) {
 	move := c.request.ElectionMove
 	name := protocol.JoinElectionName(c.request.Name, move.GetElection())
-	index := cmp.Or(t.FindHeldLock(name, c.getToken()), t.findRevokedGrant(name, c.getToken()))
+	index := cmp.Or(t.FindHeldLock(name, c.getToken()), t.FindRevokedGrant(name, c.getToken()))
 	switch {
 	case index == 0 || t.isTentative(index) || (t.Locks.Get(index).Holder == 0 || t.rules.isHidden(index)) && !move.GetRevoke():
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
@@ -89,18 +92,6 @@ func (t *Table) indexRevokedGrants() {
 	}
 }
 
-// findRevokedGrant returns the lock name if its grant under token is revoked, or retained after that, and else 0.
-func (t *Table) findRevokedGrant(name string, token protocol.Token) lockstore.LockSlot {
-	index := t.FindLock(name)
-	if index == 0 || t.Locks.Get(index).Token != token {
-		return 0
-	}
-	if record := t.Locks.Get(index); record.State == lockstore.StateRevoked && !t.Sessions.Get(record.Holder).HasEnded || t.GetHold(index).ValidityMilliseconds != 0 {
-		return index
-	}
-	return 0
-}
-
 // getRevokedGrant requires a lock whose grant is revoked, or retained after that.
 func (t *Table) getRevokedGrant(index lockstore.LockSlot) *revokedGrant {
 	name, token := string(t.GetLockName(index)), t.Locks.Get(index).Token
@@ -108,12 +99,23 @@ func (t *Table) getRevokedGrant(index lockstore.LockSlot) *revokedGrant {
 }
 
 func (t *Table) pruneRevokedGrants() {
-	t.revokedGrants = slices.DeleteFunc(t.revokedGrants, func(revoked revokedGrant) bool { return t.findRevokedGrant(revoked.name, revoked.token) == 0 })
+	t.revokedGrants = slices.DeleteFunc(t.revokedGrants, func(revoked revokedGrant) bool {
+		return t.FindRevokedGrant(revoked.name, revoked.token) == 0
+	})
 }
 
 // getValidityEnd follows, on a leader, every validity that was given for the revoked grant of holder.
 func (t *Table) getValidityEnd(revoked *revokedGrant, holder lockstore.SessionSlot) clock.Instant {
-	return cmp.Or(revoked.notBefore, min(t.liveness[holder].validatedAt, revoked.appliedAt).Add(t.getContext().Drift.Stretch(t.getTTL(holder))))
+	return t.boundValidity(revoked, t.liveness[holder].validatedAt, t.getTTL(holder))
+}
+
+// boundValidity takes an instant that follows every validation of a revoked grant, and the longest validity.
+func (t *Table) boundValidity(revoked *revokedGrant, validatedAt clock.Instant, ttl time.Duration) clock.Instant {
+	endTime := cmp.Or(revoked.notBefore, min(validatedAt, revoked.appliedAt).Add(t.getContext().Drift.Stretch(ttl)))
+	if endAge := t.GetHold(t.FindLock(revoked.name)).ValidityEndAge; endAge != 0 {
+		return max(min(endTime, t.getTimeAtAge(endAge)), 1) // 0 stands for an unknown instant.
+	}
+	return endTime
 }
 
 func (v plannerView) ListRevocations() (revocations []electionset.Revocation) {

@@ -75,17 +75,12 @@ func (t *Table) compareSet(summary electionset.SetSummary) *statepb.ElectionSet 
 		}
 		return nil
 	case electionset.ConditionFailed:
-		expected.ListedUntilAge = cmp.Or(record.ListedUntilAge, t.getListingEnd())
+		expected.ListedUntilAge = cmp.Or(record.ListedUntilAge, t.getLeaderAge()+electionset.FailedSetRetention)
 	}
 	if exists && record == expected {
 		return nil
 	}
 	return expected.Encode(summary.Name)
-}
-
-// getListingEnd returns the age until which a set that fails now is listed.
-func (t *Table) getListingEnd() time.Duration {
-	return t.shared.clock.getLeaderTime(t.getContext()) - t.startTime + electionset.FailedSetRetention
 }
 
 // checkAbsentSets returns the changes for the recorded sets that have no member at this leader.
@@ -97,7 +92,7 @@ func (t *Table) checkAbsentSets(registry *electionset.Registry, now clock.Instan
 		switch {
 		case registry.HasSet(t.Namespace.Name, name):
 		case record.ListedUntilAge == 0 && !mayHaveLeaders():
-			record.ListedUntilAge = t.getListingEnd()
+			record.ListedUntilAge = t.getLeaderAge() + electionset.FailedSetRetention
 			changes = append(changes, record.Encode(name))
 		case record.ListedUntilAge != 0 && now >= t.getTimeAtAge(record.ListedUntilAge):
 			changes = append(changes, &statepb.ElectionSet{Name: name, Removed: true})

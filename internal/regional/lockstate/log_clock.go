@@ -77,3 +77,8 @@ func (t *Table) getTimeAtAge(age time.Duration) clock.Instant {
 	c := &t.shared.clock
 	return c.baseAt.Add(t.getContext().Drift.Stretch(t.startTime + age - c.baseTime + time.Millisecond))
 }
+
+// getLeaderAge returns the age that the table has in an entry that this leader proposes now.
+func (t *Table) getLeaderAge() time.Duration {
+	return t.shared.clock.getLeaderTime(t.getContext()) - t.startTime
+}

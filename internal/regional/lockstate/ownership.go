@@ -126,6 +126,9 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 		delete(s.imports, namespace.Name)
 		imported := newTable(arriving.table, &s.sharedState, now)
 		imported.transferTimes = transferTimes{importedAt: now, arrivedAt: now}
+		if imported.current != nil {
+			imported.current.records.Inherit()
+		}
 		return imported
 	default:
 		return nil

@@ -100,3 +100,13 @@ func TestUpgradeKeepsARetainedGrant(t *testing.T) {
 	require.Zero(t, f.getElectionHolderAfter(testTTL))
 	require.EqualValues(t, 2, f.getElectionHolderAfter(2500*time.Millisecond))
 }
+
+func TestMovesDoNotRestartTheWaitForAValidity(t *testing.T) {
+	f, _ := newRevokedFixture(t, LatestVersion)
+	f.releaseHolder("set/a")
+	require.Zero(t, f.getElectionHolderAfter(testTTL/2))
+	f.freezeForMove("remote")
+	f = f.transferTable()
+	require.Zero(t, f.getElectionHolderAfter(testTTL/2+2*time.Second))
+	require.EqualValues(t, 2, f.getElectionHolderAfter(500*time.Millisecond))
+}

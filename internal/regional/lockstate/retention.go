@@ -1,7 +1,7 @@
 package lockstate
 
 import (
-	"cmp"
+	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -32,9 +32,8 @@ func (r *currentRules) getRetentionEnd(index lockstore.LockSlot) clock.Instant {
 		return endTime
 	}
 	// An earlier leader may have validated the token until the revocation. Guard REVOCATION_INHERITS_VALIDITY.
-	revoked, context := t.getRevokedGrant(index), t.getContext()
-	validity := context.Drift.Stretch(clock.FromMilliseconds(terms.ValidityMilliseconds))
-	revoked.notBefore = cmp.Or(revoked.notBefore, min(revoked.appliedAt, context.Now).Add(validity))
+	revoked := t.getRevokedGrant(index)
+	revoked.notBefore = t.boundValidity(revoked, t.getContext().Now, clock.FromMilliseconds(terms.ValidityMilliseconds))
 	return max(endTime, revoked.notBefore)
 }
 
@@ -49,7 +48,7 @@ func (r *currentRules) appendRetentionCommand(commands []*statepb.Command) []*st
 	list := &statepb.GrantList{Namespace: t.Namespace.Name, TableId: t.Namespace.TableId}
 	r.nextRetentionCheck = clock.Never
 	for _, terms := range t.Holds.Iterate(0, t.Holds.GetCapacity()) {
-		t.shared.clock.keepRunning(terms.EndAge - t.Age)
+		t.shared.clock.keepRunning(max(terms.EndAge, terms.ValidityEndAge) - t.Age)
 		if t.Locks.Get(terms.Lock).State != lockstore.StateRetained {
 			continue
 		}
@@ -79,5 +78,44 @@ const maxEndedRetentions = 8192
 func (r *currentRules) endRetentions(list *statepb.GrantList) {
 	for _, grant := range list.Grants {
 		r.records.EndRetention(grant.Name, protocol.Token(grant.Token))
+	}
+}
+
+// appendValidityCommand appends the command that logs the end of each revoked token's validity.
+// It repeats that until it is applied.
+func (r *currentRules) appendValidityCommand(commands []*statepb.Command) []*statepb.Command {
+	t, context := r.table, r.table.getContext()
+	t.pruneRevokedGrants()
+	var grants []*statepb.Grant
+	for i := range t.revokedGrants {
+		revoked := &t.revokedGrants[i]
+		index := t.FindLock(revoked.name)
+		if t.GetHold(index).ValidityEndAge != 0 {
+			continue
+		}
+		if holder := t.Locks.Get(index).Holder; holder != 0 {
+			revoked.notBefore = t.getValidityEnd(revoked, holder)
+		} else {
+			r.getRetentionEnd(index) // It sets revoked.notBefore.
+		}
+		endAge := t.getLeaderAge() + context.Drift.Shrink(max(revoked.notBefore.Sub(context.Now), 0))
+		grants = append(grants, &statepb.Grant{
+			Name: revoked.name, Token: int64(revoked.token),
+			ValidityEndAgeMs: uint64(endAge.Milliseconds()) + 2, // Both terms are rounded down.
+		})
+	}
+	if len(grants) == 0 {
+		return commands
+	}
+	t.scheduleScan(context.Now.Add(scanInterval))
+	list := &statepb.GrantList{Namespace: t.Namespace.Name, TableId: t.Namespace.TableId, Grants: grants}
+	return append(commands, &statepb.Command{Kind: &statepb.Command_SetValidityEnd{SetValidityEnd: list}})
+}
+
+func (r *currentRules) setValidityEnds(list *statepb.GrantList) {
+	for _, grant := range list.Grants {
+		endAge := time.Duration(grant.ValidityEndAgeMs) * time.Millisecond
+		r.records.SetValidityEnd(grant.Name, protocol.Token(grant.Token), endAge)
+		r.table.shared.clock.keepRunning(endAge - r.table.Age)
 	}
 }

@@ -65,7 +65,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 		)
 	}
 	if t.current != nil {
-		commands = t.current.appendRetentionCommand(commands)
+		commands = t.current.appendRetentionCommand(t.current.appendValidityCommand(commands))
 	}
 	return t.appendTrimCommand(commands, context.Now)
 }

@@ -170,3 +170,36 @@ func TestPreviousOwnerRenewsNoHTTPSession(t *testing.T) {
 	renewal.SingleUse = false
 	require.Equal(t, statusOK, source.read(renewal).Status)
 }
+
+func TestSessionWithAHandleIsRenewedByThePreviousOwnerOrClosedByTheNext(t *testing.T) {
+	source := newFixture(t)
+	open := func(f *fixture, sessionID uint64, ttl time.Duration) (renewal, closing *meridianv1.Request) {
+		incarnation := f.write(&meridianv1.Request{
+			Operation: meridianv1.Operation_OPERATION_OPEN_SESSION, SessionId: sessionID,
+			Attach: &meridianv1.Attach{TtlMs: clock.ToMilliseconds(ttl)},
+		}).Incarnation
+		renewal = buildRenewal(sessionID, incarnation)
+		renewal.SingleUse = true
+		return renewal, &meridianv1.Request{
+			Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, SessionId: sessionID, Incarnation: incarnation,
+		}
+	}
+	shortRenewal, shortClosing := open(source, 1, time.Second)
+	longRenewal, longClosing := open(source, 2, testTTL)
+	source.freezeForMove("remote")
+	destination := source.transferTable().newLeader()
+	require.Equal(t, statusRetry, source.read(longRenewal).Status)
+	require.Equal(t, statusOK, destination.write(longClosing).Status)
+	_, newClosing := open(destination, 3, time.Second)
+	require.Equal(t, statusOK, destination.write(newClosing).Status)
+
+	for _, f := range []*fixture{source, destination} {
+		f.context.Now = f.context.Now.Add(minTransferTTL - 10*time.Millisecond)
+	}
+	require.Equal(t, statusOK, source.read(shortRenewal).Status)
+	require.Equal(t, statusRetry, destination.write(shortClosing.CloneVT()).Status)
+	source.context.Now = source.context.Now.Add(10 * time.Millisecond)
+	require.Equal(t, statusRetry, source.read(shortRenewal).Status)
+	destination.context.Now = destination.context.Now.Add(minTransferTTL / 4)
+	require.Equal(t, statusOK, destination.write(shortClosing).Status)
+}

@@ -11,7 +11,7 @@ const (
 	sessionOverhead = 112
 	lockOverhead    = 48
 	tombstoneSize   = 16
-	holdSize        = 32
+	holdSize        = 48
 	senderOverhead  = 40
 
 	// An identity may grow until it has shareFactor times the bytes that are free, over all

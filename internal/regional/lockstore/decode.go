@@ -90,7 +90,11 @@ func (t *Store) LoadRecord(record *statepb.Record) error {
 		return nil
 	case record.TableHeader != nil:
 		header := record.TableHeader
-		t.TableHeader = TableHeader{true, decodeAge(header.AgeMs), header.HasPredecessor, header.StartIndex}
+		t.TableHeader = TableHeader{
+			HasHeader: true, Age: decodeAge(header.AgeMs), HasPredecessor: header.HasPredecessor,
+			StartIndex: header.StartIndex, InheritedUntilAge: decodeAge(header.InheritedUntilAgeMs),
+			InheritedRevision: protocol.Token(header.InheritedRevision),
+		}
 		return nil
 	default:
 		return errors.New("a table has a record of an unknown kind")
@@ -118,7 +122,7 @@ func (t *Store) loadSession(encoded *statepb.Session) error {
 	record.Connection = protocol.ConnectionID(encoded.Connection)
 	record.LastRequestID, record.NotificationCount = encoded.LastRequestId, encoded.NotificationCount
 	record.HasEnded, record.IsRevoked, record.IsDisconnected = encoded.Ended, encoded.Revoked, encoded.Disconnected
-	record.IsUnresponsive = encoded.Unresponsive
+	record.IsUnresponsive, record.HasHandle = encoded.Unresponsive, encoded.HasHandle
 	record.IsStale, record.FirstTentativeToken = encoded.Stale, protocol.Token(encoded.FirstTentativeToken)
 	record.MissedLockChecksum, record.PromotedAcquireID = encoded.MissedLockChecksum, encoded.PromotedAcquireId
 	t.storeUsedIDs(index, encoded.UsedAcquireIds)
@@ -142,7 +146,11 @@ func (t *Store) loadLock(encoded *statepb.Lock) error {
 		}
 	}
 	if held := encoded.Hold; held != nil {
-		if terms := (Hold{index, held.ValidityMs, decodeAge(held.EndAgeMs), protocol.IdentityID(held.Identity)}); holder != 0 {
+		terms := Hold{
+			Lock: index, ValidityMilliseconds: held.ValidityMs, Identity: protocol.IdentityID(held.Identity),
+			EndAge: decodeAge(held.EndAgeMs), ValidityEndAge: decodeAge(held.ValidityEndAgeMs),
+		}
+		if holder != 0 {
 			t.SetHold(terms)
 		} else {
 			t.SetRetained(protocol.Token(encoded.Token), terms)

@@ -187,3 +187,25 @@ func (t *Store) ClearRetained(index LockSlot) {
 
 // ChecksumName names the lock of a missed turn. It is replicated, unlike HashName. It is never 0.
 func ChecksumName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) | 1 }
+
+// EditHold returns the hold of a lock's grant for writing. It adds an empty one if the grant has none.
+func (t *Store) EditHold(index LockSlot) *Hold {
+	if t.Locks.Get(index).Hold == 0 {
+		t.SetHold(Hold{Lock: index})
+	}
+	return t.Holds.Edit(t.EditLock(index).Hold)
+}
+
+// FindRevokedGrant returns the lock name if its grant under token is revoked, or retained after that, and else 0.
+func (t *Store) FindRevokedGrant(name string, token protocol.Token) LockSlot {
+	index := t.FindLock(name)
+	if index == 0 || t.Locks.Get(index).Token != token {
+		return 0
+	}
+	record := t.Locks.Get(index)
+	if record.State == StateRevoked && !t.Sessions.Get(record.Holder).HasEnded ||
+		t.GetHold(index).ValidityMilliseconds != 0 {
+		return index
+	}
+	return 0
+}

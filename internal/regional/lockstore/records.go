@@ -53,6 +53,8 @@ type Session struct {
 	// An ended session holds nothing, though its records may not be reclaimed yet.
 	// IsDisconnected and IsStale last until the session's next command.
 	HasEnded, IsRevoked, IsDisconnected, IsStale bool
+	// HasHandle is set for a session that several gRPC or HTTP callers may use.
+	HasHandle bool
 	LegacySession
 }
 
@@ -82,7 +84,7 @@ type Lock struct {
 	// Waiters is the queue, and suspended has the other waiters. WaiterCount counts both.
 	Waiters, Suspended WaiterSlot
 	WaiterCount        uint32
-	// Hold is 0 unless the grant has a minimum hold or is retained.
+	// Hold is 0 unless the grant has a minimum hold, is retained, or has the end of its validity logged.
 	Hold holdSlot
 	// version changes with the value, the hold and the waiters, so that two captures of
 	// an equal record describe the same state.
@@ -103,13 +105,15 @@ type Lock struct {
 // IsFree reports whether a new acquisition can be granted the lock at once.
 func (l *Lock) IsFree() bool { return l.State == StateNone && l.Waiters == 0 }
 
-// Hold has the reasons for which a grant outlasts its holder.
+// Hold has the reasons for which a grant may outlast its holder.
 type Hold struct {
 	Lock LockSlot
 	// ValidityMilliseconds is not 0 if the grant was revoked, and is retained for resources that validated its token.
 	ValidityMilliseconds uint32
 	// EndAge is the table's age at the end of the minimum hold, or 0.
 	EndAge time.Duration
+	// ValidityEndAge is 0 until a leader has logged the age after which no resource relies on the revoked token.
+	ValidityEndAge time.Duration
 	// Identity is charged for the grant once that is retained.
 	Identity protocol.IdentityID
 }
@@ -158,6 +162,9 @@ type TableHeader struct {
 	HasPredecessor bool
 	// StartIndex is the index of the global log at which the table started empty. It is 0 for a converted table.
 	StartIndex uint64
+	// The previous owner may renew the sessions up to InheritedRevision until the table has InheritedUntilAge.
+	InheritedUntilAge time.Duration
+	InheritedRevision protocol.Token
 }
 
 // MaxRemoteTurns bounds lock.RemoteTurnCount, and so how many acquisitions in a row pass a queue.

@@ -75,7 +75,8 @@ func (e *TableEncoder) writeHeader(writer *RecordWriter, _ int) {
 	if header := e.capture.header; header.HasHeader {
 		writer.WriteRecord(&statepb.Record{TableHeader: &statepb.TableHeader{
 			AgeMs: uint64(header.Age.Milliseconds()), HasPredecessor: header.HasPredecessor,
-			StartIndex: header.StartIndex,
+			StartIndex: header.StartIndex, InheritedRevision: int64(header.InheritedRevision),
+			InheritedUntilAgeMs: uint64(header.InheritedUntilAge.Milliseconds()),
 		}})
 	}
 }
@@ -109,6 +110,7 @@ func (e *TableEncoder) writeSession(writer *RecordWriter, index int) {
 		Ended: record.HasEnded, Revoked: record.IsRevoked, Disconnected: record.IsDisconnected, Unresponsive: record.IsUnresponsive,
 		Stale: record.IsStale, FirstTentativeToken: int64(record.FirstTentativeToken),
 		MissedLockChecksum: record.MissedLockChecksum, PromotedAcquireId: record.PromotedAcquireID,
+		HasHandle:      record.HasHandle,
 		UsedAcquireIds: AppendBytes(e.session.UsedAcquireIds[:0], cells, record.UsedAcquireIDs),
 		SkippedTurns:   AppendBytes(e.session.SkippedTurns[:0], cells, record.SkippedTurns),
 	}
@@ -135,7 +137,8 @@ func (e *TableEncoder) writeLock(writer *RecordWriter, index int) {
 	if record.Hold != 0 {
 		terms := c.holds.Get(record.Hold)
 		e.lock.Hold = &statepb.Hold{
-			EndAgeMs: uint64(terms.EndAge.Milliseconds()), ValidityMs: terms.ValidityMilliseconds, Identity: uint64(terms.Identity),
+			EndAgeMs: uint64(terms.EndAge.Milliseconds()), ValidityMs: terms.ValidityMilliseconds,
+			Identity: uint64(terms.Identity), ValidityEndAgeMs: uint64(terms.ValidityEndAge.Milliseconds()),
 		}
 	}
 	e.record = statepb.Record{Lock: &e.lock}

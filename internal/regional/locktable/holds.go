@@ -14,8 +14,8 @@ import (
 
 // startMinimumHold does nothing if the grant has one already.
 func (t *Table) startMinimumHold(index lockstore.LockSlot, minHoldMilliseconds uint32) {
-	if minHoldMilliseconds != 0 && t.Locks.Get(index).Hold == 0 {
-		t.SetHold(lockstore.Hold{Lock: index, EndAge: t.Age + clock.FromMilliseconds(minHoldMilliseconds)})
+	if minHoldMilliseconds != 0 && t.GetHold(index).EndAge == 0 {
+		t.EditHold(index).EndAge = t.Age + clock.FromMilliseconds(minHoldMilliseconds)
 	}
 }
 
@@ -75,7 +75,15 @@ func (t *Table) cancelMinimumHold(name string, token protocol.Token) bool {
 	if t.GetHold(index).ValidityMilliseconds == 0 {
 		t.freeRetained(index)
 	} else {
-		t.Holds.Edit(t.EditLock(index).Hold).EndAge = 0
+		t.EditHold(index).EndAge = 0
 	}
 	return true
+}
+
+// SetValidityEnd records the age after which no resource relies on the revoked token of the lock name.
+// Without it, each new leader or owner would have to wait for a whole TTL.
+func (t *Table) SetValidityEnd(name string, token protocol.Token, endAge time.Duration) {
+	if index := t.FindRevokedGrant(name, token); index != 0 && t.GetHold(index).ValidityEndAge == 0 {
+		t.EditHold(index).ValidityEndAge = endAge
+	}
 }

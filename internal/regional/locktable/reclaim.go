@@ -12,7 +12,10 @@ import (
 const closeRecordBudget = 1024
 
 // Close ends a session at its client's request, and hands its contended locks on in the same command.
-func (t *Table) Close(sessionIndex lockstore.SessionSlot) {
+func (t *Table) Close(sessionIndex lockstore.SessionSlot) *lockstore.Rejection {
+	if t.mayBeRenewedElsewhere(t.Sessions.Get(sessionIndex)) {
+		return rejectionInherited
+	}
 	if t.RevokedLockCount > 0 {
 		for _, index := range t.ListHeldLocks(sessionIndex) {
 			if t.Locks.Get(index).State == lockstore.StateRevoked {
@@ -22,6 +25,7 @@ func (t *Table) Close(sessionIndex lockstore.SessionSlot) {
 	}
 	t.EndSession(sessionIndex)
 	t.reclaimRecords(sessionIndex, true, closeRecordBudget)
+	return nil
 }
 
 // Reclaim makes one of the two passes over the ended sessions, and returns what is left of budget.

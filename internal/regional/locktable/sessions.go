@@ -15,6 +15,8 @@ type Caller struct {
 	Attach *meridianv1.Attach
 	// MatchesAnyIncarnation and MayBeRevoked are set for commands that only give something up.
 	MatchesAnyIncarnation, MayBeRevoked bool
+	// OpensHandle is set if the session that Attach creates is for gRPC or HTTP callers.
+	OpensHandle bool
 }
 
 // Admit returns the session that may execute the caller's command. current is the applied directory.
@@ -90,7 +92,9 @@ func (t *Table) attach(sender *Caller, current *meridianv1.Directory) (lockstore
 	}
 	index := t.CreateSession(sender.SessionID, sender.Identity, attach.Label)
 	record := t.Sessions.Edit(index)
-	record.Nonce, record.TTLMilliseconds, record.Incarnation = attach.Nonce, attach.TtlMs, uint64(t.AdvanceRevision())
+	record.Nonce, record.TTLMilliseconds = attach.Nonce, attach.TtlMs
+	record.Incarnation = uint64(t.AdvanceRevision())
+	record.HasHandle = sender.OpensHandle
 	return index, nil
 }
 

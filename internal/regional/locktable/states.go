@@ -158,6 +158,7 @@ func (t *Table) endGrant(index lockstore.LockSlot, cause endCause) {
 	}
 	if previous == lockstore.StateRevoked && cause != causeSessionEnded { // Guard REVOCATION_RETAINS_GRANT.
 		terms.ValidityMilliseconds = t.Sessions.Get(key.Session).TTLMilliseconds
+		terms.ValidityEndAge = t.GetHold(index).ValidityEndAge
 	}
 	t.AdvanceRevision()
 	t.ClearHolder(index)

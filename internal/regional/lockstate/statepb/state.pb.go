@@ -231,6 +231,7 @@ type Command struct {
 	//	*Command_Suspend
 	//	*Command_EndRetention
 	//	*Command_RecordElectionSets
+	//	*Command_SetValidityEnd
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -435,6 +436,15 @@ func (x *Command) GetRecordElectionSets() *ElectionSetList {
 	return nil
 }
 
+func (x *Command) GetSetValidityEnd() *GrantList {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetValidityEnd); ok {
+			return x.SetValidityEnd
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -527,6 +537,11 @@ type Command_RecordElectionSets struct {
 	RecordElectionSets *ElectionSetList `protobuf:"bytes,13,opt,name=record_election_sets,json=recordElectionSets,proto3,oneof"`
 }
 
+type Command_SetValidityEnd struct {
+	// Records when the validities of revoked tokens end. From version 6.
+	SetValidityEnd *GrantList `protobuf:"bytes,14,opt,name=set_validity_end,json=setValidityEnd,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_ApplyView) isCommand_Kind() {}
@@ -562,6 +577,8 @@ func (*Command_Suspend) isCommand_Kind() {}
 func (*Command_EndRetention) isCommand_Kind() {}
 
 func (*Command_RecordElectionSets) isCommand_Kind() {}
+
+func (*Command_SetValidityEnd) isCommand_Kind() {}
 
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -822,11 +839,13 @@ func (x *GrantList) GetGrants() []*Grant {
 }
 
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Token         int64                  `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Token int64                  `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Only in set_validity_end. As in Hold.
+	ValidityEndAgeMs uint64 `protobuf:"varint,3,opt,name=validity_end_age_ms,json=validityEndAgeMs,proto3" json:"validity_end_age_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -869,6 +888,13 @@ func (x *Grant) GetName() string {
 func (x *Grant) GetToken() int64 {
 	if x != nil {
 		return x.Token
+	}
+	return 0
+}
+
+func (x *Grant) GetValidityEndAgeMs() uint64 {
+	if x != nil {
+		return x.ValidityEndAgeMs
 	}
 	return 0
 }
@@ -1256,9 +1282,12 @@ type TableHeader struct {
 	// The table has replaced another, whose minimum holds it does not know.
 	HasPredecessor bool `protobuf:"varint,2,opt,name=has_predecessor,json=hasPredecessor,proto3" json:"has_predecessor,omitempty"`
 	// The index of the global log at which the table started empty. It is 0 for a converted table.
-	StartIndex    uint64 `protobuf:"varint,3,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartIndex uint64 `protobuf:"varint,3,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	// The previous owner may renew the sessions up to inherited_revision until the table has this age.
+	InheritedUntilAgeMs uint64 `protobuf:"varint,4,opt,name=inherited_until_age_ms,json=inheritedUntilAgeMs,proto3" json:"inherited_until_age_ms,omitempty"`
+	InheritedRevision   int64  `protobuf:"varint,5,opt,name=inherited_revision,json=inheritedRevision,proto3" json:"inherited_revision,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TableHeader) Reset() {
@@ -1308,6 +1337,20 @@ func (x *TableHeader) GetHasPredecessor() bool {
 func (x *TableHeader) GetStartIndex() uint64 {
 	if x != nil {
 		return x.StartIndex
+	}
+	return 0
+}
+
+func (x *TableHeader) GetInheritedUntilAgeMs() uint64 {
+	if x != nil {
+		return x.InheritedUntilAgeMs
+	}
+	return 0
+}
+
+func (x *TableHeader) GetInheritedRevision() int64 {
+	if x != nil {
+		return x.InheritedRevision
 	}
 	return 0
 }
@@ -1504,7 +1547,9 @@ type Session struct {
 	Unresponsive bool `protobuf:"varint,64,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
 	// For each lock on which the session was skipped, in little-endian order: the checksum of its name
 	// (4 bytes), and the acquisition that then entered at the front, or 0 (8 bytes). From version 5.
-	SkippedTurns  []byte `protobuf:"bytes,65,opt,name=skipped_turns,json=skippedTurns,proto3" json:"skipped_turns,omitempty"`
+	SkippedTurns []byte `protobuf:"bytes,65,opt,name=skipped_turns,json=skippedTurns,proto3" json:"skipped_turns,omitempty"`
+	// The session has a handle, which several gRPC or HTTP callers may use. From version 6.
+	HasHandle     bool `protobuf:"varint,14,opt,name=has_handle,json=hasHandle,proto3" json:"has_handle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1672,6 +1717,13 @@ func (x *Session) GetSkippedTurns() []byte {
 	return nil
 }
 
+func (x *Session) GetHasHandle() bool {
+	if x != nil {
+		return x.HasHandle
+	}
+	return false
+}
+
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1819,9 +1871,11 @@ type Hold struct {
 	// If not 0, a resource may rely on the token for this long after the grant's revocation.
 	ValidityMs uint32 `protobuf:"varint,2,opt,name=validity_ms,json=validityMs,proto3" json:"validity_ms,omitempty"`
 	// The identity that a retained grant counts against.
-	Identity      uint64 `protobuf:"fixed64,3,opt,name=identity,proto3" json:"identity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Identity uint64 `protobuf:"fixed64,3,opt,name=identity,proto3" json:"identity,omitempty"`
+	// If not 0, no resource relies on the revoked token once the table has this age.
+	ValidityEndAgeMs uint64 `protobuf:"varint,4,opt,name=validity_end_age_ms,json=validityEndAgeMs,proto3" json:"validity_end_age_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
@@ -1871,6 +1925,13 @@ func (x *Hold) GetValidityMs() uint32 {
 func (x *Hold) GetIdentity() uint64 {
 	if x != nil {
 		return x.Identity
+	}
+	return 0
+}
+
+func (x *Hold) GetValidityEndAgeMs() uint64 {
+	if x != nil {
+		return x.ValidityEndAgeMs
 	}
 	return 0
 }
@@ -2118,7 +2179,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
 	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\xb8\b\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\x83\t\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
 	"\n" +
@@ -2143,7 +2204,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x0ftrim_tombstones\x18n \x01(\v2!.meridian.lockstate.TombstoneTrimH\x00R\x0etrimTombstones\x12?\n" +
 	"\asuspend\x18\v \x01(\v2#.meridian.lockstate.AcquisitionListH\x00R\asuspend\x12D\n" +
 	"\rend_retention\x18\f \x01(\v2\x1d.meridian.lockstate.GrantListH\x00R\fendRetention\x12W\n" +
-	"\x14record_election_sets\x18\r \x01(\v2#.meridian.lockstate.ElectionSetListH\x00R\x12recordElectionSetsB\x06\n" +
+	"\x14record_election_sets\x18\r \x01(\v2#.meridian.lockstate.ElectionSetListH\x00R\x12recordElectionSets\x12I\n" +
+	"\x10set_validity_end\x18\x0e \x01(\v2\x1d.meridian.lockstate.GrantListH\x00R\x0esetValidityEndB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
@@ -2165,10 +2227,11 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\tGrantList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x121\n" +
-	"\x06grants\x18\x03 \x03(\v2\x19.meridian.lockstate.GrantR\x06grants\"1\n" +
+	"\x06grants\x18\x03 \x03(\v2\x19.meridian.lockstate.GrantR\x06grants\"`\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x03R\x05token\"\x7f\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\x12-\n" +
+	"\x13validity_end_age_ms\x18\x03 \x01(\x04R\x10validityEndAgeMs\"\x7f\n" +
 	"\x0fElectionSetList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x123\n" +
@@ -2199,12 +2262,14 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x0fremoved_session\x18\b \x01(\x06R\x0eremovedSession\x12B\n" +
 	"\ftable_header\x18\t \x01(\v2\x1f.meridian.lockstate.TableHeaderR\vtableHeader\x12B\n" +
 	"\felection_set\x18\n" +
-	" \x01(\v2\x1f.meridian.lockstate.ElectionSetR\velectionSet\"n\n" +
+	" \x01(\v2\x1f.meridian.lockstate.ElectionSetR\velectionSet\"\xd2\x01\n" +
 	"\vTableHeader\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12'\n" +
 	"\x0fhas_predecessor\x18\x02 \x01(\bR\x0ehasPredecessor\x12\x1f\n" +
 	"\vstart_index\x18\x03 \x01(\x04R\n" +
-	"startIndex\"\xcd\x01\n" +
+	"startIndex\x123\n" +
+	"\x16inherited_until_age_ms\x18\x04 \x01(\x04R\x13inheritedUntilAgeMs\x12-\n" +
+	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\xcd\x01\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\x04view\x12.\n" +
@@ -2219,7 +2284,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x0efrozen_move_id\x18\x02 \x01(\x04R\ffrozenMoveId\x12C\n" +
 	"\x0fimport_progress\x18\x03 \x01(\v2\x1a.meridian.peer.ImportReplyR\x0eimportProgress\x12!\n" +
 	"\fmay_unfreeze\x18\x14 \x01(\bR\vmayUnfreeze\x12*\n" +
-	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\x84\x05\n" +
+	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\xa3\x05\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2242,7 +2307,9 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x14missed_lock_checksum\x18> \x01(\aR\x12missedLockChecksum\x12.\n" +
 	"\x13promoted_acquire_id\x18? \x01(\x04R\x11promotedAcquireId\x12\"\n" +
 	"\funresponsive\x18@ \x01(\bR\funresponsive\x12#\n" +
-	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\"\x91\x03\n" +
+	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\x12\x1d\n" +
+	"\n" +
+	"has_handle\x18\x0e \x01(\bR\thasHandle\"\x91\x03\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2257,13 +2324,14 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x11remote_turn_count\x18d \x01(\rR\x0fremoteTurnCount\x12:\n" +
 	"\x19rejected_release_sequence\x18n \x01(\rR\x17rejectedReleaseSequence\x12\x1c\n" +
 	"\tabandoned\x18o \x01(\bR\tabandoned\x12,\n" +
-	"\x04hold\x18\a \x01(\v2\x18.meridian.lockstate.HoldR\x04hold\"a\n" +
+	"\x04hold\x18\a \x01(\v2\x18.meridian.lockstate.HoldR\x04hold\"\x90\x01\n" +
 	"\x04Hold\x12\x1c\n" +
 	"\n" +
 	"end_age_ms\x18\x01 \x01(\x04R\bendAgeMs\x12\x1f\n" +
 	"\vvalidity_ms\x18\x02 \x01(\rR\n" +
 	"validityMs\x12\x1a\n" +
-	"\bidentity\x18\x03 \x01(\x06R\bidentity\"\xc0\x03\n" +
+	"\bidentity\x18\x03 \x01(\x06R\bidentity\x12-\n" +
+	"\x13validity_end_age_ms\x18\x04 \x01(\x04R\x10validityEndAgeMs\"\xc0\x03\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2364,26 +2432,27 @@ var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	5,  // 12: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
 	7,  // 13: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
 	9,  // 14: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
-	6,  // 15: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
-	8,  // 16: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
-	10, // 17: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
-	15, // 18: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	16, // 19: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	17, // 20: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	18, // 21: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	20, // 22: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	21, // 23: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	14, // 24: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
-	10, // 25: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
-	23, // 26: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	25, // 27: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	19, // 28: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
-	1,  // 29: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	7,  // 15: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
+	6,  // 16: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
+	8,  // 17: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
+	10, // 18: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
+	15, // 19: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	16, // 20: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	17, // 21: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	18, // 22: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	20, // 23: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	21, // 24: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	14, // 25: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	10, // 26: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
+	23, // 27: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	25, // 28: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	19, // 29: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 30: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -2410,6 +2479,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_Suspend)(nil),
 		(*Command_EndRetention)(nil),
 		(*Command_RecordElectionSets)(nil),
+		(*Command_SetValidityEnd)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -252,6 +252,15 @@ func (m *Command_RecordElectionSets) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_SetValidityEnd) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_SetValidityEnd)(nil)
+	}
+	r := new(Command_SetValidityEnd)
+	r.SetValidityEnd = m.SetValidityEnd.CloneVT()
+	return r
+}
+
 func (m *SessionList) CloneVT() *SessionList {
 	if m == nil {
 		return (*SessionList)(nil)
@@ -357,6 +366,7 @@ func (m *Grant) CloneVT() *Grant {
 	r := new(Grant)
 	r.Name = m.Name
 	r.Token = m.Token
+	r.ValidityEndAgeMs = m.ValidityEndAgeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -485,6 +495,8 @@ func (m *TableHeader) CloneVT() *TableHeader {
 	r.AgeMs = m.AgeMs
 	r.HasPredecessor = m.HasPredecessor
 	r.StartIndex = m.StartIndex
+	r.InheritedUntilAgeMs = m.InheritedUntilAgeMs
+	r.InheritedRevision = m.InheritedRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -572,6 +584,7 @@ func (m *Session) CloneVT() *Session {
 	r.MissedLockChecksum = m.MissedLockChecksum
 	r.PromotedAcquireId = m.PromotedAcquireId
 	r.Unresponsive = m.Unresponsive
+	r.HasHandle = m.HasHandle
 	if rhs := m.Label; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -642,6 +655,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.EndAgeMs = m.EndAgeMs
 	r.ValidityMs = m.ValidityMs
 	r.Identity = m.Identity
+	r.ValidityEndAgeMs = m.ValidityEndAgeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1103,6 +1117,31 @@ func (this *Command_RecordElectionSets) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_SetValidityEnd) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_SetValidityEnd)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetValidityEnd, that.SetValidityEnd; p != q {
+		if p == nil {
+			p = &GrantList{}
+		}
+		if q == nil {
+			q = &GrantList{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Command_OwnershipRelease) EqualVT(thatIface isCommand_Kind) bool {
 	that, ok := thatIface.(*Command_OwnershipRelease)
 	if !ok {
@@ -1378,6 +1417,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 	if this.Token != that.Token {
 		return false
 	}
+	if this.ValidityEndAgeMs != that.ValidityEndAgeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1566,6 +1608,12 @@ func (this *TableHeader) EqualVT(that *TableHeader) bool {
 	if this.StartIndex != that.StartIndex {
 		return false
 	}
+	if this.InheritedUntilAgeMs != that.InheritedUntilAgeMs {
+		return false
+	}
+	if this.InheritedRevision != that.InheritedRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1696,6 +1744,9 @@ func (this *Session) EqualVT(that *Session) bool {
 	if string(this.UsedAcquireIds) != string(that.UsedAcquireIds) {
 		return false
 	}
+	if this.HasHandle != that.HasHandle {
+		return false
+	}
 	if this.Stale != that.Stale {
 		return false
 	}
@@ -1789,6 +1840,9 @@ func (this *Hold) EqualVT(that *Hold) bool {
 		return false
 	}
 	if this.Identity != that.Identity {
+		return false
+	}
+	if this.ValidityEndAgeMs != that.ValidityEndAgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2303,6 +2357,29 @@ func (m *Command_RecordElectionSets) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_SetValidityEnd) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SetValidityEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetValidityEnd != nil {
+		size, err := m.SetValidityEnd.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x72
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Command_OwnershipRelease) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2701,6 +2778,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ValidityEndAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidityEndAgeMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Token != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Token))
 		i--
@@ -3090,6 +3172,16 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InheritedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedRevision))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.InheritedUntilAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedUntilAgeMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.StartIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartIndex))
 		i--
@@ -3366,6 +3458,16 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.HasHandle {
+		i--
+		if m.HasHandle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.UsedAcquireIds) > 0 {
 		i -= len(m.UsedAcquireIds)
 		copy(dAtA[i:], m.UsedAcquireIds)
@@ -3614,6 +3716,11 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ValidityEndAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidityEndAgeMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Identity != 0 {
 		i -= 8
@@ -4054,6 +4161,20 @@ func (m *Command_RecordElectionSets) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_SetValidityEnd) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetValidityEnd != nil {
+		l = m.SetValidityEnd.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Command_OwnershipRelease) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4229,6 +4350,9 @@ func (m *Grant) SizeVT() (n int) {
 	if m.Token != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Token))
 	}
+	if m.ValidityEndAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValidityEndAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4383,6 +4507,12 @@ func (m *TableHeader) SizeVT() (n int) {
 	if m.StartIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartIndex))
 	}
+	if m.InheritedUntilAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedUntilAgeMs))
+	}
+	if m.InheritedRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4502,6 +4632,9 @@ func (m *Session) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasHandle {
+		n += 2
+	}
 	if m.Stale {
 		n += 3
 	}
@@ -4588,6 +4721,9 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.Identity != 0 {
 		n += 9
+	}
+	if m.ValidityEndAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValidityEndAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5322,6 +5458,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Command_RecordElectionSets{RecordElectionSets: v}
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetValidityEnd", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_SetValidityEnd); ok {
+				if err := oneof.SetValidityEnd.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GrantList{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_SetValidityEnd{SetValidityEnd: v}
 			}
 			iNdEx = postIndex
 		case 20:
@@ -6252,6 +6429,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Token |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidityEndAgeMs", wireType)
+			}
+			m.ValidityEndAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValidityEndAgeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7256,6 +7452,44 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedUntilAgeMs", wireType)
+			}
+			m.InheritedUntilAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedUntilAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedRevision", wireType)
+			}
+			m.InheritedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7908,6 +8142,26 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 				m.UsedAcquireIds = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHandle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHandle = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
@@ -8449,6 +8703,25 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Identity = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidityEndAgeMs", wireType)
+			}
+			m.ValidityEndAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValidityEndAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9726,6 +9999,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_RecordElectionSets{RecordElectionSets: v}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetValidityEnd", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_SetValidityEnd); ok {
+				if err := oneof.SetValidityEnd.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GrantList{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_SetValidityEnd{SetValidityEnd: v}
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnershipRelease", wireType)
@@ -10673,6 +10987,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Token |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidityEndAgeMs", wireType)
+			}
+			m.ValidityEndAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValidityEndAgeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11697,6 +12030,44 @@ func (m *TableHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedUntilAgeMs", wireType)
+			}
+			m.InheritedUntilAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedUntilAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedRevision", wireType)
+			}
+			m.InheritedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12347,6 +12718,26 @@ func (m *Session) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UsedAcquireIds = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasHandle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasHandle = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
@@ -12879,6 +13270,25 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Identity = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidityEndAgeMs", wireType)
+			}
+			m.ValidityEndAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValidityEndAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
