@@ -37,7 +37,7 @@ func startVersion3Recovery(t *testing.T) *testCluster {
 	leader := c.findLeader().voter.leader
 	leader.proposeCommand(leader.newTermStart(true))
 	c.runRecoveryFor(time.Minute, "unlisted")
-	require.True(t, leader.promises.State().IsFrozen(), "a leader of release 0.5.0 could end the recovery")
+	require.True(t, leader.promises.State().IsFrozen())
 
 	for _, name := range c.config.ListVoters() {
 		c.nodes[name].startVoter(c.nodes[name].fs.Clone())
@@ -62,7 +62,7 @@ func TestVersion3LogNeedsNewFencingQuorumsAfterAnElection(t *testing.T) {
 	leader.receiveRecoveryReport(&peerpb.RecoveryReport{Group: &meridianv1.RecoveryGroup{Name: "a", Intact: true}, Recovery: leader.Directory().Recovery})
 	c.runFor(time.Minute)
 	awaited := directory.ListAwaitedGroups(leader.Directory().Recovery)
-	require.True(t, slices.ContainsFunc(awaited, directory.IsPlaceholderGroup), "a leader of release 0.5.0 could accept the other reports")
+	require.True(t, slices.ContainsFunc(awaited, directory.IsPlaceholderGroup))
 	require.Len(t, awaited, len(leader.Directory().Groups)+1)
 }
 

@@ -161,24 +161,6 @@ func TestCopyOfAnsweredCallHasNoEffect(t *testing.T) {
 	require.Nil(t, c.findNamespace("a", "orders").Move)
 }
 
-func TestAbortableDeletionNeedsAGatewayThatAwaitsItsOutcome(t *testing.T) {
-	c := startCluster(t)
-	c.requireAdminSuccess(newCreateRequest("orders"))
-	request := &meridianv1.DeleteNamespace{Name: "orders"}
-	call := &peerpb.AdminCall{Id: 1, Gateway: "e", Request: &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: request}}}
-	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, c.sendAdminCall(call).Status)
-	require.Nil(t, c.findNamespace("a", "orders").Move)
-
-	call.AwaitsOutcome = true
-	require.Equal(t, meridianv1.Status_STATUS_OK, c.sendAdminCall(call).Status)
-	call.AwaitsOutcome = false
-	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, c.sendAdminCall(call).Status, "a copy with the used ticket must not be confirmed")
-
-	c.requireAdminSuccess(newCreateRequest("trades"))
-	call.Ticket, request.Name, request.Force = 0, "trades", true
-	require.Equal(t, meridianv1.Status_STATUS_OK, c.sendAdminCall(call).Status)
-}
-
 func TestForgottenCallHasAnUnknownOutcome(t *testing.T) {
 	const recordedCallCount = 4096
 	c := startCluster(t)

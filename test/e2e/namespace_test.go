@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -127,32 +125,4 @@ func TestPreviousCommandLineReportsAnAbortedDeletion(t *testing.T) {
 			require.NoError(t, grant.Release(c.ctx))
 		}
 	}
-}
-
-// A gateway of the previous release would confirm a deletion that its owner can still abort.
-func TestPreviousGatewayStartsNoAbortableDeletion(t *testing.T) {
-	binary := clustertest.BuildPreviousRelease(t, t.TempDir()) // Before t.Parallel, so that the build starves no cluster.
-	installedBinary := filepath.Join(t.TempDir(), "meridian")
-	require.NoError(t, os.Symlink(meridianBinary, installedBinary))
-	t.Parallel()
-	acquireNodeCapacity(t, len(oneRegion))
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: installedBinary, DataDirectory: createDataDirectory(t), Regions: oneRegion, SeparateGateways: 1})
-	require.NoError(t, err)
-	t.Cleanup(cluster.Stop)
-	c := bindCluster(t, cluster)
-	require.NoError(t, os.Remove(installedBinary))
-	require.NoError(t, os.Symlink(binary, installedBinary))
-	require.NoError(t, c.Restart(c.ctx, "us-east-gateway-1"))
-	cli := c.newCLI("us-east-gateway-1")
-	cli.runCommand("namespace", "create", "temporary", "--region", usEast)
-	cli.runCommand("get", "temporary/book")
-
-	for _, program := range []string{binary, meridianBinary} {
-		deletion := cli.startBinary(program, "namespace", "delete", "temporary")
-		deletion.requireExit(exitUnavailable)
-		require.Contains(t, deletion.stderr.String(), "upgrade it, or use another gateway")
-	}
-	cli.runCommand("get", "temporary/book")
-	cli.startBinary(binary, "namespace", "delete", "temporary", "--confirm", "temporary").requireExit(0)
-	cli.runFailingCommand(exitNotFound, "get", "temporary/book")
 }

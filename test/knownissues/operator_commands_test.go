@@ -10,10 +10,6 @@ func TestFalseAttestationOverridesNoMajorityInAGlobalRecovery(t *testing.T) {
 	expectSimulatedFailure(t, simulation.FalseAttestationInRecovery)
 }
 
-func TestRestoreEndsWithAReturnedReplicaOfThePreviousRelease(t *testing.T) {
-	expectSimulatedFailure(t, simulation.ReturnOfOutdatedReplica)
-}
-
 func TestStatusAdvisesNoRestoreAfterAMistakenInit(t *testing.T) {
 	expectSimulatedFailure(t, simulation.MistakenInitOfMostReplicas)
 }

@@ -13,7 +13,6 @@ func init() {
 		{"ticket-unknown-outcome", "consensus/replication/admin.go", "case mayHaveActed:", "case mayHaveActed && false:"},
 		{"ticket-request", tickets, "!issued.call.Request.EqualVT(call.Request)", "false"},
 		{"admin-unknown-outcome", "client/clientcore/admin.go", "a.sendCount > 1", "false"},
-		{"deletion-through-previous-gateway", "global/admin.go", "&& !call.AwaitsOutcome", "&& false"},
 		{"deletion-outcome", "gateway/routing/admin.go", "case call.isAbortableDeletion(reply.Response):", "case false:"},
 		{"init-tokens-ahead", "cli/init.go", "if !hasTokenFloor && ", "if false && "},
 		{"token-required", "protocol/validate.go", "if token < 1 {", "if token < 0 {"},

@@ -119,7 +119,7 @@ var unitTestMutations = []mutation{
 	{"marker-lineage", "consensus/replication/marker.go", "marker.Lineage != m.node.FindCommittedLineage()", "false"},
 	{"marker-vote", "consensus/replication/marker.go", "return hasVote && (", "return (hasVote || true) && ("},
 	{"INCARNATION_ROUNDS", "consensus/recovery/machine.go", "m.learnIncarnations(query.Incarnations, now)", ""},
-	{"INCARNATION_WITNESS", "consensus/recovery/incarnations.go", "Proof >= requiredProof", "Proof >= min(requiredProof, ProofNone)"},
+	{"INCARNATION_WITNESS", "consensus/recovery/incarnations.go", "Proof >= ProofIncarnations // Guard INCARNATION_WITNESS", "Proof >= ProofNone"},
 	{"reply-of-latest-incarnation", "consensus/recovery/rounds.go", "reply.Incarnations[node] == m.marker.Incarnations[node]", "true"},
 	{"message-from-latest-incarnation", "consensus/recovery/incarnations.go", "sender == m.marker.Incarnations[from]", "true"},
 	{"message-to-latest-incarnation", "consensus/recovery/incarnations.go", "recipient != m.marker.Incarnation", "false"},

@@ -184,9 +184,6 @@ func (s *simulation) routePacket(from, to *node, kind kindSet, lane peerpb.Lane,
 }
 
 func (n *node) receiveEnvelope(envelope *peerpb.Envelope) {
-	if n.discardsRecoveryReplies && envelope.GetReplication().GetRecoveryReply() != nil {
-		return
-	}
 	for _, r := range n.roles {
 		if r == nil || r.kind != envelope.ToRole || r.kind == roleReplica && !actor.IsForGroup(envelope, n.Node, r.groupName) {
 			continue

@@ -33,8 +33,6 @@ type node struct {
 	// predecessor is another machine with this node's name, or nil. It receives what predecessorPeers send to that name.
 	predecessor      *node
 	predecessorPeers nodeSet
-	// discardsRecoveryReplies models release 0.5.0 among members with another founding hash.
-	discardsRecoveryReplies bool
 
 	isRunning                        bool
 	isDestroyed                      bool

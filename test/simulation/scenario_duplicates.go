@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -200,7 +201,7 @@ func runUndoneGroupMigrationOfSoleReplica(s *simulation) {
 	s.waitForGrant(waiter)
 }
 
-// runRollingUpgrade restarts one node after the other with the markers of release 0.5.0.
+// runRollingUpgrade restarts one node after the other.
 //
 // Expected: the holder keeps the lock.
 func (s *simulation) runRollingUpgrade(groupSizes ...int) {
@@ -227,7 +228,6 @@ func (s *simulation) upgradeEachNode() *grant {
 	held := s.holdLock("a", probeTTL)
 	for _, n := range s.nodes {
 		n.kill(s.now + exchangeTime)
-		s.removeMarkerExpiry(n)
 		s.runFor(probeTTL)
 	}
 	return held
@@ -239,7 +239,7 @@ func (s *simulation) configureOneNode() {
 	s.witnessCount, s.hasSeparateVoters, s.hasSeparateGateways, s.needsWallClocks = 0, false, false, true
 }
 
-// runUpgradeOfOneNode is runRollingUpgrade for a cluster of one node. UpgradeOfOneNodeWithALock covers the holder.
+// runUpgradeOfOneNode is runRollingUpgrade for a cluster of one node.
 //
 // Expected: without an operator, the next grant starts after the first has ended, and has a higher token.
 func runUpgradeOfOneNode(s *simulation) {
@@ -283,12 +283,14 @@ func (s *simulation) undoMigration(nodes []*node) *grant {
 }
 
 // removeMarkerExpiry rewrites the markers of nodes in the format of release 0.5.0.
-func (s *simulation) removeMarkerExpiry(nodes ...*node) {
+func (s *simulation) removeMarkerExpiry(nodes ...*node) { s.setMarkerExpiry(0, nodes...) }
+
+func (s *simulation) setMarkerExpiry(expiresAt clock.Instant, nodes ...*node) {
 	for _, n := range nodes {
 		for _, marker := range n.markers {
 			value := &peerpb.Marker{}
 			s.expectCondition(value.UnmarshalVT(marker.Load()) == nil, "a marker of %s cannot be decoded", n.Name)
-			value.ExpiresAt, value.CaughtUp = 0, nil
+			value.ExpiresAt, value.CaughtUp = int64(expiresAt), nil
 			marker.Store(protocol.Marshal(value))
 		}
 	}

@@ -17,11 +17,11 @@ var (
 
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
-		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterSetbackInRecovery, UpgradeOfOneNodeWithALock,
+		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterSetbackInRecovery,
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, PowerFailureDuringRejoin, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup, ReturnBesideDestroyedReplica, ReturnOfVoterWithTheOnlyReplica,
-		FalseAttestationInRecovery, ReturnOfOutdatedReplica, MistakenInitOfMostReplicas, TokenRangeAfterClockSetback,
+		FalseAttestationInRecovery, MistakenInitOfMostReplicas, TokenRangeAfterClockSetback,
 		ReconnectionOfOldVoter, RepeatedRestoreOfReplicas,
 	}
 )

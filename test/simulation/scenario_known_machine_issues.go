@@ -11,7 +11,6 @@ var (
 	TakeoverDuringRollingRestart = Scenario{"takeover-during-rolling-restart", runTakeoverDuringRollingRestart}
 	VerySlowSyncs                = Scenario{"very-slow-syncs", runVerySlowSyncs}
 	MoveAfterSetbackInRecovery   = Scenario{"move-after-setback-in-recovery", runMoveAfterSetbackInRecovery}
-	UpgradeOfOneNodeWithALock    = Scenario{"upgrade-of-one-node-with-a-lock", runUpgradeOfOneNodeWithALock}
 )
 
 // runMachinesWithOneHardwareID starts copies of two disks on machines with the hardware IDs of
@@ -63,16 +62,6 @@ func runVerySlowSyncs(s *simulation) {
 	s.addRemoteContendersFor(6 * probeTTL)
 	s.diskDelay = normalDelay
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the slow syncs", held)
-}
-
-// runUpgradeOfOneNodeWithALock restarts a cluster's only node with the markers of release 0.5.0.
-//
-// Expected: the holder keeps the lock.
-func runUpgradeOfOneNodeWithALock(s *simulation) {
-	s.configureOneNode()
-	held := s.upgradeEachNode()
-	s.runFor(probeTTL)
-	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the upgrade", held)
 }
 
 // runMoveAfterSetbackInRecovery is runMoveAfterClockSetback just after a power failure, when the tokens are furthest ahead.

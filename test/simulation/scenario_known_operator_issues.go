@@ -10,7 +10,6 @@ import (
 // These scenarios are elements of KnownIssues in which an operator's command has an unexpected outcome.
 var (
 	FalseAttestationInRecovery  = Scenario{"false-attestation-in-recovery", func(s *simulation) { s.runFalseAttestation(true) }}
-	ReturnOfOutdatedReplica     = Scenario{"return-of-outdated-replica", runReturnOfOutdatedReplica}
 	MistakenInitOfMostReplicas  = Scenario{"mistaken-init-of-most-replicas", func(s *simulation) { s.runMistakenInit(2) }}
 	TokenRangeAfterClockSetback = Scenario{"token-range-after-clock-setback", func(s *simulation) { s.runMoveOfTokenRange(true) }}
 )
@@ -49,30 +48,6 @@ func (s *simulation) runFalseAttestation(areVotersRebooted bool) {
 	if s.requireHeld(held); waiter.grant != nil {
 		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
 	}
-}
-
-// runReturnOfOutdatedReplica restores a cluster while one of three replicas is powered off. That one then boots with
-// release 0.5.0. The file adds a replica, so the others have a new founding hash.
-//
-// Expected: the cluster serves before that replica is upgraded.
-func runReturnOfOutdatedReplica(s *simulation) {
-	s.configureScript(3, 1)
-	s.policies, s.needsWallClocks, s.hasSpares = []string{"pinned"}, true, true
-	s.startScript()
-	missing := s.groups[0].nodes[2]
-	s.restoreWithout(missing, false)
-	missing.discardsRecoveryReplies = true
-	missing.start()
-	s.startRepairs()
-	waiter, timeout := s.addWaiter("a"), 2*s.getRecoveryTime()
-	if s.runFor(timeout); waiter.grant != nil {
-		return
-	}
-	missing.kill(s.now + exchangeTime)
-	missing.discardsRecoveryReplies = false
-	s.runFor(s.getRecoveryTime())
-	s.waitForGrant(waiter)
-	s.failCheck(CheckKnownIssue, "there was no grant within %s of the return of %s", timeout, missing)
 }
 
 // runMistakenInit empties replicaCount of three replicas, and runs init on them. The file has one replica more than the group's founders.

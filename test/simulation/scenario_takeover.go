@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/directory"
@@ -230,7 +231,7 @@ func runReturningOwner(s *simulation) {
 	s.startMove("a")
 	s.waitForOwner("a")
 	s.runFor(exchangeTime)
-	s.removeMarkerExpiry(s.nodes...) // After an expiry, the unproven history would drop the table regardless of its ID.
+	s.setMarkerExpiry(math.MaxInt64, s.nodes...) // After an expiry, the unproven history would drop the table regardless of its ID.
 	first.start()
 	s.runFor(2 * time.Second)
 	s.addReader("a")

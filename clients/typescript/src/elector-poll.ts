@@ -43,8 +43,6 @@ export class ElectorPoll {
   #sent: MemberState | undefined;
   #unknownDigestCount = 0;
   #hasJoined = false;
-  /** Set for one poll after a gateway of an earlier release has rejected declinedIndexes. */
-  #omitsDeclined = false;
   #nextPollAt = Infinity;
   /** Set while no poll is in flight. */
   #timer: NodeJS.Timeout | undefined;
@@ -134,7 +132,6 @@ export class ElectorPoll {
     this.#stopTimer();
     this.#nextPollAt = Infinity;
     this.#sent = this.handlers.describeMember();
-    if (this.#omitsDeclined) this.#sent.declinedIndexes = [];
     const electionSet = {
       ...this.#sent,
       memberId: this.#memberId,
@@ -148,10 +145,7 @@ export class ElectorPoll {
   #handleResponse(response: Response): void {
     const { status, electionSet: reply } = response;
     this.#call.park();
-    this.#omitsDeclined = status === Status.INVALID_ARGUMENT && Boolean(this.#sent?.declinedIndexes.length);
-    if (this.#omitsDeclined) {
-      this.#scheduleNext(0);
-    } else if (isForeignSession(response)) {
+    if (isForeignSession(response)) {
       this.#scheduleNext(REJECTED_POLL_DELAY_MS); // The namespace session ends at its next renewal.
     } else if (status === Status.FAILED_PRECONDITION && this.#hasJoined) {
       // The planner is at a limit. The elector's grants do not depend on it, so they continue.

@@ -37,10 +37,8 @@ type electorPoll struct {
 	hasJoined          bool
 	// declared waits for the planner's answer to the current list.
 	declared Handler
-	// hasSentLeaving and hasSentDeclined describe the latest transmission.
-	hasSentLeaving, hasSentDeclined bool
-	// omitsDeclined is set for one poll after a gateway of an earlier release has rejected declined_indexes.
-	omitsDeclined bool
+	// hasSentLeaving describes the latest transmission.
+	hasSentLeaving bool
 	// nextPollAt bounds the time of the poll that follows the one in flight.
 	nextPollAt clock.Instant
 }
@@ -117,19 +115,14 @@ func (p *electorPoll) buildRequest() *meridianv1.Request {
 	if index, found := e.session.findNamespaceSession(e.Namespace); found {
 		poll.SessionId = e.session.namespaceSessions[index].id
 	}
-	if !p.omitsDeclined {
-		poll.DeclinedIndexes = e.listDeclinedIndexes()
-	}
-	p.nextPollAt, p.hasSentLeaving, p.hasSentDeclined = clock.Never, poll.Leaving, len(poll.DeclinedIndexes) > 0
+	poll.DeclinedIndexes = e.listDeclinedIndexes()
+	p.nextPollAt, p.hasSentLeaving = clock.Never, poll.Leaving
 	return request
 }
 
 func (p *electorPoll) handleResponse(response *meridianv1.Response) {
 	e, reply, err := p.elector, response.ElectionSet, GetResponseError(response)
-	p.omitsDeclined = p.hasSentDeclined && errors.Is(err, ErrInvalidArgument)
 	switch {
-	case p.omitsDeclined:
-		p.scheduleNext(0)
 	case isForeignSession(response): // The namespace session ends at its next renewal.
 		p.scheduleNext(rejectedPollDelay)
 	case err != nil && (!p.hasJoined || !errors.Is(err, ErrFailedPrecondition)):

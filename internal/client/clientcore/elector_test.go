@@ -164,7 +164,7 @@ func TestElectorQueuesForAnAddedElectionOnlyOncePrepared(t *testing.T) {
 	h.True(leading.isStopping && h.term.isDiscarded)
 }
 
-func TestElectorReportsAFailedPreparationUnlessTheGatewayIsOld(t *testing.T) {
+func TestElectorReportsAFailedPreparation(t *testing.T) {
 	h := newElectorHarness(t)
 	h.answerPoll(nil)
 	h.NoError(h.elector.SetElections([]string{"a", "b"}, nil))
@@ -173,8 +173,6 @@ func TestElectorReportsAFailedPreparationUnlessTheGatewayIsOld(t *testing.T) {
 	h.advanceTime(reportDelay)
 	poll := h.expectRequest(operationPoll)
 	h.Equal([]uint32{1}, poll.ElectionSet.DeclinedIndexes)
-	h.answerRequest(poll, meridianv1.Status_STATUS_INVALID_ARGUMENT)
-	h.Empty(h.expectRequest(operationPoll).ElectionSet.DeclinedIndexes)
 }
 
 func TestElectorStopsOnPermanentErrors(t *testing.T) {

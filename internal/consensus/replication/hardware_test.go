@@ -45,26 +45,11 @@ func removeMarkerExpiry(member *Member) {
 	member.marker.storeValue()
 }
 
-func TestMarkersWithoutExpiryDoNotConfirmEachOther(t *testing.T) {
+func TestMarkerWithoutExpiryCountsAsExpired(t *testing.T) {
 	g, _, _ := startGroup(t)
 	for _, node := range g.nodes {
 		removeMarkerExpiry(node.member)
-		node.restartMember()
-		node.member.refreshMarker(g.now) // A second restart must not find an expiry either.
 		node.restartMember()
 	}
 	require.False(t, g.waitForLeader().member.IsHistoryProven())
-}
-
-func TestRollingUpgradeConfirmsMarkersWithoutExpiry(t *testing.T) {
-	g, _, _ := startGroup(t)
-	for _, node := range g.nodes {
-		incarnation := node.member.marker.value.Incarnation
-		removeMarkerExpiry(node.member)
-		node.restartMember()
-		g.runFor(time.Second)
-		require.True(t, g.waitForLeader().member.IsHistoryProven())
-		require.Equal(t, incarnation, node.member.marker.value.Incarnation)
-		require.NotZero(t, node.member.marker.value.ExpiresAt)
-	}
 }

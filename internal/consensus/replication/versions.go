@@ -37,13 +37,8 @@ func (m *Member) ListOtherNodes() []string {
 
 // SendVersionReport tells the leader that this member reads latestVersion.
 func (m *Member) SendVersionReport(latestVersion uint32) {
-	m.SendVersionReportTo(m.Leader(), latestVersion)
-}
-
-// SendVersionReportTo tells node that this member reads latestVersion.
-func (m *Member) SendVersionReportTo(node string, latestVersion uint32) {
 	m.environment.Send(&peerpb.Envelope{
-		To: node, ToRole: m.options.Role,
+		To: m.Leader(), ToRole: m.options.Role,
 		Body: &peerpb.Envelope_VersionReport{VersionReport: &peerpb.VersionReport{LatestVersion: latestVersion}},
 	})
 }

@@ -165,20 +165,6 @@ func TestFollowerIsStaleWhileItsGatewayIsBehind(t *testing.T) {
 	client.requireStaleness(true)
 }
 
-func TestLeaderWithoutPrefixFeedsIsPolled(t *testing.T) {
-	f := newUpgradedFixture(t)
-	client, cursor := f.connect(), ""
-	for index := range 2 * protocol.MaxWatchLag / readRetryInterval {
-		client.pollPrefix(cursor)
-		page := newFirstState("next", index.String())
-		page.Incarnation = 0
-		f.respondFor(readRetryInterval, page)
-		response := client.requireResponse(meridianv1.Status_STATUS_OK, "")
-		require.False(t, response.Stale)
-		cursor = response.PrefixUpdate.Cursor
-	}
-}
-
 func TestPrefixLimitsApplyToEachIdentity(t *testing.T) {
 	f := newUpgradedFixture(t)
 	client, names := f.connect(), make([]string, protocol.MaxPrefixLocks)

@@ -133,11 +133,6 @@ func (t *transition) placeNamespace(request *meridianv1.CreateNamespace, p *plac
 	return namespace, rejection
 }
 
-// CanAbortDeletion reports whether the owner may abort the deletion that request starts. Both s and request may be nil.
-func (s *State) CanAbortDeletion(request *meridianv1.DeleteNamespace) bool {
-	return request != nil && !request.Force && s.GetVersion() >= conditionalDeletionVersion
-}
-
 // deleteNamespace replaces a conditional deletion with a forced one under a new ID, because
 // the owner may already have rejected the former.
 func (t *transition) deleteNamespace(request *meridianv1.DeleteNamespace) *Rejection {

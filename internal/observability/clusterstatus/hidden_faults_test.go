@@ -32,10 +32,6 @@ func TestReportFindsFaultsWhileEveryConfiguredNodeAnswers(t *testing.T) {
 		"group that is being removed": {func(c *fakeCluster) {
 			c.directory.Namespaces, c.directory.Groups[1].Removing = nil, true
 		}, HealthDegraded, "removal_incomplete b"},
-		"restore with a group of an earlier release": {func(c *fakeCluster) {
-			c.directory.Recovery = &meridianv1.Recovery{Groups: []*meridianv1.RecoveryGroup{{Name: "b"}}}
-			c.statuses[nodeRole{"a1", roleVoter, ""}].UnfencedNodes = []string{"b1", "b2", "b3"}
-		}, HealthCritical, "global_recovery global: upgrade the replicas of group b"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newFakeCluster()

@@ -13,7 +13,7 @@ import (
 // previousReleaseSources is the release from which a rolling upgrade must work. It is
 // a fixture, because a shallow clone or a source archive lacks that commit.
 //
-//go:generate git -C ../../.. archive -9 --output internal/testutil/clustertest/testdata/previous-release.tar.gz 27d6037 go.mod go.sum api client cmd/meridian internal :!*_test.go :!*/testdata/* :!*.pgo
+//go:generate git -C ../../.. archive -9 --output internal/testutil/clustertest/testdata/previous-release.tar.gz fb94a962 go.mod go.sum api client cmd/meridian internal :!*_test.go :!*/testdata/* :!*.pgo
 //go:embed testdata/previous-release.tar.gz
 var previousReleaseSources []byte
 

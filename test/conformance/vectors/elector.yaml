@@ -57,15 +57,13 @@ vectors:
       - {result: {durationMs: from 1 to 60000}}
       - &finish {call: {operation: finishTerm, target: term}}
       - &handed_over {request: {operation: OPERATION_RELEASE, name: set/a, token: 5, successor: next}}
-  - name: Work that ends unasked is released and declined, also at a gateway of an earlier release
+  - name: Work that ends unasked is released and declined
     prefix: leading
     steps:
       - *finish
       - &released {request: {operation: OPERATION_RELEASE, name: set/a, token: 5, successor: null}}
       - &unchanged {respond: {election_set: {poll_after_ms: 600000}}, to: report}
       - {request: {operation: OPERATION_POLL_ELECTION_SET, election_set: {leader_count: null, declined_indexes: [0]}}}
-      - {respond: {status: STATUS_INVALID_ARGUMENT}}
-      - {request: {operation: OPERATION_POLL_ELECTION_SET, election_set: {declined_indexes: null}}}
   - name: An election whose work outlives its grant is declined, and has no second campaign
     prefix: leading
     steps:

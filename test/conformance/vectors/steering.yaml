@@ -10,7 +10,7 @@ prefixes:
     - {request: &watch_request {operation: OPERATION_WATCH, name: a}, gateway: 0, as: first}
 
 vectors:
-  - name: The rejection of DESCRIBE_HOST by an earlier release is ignored
+  - name: A rejection of DESCRIBE_HOST is ignored
     prefix: watching
     steps:
       - {respond: {status: STATUS_INVALID_ARGUMENT}, to: host}

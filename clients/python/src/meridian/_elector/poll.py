@@ -40,7 +40,7 @@ class Poll(Call):
         self._pending_changes: list[asyncio.Future[None]] = []
         self._sent = ElectionSetPoll()
         self._unknown_digest_count = 0
-        self._has_joined = self._omits_declined = False
+        self._has_joined = False
         self._next_poll_at = math.inf
         self._idle_timer: asyncio.TimerHandle | None = None
         """Set while no poll is in flight."""
@@ -83,18 +83,11 @@ class Poll(Call):
             poll.assignment_version = self._assignment.version
         if self._unknown_digest_count >= 2:
             poll.elections.extend(self.elections)
-        if self._omits_declined:
-            poll.ClearField("declined_indexes")
         self._sent, self._next_poll_at = poll, math.inf
         return request
 
     def handle_response(self, response: wire.Response, sent_at: float) -> None:
         reply = response.election_set
-        # A gateway of an earlier release does not know declined_indexes.
-        self._omits_declined = response.status == wire.STATUS_INVALID_ARGUMENT and bool(self._sent.declined_indexes)
-        if self._omits_declined:
-            self.transmit()
-            return
         if is_foreign_session(response):  # The namespace session ends at its next renewal.
             self._schedule_poll(REJECTED_POLL_DELAY)
             return

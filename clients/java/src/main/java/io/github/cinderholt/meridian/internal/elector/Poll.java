@@ -49,7 +49,6 @@ final class Poll extends Call implements Channel.Listener {
   private ElectionSetPoll sent;
   private int unknownDigestCount;
   private boolean hasJoined;
-  private boolean omitsDeclined;
   private long nextPollAt = Long.MAX_VALUE;
 
   /** Set while no poll is in flight. */
@@ -126,9 +125,6 @@ final class Poll extends Call implements Channel.Listener {
     if (unknownDigestCount >= 2) {
       poll.addAllElections(elections);
     }
-    if (omitsDeclined) {
-      poll.clearDeclinedIndexes();
-    }
     sent = poll.build();
     nextPollAt = Long.MAX_VALUE;
     return set.createRequest(Operation.OPERATION_POLL_ELECTION_SET).setElectionSet(sent);
@@ -137,12 +133,6 @@ final class Poll extends Call implements Channel.Listener {
   @Override
   protected void handleResponse(Response response, long sentAt) {
     Status status = response.getStatus();
-    // A gateway of an earlier release does not know declined_indexes.
-    omitsDeclined = status == Status.STATUS_INVALID_ARGUMENT && sent.getDeclinedIndexesCount() > 0;
-    if (omitsDeclined) {
-      transmit();
-      return;
-    }
     if (isForeignSession(response)) {
       schedulePoll(REJECTED_POLL_DELAY_MS); // The namespace session ends at its next renewal.
       return;
