@@ -64,6 +64,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The gRPC and HTTP adapter only answers offers](offers-in-the-adapter.md)
 - [One way to start a cluster](one-bootstrap.md)
 - [One mutual exclusion checker, and one benchmark harness](one-checker-and-harness.md)
+- [`status` reports a blocked recovery once](one-entry-for-a-blocked-recovery.md)
 - [The paths other than acquire and release](other-paths.md)
 - [Overload: refuse in the client](overload.md)
 - [Liveness and relaying on peer links](peer-link-liveness.md)
@@ -78,6 +79,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [A rejoin keeps the member ID](rejoin-without-new-id.md)
 - [Release numbers](releases.md)
 - [The cost of renewals and of many namespaces](renewal-cost.md)
+- [A replaced store gives way, and an earlier log stops nobody](replaced-stores.md)
 - [Two restores that gave two holders](restored-markers-and-memberships.md)
 - [Safety review of the servers and the client core](safety-review.md)
 - [Scenarios, and what they changed in renewals, planned stops and moves](scenarios.md)

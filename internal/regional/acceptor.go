@@ -48,6 +48,8 @@ func (r *Replica) tickAcceptor(now clock.Instant) {
 	host := &r.acceptor
 	switch {
 	case !host.IsReportDue(host.globalLeader, now):
+	case r.member.HasLostMajority():
+		// It can confirm nothing new, and a report would block the attestation that a rebuild needs.
 	case r.state.Group().GetLogId() != r.state.LogID():
 		// The terms name the replicas of another log, which may still run and renew leases.
 	case r.leadership != nil && r.isRegistered(): // Guard RECORD_REGISTERED

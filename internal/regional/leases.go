@@ -86,6 +86,8 @@ func (r *Replica) getLeaseRemainder(policy meridianv1.Policy, now clock.Instant)
 	switch {
 	case lease == nil || !r.isRegistered() || !r.hasRecordedVoters || lease.Revoked && lease.Terms == nil || r.state.Group().Destroyed:
 		return 0
+	case r.leadership == nil && r.member.HasLostMajority(): // It cannot learn that its group was attested as destroyed.
+		return 0
 	case policy == meridianv1.Policy_POLICY_PINNED:
 		// A pinned lease never expires, but no client deadline may exceed the duration,
 		// also for a session from before it was lowered. The microsecond offsets rounding.

@@ -16,8 +16,4 @@ If most replicas have missed the restore, the group still waits for the operator
 
 **Rejected.** Accepting an attestation for the running node. It would also let a global recovery omit that node from the fencing quorum, while it can still vote in its old group.
 
-**Cost.** An old voter now ends its whole server. [If that has a group's only replica](returned-voter-with-the-only-replica.md), no region serves until the operator acts.
-After a mistaken `init --replica-only` on two of three replicas, without a restore, the new advice [points at the only true store](restore-advice-after-a-mistaken-init.md).
-
-**Still open.** A returned replica blocks its group [if another was destroyed](returned-replica-beside-a-destroyed-one.md), or [if it runs 0.5.0](returned-replica-of-the-previous-release.md).
-[A sole voter with its old file](sole-voter-returns-after-a-restore.md) does not stop, and the groups ignore its log.
+**Later.** Ending the whole server, and counting only the old log's voters, caused four more outages. [Replaced stores](../replaced-stores.md) has the present rule.

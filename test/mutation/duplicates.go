@@ -50,7 +50,7 @@ func init() {
 		{"timeout-before-attestation", "consensus/recovery/majority.go", "max(stalledTime, absentTime)", "min(stalledTime, absentTime)"},
 		{"FOREIGN_REJOIN", "consensus/recovery/rounds.go", "!m.isActive && !m.IsStoreVerified(local, now)", "false"},
 		{"attestation-expiry", "consensus/recovery/attestation.go", "now < m.attestedUntil[node]", "0 < m.attestedUntil[node]"},
-		{"majority-of-other-founders", "consensus/replication/founding.go", "m.recoveryMembership.HasMajority(isFounding)", "isFounding(from)"},
+		{"majority-of-other-founders", "consensus/replication/founding.go", "2*otherCount < len(configured)", "otherCount >= 0"},
 		{"replaced-by-leader", "consensus/replication/founding.go", "isMember(m.environment.Node().Name) ||", "true ||"},
 		{"disowned-store", "consensus/recovery/machine.go", "m.disownReplacedStore(&local)", ""},
 		{"ACTIVATION_PROMISE", "lease/acceptor/acceptor.go", "a.restartPromises(now)", ""},

@@ -7,10 +7,7 @@ func TestOperatorCommandsHaveTheExpectedOutcome(t *testing.T) {
 	t.Parallel()
 	for _, scenario := range []Scenario{
 		{"false-attestation-outside-a-recovery", func(s *simulation) { s.runFalseAttestation(false) }},
-		{"mistaken-init-of-one-replica", func(s *simulation) { s.runMistakenInit(1) }},
 		{"token-range-without-setback", func(s *simulation) { s.runMoveOfTokenRange(false) }},
-		{"reconnection-of-restored-voter", func(s *simulation) { s.runReconnectionOfVoter(true) }},
-		{"late-restore-of-replicas", func(s *simulation) { s.runLateRestoreOfReplicas(false) }},
 	} {
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()

@@ -20,9 +20,8 @@ var (
 		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterSetbackInRecovery,
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 		RebootBesideDeadReplica, PowerFailureWithoutIDs, PowerFailureDuringRejoin, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
-		TakeoverBesideStalledGroup, ReturnBesideDestroyedReplica, ReturnOfVoterWithTheOnlyReplica,
-		FalseAttestationInRecovery, MistakenInitOfMostReplicas, TokenRangeAfterClockSetback,
-		ReconnectionOfOldVoter, RepeatedRestoreOfReplicas,
+		TakeoverBesideStalledGroup,
+		FalseAttestationInRecovery, TokenRangeAfterClockSetback,
 	}
 )
 

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"strings"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/directory"
@@ -10,7 +9,6 @@ import (
 // These scenarios are elements of KnownIssues in which an operator's command has an unexpected outcome.
 var (
 	FalseAttestationInRecovery  = Scenario{"false-attestation-in-recovery", func(s *simulation) { s.runFalseAttestation(true) }}
-	MistakenInitOfMostReplicas  = Scenario{"mistaken-init-of-most-replicas", func(s *simulation) { s.runMistakenInit(2) }}
 	TokenRangeAfterClockSetback = Scenario{"token-range-after-clock-setback", func(s *simulation) { s.runMoveOfTokenRange(true) }}
 )
 
@@ -47,22 +45,6 @@ func (s *simulation) runFalseAttestation(areVotersRebooted bool) {
 	s.runFor(s.getRecoveryTime())
 	if s.requireHeld(held); waiter.grant != nil {
 		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
-	}
-}
-
-// runMistakenInit empties replicaCount of three replicas, and runs init on them. The file has one replica more than the group's founders.
-//
-// Expected: status does not advise a restore of the only node that has the group's log.
-func (s *simulation) runMistakenInit(replicaCount int) {
-	s.configureScript(3, 1)
-	s.policies, s.needsWallClocks, s.hasSpares = []string{"pinned"}, true, true
-	s.startScript()
-	s.reinitializeNodes(s.groups[0].nodes[:replicaCount], nil)
-	s.runFor(s.getRecoveryTime())
-	for _, warning := range s.buildStatusReport().Warnings {
-		if strings.Contains(warning.Action, "repeat the restore") {
-			s.failCheck(CheckKnownIssue, "without any restore, status advises: %s; %s", warning.Message, warning.Action)
-		}
 	}
 }
 

@@ -73,6 +73,11 @@ func runLateAttestationOfRestoredReplica(s *simulation) {
 	s.attestStopped(restored)
 	s.runFor(s.getRecoveryTime())
 	isGranted := waiter.grant != nil
+	if !isGranted {
+		s.healNetwork()
+		s.runFor(scriptDuration)
+		s.requireOnlyWarning("start " + restored.Name)
+	}
 	restored.start()
 	if s.waitForGrant(waiter); !isGranted {
 		s.failCheck(CheckKnownIssue, "there was no grant within %s of the attestation", s.getRecoveryTime())

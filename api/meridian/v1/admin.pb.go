@@ -1915,6 +1915,8 @@ type ConsensusStatus struct {
 	AwaitedNodes []string `protobuf:"bytes,9,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
 	// Running members, possibly this one, that need AttestStopped because another machine may run under their name.
 	UnverifiedNodes []string `protobuf:"bytes,10,rep,name=unverified_nodes,json=unverifiedNodes,proto3" json:"unverified_nodes,omitempty"`
+	// This member has a log, but so many voters answer without it that the others can elect no leader.
+	HasLostMajority bool `protobuf:"varint,70,opt,name=has_lost_majority,json=hasLostMajority,proto3" json:"has_lost_majority,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2017,6 +2019,13 @@ func (x *ConsensusStatus) GetUnverifiedNodes() []string {
 		return x.UnverifiedNodes
 	}
 	return nil
+}
+
+func (x *ConsensusStatus) GetHasLostMajority() bool {
+	if x != nil {
+		return x.HasLostMajority
+	}
+	return false
 }
 
 type LeaseStatus struct {
@@ -2426,7 +2435,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12'\n" +
 	"\x05roles\x18\x04 \x03(\x0e2\x11.meridian.v1.RoleR\x05roles\x12+\n" +
-	"\x11additional_groups\x18n \x03(\tR\x10additionalGroups\"\xc2\x02\n" +
+	"\x11additional_groups\x18n \x03(\tR\x10additionalGroups\"\xee\x02\n" +
 	"\x0fConsensusStatus\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2439,7 +2448,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\blearners\x18\b \x03(\tR\blearners\x12#\n" +
 	"\rawaited_nodes\x18\t \x03(\tR\fawaitedNodes\x12)\n" +
 	"\x10unverified_nodes\x18\n" +
-	" \x03(\tR\x0funverifiedNodes\"\x89\x01\n" +
+	" \x03(\tR\x0funverifiedNodes\x12*\n" +
+	"\x11has_lost_majority\x18F \x01(\bR\x0fhasLostMajority\"\x89\x01\n" +
 	"\vLeaseStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +

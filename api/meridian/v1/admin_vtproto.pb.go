@@ -704,6 +704,7 @@ func (m *ConsensusStatus) CloneVT() *ConsensusStatus {
 	r.LastIndex = m.LastIndex
 	r.AppliedIndex = m.AppliedIndex
 	r.SnapshotIndex = m.SnapshotIndex
+	r.HasLostMajority = m.HasLostMajority
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2028,6 +2029,9 @@ func (this *ConsensusStatus) EqualVT(that *ConsensusStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasLostMajority != that.HasLostMajority {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4027,6 +4031,18 @@ func (m *ConsensusStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostMajority {
+		i--
+		if m.HasLostMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.UnverifiedNodes) > 0 {
 		for iNdEx := len(m.UnverifiedNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnverifiedNodes[iNdEx])
@@ -5168,6 +5184,9 @@ func (m *ConsensusStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasLostMajority {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9752,6 +9771,26 @@ func (m *ConsensusStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnverifiedNodes = append(m.UnverifiedNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostMajority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15051,6 +15090,26 @@ func (m *ConsensusStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnverifiedNodes = append(m.UnverifiedNodes, stringValue)
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostMajority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,9 @@ package recovery
 import "github.com/cinderholt/meridian/internal/platform/clock"
 
 func (m *Machine) recordReport(local Local, now clock.Instant, reply Reply) {
+	if m.forgetErasedLog(local, now) {
+		return
+	}
 	isNewer := m.reportedCommitted.Position.IsBehind(reply.Committed.Position)
 	if m.reportedCommitted.Position.Term.Timeline() != reply.Committed.Position.Term.Timeline() && m.knowsLeader(local, now) {
 		isNewer = reply.IsLeader // A higher timeline may be an abandoned one.

@@ -29,34 +29,29 @@ func computeFoundingHash(founders *peerpb.Membership, state []byte) uint64 {
 	return hash.Sum64() | 1
 }
 
-// checkFoundingHash reports whether the node called from, which sent reply,
-// can be in this member's group. If not, a replica joins the other group once that has a leader.
-// Otherwise a member that has no entry yet stops, or founds the group again. A voter with entries stops once the other group has replaced its own.
+// checkFoundingHash reports whether the node called from, which sent reply, can be in this member's group.
+// A store gives way to another initialization that has replaced it, and ignores an earlier log that has no leader.
+// Only a new store stops its server, because then the operator has just run init with the wrong files.
 func (m *Member) checkFoundingHash(from string, reply *peerpb.RecoveryReply) bool {
 	own, other := m.Membership().FoundingHash, reply.Membership.GetFoundingHash()
 	if own == other || own == 0 || other == 0 {
 		return true
 	}
-	switch isReplica := m.options.Role == meridianv1.Role_ROLE_REPLICA; {
-	case isReplica && reply.IsLeader:
+	isNew, isReplica := m.node.LastPosition().Index == foundingIndex, m.options.Role == meridianv1.Role_ROLE_REPLICA
+	switch {
+	case reply.IsLeader && isReplica, !isNew && m.isReplacedByLeader(reply):
 		m.observeOtherInitialization()
-	case isReplica && reply.Membership.GetLineage() != 0: // That store has run, so it is not that of a fellow founder.
+	case !isNew, !reply.IsLeader && reply.Membership.GetLineage() != 0: // One store has run, so these are no fellow founders.
 		m.reportOtherInitialization(from)
-	case m.node.LastPosition().Index != foundingIndex && !m.isReplacedByLeader(reply):
-		m.reportOtherInitialization(from)
-		if isReplica && reply.LastIndex == uint64(foundingIndex) {
+		if isReplica && !isNew && reply.LastIndex == uint64(foundingIndex) {
 			m.observeOtherFounder(from)
 		}
 	case m.options.IsFoundingFinal != nil && !m.options.IsFoundingFinal():
 		m.observeOtherInitialization()
 	default:
-		restoreAdvice := ""
-		if !reply.IsLeader && reply.Membership.GetLineage() != 0 {
-			restoreAdvice = fmt.Sprintf("; if only %s has missed a restore, stop it and repeat the restore there", from)
-		}
-		m.fail(fmt.Errorf("this node and %s were initialized from different configuration or backup files; "+
-			"to join a running group, remove %s and start without init; to found one, initialize every member again from the same files%s",
-			from, m.options.Directory, restoreAdvice))
+		m.fail(fmt.Errorf("this node and %s were initialized from different configuration or backup files, or with other flags; "+
+			"to join a running group, remove %s and start without init; to found one, initialize every member again in the same way",
+			from, m.options.Directory))
 	}
 	return false
 }
@@ -77,20 +72,31 @@ func (m *Member) reportOtherInitialization(from string) {
 	if now := m.environment.Now(); m.conflicts.reportedAt[from] == 0 || now.Sub(m.conflicts.reportedAt[from]) >= conflictReportInterval {
 		m.conflicts.reportedAt[from] = now
 		m.environment.Logger().Warn("another node's store is from a different initialization, so its replies do not count; "+
-			"if the group stays leaderless, stop the node that has missed a restore, and repeat the restore there", "other_node", from)
+			"if the group stays leaderless, follow the advice of `meridian status`", "other_node", from)
 	}
 }
 
-// observeOtherFounder gives up a log whose voters have mostly been initialized again. It can elect no leader, and they await this node.
+// observeOtherFounder gives up a log once most of its voters, or of the configured nodes, have been initialized again.
+// A restore may have replaced voters in the file, so the log's own membership need not show that.
 func (m *Member) observeOtherFounder(from string) {
-	now := m.environment.Now()
-	m.conflicts.foundingAt[from] = now
-	isFounding := func(node string) bool {
-		return m.conflicts.foundingAt[node] != 0 && now.Sub(m.conflicts.foundingAt[node]) <= recovery.MissingMemberTimeout
-	}
-	if m.recoveryMembership.HasMajority(isFounding) {
+	m.conflicts.foundingAt[from] = m.environment.Now()
+	configured := m.listConfiguredNodes()
+	otherCount := len(slices.DeleteFunc(slices.Clone(configured), m.isOtherFounder))
+	if m.recoveryMembership.HasMajority(m.isOtherFounder) || 2*otherCount < len(configured) {
 		m.observeOtherInitialization()
 	}
+}
+
+func (m *Member) isOtherFounder(node string) bool {
+	foundingAt := m.conflicts.foundingAt[node]
+	return foundingAt != 0 && m.environment.Now().Sub(foundingAt) <= recovery.MissingMemberTimeout
+}
+
+// HasLostMajority reports whether this member has a log and no leader, and the voters that may still have that log are no majority.
+func (m *Member) HasLostMajority() bool {
+	return m.Leader() == "" && m.node.LastPosition().Index > foundingIndex && !m.recoveryMembership.HasMajority(func(node string) bool {
+		return !m.isOtherFounder(node) && !m.recovery.HasEmptyLog(node, m.environment.Now())
+	})
 }
 
 // isOtherLineage reports whether a node's log is from another initialization. Such logs
@@ -100,23 +106,20 @@ func (m *Member) isOtherLineage(lineage uint64) bool {
 	return own != lineage && own != 0 && lineage != 0
 }
 
-// checkLineage reports whether reply is from this member's own group. If the other group has a leader, a replica joins
-// it. A voter whose group it has replaced stops instead, because its store may have the only copy of the directory.
+// checkLineage reports whether reply is from this member's own group. It gives way as checkFoundingHash does.
 func (m *Member) checkLineage(from string, reply *peerpb.RecoveryReply) bool {
 	isOther := m.isOtherLineage(reply.Membership.GetLineage())
 	switch {
 	case !isOther:
-	case reply.IsLeader && m.options.Role == meridianv1.Role_ROLE_REPLICA:
+	case reply.IsLeader && m.options.Role == meridianv1.Role_ROLE_REPLICA, m.isReplacedByLeader(reply):
 		m.observeOtherInitialization()
-	case !m.isReplacedByLeader(reply):
-		m.reportOtherInitialization(from)
 	default:
-		m.fail(fmt.Errorf("this node and the leader, %s, are from different initializations of the group; remove %s and start without init",
-			from, m.options.Directory))
+		m.reportOtherInitialization(from)
 	}
 	return !isOther
 }
 
+// observeOtherInitialization moves the store aside, and keeps its files, once the conflict has lasted without a leader.
 func (m *Member) observeOtherInitialization() {
 	if m.options.IsStoreNeeded == nil || !m.options.IsStoreNeeded() {
 		m.performActions(m.recovery.ObserveOtherInitialization(m.describeLocal(), m.environment.Now()))

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -79,7 +78,22 @@ func TestMinorityOfOtherFoundersDiscardsNoStore(t *testing.T) {
 	require.False(t, followers[1].member.IsEmpty())
 }
 
-func TestVoterThatMissedARestoreStopsOnceTheOthersHaveALeader(t *testing.T) {
+func TestOnlyAnswersWithoutALogShowALostMajority(t *testing.T) {
+	g, survivor, others := startGroup(t)
+	survivor.commit("old")
+	others[0].isIsolated, others[1].isIsolated = true, true
+	g.runFor(10 * time.Second)
+	require.False(t, survivor.member.HasLostMajority())
+
+	for index, other := range others {
+		other.fs, other.isIsolated = vfs.NewMemory(), false
+		other.startMember()
+		g.runFor(10 * time.Second)
+		require.Equal(t, index == 1, survivor.member.HasLostMajority())
+	}
+}
+
+func TestVoterThatMissedARestoreRejoinsOnceTheOthersHaveALeader(t *testing.T) {
 	g, stale, founders := startGroup(t)
 	stale.commit("old")
 	earlierDisk := stale.fs.Clone()
@@ -90,20 +104,20 @@ func TestVoterThatMissedARestoreStopsOnceTheOthersHaveALeader(t *testing.T) {
 	for index := range g.config.Nodes {
 		g.config.Nodes[index].Voter = true
 	}
-	var failures []error
-	stale.member.options.Role, stale.OnFail = meridianv1.Role_ROLE_VOTER, func(err error) { failures = append(failures, err) }
-	g.runFor(10 * time.Second)
-	require.ErrorContains(t, errors.Join(failures...), "remove /store and start without init")
+	stale.member.options.Role = meridianv1.Role_ROLE_VOTER
+	g.runFor(30 * time.Second)
+	require.Equal(t, "restored new", stale.state)
 }
 
-func TestVoterStopsOnlyForALeaderWhoseGroupReplacesItsOwn(t *testing.T) {
+func TestVoterGivesWayOnlyToALeaderWhoseGroupReplacesItsOwn(t *testing.T) {
 	for _, hasEqualHash := range []bool{false, true} {
-		for nodes, isStopExpected := range map[string]bool{"c": false, "c d": false, "a c": true, "b c": true} {
+		for nodes, isDiscardExpected := range map[string]bool{"c": false, "c d": false, "a c": true, "b c": true} {
 			g, leader, _ := startGroup(t)
 			leader.commit("old")
 			g.runFor(time.Second)
-			voter, hasStopped := g.nodes["a"], false
-			voter.member.options.Role, voter.OnFail = meridianv1.Role_ROLE_VOTER, func(error) { hasStopped = true }
+			voter, hasConsideredDiscard := g.nodes["a"], false
+			voter.member.options.Role = meridianv1.Role_ROLE_VOTER
+			voter.member.options.IsStoreNeeded = func() bool { hasConsideredDiscard = true; return true }
 			own := voter.member.Membership()
 			other := &peerpb.Membership{FoundingHash: own.FoundingHash, Lineage: own.Lineage + 2}
 			if !hasEqualHash {
@@ -114,7 +128,7 @@ func TestVoterStopsOnlyForALeaderWhoseGroupReplacesItsOwn(t *testing.T) {
 			}
 			reply := &peerpb.RecoveryReply{IsLeader: true, Membership: other}
 			require.False(t, voter.member.checkFoundingHash("c", reply) && voter.member.checkLineage("c", reply))
-			require.Equal(t, isStopExpected, hasStopped, "nodes %q, hasEqualHash %t", nodes, hasEqualHash)
+			require.Equal(t, isDiscardExpected, hasConsideredDiscard, "nodes %q, hasEqualHash %t", nodes, hasEqualHash)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -215,17 +214,17 @@ func restoreEarlierInitialization(t *testing.T) *testNode {
 	return restored
 }
 
-func TestDiskOfAnEarlierInitializationStopsAVoter(t *testing.T) {
+func TestVoterReplacesADiskOfAnEarlierInitialization(t *testing.T) {
 	restored := restoreEarlierInitialization(t)
 	for index := range restored.config.Nodes {
 		restored.config.Nodes[index].Voter = true
 	}
-	var failures []error
-	restored.member.options.Role, restored.OnFail = meridianv1.Role_ROLE_VOTER, func(err error) { failures = append(failures, err) }
+	restored.member.options.Role = meridianv1.Role_ROLE_VOTER
 	leader := restored.waitForLeader()
 	require.True(t, leader.member.IsHistoryProven())
 	require.Equal(t, "new", leader.state)
-	require.ErrorContains(t, errors.Join(failures...), "different initializations")
+	restored.runFor(30 * time.Second)
+	require.Equal(t, "new", restored.state)
 }
 
 func TestReplicaReplacesADiskOfAnEarlierInitialization(t *testing.T) {

@@ -80,6 +80,8 @@ func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 		LastIndex:     uint64(m.node.LastPosition().Index),
 		AppliedIndex:  uint64(m.node.Applied().Index),
 		SnapshotIndex: uint64(m.snapshots.savedIndex),
+
+		HasLostMajority: m.HasLostMajority(),
 	}
 	if status.State == "stalled" {
 		status.Leader = "" // The alerts take a known leader for one that commits.

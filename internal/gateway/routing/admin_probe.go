@@ -67,7 +67,7 @@ func (a *adminRelay) sendProbe(call *adminCall, node string, role meridianv1.Rol
 
 // handleProbeReply returns the rejection of call, or nil if the call continues.
 func (a *adminRelay) handleProbeReply(call *adminCall, node string, status *meridianv1.NodeStatus) *meridianv1.Response {
-	if call.message.Request.GetAttestDestroyed().GetGroup() != "" && isEmptyReplica(status) {
+	if call.message.Request.GetAttestDestroyed().GetGroup() != "" && cannotElectLeader(status) {
 		return nil // Its node may have to keep running, as a voter or for another group.
 	}
 	deletion := call.message.Request.GetDeleteNamespace()
@@ -88,10 +88,11 @@ func (a *adminRelay) handleProbeReply(call *adminCall, node string, status *meri
 	return nil
 }
 
-// isEmptyReplica reports whether a replica has no entry of its group's log, and knows no leader that could send one.
-func isEmptyReplica(status *meridianv1.NodeStatus) bool {
+// cannotElectLeader reports whether a leaderless replica has no entry of its group's log, or has seen that too few others do.
+func cannotElectLeader(status *meridianv1.NodeStatus) bool {
+	const foundingIndex = 1 // That of a store which init has created.
 	consensus := status.GetConsensus()
-	return consensus != nil && consensus.LastIndex == 0 && consensus.Leader == ""
+	return consensus != nil && consensus.Leader == "" && (consensus.LastIndex <= foundingIndex || consensus.HasLostMajority)
 }
 
 func (c *adminCall) describeTimeout() *meridianv1.Response {

@@ -122,18 +122,3 @@ func (b *builder) adviseAttestation() string {
 func (b *builder) needsAttestation(nodes []string) bool {
 	return slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(b.report.NodesToAttest, node) })
 }
-
-func (b *builder) reportBlockedRecovery(member Member, role string) {
-	cause := "until it hears from " + strings.Join(member.AwaitedNodes, ", ")
-	action := "start or reconnect those nodes; if they were removed from the group, delete their [[node]] tables and reload"
-	switch {
-	case len(member.AwaitedNodes) == 0:
-		cause, action = "while another machine may run "+strings.Join(member.UnverifiedNodes, ", "), b.adviseAttestation()
-	case b.needsAttestation(member.AwaitedNodes):
-		action = "start or reconnect those nodes; or " + b.adviseAttestation()
-	case !slices.ContainsFunc(member.AwaitedNodes, func(node string) bool { return !b.hasAnswered(node) }):
-		cause = "until it accepts a reply from " + strings.Join(member.AwaitedNodes, ", ")
-		action = "those nodes run, so if this persists, check the network and the logs; stop each node that has missed a restore, and repeat the restore there"
-	}
-	b.addWarning(SeverityCritical, "recovery_blocked", member.Node, fmt.Sprintf("%s %s cannot vote %s", role, member.Node, cause), action)
-}

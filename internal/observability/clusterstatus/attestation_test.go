@@ -73,5 +73,20 @@ func TestStatusAdvisesNoStartOfAnAwaitedNodeThatRuns(t *testing.T) {
 	report, err := BuildReport(t.Context(), cluster)
 	require.NoError(t, err)
 	require.Equal(t, "recovery_blocked", report.Warnings[0].Code)
-	require.Contains(t, report.Warnings[0].Action, "missed a restore")
+	require.Contains(t, report.Warnings[0].Action, "those nodes run")
+}
+
+func TestStatusAdvisesARestoreOnlyOfALogThatTheDirectoryDoesNotName(t *testing.T) {
+	for registeredLogID, expectedAction := range map[uint64]string{0: "repeat the restore there", 7: "keep the data of b2, b3"} {
+		cluster := newFakeCluster()
+		cluster.directory.Recovery, cluster.directory.Groups[1].LogId = &meridianv1.Recovery{}, registeredLogID
+		cluster.getReplica("b1").Consensus = &meridianv1.ConsensusStatus{State: "recovering", LastIndex: 1, AwaitedNodes: []string{"b2", "b3"}}
+		for _, node := range []string{"b2", "b3"} {
+			cluster.getReplica(node).LogId = 7
+			cluster.getReplica(node).Consensus = &meridianv1.ConsensusStatus{State: "recovering", LastIndex: 9, AwaitedNodes: []string{"b1"}}
+		}
+		report, err := BuildReport(t.Context(), cluster)
+		require.NoError(t, err)
+		require.Contains(t, report.Warnings[0].Action, expectedAction)
+	}
 }

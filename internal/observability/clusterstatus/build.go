@@ -39,6 +39,8 @@ func BuildReport(ctx context.Context, source Source) (*Report, error) {
 	b.addWarnings()
 	b.addRisks()
 	b.addSummary()
+	b.reportBlockedRecovery()
+	b.addHealth()
 	return b.report, nil
 }
 
@@ -148,6 +150,7 @@ func (b *builder) describeMember(node *meridianv1.NodeDescription, status *merid
 	if consensus := status.GetConsensus(); consensus != nil {
 		member.State, member.AppliedIndex, member.AwaitedNodes = consensus.State, consensus.AppliedIndex, consensus.AwaitedNodes
 		member.UnverifiedNodes = consensus.UnverifiedNodes
+		member.isWithoutMajority = consensus.HasLostMajority || consensus.LastIndex == 0
 	} else if member.Attested {
 		member.State = MemberDestroyed
 	}

@@ -81,6 +81,8 @@ type Member struct {
 	Counters map[string]uint64 `json:"counters,omitempty"`
 	// isUnconfigured is true if the gateway's configuration does not give the node this role.
 	isUnconfigured bool
+	// isWithoutMajority is true if the member has no log, or too few others have its log.
+	isWithoutMajority bool
 }
 
 // States of a member that did not answer.

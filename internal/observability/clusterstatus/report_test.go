@@ -186,7 +186,7 @@ func TestReportWarnsOnceForEachRootCause(t *testing.T) {
 		"blocked recovery": {func(c *fakeCluster) {
 			c.disconnectNodes("b1")
 			c.getReplica("b2").Consensus = &meridianv1.ConsensusStatus{State: "recovering", AwaitedNodes: []string{"b1"}}
-		}, StateNoLeader, []string{"recovery_blocked b2", "no_leader b", "node_unreachable b1"}},
+		}, StateNoLeader, []string{"recovery_blocked cluster"}},
 		"isolated gateway": {func(c *fakeCluster) {
 			c.disconnectNodes("b", "c", "d")
 			c.statuses[nodeRole{"a1", roleVoter, ""}].Consensus.State = "candidate"

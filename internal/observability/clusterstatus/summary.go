@@ -19,7 +19,7 @@ const (
 	HealthCritical Health = "critical"
 )
 
-func (b *builder) addSummary() {
+func (b *builder) addHealth() {
 	report := b.report
 	slices.SortStableFunc(report.Warnings, func(first, second Warning) int { return strings.Compare(first.Severity, second.Severity) })
 	switch {
@@ -32,6 +32,11 @@ func (b *builder) addSummary() {
 	default:
 		report.Health = HealthDegraded
 	}
+}
+
+// addSummary precedes reportBlockedRecovery, which removes warnings that it counts.
+func (b *builder) addSummary() {
+	report := b.report
 	var clauses []string
 	for _, fault := range []struct{ code, label string }{
 		{"region_unreachable", "unreachable region"}, {"no_leader", "leaderless group"}, {"node_unreachable", "unreachable node"},

@@ -2,6 +2,7 @@ package clusterstatus
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -25,6 +26,10 @@ func (b *builder) checkNamespace(namespace Namespace) {
 			action += "check that a majority of the voters and of each group's replicas run"
 		} else {
 			action += "restore its links to the other regions, one of which may take the namespaces over meanwhile"
+		}
+		if missing := b.listMissingRecordedVoters(namespace.Group); len(missing) > 0 {
+			action = fmt.Sprintf("start %s, with any disk: the directory records those replicas, and they may still be granting locks",
+				strings.Join(missing, ", "))
 		}
 		b.addWarning(SeverityCritical, "lease_lapsed", lease,
 			fmt.Sprintf("the %s lease of group %s %s, so that group serves no namespace with that policy",

@@ -56,10 +56,11 @@ func (b *builder) checkGlobalGroup() {
 func (b *builder) checkMembers(consensus Consensus, role string) {
 	for _, member := range consensus.Members {
 		switch {
+		case member.Attested && role == "replica" && consensus.Leader == "" && member.isWithoutMajority:
 		case member.Attested && member.State != MemberDestroyed:
 			b.addWarning(SeverityCritical, "attested_node_running", member.Node,
 				fmt.Sprintf("%s %s is attested as destroyed, but answers", role, member.Node),
-				"stop it and empty its data directory; a group must also be removed and added again")
+				"stop it, and delete the store of that "+role+"; a group must also be removed and added again")
 		case member.IsVoting() && len(member.UnverifiedNodes) > 0:
 			b.addWarning(SeverityWarning, "predecessor_may_run", member.Node,
 				fmt.Sprintf("%s %s has a new disk or machine, so it confirms no lease's expiry while its earlier process may run", role, member.Node), b.adviseAttestation())
@@ -76,8 +77,6 @@ func (b *builder) checkMembers(consensus Consensus, role string) {
 				"remove it with `meridian member remove`, or add it to the file and reload")
 		case member.State == MemberUnreachable:
 			b.reportUnresponsiveNode(member.Node, member.Region, "restart it, or replace it with `meridian member add` and `meridian member remove`")
-		case len(member.AwaitedNodes)+len(member.UnverifiedNodes) > 0 && consensus.Leader == "":
-			b.reportBlockedRecovery(member, role)
 		case consensus.Leader != "":
 			b.addWarning(SeverityWarning, "node_not_voting", member.Node,
 				fmt.Sprintf("%s %s does not vote yet (%s)", role, member.Node, member.State),

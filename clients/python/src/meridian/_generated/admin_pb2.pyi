@@ -315,7 +315,7 @@ class NodeDescription(_message.Message):
     def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., roles: _Optional[_Iterable[_Union[Role, str]]] = ..., additional_groups: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ConsensusStatus(_message.Message):
-    __slots__ = ("state", "leader", "term", "last_index", "applied_index", "snapshot_index", "voters", "learners", "awaited_nodes", "unverified_nodes")
+    __slots__ = ("state", "leader", "term", "last_index", "applied_index", "snapshot_index", "voters", "learners", "awaited_nodes", "unverified_nodes", "has_lost_majority")
     STATE_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
@@ -326,6 +326,7 @@ class ConsensusStatus(_message.Message):
     LEARNERS_FIELD_NUMBER: _ClassVar[int]
     AWAITED_NODES_FIELD_NUMBER: _ClassVar[int]
     UNVERIFIED_NODES_FIELD_NUMBER: _ClassVar[int]
+    HAS_LOST_MAJORITY_FIELD_NUMBER: _ClassVar[int]
     state: str
     leader: str
     term: int
@@ -336,7 +337,8 @@ class ConsensusStatus(_message.Message):
     learners: _containers.RepeatedScalarFieldContainer[str]
     awaited_nodes: _containers.RepeatedScalarFieldContainer[str]
     unverified_nodes: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, state: _Optional[str] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., snapshot_index: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., learners: _Optional[_Iterable[str]] = ..., awaited_nodes: _Optional[_Iterable[str]] = ..., unverified_nodes: _Optional[_Iterable[str]] = ...) -> None: ...
+    has_lost_majority: bool
+    def __init__(self, state: _Optional[str] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., snapshot_index: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., learners: _Optional[_Iterable[str]] = ..., awaited_nodes: _Optional[_Iterable[str]] = ..., unverified_nodes: _Optional[_Iterable[str]] = ..., has_lost_majority: bool = ...) -> None: ...
 
 class LeaseStatus(_message.Message):
     __slots__ = ("group", "policy", "epoch", "remaining_ms")
