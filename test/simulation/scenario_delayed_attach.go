@@ -27,7 +27,10 @@ func runDelayedAttachAfterTakeover(s *simulation) {
 		})
 	})
 	s.runFor(exchangeTime)
-	c.runStep(c.reconnect)
+	c.runStep(func() {
+		c.connection = nil // A gateway would discard the requests that arrive together with the close.
+		c.reconnect()
+	})
 	s.waitForCondition("the session is closed", func() bool { return isClosed })
 
 	s.isolateNodes(s.selectRegion("a"))

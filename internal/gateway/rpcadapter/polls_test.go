@@ -18,12 +18,16 @@ type scriptedOwner struct {
 	roundTrip time.Duration
 	caller    *Caller
 	responses chan []*meridianv1.Response
+	// errs has the results of the calls.
+	errs chan error
 	// state is a mutex that synctest counts as blocking.
 	state chan *ownerState
 }
 
 type ownerState struct {
 	notificationCount uint64
+	hasRenewedHolders bool
+	isCanceled        bool
 	dropsPolls        bool
 	// acquireTimes has the send times of each acquisition's transmissions.
 	acquireTimes map[uint64][]time.Time
@@ -32,6 +36,7 @@ type ownerState struct {
 // startCalls returns once the calls with the IDs 1 to callCount are queued.
 func startCalls(t *testing.T, roundTrip time.Duration, callCount uint64) *scriptedOwner {
 	o := &scriptedOwner{roundTrip: roundTrip, responses: make(chan []*meridianv1.Response, 1000), state: make(chan *ownerState, 1)}
+	o.errs = make(chan error, callCount)
 	o.state <- &ownerState{acquireTimes: map[uint64][]time.Time{}}
 	sessions := &connection{local: o, closed: make(chan struct{}), ids: newRequestIDAllocator(), mailboxes: map[uint64]mailbox{}}
 	acquisitions := newAcquisitionTable()
@@ -41,7 +46,8 @@ func startCalls(t *testing.T, roundTrip time.Duration, callCount uint64) *script
 	for index := range callCount {
 		go func() {
 			call := &meridianv1.AcquireRequest{Session: handle, Lock: "orders/a", AcquireId: index + 1, WaitMs: 60_000}
-			_, _ = new(Service).Acquire(o.caller.BindContext(t.Context()), call)
+			_, err := new(Service).Acquire(o.caller.BindContext(t.Context()), call)
+			o.errs <- err
 		}()
 	}
 	t.Cleanup(func() { time.Sleep(time.Second) }) // The last poll ends.
@@ -75,10 +81,16 @@ func (o *scriptedOwner) addNotification(acquireID uint64) {
 func (o *scriptedOwner) Send(_ context.Context, request *meridianv1.Request) error {
 	o.editState(func(state *ownerState) {
 		response := &meridianv1.Response{Id: request.Id, Status: meridianv1.Status_STATUS_QUEUED}
-		if request.Operation == meridianv1.Operation_OPERATION_ACQUIRE {
-			state.acquireTimes[request.AcquireId] = append(state.acquireTimes[request.AcquireId], time.Now())
-		} else if response = (&meridianv1.Response{Id: request.Id, Renewals: []uint64{state.notificationCount + 1}}); state.dropsPolls {
+		switch {
+		case request.Operation == meridianv1.Operation_OPERATION_RENEW && state.dropsPolls:
 			return
+		case request.Operation == meridianv1.Operation_OPERATION_RENEW:
+			state.hasRenewedHolders = state.hasRenewedHolders || !request.UnlessHolding
+			response = &meridianv1.Response{Id: request.Id, Renewals: []uint64{state.notificationCount + 1}}
+		case state.isCanceled:
+			response.Status = meridianv1.Status_STATUS_NOT_HELD
+		default:
+			state.acquireTimes[request.AcquireId] = append(state.acquireTimes[request.AcquireId], time.Now())
 		}
 		time.AfterFunc(o.roundTrip, func() { o.responses <- []*meridianv1.Response{response} })
 	})
@@ -151,5 +163,20 @@ func TestResyncEndsTheWaitForAnEarlierPoll(t *testing.T) {
 		owner.responses <- []*meridianv1.Response{{Event: meridianv1.Event_EVENT_RESYNC}}
 		time.Sleep(10 * time.Millisecond)
 		require.Len(t, owner.takeAcquireTimes()[1], 1)
+	})
+}
+
+func TestPollsRenewNoHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startCalls(t, time.Millisecond, 1).editState(func(state *ownerState) { require.False(t, state.hasRenewedHolders) })
+	})
+}
+
+func TestEndedAcquisitionHasItsOwnStatus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owner := startCalls(t, time.Millisecond, 1)
+		owner.editState(func(state *ownerState) { state.isCanceled = true })
+		owner.addNotification(0)
+		require.Equal(t, meridianv1.Status_STATUS_ACQUISITION_ENDED, getStatus(<-owner.errs))
 	})
 }
