@@ -6,6 +6,9 @@ import (
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
+// checkClosedSession requires that an acknowledged close is final.
+const checkClosedSession = "closed session"
+
 func init() {
 	Directed = append(Directed, Scenario{"delayed-attach-after-takeover", runDelayedAttachAfterTakeover})
 }
@@ -39,6 +42,8 @@ func runDelayedAttachAfterTakeover(s *simulation) {
 	s.runFor(arrivalAt - s.now + 2*exchangeTime)
 	contender := s.addContender("b")
 	s.runFor(time.Second)
-	s.expectCondition(contender.grant != nil, "the lock is free after the delayed copy")
+	if contender.grant == nil {
+		s.failCheck(checkClosedSession, "the delayed copy of a closed session's ACQUIRE holds the lock")
+	}
 	s.finishScript()
 }
