@@ -7,7 +7,7 @@
 | Check | Covers |
 |---|---|
 | The node's stores and token markers | A repeated `init`, and erased disks without a reboot |
-| A question to each running voter and replica | A replaced machine in a running cluster, and a partly erased one |
+| A question to each running node | A replaced machine in a running cluster, and a partly erased one |
 | The first round of recovery, which needs every replica | Nodes that were stopped or cut off during `init`. A reported token limit restores the wait |
 | Unlisted nodes that connect during that round | An earlier cluster with other members. A first cluster used to ignore them |
 
@@ -17,3 +17,5 @@ Nothing detects a cluster whose machines were all erased and rebooted within the
 A hello is answered at once, and a refused connection costs nothing. A node of 0.6.0 ignores the new field and accepts the hello, which counts as an earlier cluster.
 
 **Late evidence restores the wait instead of stopping the voters.** The result is then exactly that of a plain `init`, which is safe, and needs no operator.
+
+**Measured.** Three replicas and a voter on loopback granted 0.9 s after the last start. `first-cluster-beside-earlier-replica` and `first-cluster-beside-unlisted-replica` cover the last two checks.

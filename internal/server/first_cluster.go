@@ -20,7 +20,7 @@ import (
 
 const maxConcurrentHistoryQueries = 256
 
-// CheckFirstCluster fails if the node called name has an earlier cluster, or a running voter or replica reports one.
+// CheckFirstCluster fails if the node called name has an earlier cluster, or a running node reports one.
 func CheckFirstCluster(ctx context.Context, cfg *config.Config, name string) error {
 	node, err := findNode(cfg, name)
 	if err != nil || !node.Voter && !node.IsReplica() {
@@ -38,7 +38,7 @@ func CheckFirstCluster(ctx context.Context, cfg *config.Config, name string) err
 	queries, ctx := errgroup.WithContext(ctx)
 	queries.SetLimit(maxConcurrentHistoryQueries)
 	for _, peer := range cfg.Nodes {
-		if peer.Name == name || !peer.Voter && !peer.IsReplica() {
+		if peer.Name == name {
 			continue
 		}
 		queries.Go(func() error {
@@ -51,14 +51,11 @@ func CheckFirstCluster(ctx context.Context, cfg *config.Config, name string) err
 	return queries.Wait()
 }
 
-// hasEarlierCluster answers CheckFirstCluster of another node. It blocks until every voter and replica has started.
+// hasEarlierCluster answers CheckFirstCluster of another node. It blocks until every role has started.
 func (s *Server) hasEarlierCluster() bool {
 	for _, asked := range s.listRoles() {
 		answer := make(chan bool, 1)
-		asked.loop.Post(func() {
-			voter, isVoter := asked.actor.(*global.Voter)
-			answer <- isVoter && voter.HasEarlierCluster() || asked.member != nil && asked.member.TokenLimit() != 0
-		})
+		asked.loop.Post(func() { answer <- asked.hasEarlierCluster() })
 		select {
 		case hasEarlierCluster := <-answer:
 			if hasEarlierCluster {
@@ -69,4 +66,16 @@ func (s *Server) hasEarlierCluster() bool {
 		}
 	}
 	return false
+}
+
+// hasEarlierCluster runs on the thread of r. A log assigns no tokens before its first recovery has ended.
+func (r *role) hasEarlierCluster() bool {
+	switch running := r.actor.(type) {
+	case *global.Voter:
+		return running.HasEarlierCluster()
+	case directorySource:
+		return running.Directory().GetTokenLimit() != 0
+	default:
+		return r.member.TokenLimit() != 0
+	}
 }
