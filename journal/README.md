@@ -53,6 +53,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The lock table](lock-table.md)
 - [A group that is initialized twice](log-registration.md)
 - [Loopback figures against 578a659](loopback-comparison.md)
+- [A loss goes to listeners on one thread](loss-listeners.md)
 - [Slow and lossy links between regions](lossy-links.md)
 - [Recovery by a majority](majority-recovery.md)
 - [Mass expiry: probes, reclaim rate, elections first](mass-expiry.md)

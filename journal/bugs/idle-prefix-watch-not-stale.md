@@ -14,3 +14,8 @@ Tests: `test_idle_prefix_watch_is_stale_at_a_timeout` and `idlePrefixWatchIsStal
 That cost stays open, as `test_prefix_watch_that_is_read_once_per_second_is_not_stale`. Two narrower changes were considered, and not built. Polling ahead only after an update that was taken
 in time lets a response overwrite an update that Python [restores after a `KeyboardInterrupt`](python-interrupted-watch-read.md), which turns a needless flag into a lost change.
 Counting the 2 s from the read would report a table as current that is 4 s old.
+
+## Polling ahead
+
+Both clients now poll 500 ms after an update, and merge what is unread, also with an update that Python restores. Beyond 256 KiB they wait for the reader, and the rule above applies.
+Polling at once was rejected: the delay lets the gateway merge the changes for a slow reader, and leaves a prompt reader's requests as they were.

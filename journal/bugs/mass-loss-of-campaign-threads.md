@@ -1,5 +1,7 @@
 # Thousands of campaign threads learned of a loss after their successors had started
 
+The reserved time was [replaced by listeners](../loss-listeners.md).
+
 An independent model-run test of the clients cut off electors that led 6,000 to 12,000 elections. Python's `wait_for_stop` and Java's `awaitStop` returned up to 4 and 6 s after the
 next term had begun, later than in 0.5.0. `is_valid` and fences were correct.
 

@@ -8,3 +8,5 @@
 **Open.** An interrupted `connect` rarely leaves its thread, if the interrupt arrives after `LoopThread` has started it and before the `try` in `connect`.
 `test_connect_that_is_interrupted_after_its_thread_has_started_leaves_no_thread` is the expected failure. It passes with a prototype that starts the thread inside that `try`.
 A complete fix must also stop a thread that may never have started, without waiting for it. That was not tried.
+
+**Fixed later.** `connect` starts the thread inside its `try`, and the thread creates the event loop, so one that never starts owns no descriptor. `stop` waits only for a thread whose start has returned.

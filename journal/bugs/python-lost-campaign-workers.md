@@ -1,5 +1,7 @@
 # The cleanup and the workers of a lost asyncio campaign outlive its term
 
+The elector of this entry was [replaced](../asyncio-terms.md).
+
 [The present rule](#the-present-rule) has replaced all of the heuristics that the first section describes.
 
 ## Heuristics

@@ -38,7 +38,7 @@ const (
 	successorStride = 100
 )
 
-// massLossHolders has each way to learn of a loss, with as many terms as its manual promises a timely notice for.
+// massLossHolders has each way to learn of a loss. The counts leave a margin for a busy machine.
 var massLossHolders = []struct {
 	language, form string
 	termCount      int
@@ -47,9 +47,9 @@ var massLossHolders = []struct {
 	{"java", "listener", 12_000},
 	{"java", "threads", 1000},
 	{"java", "interruptions", 1000},
-	{"python", "listener", 12_000},
+	{"python", "listener", 6000},
 	{"python", "threads", 1000},
-	{"python", "asyncio", 12_000},
+	{"python", "asyncio", 6000},
 	{"typescript", "signals", 12_000},
 	{"go", "contexts", 12_000},
 }

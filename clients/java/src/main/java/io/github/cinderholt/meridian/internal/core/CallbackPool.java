@@ -5,6 +5,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -14,10 +15,13 @@ import java.util.function.Consumer;
  */
 final class CallbackPool {
   /** Completes the application's futures, and so runs their dependent stages. */
-  static final CallbackPool COMPLETIONS = new CallbackPool("callback");
+  static final CallbackPool COMPLETIONS = new CallbackPool("callback", 0);
 
-  /** Interrupts campaigns, which must not wait for a stage even at the thread limit. */
-  static final CallbackPool INTERRUPTIONS = new CallbackPool("interrupter");
+  /**
+   * Interrupts campaigns, which must not wait for a stage even at the thread limit. An interruption
+   * rarely blocks, and among thousands of threads each further start would slow the others.
+   */
+  static final CallbackPool INTERRUPTIONS = new CallbackPool("interrupter", 10);
 
   private static final long IDLE_TIMEOUT_MS = 60_000;
 
@@ -39,8 +43,13 @@ final class CallbackPool {
 
   private final AtomicBoolean isWorkerReserved = new AtomicBoolean();
 
-  private CallbackPool(String threadName) {
+  private final AtomicInteger finishedCount = new AtomicInteger();
+  private final long stallTimeoutMs;
+
+  /** A new worker joins a burst only once no task has finished for {@code stallTimeoutMs}. */
+  private CallbackPool(String threadName, long stallTimeoutMs) {
     this.threadName = threadName;
+    this.stallTimeoutMs = stallTimeoutMs;
   }
 
   static void addClient() {
@@ -83,12 +92,22 @@ final class CallbackPool {
     }
   }
 
+  private void awaitStall() {
+    int previousCount = finishedCount.get() - 1;
+    while (stallTimeoutMs > 0 && !tasks.isEmpty() && previousCount != finishedCount.get()) {
+      previousCount = finishedCount.get();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(stallTimeoutMs));
+    }
+  }
+
   private void runTasks() {
+    awaitStall();
     for (Runnable task = takeTask(); task != null; task = takeTask()) {
       // Two starts for each task let the number of threads that are starting grow in a burst.
       startWorker(1);
       startWorker(Math.min(tasks.size(), MAX_STARTING_WORKERS));
       task.run();
+      finishedCount.incrementAndGet();
       Thread.interrupted(); // The task may have set the status.
       idleCount.incrementAndGet();
     }
