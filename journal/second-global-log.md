@@ -24,4 +24,5 @@ An answer counts only for queries up to its own. An old abstention thus confirms
   Before it, its messages are exactly those of a mistaken `init` on one voter while the others are down.
 - A gateway says `UNAVAILABLE` instead of `NOT_FOUND` while half of the voters in its file do not answer, also if they have not been added yet.
   Its `NOT_FOUND` waits for the median voter instead of the nearest. Replicas keep confirming their group's own log by one read, so a regional recovery does not wait.
+- A node that has the outdated file itself cannot know better, and follows that voter. `status` warns `configuration_differs`.
 - A replica that is falsely attested as stopped, and keeps serving under the earlier log, no longer restarts a later log that has finished its recovery.

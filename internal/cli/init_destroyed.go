@@ -39,7 +39,8 @@ func parseDestroyedNodes(arguments []string, savedAddresses map[string]string) (
 func checkNodesAreSilent(ctx context.Context, cfg *config.Config, nodes []destroyedNode) error {
 	for _, node := range nodes {
 		if node.peerAddress == "" {
-			return newUsageError("the backup has no peer_address of node %[1]q, so pass the one that it had: --destroyed %[1]s=HOST:PORT", node.name)
+			return newUsageError("the backup has no peer_address of node %[1]q, "+
+				"so pass the one that it had: --destroyed %[1]s=HOST:PORT", node.name)
 		}
 		if _, port, err := net.SplitHostPort(node.peerAddress); err != nil || port == "" {
 			return newUsageError("the address of node %q in --destroyed (%q) must be HOST:PORT", node.name, node.peerAddress)
@@ -61,13 +62,15 @@ func checkNodesAreSilent(ctx context.Context, cfg *config.Config, nodes []destro
 func (n destroyedNode) checkSilent(ctx context.Context) error {
 	connection, err := (&net.Dialer{Timeout: destroyedProbeTimeout}).DialContext(ctx, "tcp", n.peerAddress)
 	if err == nil {
-		return errors.Join(fmt.Errorf("nothing was initialized: --destroyed names node %q, but its peer address %s accepts connections; "+
+		return errors.Join(fmt.Errorf("nothing was initialized: --destroyed names node %q, "+
+			"but its peer address %s accepts connections; "+
 			"stop that process and erase its data, or add its [[node]] table again", n.name, n.peerAddress), connection.Close())
 	}
 	lookupErr, isLookupErr := errors.AsType[*net.DNSError](err)
 	_, isInvalidAddress := errors.AsType[*net.AddrError](err)
 	if isLookupErr && !lookupErr.IsNotFound || isInvalidAddress {
-		return fmt.Errorf("nothing was initialized: node %[1]q was not contacted: %[2]w; repeat the command, or pass --destroyed %[1]s=IP:PORT", n.name, err)
+		return fmt.Errorf("nothing was initialized: node %[1]q was not contacted: %[2]w; "+
+			"repeat the command, or pass --destroyed %[1]s=IP:PORT", n.name, err)
 	}
 	return ctx.Err()
 }

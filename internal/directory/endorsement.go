@@ -24,7 +24,8 @@ type voterAnswer struct {
 }
 
 func (a voterAnswer) endorses(candidate Position) bool {
-	return a.position == Position{} || a.position.LogID == candidate.LogID && a.position.BranchID == candidate.BranchID // Guard SAME_BRANCH.
+	return a.position == Position{} ||
+		a.position.LogID == candidate.LogID && a.position.BranchID == candidate.BranchID // Guard SAME_BRANCH.
 }
 
 // endorsementState is a Follower's evidence of which log the configured voters run.
@@ -47,7 +48,9 @@ func (f *Follower) recordAnswer(voter string, answer voterAnswer) {
 }
 
 // getEndorsedAt returns the latest instant, up to sentAt, since which candidate has been endorsed, or 0.
-func (f *Follower) getEndorsedAt(candidate *meridianv1.Directory, position Position, sentAt clock.Instant) clock.Instant {
+func (f *Follower) getEndorsedAt(
+	candidate *meridianv1.Directory, position Position, sentAt clock.Instant,
+) clock.Instant {
 	configured := f.environment.Config().ListVoters()
 	var instants []clock.Instant
 	var rivals []string
@@ -59,7 +62,8 @@ func (f *Follower) getEndorsedAt(candidate *meridianv1.Directory, position Posit
 		}
 	}
 	applied := f.endorsement.applied
-	if applied.Index != 0 && Includes(candidate, applied) && Includes(candidate, GetPosition(f.current)) && len(rivals) == 0 {
+	if applied.Index != 0 && Includes(candidate, applied) && Includes(candidate, GetPosition(f.current)) &&
+		len(rivals) == 0 {
 		return sentAt
 	}
 	if quorumSize := len(configured)/2 + 1; len(instants) >= quorumSize { // Guard CONFIGURED_MAJORITY.

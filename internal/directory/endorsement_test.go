@@ -14,8 +14,9 @@ import (
 )
 
 var (
-	clusterLog = &meridianv1.Directory{LogId: 1, BranchId: 1, Index: 5, Voters: []*meridianv1.Voter{{Node: "b"}, {Node: "c"}}}
-	secondLog  = &meridianv1.Directory{LogId: 2, BranchId: 2, Index: 9, Voters: []*meridianv1.Voter{{Node: "a"}}}
+	clusterLog = &meridianv1.Directory{LogId: 1, BranchId: 1, Index: 5, Voters: []*meridianv1.Voter{{Node: "b"},
+		{Node: "c"}}}
+	secondLog = &meridianv1.Directory{LogId: 2, BranchId: 2, Index: 9, Voters: []*meridianv1.Voter{{Node: "a"}}}
 )
 
 // twoLogFollower has the configured voters a, b and c.
@@ -26,7 +27,8 @@ type twoLogFollower struct {
 }
 
 func newTwoLogFollower(first *meridianv1.Directory) *twoLogFollower {
-	cfg := &config.Config{Nodes: []config.Node{{Name: "a", Voter: true}, {Name: "b", Voter: true}, {Name: "c", Voter: true}}}
+	cfg := &config.Config{Nodes: []config.Node{{Name: "a", Voter: true}, {Name: "b", Voter: true}, {Name: "c",
+		Voter: true}}}
 	f := &twoLogFollower{now: clock.Instant(time.Hour)}
 	f.environment = actortest.NewEnvironment("b", cfg, &f.now, actortest.NewRandom())
 	f.Follower = NewFollower(f.environment)
@@ -66,7 +68,8 @@ func TestRestartedNodeConfirmsNoSecondLogInAShortOutage(t *testing.T) {
 }
 
 func TestEndorsementCoversOneBranch(t *testing.T) {
-	f, secondBranch := newTwoLogFollower(clusterLog), deriveDirectory(&meridianv1.Directory{LogId: 1, BranchId: 1, Index: 2}, 7, 3)
+	f, secondBranch := newTwoLogFollower(clusterLog), deriveDirectory(&meridianv1.Directory{LogId: 1, BranchId: 1,
+		Index: 2}, 7, 3)
 	query := f.sendQuery()
 	f.answerQuery(query, clusterLog, "b")
 	f.answerQuery(query, secondBranch, "a")

@@ -38,7 +38,8 @@ func (t *Transport) answerHistoryQuery() error {
 // CheckNoEarlierCluster returns nil if target does not run, or answers the node called from that it has no
 // earlier cluster. loadCredentials is called only if target accepts a connection, and returns nil for plaintext.
 func CheckNoEarlierCluster(
-	ctx context.Context, cfg *config.Config, from string, target *config.Node, loadCredentials func() (*pki.Credentials, error),
+	ctx context.Context, cfg *config.Config, from string, target *config.Node,
+	loadCredentials func() (*pki.Credentials, error),
 ) error {
 	socket, err := (&net.Dialer{Timeout: historyDialTimeout}).DialContext(ctx, "tcp", target.PeerAddress)
 	if err != nil {

@@ -16,7 +16,7 @@ func TestRestoreEndsWithOneReturnedAndOneDestroyedReplica(t *testing.T) {
 
 func TestRestoreEndsWithAReturnedVoterThatHasTheOnlyReplica(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, Scenario{"return-of-voter-with-the-only-replica", func(s *simulation) { s.runReturnOfOnlyReplica(true) }}, 6)
+	runSeeds(t, Scenario{"only-replica-with-voter", func(s *simulation) { s.runReturnOfOnlyReplica(true) }}, 6)
 }
 
 func TestRestoredVotersSurviveTheReconnectionOfAnOldOne(t *testing.T) {

@@ -30,7 +30,8 @@ func (s *simulation) initializeFirstCluster(nodes []*node) {
 	}
 }
 
-// runFirstClusterBesideEarlierReplica keeps only the store of a group that does not own the lock. The holder hears nothing.
+// runFirstClusterBesideEarlierReplica keeps only the store of a group that does not own the lock. The
+// holder hears nothing.
 //
 // Expected: that group's report restores the wait, so the next grant follows the holder's deadline.
 func runFirstClusterBesideEarlierReplica(s *simulation) {

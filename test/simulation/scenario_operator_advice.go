@@ -16,7 +16,8 @@ import (
 func (s *simulation) requireOnlyWarning(expectedAction string) *clusterstatus.Report {
 	report := s.buildStatusReport()
 	if len(report.Warnings) != 1 || !strings.Contains(report.Warnings[0].Action, expectedAction) {
-		s.failCheck(checkLiveness, "status has the warnings %v, expected one that advises %q", report.Warnings, expectedAction)
+		s.failCheck(checkLiveness, "status has the warnings %v, expected one that advises %q", report.Warnings,
+			expectedAction)
 	}
 	return report
 }
@@ -47,7 +48,8 @@ func runPowerFailureAdvice(s *simulation) {
 	s.expectGranted(waiter)
 }
 
-// runMistakenInit empties replicaCount of three replicas, and runs init on them. The file has one replica more than the group's founders.
+// runMistakenInit empties replicaCount of three replicas, and runs init on them. The file has one
+// replica more than the group's founders.
 //
 // Expected: status does not advise a restore of the only node that has the group's log, which keeps its store.
 func (s *simulation) runMistakenInit(replicaCount int) {
@@ -58,7 +60,8 @@ func (s *simulation) runMistakenInit(replicaCount int) {
 	s.reinitializeNodes(g.nodes[:replicaCount], nil)
 	s.runFor(s.getRecoveryTime())
 	for _, warning := range s.buildStatusReport().Warnings {
-		s.expectCondition(!strings.Contains(warning.Action, "restore"), "status advises no restore: %s; %s", warning.Message, warning.Action)
+		s.expectCondition(!strings.Contains(warning.Action, "restore"), "status advises no restore: %s; %s",
+			warning.Message, warning.Action)
 	}
 	s.expectCondition(!g.nodes[2].roles[g.slot].member.IsEmpty(), "the last replica keeps its log")
 	if replicaCount > 1 {
@@ -78,7 +81,8 @@ func runLossOfColocatedDisks(s *simulation) {
 	for lostCount, n := range g.nodes[:2] {
 		s.attestDestroyed(&meridianv1.AttestDestroyed{Group: g.name})
 		s.runFor(attestationTimeout)
-		s.expectCondition(!directory.FindGroup(s.directory, g.name).Destroyed, "the attestation is rejected after the loss of %d disks", lostCount)
+		s.expectCondition(!directory.FindGroup(s.directory, g.name).Destroyed,
+			"the attestation is rejected after the loss of %d disks", lostCount)
 		if lostCount == 0 {
 			g.nodes[1].kill(never) // The first replica must not rejoin.
 		}

@@ -88,7 +88,8 @@ func (c *client) requireNamespaceExists(namespace string) {
 	})
 }
 
-// runReturnOfSoleVoter restores a cluster with two more voters while its only voter is powered off. That one then boots.
+// runReturnOfSoleVoter restores a cluster with two more voters while its only voter is powered off.
+// That one then boots.
 // If isGlobalGroupDown, the other voters stop before that.
 //
 // Expected: a holder in the restored cluster keeps its lock, and no gateway denies a namespace of that cluster.
@@ -127,7 +128,8 @@ func runSecondBranchInOutage(s *simulation) {
 	})
 }
 
-// runRollbackToSoleVoter returns every voter to an image from before the last two were added. They keep the current file.
+// runRollbackToSoleVoter returns every voter to an image from before the last two were added. They
+// keep the current file.
 //
 // Expected: the groups follow the log of the first voter, because the others have none.
 func runRollbackToSoleVoter(s *simulation) {

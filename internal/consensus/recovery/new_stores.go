@@ -22,6 +22,7 @@ func (m *Machine) forgetErasedLog(local Local, now clock.Instant) bool {
 	if local.Last.Index != FoundingIndex || slices.ContainsFunc(m.options.ListConfiguredNodes(), mayHaveLog) {
 		return false
 	}
-	m.reportedCommitted, m.reportedMembership, m.reportedAt = CommittedEntry{local.Applied, local.Term}, local.Membership, now
+	m.reportedCommitted, m.reportedMembership, m.reportedAt = CommittedEntry{local.Applied, local.Term},
+		local.Membership, now
 	return true
 }

@@ -54,7 +54,8 @@ func (b *builder) listBlockedGroups() (blocked []*blockedGroup) {
 		}
 		g := cmp.Or(groups[target.group], &blockedGroup{name: target.group})
 		groups[g.name], hasLeader[g.name] = g, hasLeader[g.name] || consensus.State == "leader"
-		g.awaited, g.unverified = mergeNodes(g.awaited, consensus.AwaitedNodes...), mergeNodes(g.unverified, consensus.UnverifiedNodes...)
+		g.awaited, g.unverified = mergeNodes(g.awaited, consensus.AwaitedNodes...), mergeNodes(g.unverified,
+			consensus.UnverifiedNodes...)
 		if consensus.LastIndex <= foundingIndex {
 			g.newStores = mergeNodes(g.newStores, target.node)
 		} else {
@@ -102,7 +103,8 @@ func (b *builder) describeAttestableWait(groups []string) Warning {
 	var causes []string
 	action := b.adviseAttestation()
 	if silent := slices.DeleteFunc(slices.Clone(b.report.NodesToAttest), b.hasAnswered); len(silent) > 0 {
-		causes, action = append(causes, "without "+strings.Join(silent, ", ")), "start or reconnect the missing nodes; or "+action
+		causes, action = append(causes, "without "+strings.Join(silent, ", ")),
+			"start or reconnect the missing nodes; or "+action
 	}
 	isSilent := func(node string) bool { return !b.hasAnswered(node) }
 	if copied := slices.DeleteFunc(slices.Clone(b.report.NodesToAttest), isSilent); len(copied) > 0 {
@@ -115,35 +117,43 @@ func (b *builder) describeAttestableWait(groups []string) Warning {
 // explainWait describes a wait that no attestation of stopped nodes ends now.
 func (b *builder) explainWait(g *blockedGroup) (message, action string) {
 	newStores, logStores := strings.Join(g.newStores, ", "), strings.Join(g.logStores, ", ")
-	message = fmt.Sprintf("%s cannot recover, because the stores of %s are new, and only %s can have its earlier log", g.describe(), newStores, logStores)
+	message = fmt.Sprintf("%s cannot recover, because the stores of %s are new, and only %s can have its earlier log",
+		g.describe(), newStores, logStores)
 	silent := slices.DeleteFunc(slices.Clone(g.awaited), b.hasAnswered)
 	switch {
 	case g.hasLostMajority:
 		return fmt.Sprintf("%s has lost a majority of its disks, and only %s can have its log", g.describe(), logStores),
-			fmt.Sprintf("to give up its locks and rebuild it, make certain that no unreachable machine runs one of its replicas, "+
+			fmt.Sprintf("to give up its locks and rebuild it, "+
+				"make certain that no unreachable machine runs one of its replicas, "+
 				"and run `meridian attest destroyed --group %[1]s --confirm %[1]s`", g.name)
 	case len(silent) > 0:
 		return fmt.Sprintf("%s cannot recover without %s", g.describe(), strings.Join(silent, ", ")),
 			"start or reconnect those nodes; if they were removed from the group, delete their [[node]] tables and reload"
 	case len(g.newStores) == 0 || len(g.logStores) == 0:
-		return fmt.Sprintf("%s cannot recover until its members accept replies from %s", g.describe(), strings.Join(g.awaited, ", ")),
+		return fmt.Sprintf("%s cannot recover until its members accept replies from %s", g.describe(),
+				strings.Join(g.awaited, ", ")),
 			"those nodes run, so if this persists, check the network and their logs"
 	case g.name == globalLog:
 		return message, fmt.Sprintf("if the new stores are from a restore, stop the voter of %s, keep its data, "+
 			"and run the attestation that status then prints; otherwise restore the cluster from a backup", logStores)
 	case len(g.registeredStores) > 0:
-		return message, fmt.Sprintf("keep the data of %s; stop %s, delete this group's store there, and start without init", logStores, newStores)
+		return message,
+			fmt.Sprintf("keep the data of %s; stop %s, delete this group's store there, and start without init", logStores, newStores)
 	case b.directory.GetRecovery() == nil || b.report.Global.Leader == "":
 		return message, "erase nothing until the global group has a leader, whose directory shows which log is current"
 	}
-	return message, fmt.Sprintf("%s missed a restore, so the directory names no log of theirs: stop them, and repeat the restore there", logStores)
+	return message,
+		fmt.Sprintf("%s missed a restore, so the directory names no log of theirs: stop them, and repeat the restore there", logStores)
 }
 
 // listMissingRecordedVoters returns the silent voters in the directory's record of group, if those are at least half of
 // it, and no members of the log that leads. That log cannot register without them, and no attestation replaces them.
 func (b *builder) listMissingRecordedVoters(group string) []string {
-	recorded, voters := directory.FindGroup(b.directory, group).GetMembers().GetNodes(), b.leaders[group].GetConsensus().GetVoters()
-	missing := slices.DeleteFunc(slices.Clone(recorded), func(node string) bool { return b.hasAnswered(node) || slices.Contains(voters, node) })
+	recorded, voters := directory.FindGroup(b.directory, group).GetMembers().GetNodes(),
+		b.leaders[group].GetConsensus().GetVoters()
+	missing := slices.DeleteFunc(slices.Clone(recorded), func(node string) bool {
+		return b.hasAnswered(node) || slices.Contains(voters, node)
+	})
 	if b.leaders[group] == nil || 2*len(missing) < len(recorded) {
 		return nil
 	}
