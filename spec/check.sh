@@ -13,6 +13,8 @@ export history_parameters='FOUNDERS FAULTS HISTORIES CHANGES'
 export renewals_parameters='RENEWALS'
 export fence_parameters='VALIDITY'
 export duplicates_parameters='JOINS RECOVERIES'
+export machines_parameters='HISTORIES CHANGES'
+export voters_parameters=''
 export successors_parameters='IS_VOTER'
 export transfers_parameters='TTL'
 export queue_parameters='FAULTS'
@@ -34,6 +36,21 @@ duplicates VERIFIED_STORES  0 1
 duplicates REPLACED_STORE   2 1
 duplicates FOREIGN_REJOIN   0 1
 duplicates MARKER_EXPIRY    0 1
+machines 0                  2 6
+machines 0                  3 3
+machines COUNT_NAMED        2 4
+machines MACHINE_PROOF      2 4
+machines MACHINE_WAIT       2 4
+machines NAME_BEFORE_WAIT   3 3
+machines PENDING_COUNTS_NOT 2 4
+machines SETTLE_NAMED       2 4
+voters 0
+voters GROUP_APPLIES
+voters EVERY_GROUP
+voters INTACT_GROUPS
+voters VOTER_MACHINES
+voters NO_CONTRADICTION
+voters READ_AFTER_FENCE
 successors 0                     0
 successors 0                     1
 successors ACK_AFTER_READ        0
@@ -181,6 +198,7 @@ recovery UNPROVEN_VOTE       2 2 2 0
 recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
+machines 0 3 6
 fence 0 2
 history 0 7 4 2 0
 history 0 7 3 2 2

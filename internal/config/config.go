@@ -19,9 +19,11 @@ type Config struct {
 	Generation uint32
 	// RebalanceThreshold is 0 for the default. See GetRebalanceThreshold.
 	RebalanceThreshold int
-	Timing             Timing
-	TLS                TLS
-	Nodes              []Node
+	// RecoverByMachines is nil for the default. See TrustsHardwareIDs.
+	RecoverByMachines *bool
+	Timing            Timing
+	TLS               TLS
+	Nodes             []Node
 	// Namespaces are created when the cluster is initialized.
 	Namespaces []Namespace
 	// Access grants rights to client identities. Whatever it omits is denied.
@@ -37,6 +39,10 @@ const defaultRebalanceThreshold = 50_000
 func (c *Config) GetRebalanceThreshold() int {
 	return cmp.Or(c.RebalanceThreshold, defaultRebalanceThreshold)
 }
+
+// TrustsHardwareIDs reports whether a group may recover without its missing members, on the evidence of
+// hardware IDs. Turn recover_by_machines off if two machines may have one ID (journal/recorded-machines.md).
+func (c *Config) TrustsHardwareIDs() bool { return c.RecoverByMachines == nil || *c.RecoverByMachines }
 
 // Timing holds the cluster's timeouts.
 type Timing struct {

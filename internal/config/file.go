@@ -23,6 +23,7 @@ type document struct {
 	Cluster            string           `toml:"cluster"`
 	Generation         uint32           `toml:"generation"`
 	RebalanceThreshold int              `toml:"rebalance_threshold,omitempty"`
+	RecoverByMachines  *bool            `toml:"recover_by_machines,omitempty"`
 	Timing             timingTable      `toml:"timing"`
 	TLS                TLS              `toml:"tls,omitempty"`
 	Nodes              []Node           `toml:"node,omitempty"`
@@ -108,7 +109,8 @@ func Parse(data []byte) (*Config, error) {
 	}
 	config := &Config{
 		Cluster: file.Cluster, Generation: file.Generation, RebalanceThreshold: file.RebalanceThreshold, Timing: timing, TLS: file.TLS,
-		Nodes: file.Nodes, Namespaces: file.Namespaces, Access: file.Access, Limits: file.Limits,
+		RecoverByMachines: file.RecoverByMachines,
+		Nodes:             file.Nodes, Namespaces: file.Namespaces, Access: file.Access, Limits: file.Limits,
 	}
 	for i := range config.Nodes {
 		node := &config.Nodes[i]
@@ -162,7 +164,8 @@ func (c *Config) listGroupsByRegion() map[string][]string {
 func (c *Config) Marshal() ([]byte, error) {
 	file := document{
 		Cluster: c.Cluster, Generation: c.Generation, RebalanceThreshold: c.RebalanceThreshold, Timing: formatTiming(c.Timing), TLS: c.TLS,
-		Nodes: slices.Clone(c.Nodes), Namespaces: c.Namespaces, Access: c.Access, Limits: c.Limits,
+		RecoverByMachines: c.RecoverByMachines,
+		Nodes:             slices.Clone(c.Nodes), Namespaces: c.Namespaces, Access: c.Access, Limits: c.Limits,
 	}
 	for i := range file.Nodes {
 		if node := &file.Nodes[i]; node.PeerListenAddress == node.PeerAddress {

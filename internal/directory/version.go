@@ -12,3 +12,6 @@ const RecoveryVersion = 2
 // ReinstatementVersion is the first format version in which a revoked lease that has
 // not timed out can be renewed and reinstated.
 const ReinstatementVersion = 3
+
+// MachinesVersion is the first format version that records the machine of each voter of either tier.
+const MachinesVersion = 5

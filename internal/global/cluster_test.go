@@ -127,7 +127,8 @@ func (n *testNode) runTick() {
 	}
 	n.follower.Tick()
 	if n.acceptor.IsReportDue(n.globalLeader, n.Now()) {
-		n.acceptor.SendReport(n.globalLeader, nil, n.Now())
+		// Only the leader of a registered history sets Members.
+		n.acceptor.SendReport(n.globalLeader, &peerpb.AcceptorReport{Members: &meridianv1.GroupMembers{}}, n.Now())
 	}
 	if n.Now() >= n.nextRenewAt {
 		n.nextRenewAt = n.Now().Add(time.Second)

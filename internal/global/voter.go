@@ -69,6 +69,7 @@ type Voter struct {
 	hasRepeatedRound    bool
 	fencedByAttestation map[replicaID]bool
 	recoveryTimer       delegation.RecoveryTimer
+	views               groupViews
 }
 
 // Open starts the voter from its data directory.
@@ -88,6 +89,8 @@ func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter
 		ElectionTimeout: environment.Config().Timing.GlobalElectionTimeout,
 		CampaignsLast:   node.Witness,
 		Tuning:          tuning,
+		MayChangeVoters: v.mayChangeVoters,
+		ReadRecord:      v.readRecord,
 		// A superseded voter keeps acknowledging the leases whose terms name it.
 		IsPredecessorEffective: v.promises.IsNamed,
 	})
@@ -141,6 +144,8 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 		if v.leader != nil && v.isFromReplica(envelope, body.RecoveryReport.GetGroup().GetName()) {
 			v.leader.receiveRecoveryReport(body.RecoveryReport)
 		}
+	case *peerpb.Envelope_ViewReply:
+		v.views.recordReply(actor.GetSenderGroup(v.environment.Config(), envelope), body.ViewReply)
 	case *peerpb.Envelope_LoadReport:
 		if v.leader != nil {
 			v.leader.coordinator.ObserveLoad(actor.GetSenderGroup(v.environment.Config(), envelope), body.LoadReport, v.environment.Now())

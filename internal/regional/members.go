@@ -14,6 +14,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
@@ -61,7 +62,11 @@ func (r *Replica) checkRemainingVoters(removedNode string) error {
 // describeMembers returns the record that a registered leader asks for. Its index follows
 // the applied one, so the request is void once the record or the registration has changed.
 func (r *Replica) describeMembers() *meridianv1.GroupMembers {
-	return &meridianv1.GroupMembers{Nodes: r.member.ListVoters(), LogId: r.state.LogID(), Index: r.state.Group().GetMembers().GetIndex() + 1}
+	members := &meridianv1.GroupMembers{Nodes: r.member.ListVoters(), LogId: r.state.LogID(), Index: r.getRecord().GetIndex() + 1}
+	if r.state.View().Version >= directory.MachinesVersion {
+		members.Machines = r.member.RequestMachines()
+	}
+	return members
 }
 
 // hasRecordedMajority reports whether a majority of the recorded voters has durably joined

@@ -17,6 +17,9 @@ func (r *Replica) isRegistered() bool {
 		r.state.Group().GetHistoryId() == r.state.HistoryID() && (r.leadership == nil || r.member.IsHistoryProven())
 }
 
+// IsRegistered reports whether the applied directory names this replica's log and history.
+func (r *Replica) IsRegistered() bool { return r.isRegistered() }
+
 // mayBeRegisteredLog consults the newest directory, because the view of a restored disk names its own log.
 func (r *Replica) mayBeRegisteredLog() bool {
 	newest, logID := r.directory.Current(), r.state.LogID()
@@ -38,6 +41,7 @@ func (r *Replica) registerLog(now clock.Instant) {
 		HistoryId: r.state.HistoryID(), ReplacedHistoryId: group.HistoryId, HistoryAgeMs: r.getHistoryAge(now),
 		ExpiredTransfersIndex: r.getExpiredTransfersIndex(now),
 	}
+	r.addMachineQuorum(registration, now)
 	r.sendToVoters(&peerpb.Envelope{Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration}})
 }
 

@@ -56,6 +56,7 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 			"refused_batches":     r.rejectedBatchCount,
 		},
 	}
+	r.addUnfencedMachines(status, context.Now)
 	r.member.AddCounters(status.Counters)
 	r.acceptor.AddCounters(status.Counters)
 	for _, lease := range r.state.Group().GetLeases() {

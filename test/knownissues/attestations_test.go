@@ -6,10 +6,6 @@ import (
 	"github.com/cinderholt/meridian/test/simulation"
 )
 
-func TestGroupServesAfterARebootWithOneReplicaDown(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RebootBesideDeadReplica)
-}
-
 func TestClusterWithoutHardwareIDsServesAfterAPowerFailure(t *testing.T) {
 	expectSimulatedFailure(t, simulation.PowerFailureWithoutIDs)
 }

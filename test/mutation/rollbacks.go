@@ -50,7 +50,7 @@ func init() {
 		{"fence-of-attested-group", "global/delegation/recovery_wait.go", "range state.Directory.Groups", "range state.Directory.Groups[:0]"},
 		{"fence-after-verification", "regional/recovery_fence.go", "cmp.Or(r.fence.since, now)", "cmp.Or(r.fence.since, 1)"},
 		{"rejected-marker", "consensus/replication/marker.go", "returned.\n\t\tm.marker.storeValue()", "returned."},
-		{"wait-per-history", "regional/history.go", "case key != r.fence.key:", "case r.fence.since == 0:"},
+		{"wait-per-history", "regional/history.go", "case key == r.fence.key:", "case r.fence.since != 0:"},
 		{"RECORD_CONFIRMED", "regional/history.go", "!r.directory.IsConfirmedSince(since)", "false"},
 		{"one-unrecorded-change", "regional/members.go", "return r.countUnrecordedChanges() == 0", "return true"},
 		{"RECORD_BEFORE_SERVING", "regional/replica.go", " && r.countUnrecordedChanges() <= 1", ""},

@@ -19,7 +19,7 @@ const modulePrefix = "github.com/cinderholt/meridian/"
 // is a directory tree. Outside its tests, a package imports only from its own tree and from lower layers.
 var layers = [][]string{
 	{"api/...", "fence/...", "internal/platform/asyncwriter", "internal/platform/buildinfo", "internal/platform/clock", "internal/platform/cpucache", "internal/platform/invariant", "internal/platform/retry", "internal/platform/vfs", "internal/transport/datagram", "internal/consensus/raftlog"},
-	{"internal/cli/backup", "internal/cli/supervisor", "internal/platform/hostprocess", "internal/platform/netio", "internal/platform/pki", "internal/protocol", "internal/protocol/peerpb"},
+	{"internal/cli/backup", "internal/consensus/machines", "internal/cli/supervisor", "internal/platform/hostprocess", "internal/platform/netio", "internal/platform/pki", "internal/protocol", "internal/protocol/peerpb"},
 	{"internal/client/clientcore", "internal/agent/multiplexer", "internal/config", "internal/consensus/storage", "internal/protocol/prefixlog", "internal/regional/lockstate/statepb"},
 	{"internal/client/gatewaylink", "internal/transport/redundancy"},
 	{"client", "internal/actor", "internal/agent", "internal/gateway/access", "internal/transport"},
@@ -45,7 +45,7 @@ var layers = [][]string{
 var (
 	deterministicPackages = []string{
 		"internal/agent/multiplexer", "internal/client/clientcore",
-		"internal/consensus/raftadapter", "internal/consensus/recovery", "internal/consensus/replication", "internal/consensus/storage",
+		"internal/consensus/machines", "internal/consensus/raftadapter", "internal/consensus/recovery", "internal/consensus/replication", "internal/consensus/storage",
 		"internal/directory", "internal/flowcontrol", "internal/gateway/routing", "internal/protocol/prefixlog", "internal/transport/redundancy",
 		"internal/gateway/steering", "internal/peerdelay",
 		"internal/global", "internal/global/delegation", "internal/lease/acceptor", "internal/lease/quorum",

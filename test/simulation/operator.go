@@ -180,10 +180,17 @@ func (s *simulation) attestDestroyed(attestation *meridianv1.AttestDestroyed) {
 
 // attestAwaitedNodes runs the `attest stopped` that status advises, for those nodes of which it is true.
 func (s *simulation) attestAwaitedNodes() {
+	if s.isUnattended {
+		return
+	}
 	var awaited, unverified []string
 	for _, g := range s.groups {
 		for r := range g.iterateRoles {
 			status := r.member.GetStatus()
+			if r.member.IsLeader() { // A leader may wait for machines before its history takes effect.
+				leaderStatus := r.getNodeStatus()
+				status, awaited = leaderStatus.Consensus, append(awaited, leaderStatus.UnfencedNodes...)
+			}
 			if g.findLeader() == nil {
 				awaited = append(awaited, status.AwaitedNodes...)
 			}
@@ -191,9 +198,6 @@ func (s *simulation) attestAwaitedNodes() {
 				unverified = append(unverified, status.UnverifiedNodes...)
 			}
 		}
-	}
-	if leader := s.global.findLeader(); leader != nil {
-		awaited = append(awaited, leader.voter.GetStatus().UnfencedNodes...)
 	}
 	if nodes := s.selectNodes(func(n *node) bool {
 		return n.predecessor == nil && (n.isDestroyed && slices.Contains(awaited, n.Name) || slices.Contains(unverified, n.Name))

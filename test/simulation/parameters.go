@@ -39,6 +39,8 @@ type parameters struct {
 	hasRelays bool
 	// hasBootstrapFaults starts the faults before the new global log has finished its first round.
 	hasBootstrapFaults bool
+	// isUnattended keeps the operator from attesting any node as stopped.
+	isUnattended bool
 	// clusterAge is how far the wall time advances when that round ends. Token ranges grow for the first 10 hours.
 	clusterAge time.Duration
 	// policies has the policy of each initial namespace.

@@ -6,9 +6,7 @@ import (
 
 // These scenarios are elements of KnownIssues in which the cluster waits for an attestation.
 var (
-	RebootBesideDeadReplica     = Scenario{"reboot-beside-dead-replica", runRebootBesideDeadReplica}
 	PowerFailureWithoutIDs      = Scenario{"power-failure-without-ids", runPowerFailureWithoutIDs}
-	PowerFailureDuringRejoin    = Scenario{"power-failure-during-rejoin", runPowerFailureDuringRejoin}
 	TakeoverAfterWitnessErasure = Scenario{"takeover-after-witness-erasure", runTakeoverAfterWitnessErasure}
 	TakeoverAfterGroupRebuild   = Scenario{"takeover-after-group-rebuild", runTakeoverAfterGroupRebuild}
 )
@@ -18,16 +16,6 @@ func (s *simulation) finishKnownIssueWithGrant(region string) {
 	waiter := s.addWaiter(region)
 	s.runFor(s.getRecoveryTime())
 	s.finishKnownIssue(waiter.grant != nil, "there was no grant within %s", s.getRecoveryTime())
-}
-
-// runRebootBesideDeadReplica reboots two replicas of a pinned owner, while the third stays down.
-//
-// Expected: the group grants again.
-func runRebootBesideDeadReplica(s *simulation) {
-	s.startPinnedScript(3, 1, 1)
-	s.groups[0].nodes[2].kill(never)
-	s.rebootNodes(s.groups[0].nodes[:2]...)
-	s.finishKnownIssueWithGrant("b")
 }
 
 // runPowerFailureWithoutIDs reboots every machine. None has a hardware ID.
@@ -40,24 +28,6 @@ func runPowerFailureWithoutIDs(s *simulation) {
 		n.disk.HardwareIDs = nil
 	}
 	s.finishKnownIssueWithGrant("a")
-}
-
-// runPowerFailureDuringRejoin reboots the owner's machines after its group has committed the
-// rejoin of a rebooted member, and before that member has the entry. Every machine returns.
-//
-// Expected: the group grants again.
-func runPowerFailureDuringRejoin(s *simulation) {
-	s.startPinnedScript(5, 1, 1)
-	g := s.groups[0]
-	_, followers := s.splitMembers(g)
-	initialIndex, rebooted := g.membership.Index, followers[0]
-	followers[1].kill(s.now + scriptDuration) // Without its reply, the rebooted member must rejoin.
-	delayedEntries := s.dropMessages(allNodes, newNodeSet(rebooted), logKinds)
-	rebooted.cutPower(s.now)
-	s.waitForCondition("the group commits the rejoin", func() bool { return g.membership.Index > initialIndex })
-	s.rebootNodes(g.nodes...)
-	s.removeRules(delayedEntries)
-	s.finishKnownIssueWithGrant("b")
 }
 
 // runTakeoverAfterWitnessErasure empties the disk of the only witness, and later cuts off the owner.

@@ -19,7 +19,7 @@ var (
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
 		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterSetbackInRecovery,
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
-		RebootBesideDeadReplica, PowerFailureWithoutIDs, PowerFailureDuringRejoin, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
+		PowerFailureWithoutIDs, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,
 		FalseAttestationInRecovery, TokenRangeAfterClockSetback,
 	}

@@ -51,7 +51,10 @@ func (s *simulation) runRandomFaults() {
 
 // injectRandomFaults enables a random subset of the faults, since a run with all of
 // them rarely gets far in any one direction. It returns at faultsEndAt.
-func (s *simulation) injectRandomFaults() {
+func (s *simulation) injectRandomFaults() { s.injectFaultsOf(faults) }
+
+// injectFaultsOf is injectRandomFaults with other kinds of faults.
+func (s *simulation) injectFaultsOf(faults []fault) {
 	enabled := []fault{drawItem(s.random, faults...)}
 	for _, kind := range drawSubset(s.random, faults, drawItem(s.random, 0.1, 0.25, 0.5)) {
 		enabled = append(enabled, slices.Repeat([]fault{kind}, kind.weight)...)

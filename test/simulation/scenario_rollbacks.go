@@ -292,13 +292,14 @@ func runSingleAttestation(s *simulation) {
 	s.waitForCondition("the global log recovers", func() bool { return s.directory.Recovery == nil })
 }
 
-// runRebootDuringMaintenance leaves one of three replicas with a marker, and one without.
+// runRebootDuringMaintenance leaves one of three replicas with a marker, and one without. recover_by_machines is off.
 //
 // Expected: those two grant again only once the third is attested as stopped, and the third's return costs no lock.
 func runRebootDuringMaintenance(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.policies = []string{"pinned"}
 	s.startScript()
+	s.distrustHardwareIDs()
 	s.holdLock("a", scriptDuration)
 	order := s.random.Perm(3)
 	s.groups[0].nodes[order[0]].kill(time.Hour)

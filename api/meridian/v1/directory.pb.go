@@ -178,7 +178,9 @@ type Directory struct {
 	// The highest token of any range that this log has assigned. 0 under version 1.
 	TokenLimit int64 `protobuf:"varint,12,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
 	// Set while the log is new, or may have lost committed entries.
-	Recovery      *Recovery `protobuf:"bytes,13,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Recovery `protobuf:"bytes,13,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The voting members of the global group, and their machines. Unset during a recovery. From version 5.
+	VoterMembers  *GroupMembers `protobuf:"bytes,60,opt,name=voter_members,json=voterMembers,proto3" json:"voter_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *Directory) GetTokenLimit() int64 {
 func (x *Directory) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Directory) GetVoterMembers() *GroupMembers {
+	if x != nil {
+		return x.VoterMembers
 	}
 	return nil
 }
@@ -741,8 +750,10 @@ type GroupMembers struct {
 	// Sorted.
 	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The regional log, and the index in it, of the membership.
-	LogId         uint64 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	LogId uint64 `protobuf:"fixed64,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Sorted by node. A node without an entry may vote from any machine. From version 5.
+	Machines      []*RecordedMachine `protobuf:"bytes,60,rep,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +809,85 @@ func (x *GroupMembers) GetIndex() uint64 {
 	return 0
 }
 
+func (x *GroupMembers) GetMachines() []*RecordedMachine {
+	if x != nil {
+		return x.Machines
+	}
+	return nil
+}
+
+// RecordedMachine is the only machine from which a node takes part in its group.
+type RecordedMachine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// A hash of a hardware ID, or 1 for every machine that has no unique one.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Set until the group counts the node on no other machine.
+	IsPending bool `protobuf:"varint,3,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// While is_pending is set: the machine that the group may still count, 0 for any, or 2 for one of several.
+	PreviousId    uint64 `protobuf:"fixed64,4,opt,name=previous_id,json=previousId,proto3" json:"previous_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordedMachine) Reset() {
+	*x = RecordedMachine{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordedMachine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordedMachine) ProtoMessage() {}
+
+func (x *RecordedMachine) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordedMachine.ProtoReflect.Descriptor instead.
+func (*RecordedMachine) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecordedMachine) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *RecordedMachine) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecordedMachine) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+func (x *RecordedMachine) GetPreviousId() uint64 {
+	if x != nil {
+		return x.PreviousId
+	}
+	return 0
+}
+
 // Lease covers all of a group's namespaces that have one policy.
 type Lease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -814,7 +904,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +916,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +929,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{7}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lease) GetPolicy() Policy {
@@ -892,7 +982,7 @@ type LeaseTerms struct {
 
 func (x *LeaseTerms) Reset() {
 	*x = LeaseTerms{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +994,7 @@ func (x *LeaseTerms) String() string {
 func (*LeaseTerms) ProtoMessage() {}
 
 func (x *LeaseTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1007,7 @@ func (x *LeaseTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseTerms.ProtoReflect.Descriptor instead.
 func (*LeaseTerms) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{8}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseTerms) GetVoters() []string {
@@ -959,7 +1049,7 @@ type AcceptorSet struct {
 
 func (x *AcceptorSet) Reset() {
 	*x = AcceptorSet{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1061,7 @@ func (x *AcceptorSet) String() string {
 func (*AcceptorSet) ProtoMessage() {}
 
 func (x *AcceptorSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1074,7 @@ func (x *AcceptorSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptorSet.ProtoReflect.Descriptor instead.
 func (*AcceptorSet) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{9}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcceptorSet) GetRegion() string {
@@ -1016,7 +1106,7 @@ type Acceptor struct {
 
 func (x *Acceptor) Reset() {
 	*x = Acceptor{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1118,7 @@ func (x *Acceptor) String() string {
 func (*Acceptor) ProtoMessage() {}
 
 func (x *Acceptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1131,7 @@ func (x *Acceptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acceptor.ProtoReflect.Descriptor instead.
 func (*Acceptor) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{10}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Acceptor) GetNode() string {
@@ -1108,7 +1198,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1210,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1223,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{11}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Namespace) GetName() string {
@@ -1255,7 +1345,7 @@ type MoveAbort struct {
 
 func (x *MoveAbort) Reset() {
 	*x = MoveAbort{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1357,7 @@ func (x *MoveAbort) String() string {
 func (*MoveAbort) ProtoMessage() {}
 
 func (x *MoveAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1370,7 @@ func (x *MoveAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveAbort.ProtoReflect.Descriptor instead.
 func (*MoveAbort) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{12}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveAbort) GetMoveId() uint64 {
@@ -1330,7 +1420,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1432,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1445,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{13}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Move) GetId() uint64 {
@@ -1397,7 +1487,7 @@ var File_api_meridian_v1_directory_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xf7\x03\n" +
+	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xb7\x04\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -1418,7 +1508,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\tancestors\x18\v \x03(\v2\x13.meridian.v1.BranchR\tancestors\x12\x1f\n" +
 	"\vtoken_limit\x18\f \x01(\x03R\n" +
 	"tokenLimit\x121\n" +
-	"\brecovery\x18\r \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\"7\n" +
+	"\brecovery\x18\r \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12>\n" +
+	"\rvoter_members\x18< \x01(\v2\x19.meridian.v1.GroupMembersR\fvoterMembers\"7\n" +
 	"\x06Branch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1456,11 +1547,19 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\vstart_index\x18\x1f \x01(\x04R\n" +
 	"startIndex\x12\x1a\n" +
 	"\bfounders\x18n \x03(\tR\bfounders\x12\x1b\n" +
-	"\bremoving\x18\xb4\x01 \x01(\bR\bremoving\"Q\n" +
+	"\bremoving\x18\xb4\x01 \x01(\bR\bremoving\"\x8b\x01\n" +
 	"\fGroupMembers\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd3\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x128\n" +
+	"\bmachines\x18< \x03(\v2\x1c.meridian.v1.RecordedMachineR\bmachines\"u\n" +
+	"\x0fRecordedMachine\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x03 \x01(\bR\tisPending\x12\x1f\n" +
+	"\vprevious_id\x18\x04 \x01(\x06R\n" +
+	"previousId\"\xd3\x01\n" +
 	"\x05Lease\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1545,50 +1644,53 @@ func file_api_meridian_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_meridian_v1_directory_proto_goTypes = []any{
-	(Policy)(0),           // 0: meridian.v1.Policy
-	(AbortCause)(0),       // 1: meridian.v1.AbortCause
-	(*Directory)(nil),     // 2: meridian.v1.Directory
-	(*Branch)(nil),        // 3: meridian.v1.Branch
-	(*Recovery)(nil),      // 4: meridian.v1.Recovery
-	(*RecoveryGroup)(nil), // 5: meridian.v1.RecoveryGroup
-	(*Voter)(nil),         // 6: meridian.v1.Voter
-	(*Group)(nil),         // 7: meridian.v1.Group
-	(*GroupMembers)(nil),  // 8: meridian.v1.GroupMembers
-	(*Lease)(nil),         // 9: meridian.v1.Lease
-	(*LeaseTerms)(nil),    // 10: meridian.v1.LeaseTerms
-	(*AcceptorSet)(nil),   // 11: meridian.v1.AcceptorSet
-	(*Acceptor)(nil),      // 12: meridian.v1.Acceptor
-	(*Namespace)(nil),     // 13: meridian.v1.Namespace
-	(*MoveAbort)(nil),     // 14: meridian.v1.MoveAbort
-	(*Move)(nil),          // 15: meridian.v1.Move
+	(Policy)(0),             // 0: meridian.v1.Policy
+	(AbortCause)(0),         // 1: meridian.v1.AbortCause
+	(*Directory)(nil),       // 2: meridian.v1.Directory
+	(*Branch)(nil),          // 3: meridian.v1.Branch
+	(*Recovery)(nil),        // 4: meridian.v1.Recovery
+	(*RecoveryGroup)(nil),   // 5: meridian.v1.RecoveryGroup
+	(*Voter)(nil),           // 6: meridian.v1.Voter
+	(*Group)(nil),           // 7: meridian.v1.Group
+	(*GroupMembers)(nil),    // 8: meridian.v1.GroupMembers
+	(*RecordedMachine)(nil), // 9: meridian.v1.RecordedMachine
+	(*Lease)(nil),           // 10: meridian.v1.Lease
+	(*LeaseTerms)(nil),      // 11: meridian.v1.LeaseTerms
+	(*AcceptorSet)(nil),     // 12: meridian.v1.AcceptorSet
+	(*Acceptor)(nil),        // 13: meridian.v1.Acceptor
+	(*Namespace)(nil),       // 14: meridian.v1.Namespace
+	(*MoveAbort)(nil),       // 15: meridian.v1.MoveAbort
+	(*Move)(nil),            // 16: meridian.v1.Move
 }
 var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	6,  // 0: meridian.v1.Directory.voters:type_name -> meridian.v1.Voter
 	7,  // 1: meridian.v1.Directory.groups:type_name -> meridian.v1.Group
-	13, // 2: meridian.v1.Directory.namespaces:type_name -> meridian.v1.Namespace
+	14, // 2: meridian.v1.Directory.namespaces:type_name -> meridian.v1.Namespace
 	3,  // 3: meridian.v1.Directory.ancestors:type_name -> meridian.v1.Branch
 	4,  // 4: meridian.v1.Directory.recovery:type_name -> meridian.v1.Recovery
-	5,  // 5: meridian.v1.Recovery.groups:type_name -> meridian.v1.RecoveryGroup
-	0,  // 6: meridian.v1.RecoveryGroup.running_policies:type_name -> meridian.v1.Policy
-	9,  // 7: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
-	8,  // 8: meridian.v1.Group.members:type_name -> meridian.v1.GroupMembers
-	0,  // 9: meridian.v1.Lease.policy:type_name -> meridian.v1.Policy
-	10, // 10: meridian.v1.Lease.terms:type_name -> meridian.v1.LeaseTerms
-	10, // 11: meridian.v1.Lease.previous_terms:type_name -> meridian.v1.LeaseTerms
-	11, // 12: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
-	12, // 13: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
-	0,  // 14: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
-	15, // 15: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
-	14, // 16: meridian.v1.Namespace.last_abort:type_name -> meridian.v1.MoveAbort
-	1,  // 17: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
-	0,  // 18: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	8,  // 5: meridian.v1.Directory.voter_members:type_name -> meridian.v1.GroupMembers
+	5,  // 6: meridian.v1.Recovery.groups:type_name -> meridian.v1.RecoveryGroup
+	0,  // 7: meridian.v1.RecoveryGroup.running_policies:type_name -> meridian.v1.Policy
+	10, // 8: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
+	8,  // 9: meridian.v1.Group.members:type_name -> meridian.v1.GroupMembers
+	9,  // 10: meridian.v1.GroupMembers.machines:type_name -> meridian.v1.RecordedMachine
+	0,  // 11: meridian.v1.Lease.policy:type_name -> meridian.v1.Policy
+	11, // 12: meridian.v1.Lease.terms:type_name -> meridian.v1.LeaseTerms
+	11, // 13: meridian.v1.Lease.previous_terms:type_name -> meridian.v1.LeaseTerms
+	12, // 14: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
+	13, // 15: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
+	0,  // 16: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
+	16, // 17: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
+	15, // 18: meridian.v1.Namespace.last_abort:type_name -> meridian.v1.MoveAbort
+	1,  // 19: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
+	0,  // 20: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_directory_proto_init() }
@@ -1602,7 +1704,7 @@ func file_api_meridian_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_directory_proto_rawDesc), len(file_api_meridian_v1_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,15 +12,16 @@ type MessageType = raftpb.MessageType
 
 // The types of message that callers distinguish.
 const (
-	MessageAppend         = raftpb.MsgApp
-	MessageAppendResponse = raftpb.MsgAppResp
-	MessageVote           = raftpb.MsgVote
-	MessageVoteResponse   = raftpb.MsgVoteResp
-	MessageSnapshot       = raftpb.MsgSnap
-	MessageHeartbeat      = raftpb.MsgHeartbeat
-	MessageHandover       = raftpb.MsgTimeoutNow
-	MessageRead           = raftpb.MsgReadIndex
-	MessagePreVote        = raftpb.MsgPreVote
+	MessageAppend            = raftpb.MsgApp
+	MessageAppendResponse    = raftpb.MsgAppResp
+	MessageVote              = raftpb.MsgVote
+	MessageVoteResponse      = raftpb.MsgVoteResp
+	MessageSnapshot          = raftpb.MsgSnap
+	MessageHeartbeat         = raftpb.MsgHeartbeat
+	MessageHeartbeatResponse = raftpb.MsgHeartbeatResp
+	MessageHandover          = raftpb.MsgTimeoutNow
+	MessageRead              = raftpb.MsgReadIndex
+	MessagePreVote           = raftpb.MsgPreVote
 )
 
 func encodeMessage(message *raftpb.Message) *peerpb.RaftMessage {

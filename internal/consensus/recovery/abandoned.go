@@ -44,10 +44,7 @@ func (m *Machine) ObserveOtherInitialization(local Local, now clock.Instant) []A
 // recovers again if one of nodes leads another timeline. Two disjoint majorities would otherwise never meet.
 func (m *Machine) YieldTo(nodes []string, now clock.Instant) []Action {
 	m.preferredLeaders, m.yieldsUntil = nodes, now.Add(m.getMaxReplyAge())
-	if m.isActive && now.Sub(m.round.lastQueryAt) >= m.options.QueryInterval {
-		m.sendQuery(now)
-	}
-	return m.takeActions()
+	return m.QueryMembers(now)
 }
 
 func (m *Machine) yieldToLeader(local Local, now clock.Instant, leader string, term raftlog.Term) {

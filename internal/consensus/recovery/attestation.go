@@ -5,7 +5,8 @@ package recovery
 // of a node that does answer. Only an operator can exclude that. spec/duplicates.pml is the model.
 //
 // Invariant: an unproven history starts only while each node in the membership or in the
-// configuration file answers from a verified store, or is attested as stopped.
+// configuration file answers from a verified store, or is attested as stopped. The only exception
+// is a majority of the recorded machines (machines.go).
 
 import (
 	"cmp"
@@ -57,10 +58,12 @@ func (m *Machine) isStoreReplaced(local Local, node string, joinID uint64) bool 
 
 // disownReplacedStore must precede this member's own rejoin, whose entry overwrites the evidence.
 func (m *Machine) disownReplacedStore(local *Local) {
-	if !m.hasMarker && !local.IsStoreForeign && m.isStoreReplaced(*local, m.options.Node, local.getJoinID()) &&
+	hasOtherMachine := local.HasOtherMachine || !m.getNewestMembership(*local).hasJoinedOn(m.options.Node, local.MachineIDs)
+	isRecorded := local.IsStoreForeign && local.HasOtherMachine == hasOtherMachine
+	if !m.hasMarker && !isRecorded && m.isStoreReplaced(*local, m.options.Node, local.getJoinID()) &&
 		(m.joinRequestID == 0 || m.isStoreReplaced(*local, m.options.Node, m.joinRequestID)) {
-		local.IsStoreForeign = true
-		m.addAction(DisownStore{})
+		local.IsStoreForeign, local.HasOtherMachine = true, hasOtherMachine
+		m.addAction(DisownStore{hasOtherMachine})
 	}
 }
 
@@ -83,11 +86,11 @@ func (m *Machine) ListAwaitedNodes(local Local, now clock.Instant) []string {
 func (m *Machine) ListUnverifiedNodes(local Local, now clock.Instant) []string {
 	return m.listUnattestedNodes(local, now, func(node string) bool {
 		if node == m.options.Node {
-			return !m.IsStoreVerified(local, now)
+			return !m.isOnLatestMachine(local, now)
 		}
-		reply := m.lastReplies[node]
-		return m.hasRecentReply(node, now) && m.getNewestMembership(local).hasNode(node) &&
-			(reply.IsStoreUnverified || m.isStoreReplaced(local, node, reply.JoinID))
+		reply, membership := m.lastReplies[node], m.getNewestMembership(local)
+		isReplaced := m.isStoreReplaced(local, node, reply.JoinID) && !membership.hasJoinedOn(node, reply.MachineIDs)
+		return m.hasRecentReply(node, now) && membership.hasNode(node) && (reply.IsStoreUnverified || isReplaced)
 	})
 }
 
@@ -104,6 +107,22 @@ func (m *Machine) hasConfiguredMajority(local Local, now clock.Instant) bool {
 }
 
 func (m *Machine) mayStartUnprovenHistory(local Local, now clock.Instant) bool {
+	return m.isEveryNodeAccountedFor(local, now) || m.hasRecordedMajority(local, now) && m.hasConfiguredMajority(local, now)
+}
+
+// HasAccountedForEveryNode reports whether each known node answers from a verified store or is attested, or
+// whether that was so before the last election. A new history then needs no evidence of machines.
+func (m *Machine) HasAccountedForEveryNode(local Local, now clock.Instant) bool {
+	return now < m.accountedUntil || m.isEveryNodeAccountedFor(local, now)
+}
+
+func (m *Machine) observeAccountedNodes(local Local, now clock.Instant) {
+	if !m.knowsLeader(local, now) && m.isEveryNodeAccountedFor(local, now) {
+		m.accountedUntil = now.Add(m.getMissingMemberTimeout())
+	}
+}
+
+func (m *Machine) isEveryNodeAccountedFor(local Local, now clock.Instant) bool {
 	return m.hasConfiguredMajority(local, now) &&
 		len(m.ListAwaitedNodes(local, now)) == 0 && // Guard AWAIT_EVERY_NODE
 		len(m.ListUnverifiedNodes(local, now)) == 0 // Guard VERIFIED_STORES

@@ -14,7 +14,8 @@
 //  2. Every other member answers two consecutive rounds of queries (rounds.go).
 //  3. The group commits, without this member, an entry that names a request made
 //     after the start (rejoin.go).
-//  4. A majority has no leader, and the other members are attested as stopped (majority.go).
+//  4. A majority has no leader, and the other members are attested as stopped (majority.go), or the other
+//     tier vouches for the machines of that majority (machines.go).
 //
 // By rules 2 and 3, the member adopts a term in which it will not vote, and a
 // vote floor: a log position that it treats as its own when it votes or campaigns.

@@ -47,7 +47,8 @@ func (m *Machine) knowsLeader(local Local, now clock.Instant) bool {
 }
 
 func (m *Machine) isLeaderless(local Local, now clock.Instant) bool {
-	return m.knowsMembership(local) && m.IsStoreVerified(local, now) && !m.knowsLeader(local, now)
+	return m.knowsMembership(local) && !m.knowsLeader(local, now) &&
+		(m.isOnLatestMachine(local, now) || local.Record.identifies(m.options.Node, local.MachineIDs))
 }
 
 // hasRecentMajority reports whether the voters with a recent reply that matches are a

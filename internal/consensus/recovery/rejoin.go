@@ -41,7 +41,8 @@ func (m *Machine) needsRejoin(local Local, now clock.Instant) bool {
 		return m.FindSelf(local) == nil
 	}
 	hasTimedOut := now.Sub(m.round.firstQueryAt) > m.options.ElectionTimeout+rejoinDelay
-	return m.IsJoining(local) || hasTimedOut || !m.hasMarker && !m.IsStoreVerified(local, now)
+	return m.IsJoining(local) || hasTimedOut ||
+		!m.hasMarker && (!m.IsStoreVerified(local, now) || m.isOnOtherMachine(local, m.leaderTerm))
 }
 
 // requestRejoin first makes sure that the leader knows this incarnation, which it
@@ -57,7 +58,7 @@ func (m *Machine) requestRejoin(local Local, now clock.Instant, leader string, t
 	if m.joinRequestID == 0 {
 		m.joinRequestID = minJoinRequestID + m.options.Random.Uint64N(maxJoinRequestID-minJoinRequestID)
 	}
-	m.addAction(SendJoinRequest{leader, JoinRequest{m.joinRequestID, m.getNewestMembership(local).Index, m.marker.Incarnation}})
+	m.addAction(SendJoinRequest{leader, JoinRequest{m.joinRequestID, m.getNewestMembership(local).Index, m.marker.Incarnation, local.MachineIDs}})
 }
 
 // completeRejoin acts, and reports true, once some member has applied the

@@ -19,6 +19,8 @@ type Member struct {
 	// term of the entry that recorded it.
 	RejoinRequestID uint64
 	RejoinTerm      raftlog.Term
+	// MachineID is the only machine on which a leader counts the member, or machines.Any.
+	MachineID uint64
 }
 
 // Membership is a group's committed list of members. It is zero on an empty disk.
@@ -30,6 +32,8 @@ type Membership struct {
 	FoundingHash uint64
 	// Lineage identifies one initialization of the group. It is 0 until a leader has set it.
 	Lineage uint64
+	// MachinesTerm is in the only timeline to which each MachineID applies. It is 0 until a leader has set them.
+	MachinesTerm raftlog.Term
 }
 
 func (m Membership) findMember(matches func(Member) bool) *Member {
@@ -75,6 +79,12 @@ type Local struct {
 	LastLeaderContactAt clock.Instant
 	// IsStoreForeign is set unless the store is known to be the node's latest, on its own machine.
 	IsStoreForeign bool
+	// HasOtherMachine is set if a foreign store is not merely new or outdated: its node may have run on another machine.
+	HasOtherMachine bool
+	// MachineIDs identify the member's machine.
+	MachineIDs []uint64
+	// Record is zero unless the other tier has recently vouched for it.
+	Record Record
 }
 
 func (l Local) hasEmptyLog() bool { return l.Applied.Index == 0 }
@@ -117,8 +127,9 @@ type Reply struct {
 	Incarnations Incarnations
 	// JoinID is that of the sender in the membership of its own store, or 0.
 	JoinID uint64
-	// IsStoreUnverified is set if the sender has a log, and Machine.IsStoreVerified is false there.
+	// IsStoreUnverified is set if the sender has a log, and another machine may run its node.
 	IsStoreUnverified bool
+	MachineIDs        []uint64
 }
 
 // CommittedEntry is an entry that was committed in CommitTerm or an earlier term.
@@ -133,6 +144,7 @@ type JoinRequest struct {
 	RequestID       uint64
 	MembershipIndex raftlog.Index
 	Incarnation     Incarnation
+	MachineIDs      []uint64
 }
 
 // Action is an output of the Machine. The member performs the actions in order.
@@ -185,8 +197,9 @@ type AdoptCommit struct{ Entry CommittedEntry }
 type SaveMarker struct{ Marker Marker }
 
 // Deactivate ends the member's leadership or campaign, and drops its unsent votes and
-// acknowledgements. The cause is a later incarnation, or else a leader of another timeline.
-type Deactivate struct{ IsSuperseded bool }
+// acknowledgements. The cause is a later incarnation, a membership that names another machine,
+// or else a leader of another timeline.
+type Deactivate struct{ IsSuperseded, IsOnOtherMachine bool }
 
 // LowerTerm replaces a term of a timeline in which the member has no entry. An Activate follows it.
 type LowerTerm struct{ Term raftlog.Term }
@@ -194,8 +207,8 @@ type LowerTerm struct{ Term raftlog.Term }
 // DiscardStore replaces the member's store with an empty one, and its Machine with a new one.
 type DiscardStore struct{}
 
-// DisownStore durably sets Local.IsStoreForeign, before any later SendJoinRequest.
-type DisownStore struct{}
+// DisownStore durably sets Local.IsStoreForeign and Local.HasOtherMachine, before any later SendJoinRequest.
+type DisownStore struct{ HasOtherMachine bool }
 
 // AbandonCampaign ends a campaign, which may have counted a superseded member's vote.
 type AbandonCampaign struct{}

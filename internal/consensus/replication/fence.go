@@ -38,6 +38,7 @@ type fenceState struct {
 type fencedInterval struct {
 	activationID uint64
 	since, until clock.Instant
+	machineIDs   []uint64
 }
 
 // QueryFences must be called at each tick for as long as ListFencedNodes is needed.
@@ -62,6 +63,7 @@ func (m *Member) answerFenceQuery(from string, query *peerpb.FenceQuery) {
 	reply := &peerpb.FenceReply{
 		Query: query, ActivationId: m.recovery.BootID() + m.activationCount, TokenLimit: m.TokenLimit(),
 		HasMarker: m.marker.value.Incarnation != 0, SyncedTerm: m.marker.value.Term, Lineage: m.Membership().Lineage,
+		MachineIds: m.getMachineIDs(),
 	}
 	m.sendMessage(from, peerpb.Lane_LANE_CONTROL, &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_FenceReply{FenceReply: reply}})
 }
@@ -87,9 +89,9 @@ func (m *Member) receiveFenceReply(from string, reply *peerpb.FenceReply) {
 	case reply.HasMarker && !isInTimeline: // Guard FENCE_TIMELINE
 		delete(intervals, from)
 	case isKnown && reply.ActivationId == interval.activationID: // Guard FENCE_ACTIVATION
-		intervals[from] = fencedInterval{reply.ActivationId, interval.since, sentAt}
+		intervals[from] = fencedInterval{reply.ActivationId, interval.since, sentAt, reply.MachineIds}
 	default:
-		intervals[from] = fencedInterval{reply.ActivationId, m.environment.Now(), sentAt}
+		intervals[from] = fencedInterval{reply.ActivationId, m.environment.Now(), sentAt, reply.MachineIds}
 	}
 }
 
@@ -113,4 +115,14 @@ func (m *Member) ListFencedNodes(now clock.Instant) (fenced []string) {
 func (m *Member) IsStopped(node string, now clock.Instant) bool {
 	since, isUnanswered := m.fences.unansweredSince[node]
 	return m.IsAttested(node) && (isUnanswered && now.Sub(since) >= MaxFenceAge || !slices.Contains(m.listConfiguredNodes(), node))
+}
+
+// ListFencedMachines returns the IDs of the machine of each of ListFencedNodes.
+func (m *Member) ListFencedMachines(now clock.Instant) map[string][]uint64 {
+	machineIDs := map[string][]uint64{}
+	for _, node := range m.ListFencedNodes(now) {
+		machineIDs[node] = m.getFencedIntervals()[node].machineIDs
+	}
+	machineIDs[m.environment.Node().Name] = m.getMachineIDs()
+	return machineIDs
 }

@@ -6,21 +6,27 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
-// foreignStoreID replaces the hardware IDs of a foreign store, so that it stays foreign through a restart.
+// foreignStoreID is among the hardware IDs of a foreign store, so that it stays foreign through a restart.
 const foreignStoreID = "foreign"
 
 // hardwareState tells a reboot from a start on another machine, beside which the node's earlier process may still run.
 type hardwareState struct {
 	ownIDs, storedIDs        []string
 	isStoreForeign, isSaving bool
+	// hasOtherMachine is recovery.Local.HasOtherMachine. Without it, a foreign store also records ownIDs.
+	hasOtherMachine bool
 }
 
 // getExpectedIDs returns what the store must record.
 func (h *hardwareState) getExpectedIDs() []string {
-	if h.isStoreForeign {
+	switch {
+	case !h.isStoreForeign:
+		return h.ownIDs
+	case h.hasOtherMachine:
 		return []string{foreignStoreID}
+	default:
+		return append([]string{foreignStoreID}, h.ownIDs...)
 	}
-	return h.ownIDs
 }
 
 func (h *hardwareState) isSaved() bool {
@@ -37,6 +43,7 @@ func (m *Member) loadHardwareIDs(hasReachedMarker bool) (err error) {
 	}
 	sharesID := slices.ContainsFunc(h.ownIDs, func(id string) bool { return slices.Contains(h.storedIDs, id) })
 	h.isStoreForeign = !sharesID && !hasReachedMarker || slices.Contains(h.storedIDs, foreignStoreID) // Guard UNKNOWN_MACHINE
+	h.hasOtherMachine = h.isStoreForeign && len(h.storedIDs) > 0 && !sharesID
 	if !h.isStoreForeign || h.isSaved() {
 		return nil
 	}
@@ -55,6 +62,7 @@ func (m *Member) refreshHardwareIDs(now clock.Instant) {
 		local := m.describeLocal()
 		h.isStoreForeign = m.options.IsPredecessorEffective != nil && !m.recovery.IsStoreVerified(local, now) &&
 			(!m.recovery.HasAppliedVoteFloor(local) || m.options.IsPredecessorEffective())
+		h.hasOtherMachine = h.hasOtherMachine && h.isStoreForeign
 	}
 	if ids := h.getExpectedIDs(); !h.isSaving && !h.isSaved() {
 		h.isSaving = true

@@ -18,7 +18,8 @@ func (h raftHost) ApplyEntry(position raftlog.Position, data []byte) {
 		h.options.StateMachine.Apply(uint64(position.Index), data)
 	}
 	// The first entry of a term is never a membership change.
-	if !h.isLeader && h.node.Role() == raftadapter.RoleLeader && position.Term == h.node.HardState().Term {
+	if !h.isLeader && h.node.Role() == raftadapter.RoleLeader && position.Term == h.node.HardState().Term &&
+		h.admitsMachine(h.environment.Node().Name, h.getMachineIDs()) { // Guard LEAD_NAMED
 		h.isLeader = true
 		h.changes = changeState{}
 		h.environment.Logger().Info("became leader", "term", position.Term)

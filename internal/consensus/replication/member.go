@@ -106,6 +106,9 @@ type Options struct {
 	// IsPredecessorEffective, if set, reports whether a superseded process of this node could still act
 	// outside the group. While it is true, a foreign store stays foreign until an operator's attestation.
 	IsPredecessorEffective func() bool
+	// ReadRecord, if set, is called at each tick while the member recovers without a leader. It returns the group's
+	// record if the other tier has recently vouched for it, and otherwise asks for that and returns the zero value.
+	ReadRecord func() recovery.Record
 	// Attachments may be nil.
 	Attachments Attachments
 }
@@ -141,6 +144,7 @@ type Member struct {
 	fences      fenceState
 	conflicts   foundingConflicts
 	hardware    hardwareState
+	machines    machineState
 	tickets     map[uint64]*ticket
 	counters    counters
 
@@ -169,6 +173,8 @@ func (m *Member) ReadIndex(done func(confirmed bool)) { m.node.ReadIndex(done) }
 // Tick checks the member's timeouts.
 func (m *Member) Tick() {
 	now := m.environment.Now()
+	m.refreshMachineIDs()
+	m.refreshRecord()
 	m.performActions(m.recovery.Tick(m.describeLocal(), now))
 	m.sampleCommitLatency(now)
 	m.refreshMarker(now)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cinderholt/meridian/internal/consensus/machines"
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/consensus/recovery"
@@ -111,6 +112,9 @@ func (m *Member) receiveJoinRequest(from string, request *peerpb.JoinRequest) {
 	if !m.isLeader || isSuperseded || isRecorded || request.MembershipIndex != m.Membership().Index || !slices.Contains(m.Membership().Nodes, from) {
 		return
 	}
+	if !m.admitMachine(from, request.MachineIds, true) { // Guard MACHINE_REJOIN
+		return
+	}
 	membership := m.Membership().CloneVT()
 	member := cmp.Or(findNodeMember(membership, from, false), findNodeMember(membership, from, true))
 	if member == nil {
@@ -118,5 +122,12 @@ func (m *Member) receiveJoinRequest(from string, request *peerpb.JoinRequest) {
 		return
 	}
 	member.RejoinRequestId, member.RejoinTerm = request.MemberId, m.Term()
+	if term := raftlog.Term(membership.MachinesTerm); term != 0 && term.Timeline() != raftlog.Term(m.Term()).Timeline() {
+		// The field restricts nothing in this timeline, but shows a later recovery where the node has run.
+		member.MachineId = machines.Any
+		if len(request.MachineIds) > 0 {
+			member.MachineId = request.MachineIds[0]
+		}
+	}
 	m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership)
 }

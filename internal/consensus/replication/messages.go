@@ -78,7 +78,7 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 
 func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 	destination := m.peers[message.GetTo()]
-	if destination == nil {
+	if destination == nil || m.isExcluded(destination.node) {
 		return
 	}
 	m.addRecoveryFields(destination.node, message)

@@ -75,6 +75,7 @@ func Open(options Options) (*Member, error) {
 	if err := m.loadHardwareIDs(marker.Incarnation != 0); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
+	m.loadMachineIDs()
 	m.startRecovery(m.eraseExpiredMarker(marker, startedAt))
 	m.resumeCatchUp()
 	m.node.Restart()

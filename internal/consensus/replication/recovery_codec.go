@@ -24,7 +24,10 @@ func decodeQuery(query *peerpb.RecoveryQuery) recovery.Query {
 }
 
 func encodeJoinRequest(request recovery.JoinRequest) *peerpb.ReplicationMessage {
-	encoded := &peerpb.JoinRequest{MemberId: request.RequestID, MembershipIndex: uint64(request.MembershipIndex), Incarnation: uint64(request.Incarnation)}
+	encoded := &peerpb.JoinRequest{
+		MemberId: request.RequestID, MembershipIndex: uint64(request.MembershipIndex), Incarnation: uint64(request.Incarnation),
+		MachineIds: request.MachineIDs,
+	}
 	return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_JoinRequest{JoinRequest: encoded}}
 }
 
@@ -43,6 +46,7 @@ func encodeReply(reply recovery.Reply) *peerpb.ReplicationMessage {
 		IsLeaderless:      reply.IsLeaderless,
 		IsStoreUnverified: reply.IsStoreUnverified,
 		JoinId:            reply.JoinID,
+		MachineIds:        reply.MachineIDs,
 		Committed: &peerpb.CommittedEntry{
 			Term: uint64(committed.Position.Term), Index: uint64(committed.Position.Index), CommitTerm: uint64(committed.CommitTerm),
 		},
@@ -61,6 +65,7 @@ func decodeReply(reply *peerpb.RecoveryReply) recovery.Reply {
 		BootID:            reply.BootId,
 		IsStoreUnverified: reply.IsStoreUnverified,
 		JoinID:            reply.JoinId,
+		MachineIDs:        reply.MachineIds,
 		Proof:             recovery.Proof(reply.Proof),
 		Incarnations:      decodeIncarnations(reply.Incarnations),
 		Committed: recovery.CommittedEntry{
@@ -70,22 +75,28 @@ func decodeReply(reply *peerpb.RecoveryReply) recovery.Reply {
 }
 
 func encodeMembership(membership recovery.Membership) *peerpb.Membership {
-	encoded := &peerpb.Membership{Index: uint64(membership.Index), FoundingHash: membership.FoundingHash, Lineage: membership.Lineage}
+	encoded := &peerpb.Membership{
+		Index: uint64(membership.Index), FoundingHash: membership.FoundingHash, Lineage: membership.Lineage,
+		MachinesTerm: uint64(membership.MachinesTerm),
+	}
 	for _, member := range membership.Members {
 		encoded.Members = append(encoded.Members, &peerpb.Member{
 			Id: member.ID, Node: member.Node, Learner: member.IsLearner,
-			RejoinRequestId: member.RejoinRequestID, RejoinTerm: uint64(member.RejoinTerm),
+			RejoinRequestId: member.RejoinRequestID, RejoinTerm: uint64(member.RejoinTerm), MachineId: member.MachineID,
 		})
 	}
 	return encoded
 }
 
 func decodeMembership(encoded *peerpb.Membership) recovery.Membership {
-	membership := recovery.Membership{Index: raftlog.Index(encoded.GetIndex()), FoundingHash: encoded.GetFoundingHash(), Lineage: encoded.GetLineage()}
+	membership := recovery.Membership{
+		Index: raftlog.Index(encoded.GetIndex()), FoundingHash: encoded.GetFoundingHash(), Lineage: encoded.GetLineage(),
+		MachinesTerm: raftlog.Term(encoded.GetMachinesTerm()),
+	}
 	for _, member := range encoded.GetMembers() {
 		membership.Members = append(membership.Members, recovery.Member{
 			ID: member.Id, Node: member.Node, IsLearner: member.Learner,
-			RejoinRequestID: member.RejoinRequestId, RejoinTerm: raftlog.Term(member.RejoinTerm),
+			RejoinRequestID: member.RejoinRequestId, RejoinTerm: raftlog.Term(member.RejoinTerm), MachineID: member.MachineId,
 		})
 	}
 	return membership

@@ -11,6 +11,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/consensus/machines"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lease/quorum"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -142,7 +143,7 @@ func areMembersNewer(members *meridianv1.GroupMembers, group *meridianv1.Group) 
 func (p *planner) planMembers() {
 	command := &SetMembersCommand{}
 	for _, group := range p.state.Directory.Groups {
-		if members := p.reports.members[group.Name]; areMembersNewer(members, group) && !slices.Equal(group.Members.GetNodes(), members.Nodes) {
+		if members := p.reports.members[group.Name]; areMembersNewer(members, group) && machines.IsChange(group.Members, members) {
 			command.Groups = append(command.Groups, &meridianv1.Group{Name: group.Name, Members: members})
 		}
 	}
@@ -154,9 +155,11 @@ func (p *planner) planMembers() {
 func (t *transition) setMembers(command *SetMembersCommand) {
 	for _, reported := range command.GetGroups() {
 		if group := directory.FindGroup(t.Directory, reported.Name); areMembersNewer(reported.Members, group) {
-			group.Members = reported.Members.CloneVT()
+			group.Members = machines.ApplyRequest(group.Members, reported.Members)
 		}
 	}
+	t.setVoterMembers(command.GetVoterMembers())
+	t.eraseAttestedMachines(command.GetAttestedGroups())
 }
 
 // canConfirm reports whether id can ever count in a proof that lease has expired.

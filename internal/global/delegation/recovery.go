@@ -92,6 +92,7 @@ func (t *transition) startRound(isVerifying bool) {
 	}
 	t.HasNoPredecessor = t.HasNoPredecessor && !t.hasLogID() // Lost entries may have finished the first round.
 	t.Directory.Recovery, t.ConfiguredGroups = recovery, nil
+	t.Directory.VoterMembers = nil // Guard ERASE_VOTERS: this history may run on other machines.
 }
 
 // listAttestedGroups returns the groups that were attested during the current round, and so
@@ -109,6 +110,7 @@ func (t *transition) startLog() {
 	t.Directory.LogId = t.Directory.Recovery.Id
 	for _, group := range t.Directory.Groups {
 		group.LogId, group.HistoryId = 0, 0
+		eraseMachines(group)
 	}
 }
 
@@ -171,6 +173,11 @@ func (t *transition) concludeVerification() {
 	if !t.Restoring && !slices.ContainsFunc(recovery.Groups, func(group *meridianv1.RecoveryGroup) bool { return !group.Intact }) { // Guard KEEP_INTACT.
 		t.Directory.Recovery, t.ConfiguredGroups, t.UnlistedNodes = nil, nil, nil
 		return
+	}
+	for _, group := range t.Directory.Groups {
+		if !directory.FindRecoveryGroup(recovery, group.Name).GetIntact() {
+			eraseMachines(group) // Lost entries may have changed them. The fencing quorum has ended its histories.
+		}
 	}
 	t.clearOwners(func(namespace *meridianv1.Namespace) bool {
 		// A lost entry may have completed a pending move.

@@ -28,6 +28,8 @@ func (s *State) CheckLogRegistration(registration *peerpb.LogRegistration) *Reje
 	case group.LogId != registration.ReplacedLogId || group.HistoryId != registration.ReplacedHistoryId:
 		return rejectPrecondition("group %q has log %016x with history %016x, expected %016x with %016x",
 			group.Name, group.LogId, group.HistoryId, registration.ReplacedLogId, registration.ReplacedHistoryId)
+	case s.isNewHistory(registration) && lacksMachineQuorum(group, registration):
+		return rejectPrecondition("the new history of group %q lacks a majority of the recorded machines", group.Name)
 	case s.isNewHistory(registration) && registration.HistoryAgeMs > s.Directory.LongestDurationMs:
 	case group.LogId != 0 && slices.ContainsFunc(policies, func(policy meridianv1.Policy) bool { return s.isLeaseUsed(LeaseID{group.Name, policy}) }):
 		return rejectPrecondition("log %016x of group %q still has namespaces", group.LogId, group.Name)
@@ -92,6 +94,7 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 		members.LogId, members.Index = group.LogId, members.Index+1 // Guard RECORD_CURRENT.
 	}
 	if isReplacement(registration) {
+		eraseMachines(group)
 		t.startAcceptors(group)
 	}
 	if t.isNewHistory(registration) {

@@ -30,6 +30,8 @@ type ReportTable struct {
 	members    map[string]*meridianv1.GroupMembers
 	// appliedIndexes has, by group, the newest directory that it is known to have applied.
 	appliedIndexes map[string]protocol.DirectoryIndex
+	// registeredIndexes has, by group, the last directory that the leader of a registered history has reported.
+	registeredIndexes map[string]protocol.DirectoryIndex
 	// renewingAt has, by group, when any acceptor last reported one of its leases as renewing.
 	renewingAt map[string]clock.Instant
 }
@@ -45,7 +47,7 @@ func NewReportTable() *ReportTable {
 	return &ReportTable{
 		reports: map[quorum.AcceptorID]receivedReport{}, roundTrips: map[string][]*peerpb.RoundTrip{},
 		members: map[string]*meridianv1.GroupMembers{}, appliedIndexes: map[string]protocol.DirectoryIndex{},
-		renewingAt: map[string]clock.Instant{},
+		renewingAt: map[string]clock.Instant{}, registeredIndexes: map[string]protocol.DirectoryIndex{},
 	}
 }
 
@@ -54,6 +56,7 @@ func (r *ReportTable) Record(sender quorum.AcceptorID, report *peerpb.AcceptorRe
 	r.appliedIndexes[sender.Group] = max(r.appliedIndexes[sender.Group], protocol.DirectoryIndex(report.GetDirectoryIndex()))
 	if report.GetMembers() != nil {
 		r.members[sender.Group], r.roundTrips[sender.Group] = report.Members, report.RoundTrips
+		r.registeredIndexes[sender.Group] = protocol.DirectoryIndex(report.DirectoryIndex)
 	}
 	entry := r.reports[sender]
 	if changed = !slices.EqualFunc(report.GetPromises(), entry.report.GetPromises(), (*peerpb.PromiseReport).EqualVT); changed {

@@ -1335,9 +1335,13 @@ func (x *StartTermCommand) GetListedNodes() []*peerpb.UnlistedNode {
 type SetMembersCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each sets only name and members.
-	Groups        []*v1.Group `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Groups []*v1.Group `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The next Directory.voter_members, if set.
+	VoterMembers *v1.GroupMembers `protobuf:"bytes,60,opt,name=voter_members,json=voterMembers,proto3" json:"voter_members,omitempty"`
+	// An operator's attestation has replaced the fence of these groups' machines. Each sets only name and members.index.
+	AttestedGroups []*v1.Group `protobuf:"bytes,61,rep,name=attested_groups,json=attestedGroups,proto3" json:"attested_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetMembersCommand) Reset() {
@@ -1373,6 +1377,20 @@ func (*SetMembersCommand) Descriptor() ([]byte, []int) {
 func (x *SetMembersCommand) GetGroups() []*v1.Group {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *SetMembersCommand) GetVoterMembers() *v1.GroupMembers {
+	if x != nil {
+		return x.VoterMembers
+	}
+	return nil
+}
+
+func (x *SetMembersCommand) GetAttestedGroups() []*v1.Group {
+	if x != nil {
+		return x.AttestedGroups
 	}
 	return nil
 }
@@ -1544,9 +1562,11 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\tbranch_id\x18\x02 \x01(\x06R\bbranchId\x12\x1a\n" +
 	"\bunproven\x18\x03 \x01(\bR\bunproven\x12G\n" +
 	"\x11configured_groups\x18\x04 \x03(\v2\x1a.meridian.v1.RecoveryGroupR\x10configuredGroups\x12>\n" +
-	"\flisted_nodes\x18\x05 \x03(\v2\x1b.meridian.peer.UnlistedNodeR\vlistedNodes\"?\n" +
+	"\flisted_nodes\x18\x05 \x03(\v2\x1b.meridian.peer.UnlistedNodeR\vlistedNodes\"\xbc\x01\n" +
 	"\x11SetMembersCommand\x12*\n" +
-	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\"\xca\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x12>\n" +
+	"\rvoter_members\x18< \x01(\v2\x19.meridian.v1.GroupMembersR\fvoterMembers\x12;\n" +
+	"\x0fattested_groups\x18= \x03(\v2\x12.meridian.v1.GroupR\x0eattestedGroups\"\xca\x01\n" +
 	"\x10MoveBatchCommand\x128\n" +
 	"\areports\x18\x01 \x03(\v2\x1e.meridian.peer.NamespaceReportR\areports\x12=\n" +
 	"\x06aborts\x18\x02 \x03(\v2%.meridian.delegation.AbortMoveCommandR\x06aborts\x12=\n" +
@@ -1594,6 +1614,7 @@ var file_internal_global_delegation_state_proto_goTypes = []any{
 	(*peerpb.AdminCall)(nil),       // 25: meridian.peer.AdminCall
 	(v1.AbortCause)(0),             // 26: meridian.v1.AbortCause
 	(*v1.Group)(nil),               // 27: meridian.v1.Group
+	(*v1.GroupMembers)(nil),        // 28: meridian.v1.GroupMembers
 }
 var file_internal_global_delegation_state_proto_depIdxs = []int32{
 	16, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
@@ -1633,14 +1654,16 @@ var file_internal_global_delegation_state_proto_depIdxs = []int32{
 	18, // 34: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
 	19, // 35: meridian.delegation.StartTermCommand.listed_nodes:type_name -> meridian.peer.UnlistedNode
 	27, // 36: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	20, // 37: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	10, // 38: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	9,  // 39: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	28, // 37: meridian.delegation.SetMembersCommand.voter_members:type_name -> meridian.v1.GroupMembers
+	27, // 38: meridian.delegation.SetMembersCommand.attested_groups:type_name -> meridian.v1.Group
+	20, // 39: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	10, // 40: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	9,  // 41: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_global_delegation_state_proto_init() }

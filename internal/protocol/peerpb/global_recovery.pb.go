@@ -541,6 +541,104 @@ func (x *WallClockReply) GetForwardStepNanoseconds() int64 {
 	return 0
 }
 
+// ViewQuery asks a regional group, on behalf of voters that cannot prove their log complete, what it has applied.
+type ViewQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenge     *Challenge             `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewQuery) Reset() {
+	*x = ViewQuery{}
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewQuery) ProtoMessage() {}
+
+func (x *ViewQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewQuery.ProtoReflect.Descriptor instead.
+func (*ViewQuery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ViewQuery) GetChallenge() *Challenge {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+// ViewReply is the result of a linearizable read by the leader of a registered, proven history.
+type ViewReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Challenge     *Challenge             `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Position      *DirectoryPosition     `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewReply) Reset() {
+	*x = ViewReply{}
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewReply) ProtoMessage() {}
+
+func (x *ViewReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewReply.ProtoReflect.Descriptor instead.
+func (*ViewReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ViewReply) GetChallenge() *Challenge {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+func (x *ViewReply) GetPosition() *DirectoryPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 var File_internal_protocol_peerpb_global_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
@@ -582,7 +680,12 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\x0eWallClockReply\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\x12)\n" +
 	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanoseconds\x128\n" +
-	"\x18forward_step_nanoseconds\x18\x03 \x01(\x03R\x16forwardStepNanosecondsB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\x18forward_step_nanoseconds\x18\x03 \x01(\x03R\x16forwardStepNanoseconds\"C\n" +
+	"\tViewQuery\x126\n" +
+	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"\x81\x01\n" +
+	"\tViewReply\x126\n" +
+	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\x12<\n" +
+	"\bposition\x18\x02 \x01(\v2 .meridian.peer.DirectoryPositionR\bpositionB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_global_recovery_proto_rawDescOnce sync.Once
@@ -596,7 +699,7 @@ func file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_global_recovery_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_global_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_peerpb_global_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_protocol_peerpb_global_recovery_proto_goTypes = []any{
 	(*DirectoryPosition)(nil),     // 0: meridian.peer.DirectoryPosition
 	(*Challenge)(nil),             // 1: meridian.peer.Challenge
@@ -606,26 +709,31 @@ var file_internal_protocol_peerpb_global_recovery_proto_goTypes = []any{
 	(*UnlistedNode)(nil),          // 5: meridian.peer.UnlistedNode
 	(*WallClockQuery)(nil),        // 6: meridian.peer.WallClockQuery
 	(*WallClockReply)(nil),        // 7: meridian.peer.WallClockReply
-	(*v1.Directory)(nil),          // 8: meridian.v1.Directory
-	(*v1.RecoveryGroup)(nil),      // 9: meridian.v1.RecoveryGroup
-	(*v1.Recovery)(nil),           // 10: meridian.v1.Recovery
+	(*ViewQuery)(nil),             // 8: meridian.peer.ViewQuery
+	(*ViewReply)(nil),             // 9: meridian.peer.ViewReply
+	(*v1.Directory)(nil),          // 10: meridian.v1.Directory
+	(*v1.RecoveryGroup)(nil),      // 11: meridian.v1.RecoveryGroup
+	(*v1.Recovery)(nil),           // 12: meridian.v1.Recovery
 }
 var file_internal_protocol_peerpb_global_recovery_proto_depIdxs = []int32{
 	1,  // 0: meridian.peer.DirectoryConfirmation.challenge:type_name -> meridian.peer.Challenge
 	0,  // 1: meridian.peer.DirectoryConfirmation.position:type_name -> meridian.peer.DirectoryPosition
-	8,  // 2: meridian.peer.DirectoryConfirmation.directory:type_name -> meridian.v1.Directory
+	10, // 2: meridian.peer.DirectoryConfirmation.directory:type_name -> meridian.v1.Directory
 	1,  // 3: meridian.peer.DirectoryConfirmation.abstention:type_name -> meridian.peer.Challenge
-	9,  // 4: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
-	10, // 5: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
+	11, // 4: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
+	12, // 5: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
 	0,  // 6: meridian.peer.RecoveryReport.contradicted:type_name -> meridian.peer.DirectoryPosition
 	5,  // 7: meridian.peer.RecoveryFence.unlisted_nodes:type_name -> meridian.peer.UnlistedNode
 	1,  // 8: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
 	1,  // 9: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 10: meridian.peer.ViewQuery.challenge:type_name -> meridian.peer.Challenge
+	1,  // 11: meridian.peer.ViewReply.challenge:type_name -> meridian.peer.Challenge
+	0,  // 12: meridian.peer.ViewReply.position:type_name -> meridian.peer.DirectoryPosition
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_global_recovery_proto_init() }
@@ -639,7 +747,7 @@ func file_internal_protocol_peerpb_global_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_global_recovery_proto_rawDesc), len(file_internal_protocol_peerpb_global_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

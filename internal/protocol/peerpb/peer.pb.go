@@ -288,6 +288,8 @@ type Envelope struct {
 	//	*Envelope_RecoveryReport
 	//	*Envelope_WallClockQuery
 	//	*Envelope_WallClockReply
+	//	*Envelope_ViewQuery
+	//	*Envelope_ViewReply
 	//	*Envelope_AppliedView
 	//	*Envelope_GatewayReport
 	//	*Envelope_PlacementReport
@@ -597,6 +599,24 @@ func (x *Envelope) GetWallClockReply() *WallClockReply {
 	return nil
 }
 
+func (x *Envelope) GetViewQuery() *ViewQuery {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_ViewQuery); ok {
+			return x.ViewQuery
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetViewReply() *ViewReply {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_ViewReply); ok {
+			return x.ViewReply
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetAppliedView() *v1.Directory {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_AppliedView); ok {
@@ -757,6 +777,14 @@ type Envelope_WallClockReply struct {
 	WallClockReply *WallClockReply `protobuf:"bytes,44,opt,name=wall_clock_reply,json=wallClockReply,proto3,oneof"`
 }
 
+type Envelope_ViewQuery struct {
+	ViewQuery *ViewQuery `protobuf:"bytes,60,opt,name=view_query,json=viewQuery,proto3,oneof"`
+}
+
+type Envelope_ViewReply struct {
+	ViewReply *ViewReply `protobuf:"bytes,61,opt,name=view_reply,json=viewReply,proto3,oneof"`
+}
+
 type Envelope_AppliedView struct {
 	// From a replica to a gateway whose directory is older: the part that the group has applied.
 	AppliedView *v1.Directory `protobuf:"bytes,45,opt,name=applied_view,json=appliedView,proto3,oneof"`
@@ -832,6 +860,10 @@ func (*Envelope_RecoveryReport) isEnvelope_Body() {}
 func (*Envelope_WallClockQuery) isEnvelope_Body() {}
 
 func (*Envelope_WallClockReply) isEnvelope_Body() {}
+
+func (*Envelope_ViewQuery) isEnvelope_Body() {}
+
+func (*Envelope_ViewReply) isEnvelope_Body() {}
 
 func (*Envelope_AppliedView) isEnvelope_Body() {}
 
@@ -2303,8 +2335,14 @@ type LogRegistration struct {
 	HistoryAgeMs uint32 `protobuf:"varint,6,opt,name=history_age_ms,json=historyAgeMs,proto3" json:"history_age_ms,omitempty"`
 	// If not 0: every transfer to the group up to this directory index is older than any grant. The global log does not store it.
 	ExpiredTransfersIndex uint64 `protobuf:"varint,7,opt,name=expired_transfers_index,json=expiredTransfersIndex,proto3" json:"expired_transfers_index,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The GroupMembers.index that the next two fields refer to, if that record has machines.
+	MembersIndex uint64 `protobuf:"varint,60,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
+	// A majority of the recorded machines has left every earlier history, and this one counts no other machine.
+	HasMachineQuorum bool `protobuf:"varint,61,opt,name=has_machine_quorum,json=hasMachineQuorum,proto3" json:"has_machine_quorum,omitempty"`
+	// Otherwise, after a delay: the recorded voters that are not fenced on their machines.
+	UnfencedNodes []string `protobuf:"bytes,62,rep,name=unfenced_nodes,json=unfencedNodes,proto3" json:"unfenced_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogRegistration) Reset() {
@@ -2384,6 +2422,27 @@ func (x *LogRegistration) GetExpiredTransfersIndex() uint64 {
 		return x.ExpiredTransfersIndex
 	}
 	return 0
+}
+
+func (x *LogRegistration) GetMembersIndex() uint64 {
+	if x != nil {
+		return x.MembersIndex
+	}
+	return 0
+}
+
+func (x *LogRegistration) GetHasMachineQuorum() bool {
+	if x != nil {
+		return x.HasMachineQuorum
+	}
+	return false
+}
+
+func (x *LogRegistration) GetUnfencedNodes() []string {
+	if x != nil {
+		return x.UnfencedNodes
+	}
+	return nil
 }
 
 // ImportChunk carries part of a moving namespace to the destination group,
@@ -2742,7 +2801,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xb5\x12\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xab\x13\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -2781,7 +2840,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x16directory_confirmation\x18) \x01(\v2$.meridian.peer.DirectoryConfirmationH\x00R\x15directoryConfirmation\x12H\n" +
 	"\x0frecovery_report\x18* \x01(\v2\x1d.meridian.peer.RecoveryReportH\x00R\x0erecoveryReport\x12I\n" +
 	"\x10wall_clock_query\x18+ \x01(\v2\x1d.meridian.peer.WallClockQueryH\x00R\x0ewallClockQuery\x12I\n" +
-	"\x10wall_clock_reply\x18, \x01(\v2\x1d.meridian.peer.WallClockReplyH\x00R\x0ewallClockReply\x12;\n" +
+	"\x10wall_clock_reply\x18, \x01(\v2\x1d.meridian.peer.WallClockReplyH\x00R\x0ewallClockReply\x129\n" +
+	"\n" +
+	"view_query\x18< \x01(\v2\x18.meridian.peer.ViewQueryH\x00R\tviewQuery\x129\n" +
+	"\n" +
+	"view_reply\x18= \x01(\v2\x18.meridian.peer.ViewReplyH\x00R\tviewReply\x12;\n" +
 	"\fapplied_view\x18- \x01(\v2\x16.meridian.v1.DirectoryH\x00R\vappliedView\x12E\n" +
 	"\x0egateway_report\x18P \x01(\v2\x1c.meridian.peer.GatewayReportH\x00R\rgatewayReport\x12K\n" +
 	"\x10placement_report\x18Q \x01(\v2\x1e.meridian.peer.PlacementReportH\x00R\x0fplacementReport\x12<\n" +
@@ -2913,7 +2976,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\amove_id\x18\x05 \x01(\x04R\x06moveId\x124\n" +
-	"\bobstacle\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\bobstacle\"\x93\x02\n" +
+	"\bobstacle\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\bobstacle\"\x8d\x03\n" +
 	"\x0fLogRegistration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12&\n" +
@@ -2922,7 +2985,10 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"history_id\x18\x04 \x01(\x06R\thistoryId\x12.\n" +
 	"\x13replaced_history_id\x18\x05 \x01(\x06R\x11replacedHistoryId\x12$\n" +
 	"\x0ehistory_age_ms\x18\x06 \x01(\rR\fhistoryAgeMs\x126\n" +
-	"\x17expired_transfers_index\x18\a \x01(\x04R\x15expiredTransfersIndex\"\xeb\x01\n" +
+	"\x17expired_transfers_index\x18\a \x01(\x04R\x15expiredTransfersIndex\x12#\n" +
+	"\rmembers_index\x18< \x01(\x04R\fmembersIndex\x12,\n" +
+	"\x12has_machine_quorum\x18= \x01(\bR\x10hasMachineQuorum\x12%\n" +
+	"\x0eunfenced_nodes\x18> \x03(\tR\runfencedNodes\"\xeb\x01\n" +
 	"\vImportChunk\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\x1b\n" +
@@ -3025,19 +3091,21 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*RecoveryReport)(nil),        // 33: meridian.peer.RecoveryReport
 	(*WallClockQuery)(nil),        // 34: meridian.peer.WallClockQuery
 	(*WallClockReply)(nil),        // 35: meridian.peer.WallClockReply
-	(*GatewayReport)(nil),         // 36: meridian.peer.GatewayReport
-	(*PlacementReport)(nil),       // 37: meridian.peer.PlacementReport
-	(*SessionAgeQuery)(nil),       // 38: meridian.peer.SessionAgeQuery
-	(*SessionAgeReply)(nil),       // 39: meridian.peer.SessionAgeReply
-	(*v1.LockState)(nil),          // 40: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 41: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 42: meridian.peer.Challenge
-	(v1.Policy)(0),                // 43: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 44: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 45: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 46: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 47: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 48: meridian.v1.Response
+	(*ViewQuery)(nil),             // 36: meridian.peer.ViewQuery
+	(*ViewReply)(nil),             // 37: meridian.peer.ViewReply
+	(*GatewayReport)(nil),         // 38: meridian.peer.GatewayReport
+	(*PlacementReport)(nil),       // 39: meridian.peer.PlacementReport
+	(*SessionAgeQuery)(nil),       // 40: meridian.peer.SessionAgeQuery
+	(*SessionAgeReply)(nil),       // 41: meridian.peer.SessionAgeReply
+	(*v1.LockState)(nil),          // 42: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 43: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 44: meridian.peer.Challenge
+	(v1.Policy)(0),                // 45: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 46: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 47: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 48: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 49: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 50: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	29, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -3064,40 +3132,42 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	33, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
 	34, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
 	35, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	31, // 24: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
-	36, // 25: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
-	37, // 26: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
-	21, // 27: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
-	38, // 28: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
-	39, // 29: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
-	6,  // 30: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	5,  // 31: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
-	1,  // 32: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 33: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	11, // 34: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	10, // 35: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	40, // 36: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	40, // 37: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	41, // 38: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	42, // 39: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	17, // 40: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	17, // 41: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	43, // 42: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	20, // 43: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	44, // 44: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	19, // 45: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	45, // 46: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	43, // 47: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	22, // 48: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 49: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	46, // 50: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	47, // 51: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	48, // 52: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	36, // 24: meridian.peer.Envelope.view_query:type_name -> meridian.peer.ViewQuery
+	37, // 25: meridian.peer.Envelope.view_reply:type_name -> meridian.peer.ViewReply
+	31, // 26: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
+	38, // 27: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
+	39, // 28: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
+	21, // 29: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
+	40, // 30: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
+	41, // 31: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
+	6,  // 32: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 33: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 34: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 35: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	11, // 36: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	10, // 37: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	42, // 38: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	42, // 39: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	43, // 40: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	44, // 41: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	17, // 42: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	17, // 43: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	45, // 44: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	20, // 45: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	46, // 46: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	19, // 47: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	47, // 48: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	45, // 49: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	22, // 50: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 51: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	48, // 52: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	49, // 53: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	50, // 54: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3131,6 +3201,8 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_RecoveryReport)(nil),
 		(*Envelope_WallClockQuery)(nil),
 		(*Envelope_WallClockReply)(nil),
+		(*Envelope_ViewQuery)(nil),
+		(*Envelope_ViewReply)(nil),
 		(*Envelope_AppliedView)(nil),
 		(*Envelope_GatewayReport)(nil),
 		(*Envelope_PlacementReport)(nil),

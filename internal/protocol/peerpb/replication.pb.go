@@ -290,7 +290,9 @@ type RaftMessage struct {
 	// The sender's log may lack a committed entry.
 	IsHistoryUnproven bool `protobuf:"varint,17,opt,name=is_history_unproven,json=isHistoryUnproven,proto3" json:"is_history_unproven,omitempty"`
 	// In a heartbeat: data for the state machine of the recipient, which is not logged.
-	Attachments   [][]byte `protobuf:"bytes,30,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	Attachments [][]byte `protobuf:"bytes,30,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	// In a response to a leader: the IDs of the sender's machine, the preferred one first.
+	MachineIds    []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +449,13 @@ func (x *RaftMessage) GetIsHistoryUnproven() bool {
 func (x *RaftMessage) GetAttachments() [][]byte {
 	if x != nil {
 		return x.Attachments
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetMachineIds() []uint64 {
+	if x != nil {
+		return x.MachineIds
 	}
 	return nil
 }
@@ -796,7 +805,8 @@ type RecoveryReply struct {
 	// The sender's store may be a copy, whose original may still run.
 	IsStoreUnverified bool `protobuf:"varint,121,opt,name=is_store_unverified,json=isStoreUnverified,proto3" json:"is_store_unverified,omitempty"`
 	// The last join or rejoin of the sender's node that its own store has applied, or 0.
-	JoinId        uint64 `protobuf:"varint,122,opt,name=join_id,json=joinId,proto3" json:"join_id,omitempty"`
+	JoinId        uint64   `protobuf:"varint,122,opt,name=join_id,json=joinId,proto3" json:"join_id,omitempty"`
+	MachineIds    []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +932,13 @@ func (x *RecoveryReply) GetJoinId() uint64 {
 	return 0
 }
 
+func (x *RecoveryReply) GetMachineIds() []uint64 {
+	if x != nil {
+		return x.MachineIds
+	}
+	return nil
+}
+
 // Marker is kept in memory that outlives the process, and is in no disk image.
 type Marker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -946,7 +963,9 @@ type Marker struct {
 	// The last applied entry, if the member's acceptor has caught up. It has reported on no later one.
 	CaughtUp *CommittedEntry `protobuf:"bytes,122,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// The highest Directory.token_limit that a replica has applied on this machine. It outlives the store and the expiry.
-	TokenLimit    int64 `protobuf:"varint,123,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	TokenLimit int64 `protobuf:"varint,123,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	// The IDs under which the last process ran. They identify this machine even if its configuration has changed.
+	MachineIds    []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1105,13 @@ func (x *Marker) GetTokenLimit() int64 {
 	return 0
 }
 
+func (x *Marker) GetMachineIds() []uint64 {
+	if x != nil {
+		return x.MachineIds
+	}
+	return nil
+}
+
 type CommittedEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1155,8 +1181,9 @@ type JoinRequest struct {
 	MemberId uint64 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// The Membership.index that the sender last saw. The leader ignores a request
 	// with another value, so a delayed one cannot add a member ID a second time.
-	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
-	Incarnation     uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	MembershipIndex uint64   `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	Incarnation     uint64   `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	MachineIds      []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1212,6 +1239,13 @@ func (x *JoinRequest) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *JoinRequest) GetMachineIds() []uint64 {
+	if x != nil {
+		return x.MachineIds
+	}
+	return nil
+}
+
 // Membership is a group's replicated list of members.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1226,7 +1260,9 @@ type Membership struct {
 	NodesVersion uint64 `protobuf:"varint,5,opt,name=nodes_version,json=nodesVersion,proto3" json:"nodes_version,omitempty"`
 	// A random value that the first leader commits, or 0. It distinguishes two groups
 	// that were initialized from the same files.
-	Lineage       uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage uint64 `protobuf:"fixed64,6,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The term of the entry that last set Member.machine_id. Those fields apply only in that term's timeline.
+	MachinesTerm  uint64 `protobuf:"varint,60,opt,name=machines_term,json=machinesTerm,proto3" json:"machines_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,6 +1339,13 @@ func (x *Membership) GetLineage() uint64 {
 	return 0
 }
 
+func (x *Membership) GetMachinesTerm() uint64 {
+	if x != nil {
+		return x.MachinesTerm
+	}
+	return 0
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1311,8 +1354,10 @@ type Member struct {
 	// The member's last JoinRequest, and the term of the entry that recorded it.
 	RejoinRequestId uint64 `protobuf:"varint,4,opt,name=rejoin_request_id,json=rejoinRequestId,proto3" json:"rejoin_request_id,omitempty"`
 	RejoinTerm      uint64 `protobuf:"varint,5,opt,name=rejoin_term,json=rejoinTerm,proto3" json:"rejoin_term,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The only machine on which a leader counts this member, or 0 for any.
+	MachineId     uint64 `protobuf:"fixed64,60,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -1380,6 +1425,13 @@ func (x *Member) GetRejoinTerm() uint64 {
 	return 0
 }
 
+func (x *Member) GetMachineId() uint64 {
+	if x != nil {
+		return x.MachineId
+	}
+	return 0
+}
+
 // FenceQuery asks a configured node which history it can still take part in.
 type FenceQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1443,7 +1495,8 @@ type FenceReply struct {
 	SyncedTerm   uint64 `protobuf:"varint,4,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
 	Lineage      uint64 `protobuf:"fixed64,5,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Marker.token_limit, for the leader's report to a global recovery.
-	TokenLimit    int64 `protobuf:"varint,6,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	TokenLimit    int64    `protobuf:"varint,6,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	MachineIds    []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1520,6 +1573,13 @@ func (x *FenceReply) GetTokenLimit() int64 {
 	return 0
 }
 
+func (x *FenceReply) GetMachineIds() []uint64 {
+	if x != nil {
+		return x.MachineIds
+	}
+	return nil
+}
+
 var File_internal_protocol_peerpb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
@@ -1537,7 +1597,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"fenceQuery\x12<\n" +
 	"\vfence_reply\x18y \x01(\v2\x19.meridian.peer.FenceReplyH\x00R\n" +
 	"fenceReplyB\x06\n" +
-	"\x04body\"\xf2\x04\n" +
+	"\x04body\"\x93\x05\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1558,7 +1618,9 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x0eto_incarnation\x18\x0f \x01(\x04R\rtoIncarnation\x12>\n" +
 	"\fincarnations\x18\x10 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12.\n" +
 	"\x13is_history_unproven\x18\x11 \x01(\bR\x11isHistoryUnproven\x12 \n" +
-	"\vattachments\x18\x1e \x03(\fR\vattachments\"9\n" +
+	"\vattachments\x18\x1e \x03(\fR\vattachments\x12\x1f\n" +
+	"\vmachine_ids\x18< \x03(\x06R\n" +
+	"machineIds\"9\n" +
 	"\vIncarnation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"]\n" +
@@ -1582,7 +1644,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
 	"\fincarnations\x18\x02 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12\x18\n" +
-	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\x83\x04\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xa4\x04\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1600,7 +1662,9 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	" \x01(\x0e2\x14.meridian.peer.ProofR\x05proof\x12#\n" +
 	"\ris_leaderless\x18x \x01(\bR\fisLeaderless\x12.\n" +
 	"\x13is_store_unverified\x18y \x01(\bR\x11isStoreUnverified\x12\x17\n" +
-	"\ajoin_id\x18z \x01(\x04R\x06joinIdJ\x04\b\v\x10\f\"\x9a\x04\n" +
+	"\ajoin_id\x18z \x01(\x04R\x06joinId\x12\x1f\n" +
+	"\vmachine_ids\x18< \x03(\x06R\n" +
+	"machineIdsJ\x04\b\v\x10\f\"\xbb\x04\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -1622,16 +1686,20 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"expires_at\x18y \x01(\x10R\texpiresAt\x12:\n" +
 	"\tcaught_up\x18z \x01(\v2\x1d.meridian.peer.CommittedEntryR\bcaughtUp\x12\x1f\n" +
 	"\vtoken_limit\x18{ \x01(\x03R\n" +
-	"tokenLimit\"[\n" +
+	"tokenLimit\x12\x1f\n" +
+	"\vmachine_ids\x18< \x03(\x06R\n" +
+	"machineIds\"[\n" +
 	"\x0eCommittedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vcommit_term\x18\x03 \x01(\x04R\n" +
-	"commitTerm\"w\n" +
+	"commitTerm\"\x98\x01\n" +
 	"\vJoinRequest\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xd3\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1f\n" +
+	"\vmachine_ids\x18< \x03(\x06R\n" +
+	"machineIds\"\xf8\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12/\n" +
@@ -1639,18 +1707,21 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\tR\x05nodes\x12#\n" +
 	"\rfounding_hash\x18\x04 \x01(\x06R\ffoundingHash\x12#\n" +
 	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\x12\x18\n" +
-	"\alineage\x18\x06 \x01(\x06R\alineageJ\x04\b\a\x10\b\"\x93\x01\n" +
+	"\alineage\x18\x06 \x01(\x06R\alineage\x12#\n" +
+	"\rmachines_term\x18< \x01(\x04R\fmachinesTermJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12*\n" +
 	"\x11rejoin_request_id\x18\x04 \x01(\x04R\x0frejoinRequestId\x12\x1f\n" +
 	"\vrejoin_term\x18\x05 \x01(\x04R\n" +
-	"rejoinTerm\">\n" +
+	"rejoinTerm\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18< \x01(\x06R\tmachineId\">\n" +
 	"\n" +
 	"FenceQuery\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xdd\x01\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xfe\x01\n" +
 	"\n" +
 	"FenceReply\x12/\n" +
 	"\x05query\x18\x01 \x01(\v2\x19.meridian.peer.FenceQueryR\x05query\x12#\n" +
@@ -1661,7 +1732,9 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"syncedTerm\x12\x18\n" +
 	"\alineage\x18\x05 \x01(\x06R\alineage\x12\x1f\n" +
 	"\vtoken_limit\x18\x06 \x01(\x03R\n" +
-	"tokenLimit*Y\n" +
+	"tokenLimit\x12\x1f\n" +
+	"\vmachine_ids\x18< \x03(\x06R\n" +
+	"machineIds*Y\n" +
 	"\x05Proof\x12\x15\n" +
 	"\x11PROOF_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

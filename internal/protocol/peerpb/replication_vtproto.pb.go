@@ -162,6 +162,11 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 		}
 		r.Attachments = tmpContainer
 	}
+	if rhs := m.MachineIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MachineIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -312,6 +317,11 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 		}
 		r.Incarnations = tmpContainer
 	}
+	if rhs := m.MachineIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MachineIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -348,6 +358,11 @@ func (m *Marker) CloneVT() *Marker {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Incarnations = tmpContainer
+	}
+	if rhs := m.MachineIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MachineIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -387,6 +402,11 @@ func (m *JoinRequest) CloneVT() *JoinRequest {
 	r.MemberId = m.MemberId
 	r.MembershipIndex = m.MembershipIndex
 	r.Incarnation = m.Incarnation
+	if rhs := m.MachineIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MachineIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -407,6 +427,7 @@ func (m *Membership) CloneVT() *Membership {
 	r.FoundingHash = m.FoundingHash
 	r.NodesVersion = m.NodesVersion
 	r.Lineage = m.Lineage
+	r.MachinesTerm = m.MachinesTerm
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -440,6 +461,7 @@ func (m *Member) CloneVT() *Member {
 	r.Learner = m.Learner
 	r.RejoinRequestId = m.RejoinRequestId
 	r.RejoinTerm = m.RejoinTerm
+	r.MachineId = m.MachineId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -480,6 +502,11 @@ func (m *FenceReply) CloneVT() *FenceReply {
 	r.SyncedTerm = m.SyncedTerm
 	r.Lineage = m.Lineage
 	r.TokenLimit = m.TokenLimit
+	if rhs := m.MachineIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MachineIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -816,6 +843,15 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 			return false
 		}
 	}
+	if len(this.MachineIds) != len(that.MachineIds) {
+		return false
+	}
+	for i, vx := range this.MachineIds {
+		vy := that.MachineIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1021,6 +1057,15 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 	if this.Proof != that.Proof {
 		return false
 	}
+	if len(this.MachineIds) != len(that.MachineIds) {
+		return false
+	}
+	for i, vx := range this.MachineIds {
+		vy := that.MachineIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.IsLeaderless != that.IsLeaderless {
 		return false
 	}
@@ -1093,6 +1138,15 @@ func (this *Marker) EqualVT(that *Marker) bool {
 	if this.Lineage != that.Lineage {
 		return false
 	}
+	if len(this.MachineIds) != len(that.MachineIds) {
+		return false
+	}
+	for i, vx := range this.MachineIds {
+		vy := that.MachineIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.WrittenTerm != that.WrittenTerm {
 		return false
 	}
@@ -1155,6 +1209,15 @@ func (this *JoinRequest) EqualVT(that *JoinRequest) bool {
 	if this.Incarnation != that.Incarnation {
 		return false
 	}
+	if len(this.MachineIds) != len(that.MachineIds) {
+		return false
+	}
+	for i, vx := range this.MachineIds {
+		vy := that.MachineIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1209,6 +1272,9 @@ func (this *Membership) EqualVT(that *Membership) bool {
 	if this.Lineage != that.Lineage {
 		return false
 	}
+	if this.MachinesTerm != that.MachinesTerm {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1238,6 +1304,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.RejoinTerm != that.RejoinTerm {
+		return false
+	}
+	if this.MachineId != that.MachineId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1295,6 +1364,15 @@ func (this *FenceReply) EqualVT(that *FenceReply) bool {
 	}
 	if this.TokenLimit != that.TokenLimit {
 		return false
+	}
+	if len(this.MachineIds) != len(that.MachineIds) {
+		return false
+	}
+	for i, vx := range this.MachineIds {
+		vy := that.MachineIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1576,6 +1654,17 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MachineIds) > 0 {
+		for iNdEx := len(m.MachineIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MachineIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MachineIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.Attachments) > 0 {
 		for iNdEx := len(m.Attachments) - 1; iNdEx >= 0; iNdEx-- {
@@ -2046,6 +2135,17 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.MachineIds) > 0 {
+		for iNdEx := len(m.MachineIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MachineIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MachineIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Proof != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Proof))
 		i--
@@ -2186,6 +2286,17 @@ func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.MachineIds) > 0 {
+		for iNdEx := len(m.MachineIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MachineIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MachineIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Lineage != 0 {
 		i -= 8
@@ -2336,6 +2447,17 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MachineIds) > 0 {
+		for iNdEx := len(m.MachineIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MachineIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MachineIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
@@ -2383,6 +2505,13 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MachinesTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MachinesTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Lineage != 0 {
 		i -= 8
@@ -2459,6 +2588,14 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MachineId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MachineId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe1
 	}
 	if m.RejoinTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejoinTerm))
@@ -2568,6 +2705,17 @@ func (m *FenceReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MachineIds) > 0 {
+		for iNdEx := len(m.MachineIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MachineIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MachineIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.TokenLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenLimit))
@@ -2814,6 +2962,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.MachineIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MachineIds)*8)) + len(m.MachineIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2968,6 +3119,9 @@ func (m *RecoveryReply) SizeVT() (n int) {
 	if m.Proof != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Proof))
 	}
+	if len(m.MachineIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MachineIds)*8)) + len(m.MachineIds)*8
+	}
 	if m.IsLeaderless {
 		n += 3
 	}
@@ -3023,6 +3177,9 @@ func (m *Marker) SizeVT() (n int) {
 	if m.Lineage != 0 {
 		n += 9
 	}
+	if len(m.MachineIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MachineIds)*8)) + len(m.MachineIds)*8
+	}
 	if m.WrittenTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenTerm))
 	}
@@ -3074,6 +3231,9 @@ func (m *JoinRequest) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
+	if len(m.MachineIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MachineIds)*8)) + len(m.MachineIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3108,6 +3268,9 @@ func (m *Membership) SizeVT() (n int) {
 	if m.Lineage != 0 {
 		n += 9
 	}
+	if m.MachinesTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MachinesTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3133,6 +3296,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.RejoinTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejoinTerm))
+	}
+	if m.MachineId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3178,6 +3344,9 @@ func (m *FenceReply) SizeVT() (n int) {
 	}
 	if m.TokenLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenLimit))
+	}
+	if len(m.MachineIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MachineIds)*8)) + len(m.MachineIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4033,6 +4202,58 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			m.Attachments = append(m.Attachments, make([]byte, postIndex-iNdEx))
 			copy(m.Attachments[len(m.Attachments)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MachineIds = append(m.MachineIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MachineIds) == 0 {
+					m.MachineIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MachineIds = append(m.MachineIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4947,6 +5168,58 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MachineIds = append(m.MachineIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MachineIds) == 0 {
+					m.MachineIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MachineIds = append(m.MachineIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderless", wireType)
@@ -5273,6 +5546,58 @@ func (m *Marker) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MachineIds = append(m.MachineIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MachineIds) == 0 {
+					m.MachineIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MachineIds = append(m.MachineIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrittenTerm", wireType)
@@ -5573,6 +5898,58 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MachineIds = append(m.MachineIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MachineIds) == 0 {
+					m.MachineIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MachineIds = append(m.MachineIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5748,6 +6125,25 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachinesTerm", wireType)
+			}
+			m.MachinesTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MachinesTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5908,6 +6304,16 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineId", wireType)
+			}
+			m.MachineId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6152,6 +6558,58 @@ func (m *FenceReply) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MachineIds = append(m.MachineIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MachineIds) == 0 {
+					m.MachineIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MachineIds = append(m.MachineIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -7025,6 +7483,58 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Attachments = append(m.Attachments, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MachineIds = append(m.MachineIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MachineIds) == 0 {
+					m.MachineIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MachineIds = append(m.MachineIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7934,6 +8444,58 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MachineIds = append(m.MachineIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MachineIds) == 0 {
+					m.MachineIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MachineIds = append(m.MachineIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderless", wireType)
@@ -8260,6 +8822,58 @@ func (m *Marker) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MachineIds = append(m.MachineIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MachineIds) == 0 {
+					m.MachineIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MachineIds = append(m.MachineIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrittenTerm", wireType)
@@ -8560,6 +9174,58 @@ func (m *JoinRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MachineIds = append(m.MachineIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MachineIds) == 0 {
+					m.MachineIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MachineIds = append(m.MachineIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8739,6 +9405,25 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Lineage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachinesTerm", wireType)
+			}
+			m.MachinesTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MachinesTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8903,6 +9588,16 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineId", wireType)
+			}
+			m.MachineId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9147,6 +9842,58 @@ func (m *FenceReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 60:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MachineIds = append(m.MachineIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MachineIds) == 0 {
+					m.MachineIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MachineIds = append(m.MachineIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -39,7 +39,7 @@ ABORT_CAUSE_NAMESPACE_IN_USE: AbortCause
 ABORT_CAUSE_DESTINATION_OUTDATED: AbortCause
 
 class Directory(_message.Message):
-    __slots__ = ("index", "generation", "voters", "groups", "namespaces", "duration_ms", "longest_duration_ms", "version", "log_id", "branch_id", "ancestors", "token_limit", "recovery")
+    __slots__ = ("index", "generation", "voters", "groups", "namespaces", "duration_ms", "longest_duration_ms", "version", "log_id", "branch_id", "ancestors", "token_limit", "recovery", "voter_members")
     INDEX_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     VOTERS_FIELD_NUMBER: _ClassVar[int]
@@ -53,6 +53,7 @@ class Directory(_message.Message):
     ANCESTORS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_LIMIT_FIELD_NUMBER: _ClassVar[int]
     RECOVERY_FIELD_NUMBER: _ClassVar[int]
+    VOTER_MEMBERS_FIELD_NUMBER: _ClassVar[int]
     index: int
     generation: int
     voters: _containers.RepeatedCompositeFieldContainer[Voter]
@@ -66,7 +67,8 @@ class Directory(_message.Message):
     ancestors: _containers.RepeatedCompositeFieldContainer[Branch]
     token_limit: int
     recovery: Recovery
-    def __init__(self, index: _Optional[int] = ..., generation: _Optional[int] = ..., voters: _Optional[_Iterable[_Union[Voter, _Mapping]]] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[Namespace, _Mapping]]] = ..., duration_ms: _Optional[int] = ..., longest_duration_ms: _Optional[int] = ..., version: _Optional[int] = ..., log_id: _Optional[int] = ..., branch_id: _Optional[int] = ..., ancestors: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., token_limit: _Optional[int] = ..., recovery: _Optional[_Union[Recovery, _Mapping]] = ...) -> None: ...
+    voter_members: GroupMembers
+    def __init__(self, index: _Optional[int] = ..., generation: _Optional[int] = ..., voters: _Optional[_Iterable[_Union[Voter, _Mapping]]] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[Namespace, _Mapping]]] = ..., duration_ms: _Optional[int] = ..., longest_duration_ms: _Optional[int] = ..., version: _Optional[int] = ..., log_id: _Optional[int] = ..., branch_id: _Optional[int] = ..., ancestors: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., token_limit: _Optional[int] = ..., recovery: _Optional[_Union[Recovery, _Mapping]] = ..., voter_members: _Optional[_Union[GroupMembers, _Mapping]] = ...) -> None: ...
 
 class Branch(_message.Message):
     __slots__ = ("id", "last_index")
@@ -145,14 +147,28 @@ class Group(_message.Message):
     def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., leases: _Optional[_Iterable[_Union[Lease, _Mapping]]] = ..., draining: bool = ..., destroyed: bool = ..., lapse_count: _Optional[int] = ..., log_id: _Optional[int] = ..., history_id: _Optional[int] = ..., members: _Optional[_Union[GroupMembers, _Mapping]] = ..., start_index: _Optional[int] = ..., founders: _Optional[_Iterable[str]] = ..., removing: bool = ...) -> None: ...
 
 class GroupMembers(_message.Message):
-    __slots__ = ("nodes", "log_id", "index")
+    __slots__ = ("nodes", "log_id", "index", "machines")
     NODES_FIELD_NUMBER: _ClassVar[int]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
     INDEX_FIELD_NUMBER: _ClassVar[int]
+    MACHINES_FIELD_NUMBER: _ClassVar[int]
     nodes: _containers.RepeatedScalarFieldContainer[str]
     log_id: int
     index: int
-    def __init__(self, nodes: _Optional[_Iterable[str]] = ..., log_id: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...
+    machines: _containers.RepeatedCompositeFieldContainer[RecordedMachine]
+    def __init__(self, nodes: _Optional[_Iterable[str]] = ..., log_id: _Optional[int] = ..., index: _Optional[int] = ..., machines: _Optional[_Iterable[_Union[RecordedMachine, _Mapping]]] = ...) -> None: ...
+
+class RecordedMachine(_message.Message):
+    __slots__ = ("node", "id", "is_pending", "previous_id")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    IS_PENDING_FIELD_NUMBER: _ClassVar[int]
+    PREVIOUS_ID_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    id: int
+    is_pending: bool
+    previous_id: int
+    def __init__(self, node: _Optional[str] = ..., id: _Optional[int] = ..., is_pending: bool = ..., previous_id: _Optional[int] = ...) -> None: ...
 
 class Lease(_message.Message):
     __slots__ = ("policy", "epoch", "revoked", "terms", "previous_terms")

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/directory.proto.
  */
 export const file_api_meridian_v1_directory: GenFile = /*@__PURE__*/
-  fileDesc("Ch9hcGkvbWVyaWRpYW4vdjEvZGlyZWN0b3J5LnByb3RvEgttZXJpZGlhbi52MSLuAgoJRGlyZWN0b3J5Eg0KBWluZGV4GAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SIgoGdm90ZXJzGAMgAygLMhIubWVyaWRpYW4udjEuVm90ZXISIgoGZ3JvdXBzGAQgAygLMhIubWVyaWRpYW4udjEuR3JvdXASKgoKbmFtZXNwYWNlcxgFIAMoCzIWLm1lcmlkaWFuLnYxLk5hbWVzcGFjZRITCgtkdXJhdGlvbl9tcxgGIAEoDRIbChNsb25nZXN0X2R1cmF0aW9uX21zGAcgASgNEg8KB3ZlcnNpb24YCCABKA0SDgoGbG9nX2lkGAkgASgGEhEKCWJyYW5jaF9pZBgKIAEoBhImCglhbmNlc3RvcnMYCyADKAsyEy5tZXJpZGlhbi52MS5CcmFuY2gSEwoLdG9rZW5fbGltaXQYDCABKAMSJwoIcmVjb3ZlcnkYDSABKAsyFS5tZXJpZGlhbi52MS5SZWNvdmVyeSIoCgZCcmFuY2gSCgoCaWQYASABKAYSEgoKbGFzdF9pbmRleBgCIAEoBCJ7CghSZWNvdmVyeRIKCgJpZBgBIAEoBhIRCgl2ZXJpZnlpbmcYAiABKAgSKgoGZ3JvdXBzGAMgAygLMhoubWVyaWRpYW4udjEuUmVjb3ZlcnlHcm91cBIPCgd3YWl0X21zGAQgASgNEhMKC3Rva2VuX2Zsb29yGAUgASgDIn4KDVJlY292ZXJ5R3JvdXASDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSEAoIcmVwb3J0ZWQYAyABKAgSDgoGaW50YWN0GAQgASgIEi0KEHJ1bm5pbmdfcG9saWNpZXMYBSADKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kiSQoFVm90ZXISDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHd2l0bmVzcxgDIAEoCBIRCglkZXN0cm95ZWQYBCABKAgijQIKBUdyb3VwEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEiIKBmxlYXNlcxgDIAMoCzISLm1lcmlkaWFuLnYxLkxlYXNlEhAKCGRyYWluaW5nGAQgASgIEhEKCWRlc3Ryb3llZBgFIAEoCBITCgtsYXBzZV9jb3VudBgGIAEoDRIOCgZsb2dfaWQYByABKAYSEgoKaGlzdG9yeV9pZBgIIAEoBhIqCgdtZW1iZXJzGB4gASgLMhkubWVyaWRpYW4udjEuR3JvdXBNZW1iZXJzEhMKC3N0YXJ0X2luZGV4GB8gASgEEhAKCGZvdW5kZXJzGG4gAygJEhEKCHJlbW92aW5nGLQBIAEoCCI8CgxHcm91cE1lbWJlcnMSDQoFbm9kZXMYASADKAkSDgoGbG9nX2lkGAIgASgGEg0KBWluZGV4GAMgASgEIqUBCgVMZWFzZRIjCgZwb2xpY3kYASABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYAiABKAQSDwoHcmV2b2tlZBgDIAEoCBImCgV0ZXJtcxgEIAEoCzIXLm1lcmlkaWFuLnYxLkxlYXNlVGVybXMSLwoOcHJldmlvdXNfdGVybXMYBSABKAsyFy5tZXJpZGlhbi52MS5MZWFzZVRlcm1zInQKCkxlYXNlVGVybXMSDgoGdm90ZXJzGAEgAygJEhYKDnJlbmV3YWxfcXVvcnVtGAIgASgNEhMKC2R1cmF0aW9uX21zGAMgASgNEikKB3JlZ2lvbnMYFCADKAsyGC5tZXJpZGlhbi52MS5BY2NlcHRvclNldCJHCgtBY2NlcHRvclNldBIOCgZyZWdpb24YASABKAkSKAoJYWNjZXB0b3JzGAIgAygLMhUubWVyaWRpYW4udjEuQWNjZXB0b3IiUgoIQWNjZXB0b3ISDAoEbm9kZRgBIAEoCRINCgVncm91cBgCIAEoCRIZChFncm91cF9zdGFydF9pbmRleBgDIAEoBBIOCgZ3ZWlnaHQYeCABKA0i6gIKCU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJEg0KBWdyb3VwGAIgASgJEiMKBnBvbGljeRgDIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgEIAEoBBIQCgh0YWJsZV9pZBgFIAEoBBIQCghpbXBvcnRlZBgGIAEoCBISCgpob21lX2dyb3VwGAcgASgJEhgKEGZhaWxvdmVyX3JlZ2lvbnMYCCADKAkSHwoEbW92ZRgJIAEoCzIRLm1lcmlkaWFuLnYxLk1vdmUSDwoHZGVsZXRlZBgKIAEoCBITCgt0b2tlbl9mbG9vchgLIAEoAxITCgt0b2tlbl9saW1pdBgMIAEoAxITCgtjcmVhdGlvbl9pZBgUIAEoBhIrCgpsYXN0X2Fib3J0GJYBIAEoCzIWLm1lcmlkaWFuLnYxLk1vdmVBYm9ydBIcChN1c2VzX2RlZmF1bHRfcG9saWN5GJcBIAEoCCJuCglNb3ZlQWJvcnQSDwoHbW92ZV9pZBgBIAEoBBIZChFkZXN0aW5hdGlvbl9ncm91cBgCIAEoCRImCgVjYXVzZRgDIAEoDjIXLm1lcmlkaWFuLnYxLkFib3J0Q2F1c2USDQoFY291bnQYBCABKA0ihgEKBE1vdmUSCgoCaWQYASABKAQSGQoRZGVzdGluYXRpb25fZ3JvdXAYAiABKAkSIwoGcG9saWN5GAMgASgOMhMubWVyaWRpYW4udjEuUG9saWN5EhcKD3NldHNfaG9tZV9ncm91cBgEIAEoCBIZChFyZXF1aXJlc19ub19sb2NrcxgFIAEoCCpdCgZQb2xpY3kSFgoSUE9MSUNZX1VOU1BFQ0lGSUVEEAASEwoPUE9MSUNZX0FOWV9QRUVSEAESEwoPUE9MSUNZX01BSk9SSVRZEAISEQoNUE9MSUNZX1BJTk5FRBADKtoCCgpBYm9ydENhdXNlEhsKF0FCT1JUX0NBVVNFX1VOU1BFQ0lGSUVEEAASIwofQUJPUlRfQ0FVU0VfU09VUkNFX1VOUkVTUE9OU0lWRRABEioKJkFCT1JUX0NBVVNFX0dMT0JBTF9MRUFERVJfVU5SRVNQT05TSVZFEAISKAokQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fVU5SRVNQT05TSVZFEAMSIAocQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fRlVMTBAEEigKJEFCT1JUX0NBVVNFX0RFU1RJTkFUSU9OX05PVF9SRU5FV0lORxAFEiAKHEFCT1JUX0NBVVNFX0hJU1RPUllfUkVQTEFDRUQQBhIgChxBQk9SVF9DQVVTRV9OQU1FU1BBQ0VfSU5fVVNFEAcSJAogQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fT1VUREFURUQQCEI7WjlnaXRodWIuY29tL2NpbmRlcmhvbHQvbWVyaWRpYW4vYXBpL21lcmlkaWFuL3YxO21lcmlkaWFudjFiBnByb3RvMw");
+  fileDesc("Ch9hcGkvbWVyaWRpYW4vdjEvZGlyZWN0b3J5LnByb3RvEgttZXJpZGlhbi52MSKgAwoJRGlyZWN0b3J5Eg0KBWluZGV4GAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SIgoGdm90ZXJzGAMgAygLMhIubWVyaWRpYW4udjEuVm90ZXISIgoGZ3JvdXBzGAQgAygLMhIubWVyaWRpYW4udjEuR3JvdXASKgoKbmFtZXNwYWNlcxgFIAMoCzIWLm1lcmlkaWFuLnYxLk5hbWVzcGFjZRITCgtkdXJhdGlvbl9tcxgGIAEoDRIbChNsb25nZXN0X2R1cmF0aW9uX21zGAcgASgNEg8KB3ZlcnNpb24YCCABKA0SDgoGbG9nX2lkGAkgASgGEhEKCWJyYW5jaF9pZBgKIAEoBhImCglhbmNlc3RvcnMYCyADKAsyEy5tZXJpZGlhbi52MS5CcmFuY2gSEwoLdG9rZW5fbGltaXQYDCABKAMSJwoIcmVjb3ZlcnkYDSABKAsyFS5tZXJpZGlhbi52MS5SZWNvdmVyeRIwCg12b3Rlcl9tZW1iZXJzGDwgASgLMhkubWVyaWRpYW4udjEuR3JvdXBNZW1iZXJzIigKBkJyYW5jaBIKCgJpZBgBIAEoBhISCgpsYXN0X2luZGV4GAIgASgEInsKCFJlY292ZXJ5EgoKAmlkGAEgASgGEhEKCXZlcmlmeWluZxgCIAEoCBIqCgZncm91cHMYAyADKAsyGi5tZXJpZGlhbi52MS5SZWNvdmVyeUdyb3VwEg8KB3dhaXRfbXMYBCABKA0SEwoLdG9rZW5fZmxvb3IYBSABKAMifgoNUmVjb3ZlcnlHcm91cBIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIQCghyZXBvcnRlZBgDIAEoCBIOCgZpbnRhY3QYBCABKAgSLQoQcnVubmluZ19wb2xpY2llcxgFIAMoDjITLm1lcmlkaWFuLnYxLlBvbGljeSJJCgVWb3RlchIMCgRub2RlGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIPCgd3aXRuZXNzGAMgASgIEhEKCWRlc3Ryb3llZBgEIAEoCCKNAgoFR3JvdXASDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSIgoGbGVhc2VzGAMgAygLMhIubWVyaWRpYW4udjEuTGVhc2USEAoIZHJhaW5pbmcYBCABKAgSEQoJZGVzdHJveWVkGAUgASgIEhMKC2xhcHNlX2NvdW50GAYgASgNEg4KBmxvZ19pZBgHIAEoBhISCgpoaXN0b3J5X2lkGAggASgGEioKB21lbWJlcnMYHiABKAsyGS5tZXJpZGlhbi52MS5Hcm91cE1lbWJlcnMSEwoLc3RhcnRfaW5kZXgYHyABKAQSEAoIZm91bmRlcnMYbiADKAkSEQoIcmVtb3ZpbmcYtAEgASgIImwKDEdyb3VwTWVtYmVycxINCgVub2RlcxgBIAMoCRIOCgZsb2dfaWQYAiABKAYSDQoFaW5kZXgYAyABKAQSLgoIbWFjaGluZXMYPCADKAsyHC5tZXJpZGlhbi52MS5SZWNvcmRlZE1hY2hpbmUiVAoPUmVjb3JkZWRNYWNoaW5lEgwKBG5vZGUYASABKAkSCgoCaWQYAiABKAYSEgoKaXNfcGVuZGluZxgDIAEoCBITCgtwcmV2aW91c19pZBgEIAEoBiKlAQoFTGVhc2USIwoGcG9saWN5GAEgASgOMhMubWVyaWRpYW4udjEuUG9saWN5Eg0KBWVwb2NoGAIgASgEEg8KB3Jldm9rZWQYAyABKAgSJgoFdGVybXMYBCABKAsyFy5tZXJpZGlhbi52MS5MZWFzZVRlcm1zEi8KDnByZXZpb3VzX3Rlcm1zGAUgASgLMhcubWVyaWRpYW4udjEuTGVhc2VUZXJtcyJ0CgpMZWFzZVRlcm1zEg4KBnZvdGVycxgBIAMoCRIWCg5yZW5ld2FsX3F1b3J1bRgCIAEoDRITCgtkdXJhdGlvbl9tcxgDIAEoDRIpCgdyZWdpb25zGBQgAygLMhgubWVyaWRpYW4udjEuQWNjZXB0b3JTZXQiRwoLQWNjZXB0b3JTZXQSDgoGcmVnaW9uGAEgASgJEigKCWFjY2VwdG9ycxgCIAMoCzIVLm1lcmlkaWFuLnYxLkFjY2VwdG9yIlIKCEFjY2VwdG9yEgwKBG5vZGUYASABKAkSDQoFZ3JvdXAYAiABKAkSGQoRZ3JvdXBfc3RhcnRfaW5kZXgYAyABKAQSDgoGd2VpZ2h0GHggASgNIuoCCglOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRINCgVncm91cBgCIAEoCRIjCgZwb2xpY3kYAyABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYBCABKAQSEAoIdGFibGVfaWQYBSABKAQSEAoIaW1wb3J0ZWQYBiABKAgSEgoKaG9tZV9ncm91cBgHIAEoCRIYChBmYWlsb3Zlcl9yZWdpb25zGAggAygJEh8KBG1vdmUYCSABKAsyES5tZXJpZGlhbi52MS5Nb3ZlEg8KB2RlbGV0ZWQYCiABKAgSEwoLdG9rZW5fZmxvb3IYCyABKAMSEwoLdG9rZW5fbGltaXQYDCABKAMSEwoLY3JlYXRpb25faWQYFCABKAYSKwoKbGFzdF9hYm9ydBiWASABKAsyFi5tZXJpZGlhbi52MS5Nb3ZlQWJvcnQSHAoTdXNlc19kZWZhdWx0X3BvbGljeRiXASABKAgibgoJTW92ZUFib3J0Eg8KB21vdmVfaWQYASABKAQSGQoRZGVzdGluYXRpb25fZ3JvdXAYAiABKAkSJgoFY2F1c2UYAyABKA4yFy5tZXJpZGlhbi52MS5BYm9ydENhdXNlEg0KBWNvdW50GAQgASgNIoYBCgRNb3ZlEgoKAmlkGAEgASgEEhkKEWRlc3RpbmF0aW9uX2dyb3VwGAIgASgJEiMKBnBvbGljeRgDIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRIXCg9zZXRzX2hvbWVfZ3JvdXAYBCABKAgSGQoRcmVxdWlyZXNfbm9fbG9ja3MYBSABKAgqXQoGUG9saWN5EhYKElBPTElDWV9VTlNQRUNJRklFRBAAEhMKD1BPTElDWV9BTllfUEVFUhABEhMKD1BPTElDWV9NQUpPUklUWRACEhEKDVBPTElDWV9QSU5ORUQQAyraAgoKQWJvcnRDYXVzZRIbChdBQk9SVF9DQVVTRV9VTlNQRUNJRklFRBAAEiMKH0FCT1JUX0NBVVNFX1NPVVJDRV9VTlJFU1BPTlNJVkUQARIqCiZBQk9SVF9DQVVTRV9HTE9CQUxfTEVBREVSX1VOUkVTUE9OU0lWRRACEigKJEFCT1JUX0NBVVNFX0RFU1RJTkFUSU9OX1VOUkVTUE9OU0lWRRADEiAKHEFCT1JUX0NBVVNFX0RFU1RJTkFUSU9OX0ZVTEwQBBIoCiRBQk9SVF9DQVVTRV9ERVNUSU5BVElPTl9OT1RfUkVORVdJTkcQBRIgChxBQk9SVF9DQVVTRV9ISVNUT1JZX1JFUExBQ0VEEAYSIAocQUJPUlRfQ0FVU0VfTkFNRVNQQUNFX0lOX1VTRRAHEiQKIEFCT1JUX0NBVVNFX0RFU1RJTkFUSU9OX09VVERBVEVEEAhCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM");
 
 /**
  * Directory is the whole state of the global group. A published Directory is
@@ -109,6 +109,13 @@ export type Directory = Message<"meridian.v1.Directory"> & {
    * @generated from field: meridian.v1.Recovery recovery = 13;
    */
   recovery?: Recovery | undefined;
+
+  /**
+   * The voting members of the global group, and their machines. Unset during a recovery. From version 5.
+   *
+   * @generated from field: meridian.v1.GroupMembers voter_members = 60;
+   */
+  voterMembers?: GroupMembers | undefined;
 };
 
 /**
@@ -391,6 +398,13 @@ export type GroupMembers = Message<"meridian.v1.GroupMembers"> & {
    * @generated from field: uint64 index = 3;
    */
   index: bigint;
+
+  /**
+   * Sorted by node. A node without an entry may vote from any machine. From version 5.
+   *
+   * @generated from field: repeated meridian.v1.RecordedMachine machines = 60;
+   */
+  machines: RecordedMachine[];
 };
 
 /**
@@ -399,6 +413,46 @@ export type GroupMembers = Message<"meridian.v1.GroupMembers"> & {
  */
 export const GroupMembersSchema: GenMessage<GroupMembers> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_directory, 6);
+
+/**
+ * RecordedMachine is the only machine from which a node takes part in its group.
+ *
+ * @generated from message meridian.v1.RecordedMachine
+ */
+export type RecordedMachine = Message<"meridian.v1.RecordedMachine"> & {
+  /**
+   * @generated from field: string node = 1;
+   */
+  node: string;
+
+  /**
+   * A hash of a hardware ID, or 1 for every machine that has no unique one.
+   *
+   * @generated from field: fixed64 id = 2;
+   */
+  id: bigint;
+
+  /**
+   * Set until the group counts the node on no other machine.
+   *
+   * @generated from field: bool is_pending = 3;
+   */
+  isPending: boolean;
+
+  /**
+   * While is_pending is set: the machine that the group may still count, 0 for any, or 2 for one of several.
+   *
+   * @generated from field: fixed64 previous_id = 4;
+   */
+  previousId: bigint;
+};
+
+/**
+ * Describes the message meridian.v1.RecordedMachine.
+ * Use `create(RecordedMachineSchema)` to create a new message.
+ */
+export const RecordedMachineSchema: GenMessage<RecordedMachine> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_directory, 7);
 
 /**
  * Lease covers all of a group's namespaces that have one policy.
@@ -441,7 +495,7 @@ export type Lease = Message<"meridian.v1.Lease"> & {
  * Use `create(LeaseSchema)` to create a new message.
  */
 export const LeaseSchema: GenMessage<Lease> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 7);
+  messageDesc(file_api_meridian_v1_directory, 8);
 
 /**
  * LeaseTerms is the configuration of a lease: it runs while renewal_quorum of its
@@ -478,7 +532,7 @@ export type LeaseTerms = Message<"meridian.v1.LeaseTerms"> & {
  * Use `create(LeaseTermsSchema)` to create a new message.
  */
 export const LeaseTermsSchema: GenMessage<LeaseTerms> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 8);
+  messageDesc(file_api_meridian_v1_directory, 9);
 
 /**
  * AcceptorSet acknowledges a renewal when a majority of its acceptors do.
@@ -502,7 +556,7 @@ export type AcceptorSet = Message<"meridian.v1.AcceptorSet"> & {
  * Use `create(AcceptorSetSchema)` to create a new message.
  */
 export const AcceptorSetSchema: GenMessage<AcceptorSet> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 9);
+  messageDesc(file_api_meridian_v1_directory, 10);
 
 /**
  * @generated from message meridian.v1.Acceptor
@@ -540,7 +594,7 @@ export type Acceptor = Message<"meridian.v1.Acceptor"> & {
  * Use `create(AcceptorSchema)` to create a new message.
  */
 export const AcceptorSchema: GenMessage<Acceptor> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 10);
+  messageDesc(file_api_meridian_v1_directory, 11);
 
 /**
  * @generated from message meridian.v1.Namespace
@@ -651,7 +705,7 @@ export type Namespace = Message<"meridian.v1.Namespace"> & {
  * Use `create(NamespaceSchema)` to create a new message.
  */
 export const NamespaceSchema: GenMessage<Namespace> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 11);
+  messageDesc(file_api_meridian_v1_directory, 12);
 
 /**
  * MoveAbort describes the latest aborted move of a namespace.
@@ -687,7 +741,7 @@ export type MoveAbort = Message<"meridian.v1.MoveAbort"> & {
  * Use `create(MoveAbortSchema)` to create a new message.
  */
 export const MoveAbortSchema: GenMessage<MoveAbort> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 12);
+  messageDesc(file_api_meridian_v1_directory, 13);
 
 /**
  * Move asks the owner to freeze a namespace and release ownership of it.
@@ -735,7 +789,7 @@ export type Move = Message<"meridian.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 13);
+  messageDesc(file_api_meridian_v1_directory, 14);
 
 /**
  * @generated from enum meridian.v1.Policy

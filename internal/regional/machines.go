@@ -1,0 +1,125 @@
+package regional
+
+// The directory records each voter's machine (package machines), and the registered history counts no other.
+// So a majority of those machines that is fenced at one instant has ended that history, whatever their disks
+// contain, and whatever the silent replicas do. A new history needs that evidence before its wait starts, which
+// also precedes its acceptors and its registration. It first names the same machines, so that the next can end it.
+
+import (
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/consensus/machines"
+	"github.com/cinderholt/meridian/internal/consensus/recovery"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+const (
+	// maxRecordAge is how long a confirmed directory permits the start of a new history.
+	maxRecordAge = 2 * time.Second
+	// machineQuorumTimeout is how long a new leader collects fences before it asks for an attestation instead.
+	machineQuorumTimeout = time.Second
+)
+
+// getRecord returns the group's voters and machines in the applied directory, or nil.
+func (r *Replica) getRecord() *meridianv1.GroupMembers { return r.state.Group().GetMembers() }
+
+// readRecord implements replication.Options.ReadRecord. A recovering global log may have lost a change of the record.
+func (r *Replica) readRecord() recovery.Record {
+	current := r.directory.Current()
+	group := directory.FindGroup(current, r.group)
+	if !machines.HasUniqueMachine(group.GetMembers()) {
+		return recovery.Record{}
+	}
+	r.directory.RequestConfirmation()
+	isConfirmed := r.directory.IsConfirmedSince(max(r.environment.Now().Add(-maxRecordAge), 0))
+	if !isConfirmed || current.Recovery != nil || group.LogId != r.state.LogID() || group.Destroyed {
+		return recovery.Record{}
+	}
+	return recovery.Record{Members: group.Members}
+}
+
+// nameMachines lets an unregistered history keep its other machines for as long as it lacks the recorded ones.
+// It must still apply the directory in which an attestation has erased the record.
+func (r *Replica) nameMachines(now clock.Instant) {
+	if r.leadership == nil || !r.member.IsHistoryProven() || r.state.Group().GetLogId() != r.state.LogID() ||
+		r.member.HasNamedMachines(r.getRecord()) {
+		return
+	}
+	if r.isRegistered() || r.hasFencedMachines(now) {
+		r.member.NameMachines(r.getRecord())
+	}
+}
+
+// listUnfencedMachines returns the recorded voters that were not fenced on their machines at one recent instant.
+func (r *Replica) listUnfencedMachines(now clock.Instant) []string {
+	r.member.QueryFences(now)
+	record, fenced := r.getRecord(), r.member.ListFencedMachines(now)
+	return slices.DeleteFunc(slices.Clone(record.GetNodes()), func(node string) bool {
+		machineIDs, isFenced := fenced[node]
+		return isFenced && machines.Covers(machines.Find(record, node), machineIDs)
+	})
+}
+
+// hasFencedMachines is true of a record without machines, for which the start of the history has accounted for every node.
+func (r *Replica) hasFencedMachines(now clock.Instant) bool {
+	record := r.getRecord()
+	return len(record.GetMachines()) == 0 || 2*len(r.listUnfencedMachines(now)) < len(record.Nodes)
+}
+
+// hasMachineQuorum reports whether this history has ended the earlier ones, and counts only the recorded machines.
+func (r *Replica) hasMachineQuorum(now clock.Instant) bool {
+	record := r.getRecord()
+	return len(record.GetMachines()) == 0 ||
+		r.hasFencedMachines(now) && r.member.HasNamedMachines(record) // Guard NAME_BEFORE_WAIT
+}
+
+// listBlockingMachines returns the voters for whose attestation the leader of a new history waits.
+func (r *Replica) listBlockingMachines(now clock.Instant) []string {
+	isReplacing := r.leadership != nil && !r.isRegistered() && r.state.Group().GetLogId() == r.state.LogID()
+	if !isReplacing || r.fence.since != 0 || now.Sub(r.leadership.startedAt) < machineQuorumTimeout ||
+		r.hasFencedMachines(now) {
+		return nil
+	}
+	return r.listUnfencedMachines(now)
+}
+
+// addMachineQuorum follows getHistoryAge.
+func (r *Replica) addMachineQuorum(registration *peerpb.LogRegistration, now clock.Instant) {
+	if record := r.getRecord(); len(record.GetMachines()) > 0 {
+		registration.MembersIndex, registration.UnfencedNodes = record.Index, r.listBlockingMachines(now)
+		registration.HasMachineQuorum = r.fence.since != 0 || r.hasMachineQuorum(now)
+	}
+}
+
+// addUnfencedMachines tells the voters that answer from another machine from those that are silent.
+func (r *Replica) addUnfencedMachines(status *meridianv1.NodeStatus, now clock.Instant) {
+	if r.state.View().Recovery != nil {
+		return // The recovery erases the machines of this group.
+	}
+	for _, node := range r.listBlockingMachines(now) {
+		if slices.Contains(r.member.ListFencedNodes(now), node) {
+			status.Consensus.UnverifiedNodes = append(status.Consensus.UnverifiedNodes, node)
+		} else {
+			status.UnfencedNodes = append(status.UnfencedNodes, node)
+		}
+	}
+}
+
+// answerViewQuery vouches that this group has applied no directory after its view (global/machines.go).
+func (r *Replica) answerViewQuery(envelope *peerpb.Envelope, query *peerpb.ViewQuery) {
+	if r.leadership == nil || envelope.FromRole != meridianv1.Role_ROLE_VOTER {
+		return
+	}
+	r.member.ReadIndex(func(confirmed bool) {
+		if confirmed && r.isRegistered() && r.mayReportRecovery() { // Guard INTACT_GROUPS
+			reply := &peerpb.ViewReply{Challenge: query.Challenge, Position: directory.GetPosition(r.state.View()).ToMessage()}
+			r.environment.Send(&peerpb.Envelope{
+				To: envelope.From, ToRole: envelope.FromRole, Body: &peerpb.Envelope_ViewReply{ViewReply: reply},
+			})
+		}
+	})
+}

@@ -1,0 +1,31 @@
+package main
+
+// A name in upper case is a guard of spec/machines.pml or spec/voters.pml, or of the code alone.
+func init() {
+	safetyMutations = append(safetyMutations, []mutation{
+		{"MACHINE_WAIT", "regional/machines.go", "r.hasFencedMachines(now) && r.member.HasNamedMachines(record)", "true"},
+		{"NAME_BEFORE_WAIT", "regional/machines.go", "r.hasFencedMachines(now) && r.member.HasNamedMachines(record)", "r.hasFencedMachines(now)"},
+		{"MACHINE_SETTING", "consensus/replication/machines.go", " && m.environment.Config().TrustsHardwareIDs() {", " {"},
+		{"GROUP_APPLIES", "global/machines.go", "l.reports.IsAppliedByAGroup(current, state.directoryIndex)", "true"},
+		{"ONE_VOTER_CHANGE", "global/machines.go", "return !machines.HasUniqueMachine(record) ||", "return true ||"},
+		{"EVERY_GROUP", "global/machines.go", "{ // Guard EVERY_GROUP\n\t\t\treturn nil", "{\n\t\t\tcontinue"},
+	}...)
+	livenessMutations = append(livenessMutations, []mutation{
+		{"recorded-majority-starts", "consensus/recovery/attestation.go", "m.hasRecordedMajority(local, now) &&", "false &&"},
+		{"erasure-of-attested-machines", "global/leader.go", "erasure != nil {", "erasure != nil && false {"},
+		{"outdated-store-on-its-machine", "consensus/recovery/machines.go", "return member != nil && len(machineIDs) > 0", "return false && member != nil"},
+	}...)
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"COUNT_NAMED", "consensus/replication/recovery.go", "m.admitMachine(from, message.MachineIds, false)", "m.admitMachine(from, message.MachineIds, false) || true"},
+		{"MACHINE_REJOIN", "consensus/replication/membership.go", "!m.admitMachine(from, request.MachineIds, true)", "!m.admitMachine(from, request.MachineIds, true) && false"},
+		{"MACHINE_ALL_REPLIES", "consensus/recovery/rounds.go", "case m.isOnOtherMachine(local, floor.Term):", "case false:"},
+		{"MACHINE_PROOF", "consensus/recovery/history.go", "!m.getNewestMembership(local).AdmitsMachine(node, reply.MachineIDs, floor.Term)", "false"},
+		{"leave-other-machine", "consensus/recovery/machine.go", "m.leaveOtherMachine(local)", ""},
+		{"store-of-other-machine", "consensus/recovery/machines.go", "!local.HasOtherMachine && ", ""},
+		{"SETTLE_NAMED", "consensus/replication/machines.go", "claim.machineIDs[0] && !m.changes.isPending", "claim.machineIDs[0]"},
+		{"PENDING_COUNTS_NOT", "consensus/machines/record.go", "(!entry.GetIsPending() || Matches(entry.PreviousId, machineIDs))", "true"},
+		{"REGISTER_INDEX", "global/delegation/machines.go", " || registration.MembersIndex != group.Members.Index)", ")"},
+		{"ERASE_ATTESTED", "global/delegation/machines.go", " && !isAttested(node)", " && false"},
+		{"ERASE_VOTERS", "global/delegation/recovery.go", "t.Directory.VoterMembers = nil", ""},
+	}...)
+}
