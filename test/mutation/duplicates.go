@@ -6,7 +6,7 @@ func init() {
 		{"AWAIT_EVERY_NODE", "consensus/recovery/attestation.go", "len(m.ListAwaitedNodes(local, now)) == 0", "true"},
 		{"REPLACED_STORE", "consensus/recovery/attestation.go", "return joinID != 0 &&", "return false &&"},
 		{"UNKNOWN_MACHINE", "consensus/replication/hardware.go", "!sharesID &&", "!sharesID && len(h.ownIDs) > 0 &&"},
-		{"MARKER_EXPIRY", "consensus/replication/marker.go", "isAbsent || startedAt < expiresAt", "isAbsent || true"},
+		{"MARKER_EXPIRY", "consensus/replication/marker.go", "isAbsent || isValid", "isAbsent || isValid || true"},
 		{"unlisted-node-wait", "global/leader.go", "l.mayFinishRecovery(now)", "true"},
 		{"unlisted-node-forwarded", "global/leases.go", "l.observeSender(decodeUnlistedSender(node))", "_ = node"},
 		{"unlisted-node-adopted", "global/unlisted.go", "!l.hasAdoptedUnlistedNodes", "false"},

@@ -1,12 +1,22 @@
 package vfs
 
-import "bytes"
+import (
+	"bytes"
+	"time"
+)
 
 // MemoryMarkers holds the markers of one boot of a simulated machine.
 type MemoryMarkers map[string]*MemoryMarker
 
 // MemoryMarker is a Marker in the memory of this process.
-type MemoryMarker struct{ data []byte }
+type MemoryMarker struct {
+	data []byte
+	// Offset is the result of ClockOffset.
+	Offset time.Duration
+}
+
+// ClockOffset implements Marker.
+func (m *MemoryMarker) ClockOffset() time.Duration { return m.Offset }
 
 // Load implements Marker.
 func (m *MemoryMarker) Load() []byte { return bytes.Clone(m.data) }
@@ -32,6 +42,7 @@ func (m *Memory) OpenMarker(directory, _, identity string) (Marker, error) {
 	key, marker := directory+"\x00"+identity, &MemoryMarker{}
 	if previous := m.markers[key]; previous != nil {
 		marker.Store(previous.data)
+		marker.Offset = previous.Offset
 	}
 	m.markers[key] = marker
 	return marker, nil

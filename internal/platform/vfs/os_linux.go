@@ -2,8 +2,11 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,4 +29,27 @@ const defaultMarkerParent = "/dev/shm"
 func readBootID() (string, error) {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return string(id), err
+}
+
+// readClockOffset returns the offset of CLOCK_BOOTTIME in this process's time namespace (time_namespaces(7)).
+func readClockOffset() (time.Duration, error) {
+	offsets, err := os.ReadFile("/proc/self/timens_offsets")
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil // The kernel has no time namespaces.
+	} else if err != nil {
+		return 0, err
+	}
+	return parseClockOffset(string(offsets))
+}
+
+func parseClockOffset(offsets string) (time.Duration, error) {
+	for line := range strings.Lines(offsets) {
+		var clockID string
+		var seconds, nanoseconds int64
+		// Linux 5.6 prints the number of the clock.
+		if _, err := fmt.Sscan(line, &clockID, &seconds, &nanoseconds); err == nil && (clockID == "boottime" || clockID == "7") {
+			return time.Duration(seconds)*time.Second + time.Duration(nanoseconds), nil
+		}
+	}
+	return 0, fmt.Errorf("timens_offsets (%q) has no line for boottime", offsets)
 }

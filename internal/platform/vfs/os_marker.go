@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,7 +27,10 @@ const (
 	markerLinkSuffix = ".directory"
 )
 
-type osMarker struct{ memory []byte }
+type osMarker struct {
+	memory      []byte
+	clockOffset time.Duration
+}
 
 func (osFS) OpenMarker(directory, owner, identity string) (Marker, error) {
 	directory, err := filepath.Abs(directory)
@@ -36,6 +40,10 @@ func (osFS) OpenMarker(directory, owner, identity string) (Marker, error) {
 	bootID, err := readBootID()
 	if err != nil {
 		return nil, fmt.Errorf("read the kernel's boot ID: %w", err)
+	}
+	clockOffset, err := readClockOffset()
+	if err != nil {
+		return nil, fmt.Errorf("read the offset of the time namespace: %w", err)
 	}
 	// With the boot ID in its name, not even a file that survives a reboot is found again.
 	markerName := hashName(fmt.Sprintf("%q %q %q", bootID, directory, identity))
@@ -56,7 +64,7 @@ func (osFS) OpenMarker(directory, owner, identity string) (Marker, error) {
 	if err := os.Symlink(directory, path+linkSuffix); err != nil && !errors.Is(err, os.ErrExist) {
 		return nil, err
 	}
-	return mapMarker(path)
+	return mapMarker(path, clockOffset)
 }
 
 func hashName(text string) string {
@@ -64,7 +72,7 @@ func hashName(text string) string {
 	return fmt.Sprintf("%x", digest[:16])
 }
 
-func mapMarker(path string) (Marker, error) {
+func mapMarker(path string, clockOffset time.Duration) (Marker, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -82,7 +90,7 @@ func mapMarker(path string) (Marker, error) {
 	if err != nil {
 		return nil, &os.PathError{Op: "mmap", Path: path, Err: err}
 	}
-	return &osMarker{memory}, nil
+	return &osMarker{memory, clockOffset}, nil
 }
 
 // prepareMarkerDirectory returns a directory that no other user can write to.
@@ -144,6 +152,8 @@ func (m *osMarker) Store(data []byte) {
 	binary.LittleEndian.PutUint16(slot, uint16(copy(slot[markerLengthSize:], data)))
 	m.memory[markerFileSize-1] = selector
 }
+
+func (m *osMarker) ClockOffset() time.Duration { return m.clockOffset }
 
 func (m *osMarker) Close() (err error) {
 	if m.memory != nil {

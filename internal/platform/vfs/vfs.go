@@ -6,6 +6,7 @@ package vfs
 import (
 	"errors"
 	"io"
+	"time"
 )
 
 // ErrLocked reports a directory that is already locked.
@@ -78,4 +79,7 @@ type Marker interface {
 	// Store atomically replaces the value, and never blocks. If data exceeds
 	// MaxMarkerSize, the value may become empty.
 	Store(data []byte)
+	// ClockOffset returns how far this process's monotonic clock is ahead of the machine's. Processes
+	// in different time namespaces share markers, so an instant in one must be on the machine's clock.
+	ClockOffset() time.Duration
 }
