@@ -18,6 +18,7 @@ import (
 	"github.com/cinderholt/meridian/internal/consensus/machines"
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/consensus/recovery"
+	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -152,7 +153,8 @@ func (l *leader) hasFencedMachines(now clock.Instant) bool {
 // addUnaccountedNodes names the nodes for whose attestation an unproven leader waits.
 func (l *leader) addUnaccountedNodes(status *meridianv1.NodeStatus, now clock.Instant) {
 	if since := l.voterRecord.waitingSince; since != 0 && !l.isTermStartProposed && now.Sub(since) >= vouchingTimeout {
-		status.UnfencedNodes, status.Consensus.UnverifiedNodes = l.member.ListUnaccountedNodes(now)
+		awaited, unverified := l.member.ListUnaccountedNodes(now)
+		replication.DescribeWait(status.Consensus, awaited, unverified)
 	}
 }
 

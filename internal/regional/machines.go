@@ -12,6 +12,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/consensus/machines"
 	"github.com/cinderholt/meridian/internal/consensus/recovery"
+	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -100,13 +101,15 @@ func (r *Replica) addUnfencedMachines(status *meridianv1.NodeStatus, now clock.I
 	if r.state.View().Recovery != nil {
 		return // The recovery erases the machines of this group.
 	}
+	var awaited, unverified []string
 	for _, node := range r.listBlockingMachines(now) {
 		if slices.Contains(r.member.ListFencedNodes(now), node) {
-			status.Consensus.UnverifiedNodes = append(status.Consensus.UnverifiedNodes, node)
+			unverified = append(unverified, node)
 		} else {
-			status.UnfencedNodes = append(status.UnfencedNodes, node)
+			awaited = append(awaited, node)
 		}
 	}
+	replication.DescribeWait(status.Consensus, awaited, unverified)
 }
 
 // answerViewQuery vouches that this group has applied no directory after its view (global/machines.go).

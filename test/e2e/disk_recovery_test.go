@@ -146,6 +146,7 @@ func (c *testCluster) writeUntilSnapshot(node string) {
 func TestRestoredDiskCannotFormStaleMajority(t *testing.T) {
 	const path = "us-east/acknowledged"
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	c.waitForMachines()
 	oldDiskDirectory := t.TempDir()
 	require.NoError(t, c.Terminate("us-east-1"))
 	require.NoError(t, c.SaveDisk("us-east-1", oldDiskDirectory))
@@ -156,7 +157,6 @@ func TestRestoredDiskCannotFormStaleMajority(t *testing.T) {
 	require.NoError(t, c.Kill("us-east-1", "us-east-2", "us-east-3"))
 	require.NoError(t, c.RestoreDisk("us-east-1", oldDiskDirectory))
 	require.NoError(t, c.StartNodes(c.ctx, "us-east-1", "us-east-3"))
-	c.newCLI("us-east-1").attestAdvisedNodes("us-east-2")
 	reader := c.newClient("us-east-1")
 	waitUntil(t, func(t *assert.CollectT) {
 		_, err := reader.Get(c.ctx, path)

@@ -36,7 +36,7 @@ func (r commandRunner) attestAdvisedNodes(nodes ...string) {
 }
 
 // The timing is the default. The test logs each region's time, and bounds it loosely for busy machines.
-func TestEveryRegionGrantsAfterAPowerFailureWithOneMachineDownInEach(t *testing.T) {
+func TestEveryRegionGrantsAfterAPowerFailureOnceItsMissingMachineIsAttested(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ReplicaCount: 5, VotersPerRegion: 3})
 	c.newCLI(usEast).runCommand("namespace", "set-policy", usEast, "pinned")
 	grants, missingNodes := map[string]*client.Grant{}, []string{"witness-1"}
@@ -67,9 +67,11 @@ func TestEveryRegionGrantsAfterAPowerFailureWithOneMachineDownInEach(t *testing.
 	}
 }
 
-func TestPinnedNamespaceRecoversFromARebootDuringMaintenance(t *testing.T) {
+func TestRebootDuringMaintenanceNeedsAnAttestationWithoutRecoveryByMachines(t *testing.T) {
 	const path = "vault/lock"
-	c := startCluster(t, devcluster.Options{Regions: oneRegion, Timing: shortTiming})
+	c := startCluster(t, devcluster.Options{
+		Regions: oneRegion, Timing: shortTiming, EditConfig: func(cfg *config.Config) { cfg.RecoverByMachines = new(false) },
+	})
 	c.newCLI(usEast).runCommand("namespace", "create", "vault", "--policy", "pinned")
 	require.NoError(t, c.Terminate("us-east-3"))
 	previous := c.acquireLock("us-east-1", path)

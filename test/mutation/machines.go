@@ -26,6 +26,7 @@ func init() {
 		{"PENDING_COUNTS_NOT", "consensus/machines/record.go", "(!entry.GetIsPending() || Matches(entry.PreviousId, machineIDs))", "true"},
 		{"REGISTER_INDEX", "global/delegation/machines.go", " || registration.MembersIndex != group.Members.Index)", ")"},
 		{"ERASE_ATTESTED", "global/delegation/machines.go", " && !isAttested(node)", " && false"},
+		{"MARKER_CLOCK", "consensus/replication/marker.go", "expiresAt.Add(m.marker.memory.ClockOffset())", "expiresAt"},
 		{"ERASE_VOTERS", "global/delegation/recovery.go", "t.Directory.VoterMembers = nil", ""},
 	}...)
 }

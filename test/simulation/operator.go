@@ -189,7 +189,8 @@ func (s *simulation) attestAwaitedNodes() {
 			status := r.member.GetStatus()
 			if r.member.IsLeader() { // A leader may wait for machines before its history takes effect.
 				leaderStatus := r.getNodeStatus()
-				status, awaited = leaderStatus.Consensus, append(awaited, leaderStatus.UnfencedNodes...)
+				awaited = slices.Concat(awaited, leaderStatus.UnfencedNodes, leaderStatus.Consensus.AwaitedNodes)
+				unverified = append(unverified, leaderStatus.Consensus.UnverifiedNodes...)
 			}
 			if g.findLeader() == nil {
 				awaited = append(awaited, status.AwaitedNodes...)

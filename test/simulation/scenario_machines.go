@@ -339,9 +339,9 @@ func runOriginalsBesideAttestedCopies(s *simulation) {
 	s.addRemoteContendersFor(8 * scriptDuration)
 	s.requireHeld(held)
 	s.expectCondition(slices.ContainsFunc(g.nodes[:2], func(n *node) bool {
-		status := n.roles[g.slot].getNodeStatus()
-		return slices.Equal(status.Consensus.UnverifiedNodes, []string{g.nodes[0].Name, g.nodes[1].Name}) &&
-			slices.Equal(status.UnfencedNodes, []string{g.nodes[2].Name})
+		status := n.roles[g.slot].getNodeStatus().Consensus
+		return status.State == "recovering" && slices.Equal(status.AwaitedNodes, []string{g.nodes[2].Name}) &&
+			slices.Equal(status.UnverifiedNodes, []string{g.nodes[0].Name, g.nodes[1].Name})
 	}), "the copies' leader names the nodes to attest")
 }
 

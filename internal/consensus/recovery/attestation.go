@@ -107,7 +107,12 @@ func (m *Machine) hasConfiguredMajority(local Local, now clock.Instant) bool {
 }
 
 func (m *Machine) mayStartUnprovenHistory(local Local, now clock.Instant) bool {
-	return m.isEveryNodeAccountedFor(local, now) || m.hasRecordedMajority(local, now) && m.hasConfiguredMajority(local, now)
+	return m.isEveryNodeAccountedFor(local, now) || m.MayStartByMachines(local, now)
+}
+
+// MayStartByMachines reports whether the member needs neither the missing nodes nor an attestation.
+func (m *Machine) MayStartByMachines(local Local, now clock.Instant) bool {
+	return m.hasRecordedMajority(local, now) && m.hasConfiguredMajority(local, now)
 }
 
 // HasAccountedForEveryNode reports whether each known node answers from a verified store or is attested, or

@@ -99,7 +99,9 @@ func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 		}
 	}
 	if local, now := m.describeLocal(), m.environment.Now(); status.State == "recovering" {
-		status.AwaitedNodes, status.UnverifiedNodes = m.recovery.ListAwaitedNodes(local, now), m.recovery.ListUnverifiedNodes(local, now)
+		if !m.recovery.MayStartByMachines(local, now) {
+			status.AwaitedNodes, status.UnverifiedNodes = m.ListUnaccountedNodes(now)
+		}
 	} else if m.recovery.IsActive() && m.IsStoreForeign() && m.recovery.HasAppliedVoteFloor(local) {
 		status.UnverifiedNodes = []string{m.environment.Node().Name}
 	}
@@ -139,4 +141,12 @@ func (m *Member) AddCounters(counters map[string]uint64) {
 	counters["rejoins"] = m.counters.rejoins
 	counters["disk_rollbacks"] = m.counters.diskRollbacks
 	counters["node_name_conflicts"] = m.counters.nameConflicts
+}
+
+// DescribeWait makes status that of a leader whose history has no effect without awaited and unverified.
+// To an operator, its group is still recovering.
+func DescribeWait(status *meridianv1.ConsensusStatus, awaited, unverified []string) {
+	if len(awaited)+len(unverified) > 0 {
+		status.State, status.Leader, status.AwaitedNodes, status.UnverifiedNodes = "recovering", "", awaited, unverified
+	}
 }

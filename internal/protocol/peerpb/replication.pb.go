@@ -958,7 +958,7 @@ type Marker struct {
 	Lineage uint64 `protobuf:"fixed64,11,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The term of the last write that was started.
 	WrittenTerm uint64 `protobuf:"varint,120,opt,name=written_term,json=writtenTerm,proto3" json:"written_term,omitempty"`
-	// The CLOCK_BOOTTIME after which a starting process erases the marker. Release 0.5.0 wrote none.
+	// The CLOCK_BOOTTIME of the initial time namespace after which a starting process erases the marker. Release 0.5.0 wrote none.
 	ExpiresAt int64 `protobuf:"fixed64,121,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The last applied entry, if the member's acceptor has caught up. It has reported on no later one.
 	CaughtUp *CommittedEntry `protobuf:"bytes,122,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
