@@ -13,8 +13,10 @@ connection and per session. Each repair of that left a case in which a flood del
 Flow control already separates identities, and is the only limit by default. The change deleted the deficit, the reserves and
 the refunds, about 270 lines.
 
-While a limited identity flooded all three gateways with such commands and with renewals of 8,192 sessions each, on four
-cores, another identity's 1,303 acquires took 1.1 ms at the median and 16 ms at most.
+A limited identity flooded all three gateways with such commands, and with renewals of 8,192 sessions each. The flood and the
+servers shared four cores of a busy machine. In twelve runs, no call of another identity failed, and it lost no lock. Its acquires
+took 6 to 32 ms at the median, against 0.5 to 1.1 ms before the flood, and 86 ms at most. One earlier run had a median of 1.1 ms, which
+no later run repeated.
 
 The cost is that a limit no longer bounds the log writes of unneeded releases. They get only the identity's fair share.
 

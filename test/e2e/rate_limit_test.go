@@ -28,22 +28,28 @@ func testExemptFloodHarmsNoHolder(t *testing.T, c *testCluster) {
 	heldGrant, err := neighbor.TryAcquire(c.ctx, "us-east/neighbor-held")
 	require.NoError(t, err)
 
+	measureLatency := func(phase string, duration time.Duration) (median time.Duration) {
+		var latencies []time.Duration
+		for start := time.Now(); time.Since(start) < duration; {
+			sentAt := time.Now()
+			grant, err := neighbor.TryAcquire(c.ctx, "us-east/neighbor")
+			require.NoError(t, err)
+			latencies = append(latencies, time.Since(sentAt))
+			require.NoError(t, grant.Release(c.ctx))
+		}
+		slices.Sort(latencies)
+		median = latencies[len(latencies)/2]
+		t.Logf("%d acquires %s: median %s, slowest %s", len(latencies), phase, median, latencies[len(latencies)-1])
+		return median
+	}
+	measureLatency("before the flood", floodDuration)
+
 	floods, err := floodtest.SelectFloods([]string{"ended-session-commands", "renewals"})
 	require.NoError(t, err)
 	for _, flood := range floods {
 		c.startFlood(flood, target)
 	}
-	var latencies []time.Duration
-	for start := time.Now(); time.Since(start) < ttl+floodDuration; {
-		sentAt := time.Now()
-		grant, err := neighbor.TryAcquire(c.ctx, "us-east/neighbor")
-		require.NoError(t, err)
-		latencies = append(latencies, time.Since(sentAt))
-		require.NoError(t, grant.Release(c.ctx))
-	}
-	slices.Sort(latencies)
-	median := latencies[len(latencies)/2]
-	t.Logf("%d acquires: median %s, slowest %s", len(latencies), median, latencies[len(latencies)-1])
+	median := measureLatency("during the flood", ttl+floodDuration)
 	require.Less(t, median, maxMedianLatency)
 	require.NoError(t, heldGrant.Release(c.ctx))
 	runConcurrently(t, len(grants), func(index int) error { return grants[index].Release(c.ctx) })
