@@ -118,3 +118,13 @@ func TestUnconfirmedDirectoryYieldsToOneWithMostConfiguredVoters(t *testing.T) {
 	f.answerQuery(query, secondLog, "a")
 	require.False(t, f.Accept(clusterLog), "a confirmed directory yields only to a confirmation")
 }
+
+func TestAbstentionsEndorseNoDelayedAnswerFromAnEarlierLog(t *testing.T) {
+	f := newTwoLogFollower(clusterLog)
+	delayedQuery, query := f.sendQuery(), f.sendQuery()
+	f.AcceptConfirmation("b", NewAbstention(query))
+	f.AcceptConfirmation("c", NewAbstention(query))
+	f.answerQuery(query, clusterLog, "a")
+	f.answerQuery(delayedQuery, secondLog, "a")
+	require.Same(t, clusterLog, f.Current())
+}

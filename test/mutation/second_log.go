@@ -7,7 +7,7 @@ func init() {
 		mutation{"SAME_BRANCH", "directory/endorsement.go", " && a.position.BranchID == candidate.BranchID", ""},
 		mutation{"FRESH_ENDORSEMENTS", "directory/endorsement.go", "min(sentAt, instants[len(instants)-quorumSize])",
 			"sentAt"},
-		mutation{"endorsement-rivals", "directory/endorsement.go", " && len(rivals) == 0", ""},
+		mutation{"endorsement-rivals", "directory/endorsement.go", "len(rivals) == 0", "len(rivals) >= 0"},
 		mutation{"RECOVERING_LOG", "regional/view.go", "!r.ignoresLog(newest)", "true"},
 		mutation{"first-view", "regional/view.go", "view.queued.Index != 0 ||", "true ||"},
 	)
