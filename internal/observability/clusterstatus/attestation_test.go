@@ -90,3 +90,9 @@ func TestStatusAdvisesARestoreOnlyOfALogThatTheDirectoryDoesNotName(t *testing.T
 		require.Contains(t, report.Warnings[0].Action, expectedAction)
 	}
 }
+
+func TestHealthyReportHasAnEmptyListOfWarnings(t *testing.T) {
+	report, err := BuildReport(t.Context(), newFakeCluster())
+	require.NoError(t, err)
+	require.Equal(t, []Warning{}, report.Warnings) // A nil slice would be null in JSON.
+}

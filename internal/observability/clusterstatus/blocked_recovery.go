@@ -94,9 +94,10 @@ func (b *builder) reportBlockedRecovery() {
 	if len(attestable) > 0 {
 		warnings = slices.Insert(warnings, 0, b.describeAttestableWait(attestable))
 	}
-	b.report.Warnings = slices.Concat(warnings, slices.DeleteFunc(b.report.Warnings, func(warning Warning) bool {
+	b.report.Warnings = slices.DeleteFunc(b.report.Warnings, func(warning Warning) bool {
 		return b.isConsequence(warning, blocked, len(attestable) > 0)
-	}))
+	})
+	b.report.Warnings = slices.Insert(b.report.Warnings, 0, warnings...)
 }
 
 func (b *builder) describeAttestableWait(groups []string) Warning {
