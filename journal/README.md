@@ -23,6 +23,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Delayed calls and floods](delayed-calls-and-floods.md)
 - [Checking the delegation rules](delegation-checks.md)
 - [The dev cluster and its WAN emulator](dev-cluster.md)
+- [Disjoint token ranges](disjoint-token-ranges.md)
 - [Proving that a disk is current](disk-marker.md)
 - [Election sets](election-sets.md)
 - [End-to-end findings](end-to-end-findings.md)

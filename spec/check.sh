@@ -20,7 +20,15 @@ export transfers_parameters='TTL'
 export queue_parameters='FAULTS'
 export holds_parameters='HOLD'
 export closes_parameters='TTL'
+export tokens_parameters='MAX_CLOCK'
 quick_cases='
+tokens 0                3
+tokens TOKEN_CURSOR     3
+tokens CURSOR_BOUND     3
+tokens CURSOR_RECOVERED 3
+tokens TOKEN_RESERVE    3
+tokens CLOCK_FLOOR      3
+tokens MOVE_REVISION    3
 transfers 0                       1
 transfers 0                       2
 transfers 0                       3

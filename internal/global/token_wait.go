@@ -21,6 +21,9 @@ const maxGrowingRangeDelay = protocol.AdminCallTimeout - wallClockQueryInterval
 // getTokenWait returns how long a move or creation of the namespace called name must wait.
 // A new leader waits for its first readings. Voters that have no plausible wall clocks stop no move.
 func (l *leader) getTokenWait(name string, wallClock int64) time.Duration {
+	if l.promises.State().HasTokenCursor() {
+		return 0
+	}
 	if wallClock == 0 {
 		return max(l.wallClocks.startedAt.Add(maxAdminCallDelay).Sub(l.environment.Now()), 0)
 	}

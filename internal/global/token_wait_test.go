@@ -20,9 +20,9 @@ func (c *testCluster) setWallClockOffsets(offset time.Duration) {
 	c.runFor(wallClockQueryInterval + time.Second)
 }
 
-// getTokenLead returns how far the range of namespace "a" ends after the wall clock.
+// getTokenLead returns how far the highest range ends after the wall clock.
 func (c *testCluster) getTokenLead() time.Duration {
-	return time.Unix(0, directory.FindNamespace(c.findLeader().voter.Directory(), "a").TokenLimit).Sub(c.nodes["a"].WallTime())
+	return time.Unix(0, c.findLeader().voter.Directory().TokenLimit).Sub(c.nodes["a"].WallTime())
 }
 
 // startClusterWithTokenLead starts voters whose wall clocks are lead before the end of the token ranges, as after a recovery.
@@ -32,6 +32,18 @@ func startClusterWithTokenLead(t *testing.T, lead time.Duration) *testCluster {
 	for _, name := range c.config.ListVoters() {
 		c.nodes[name].voter.wallClockBaseline = wallClockBaseline{}
 		c.nodes[name].voter.sampleWallClock()
+	}
+	return c
+}
+
+// useOverlappingRanges lowers the format version to 4, whose moves wait for tokens.
+func (c *testCluster) useOverlappingRanges() *testCluster {
+	for _, name := range c.config.ListVoters() {
+		state := c.nodes[name].voter.promises.State()
+		state.Version, state.Directory.Version = 4, 4
+		for _, namespace := range state.Directory.Namespaces {
+			namespace.TokenFloor, namespace.TokenLimit = state.TokenFloor, state.Directory.TokenLimit
+		}
 	}
 	return c
 }
@@ -48,7 +60,7 @@ func (c *testCluster) completeMove() (wasMoving bool) {
 }
 
 func TestMovesDoNotOutrunTheWallClock(t *testing.T) {
-	c := startClusterWithTokenLead(t, 37*time.Second)
+	c := startClusterWithTokenLead(t, 37*time.Second).useOverlappingRanges()
 	newRequest := func(region string) *meridianv1.AdminRequest {
 		return &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: &meridianv1.MoveNamespace{Name: "a", Region: region}}}
 	}
@@ -72,7 +84,7 @@ func TestMovesDoNotOutrunTheWallClock(t *testing.T) {
 func TestMoveOfAGrowingRangeIsAnsweredBeforeItsGatewayTimesOut(t *testing.T) {
 	const gatewayRetryInterval = 900 * time.Millisecond
 	for lead := 21 * time.Second; lead < 23*time.Second; lead += time.Second / 4 {
-		c := startClusterWithTokenLead(t, lead)
+		c := startClusterWithTokenLead(t, lead).useOverlappingRanges()
 		leader := c.findLeader().voter.leader
 		call := &peerpb.AdminCall{Gateway: "e", Request: &meridianv1.AdminRequest{
 			Action: &meridianv1.AdminRequest_MoveNamespace{MoveNamespace: &meridianv1.MoveNamespace{Name: "a", Region: "b"}},
@@ -99,7 +111,7 @@ func TestMoveOfAGrowingRangeIsAnsweredBeforeItsGatewayTimesOut(t *testing.T) {
 }
 
 func TestDrainWaitsForTheWallClock(t *testing.T) {
-	c := startClusterWithTokenLead(t, 37*time.Second)
+	c := startClusterWithTokenLead(t, 37*time.Second).useOverlappingRanges()
 	c.requireAdminSuccess(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DrainRegion{DrainRegion: &meridianv1.DrainRegion{Region: "a", Draining: true}}})
 	c.runUntil(30*time.Second, func() bool { return c.findNamespace("a", "a").Move != nil })
 	require.Less(t, c.getTokenLead(), 13*time.Second)
@@ -127,7 +139,7 @@ func TestStatusReportsTokensThatARestoreWouldNotExceed(t *testing.T) {
 }
 
 func TestMovesAfterASetbackStayBelowTheHighestWallClock(t *testing.T) {
-	c := startClusterWithTokenLead(t, 12*time.Second)
+	c := startClusterWithTokenLead(t, 12*time.Second).useOverlappingRanges()
 	c.runFor(2 * wallClockQueryInterval)
 	highestReading := c.nodes["a"].WallTime()
 	c.setWallClockOffsets(c.nodes["a"].wallClockOffset - time.Minute)
@@ -144,7 +156,7 @@ func TestMovesAfterASetbackStayBelowTheHighestWallClock(t *testing.T) {
 }
 
 func TestEarlierReadingFarAheadEndsNoWait(t *testing.T) {
-	c := startClusterWithTokenLead(t, 37*time.Second)
+	c := startClusterWithTokenLead(t, 37*time.Second).useOverlappingRanges()
 	leader := c.findLeader().voter.leader
 	leader.recordMedian(c.nodes["a"].WallTime().Add(time.Hour).UnixNano())
 	require.Positive(t, leader.getTokenWait("a", leader.getWallClock()))

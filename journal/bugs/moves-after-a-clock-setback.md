@@ -18,5 +18,7 @@ Advancing the highest median by the monotonic clock was rejected for that reason
 
 The highest median is only in memory, so a voter that starts from a snapshot may lack it. Of 1,000 new `random` seeds, one still fails with this rejection, as it did before the fix: 5842. Its cause was not traced.
 
+From global format 5, [a move keeps its range](../disjoint-token-ranges.md), and never waits.
+
 **Tests.** The scenario `move-after-clock-setback`, `TestMovesAfterASetbackStayBelowTheHighestWallClock` and `TestEarlierReadingFarAheadEndsNoWait`.
-`TestNamespaceMovesAfterTheWallClocksStepBackInARecovery` is the expected failure.
+The scenario `move-after-setback-in-recovery` was the expected failure.

@@ -59,7 +59,7 @@ func TestRehearsal(t *testing.T) {
 	r.cluster.Stop()
 	require.NoError(t, findCrashes(r.cluster))
 	minCounts := map[string]int{history.FormatCountName(workload.LongHolderScenario, history.OK): 1, history.CountEpochChanges: 1}
-	require.NoError(t, checkFiles(t.Output(), defaultMinGrantCount, history.Options{MinCounts: minCounts}, historyPath))
+	require.NoError(t, checkFiles(t.Output(), defaultMinGrantCount, history.Options{HasOverlappingRanges: true, MinCounts: minCounts}, historyPath))
 }
 
 func (r *rehearsal) runSteps(steps []rehearsalStep) error {

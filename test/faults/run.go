@@ -124,7 +124,8 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 		err = schedule.WaitUntilUpgraded(ctx, cluster)
 	}
 	cluster.Stop()
-	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, defaultMinGrantCount, history.Options{MinCounts: minCounts}, historyPath))
+	options := history.Options{HasOverlappingRanges: r.previousBinary != "", MinCounts: minCounts}
+	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, defaultMinGrantCount, options, historyPath))
 }
 
 // needsExtension reports whether the faults have prevented some kind of operation. Too few grants are a failure instead.

@@ -19,6 +19,8 @@ type Options struct {
 	// HasPagedListings is for namespaces so large that a listing takes several
 	// pages. Such a listing is exact only for grants that last throughout it.
 	HasPagedListings bool
+	// HasOverlappingRanges is for a cluster that starts below global format 5, whose namespaces share tokens.
+	HasOverlappingRanges bool
 	// MinCounts gives the least value of entries of Report.Counts for which the
 	// history is meaningful.
 	MinCounts map[string]int
@@ -53,6 +55,7 @@ func Check(records []*Record, options Options) *Report {
 		c.checkLinearizability(lock, c.checkRejections(lock))
 	}
 	c.checkEpochOrder()
+	c.checkSharedTokens()
 	c.checkListings()
 	c.checkWatches()
 	c.checkLossNotices()

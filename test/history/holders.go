@@ -101,6 +101,28 @@ func (c *checker) checkEpochOrder() {
 	}
 }
 
+// checkSharedTokens checks that no two namespaces grant one token, as their ranges are disjoint.
+func (c *checker) checkSharedTokens() {
+	if c.HasOverlappingRanges {
+		return
+	}
+	getNamespace := func(record *Record) string {
+		namespace, _, _ := strings.Cut(record.Locks[0], "/")
+		return namespace
+	}
+	firstByToken := map[int64]*Record{}
+	for _, record := range c.recordsByKind[Acquire] {
+		switch first := firstByToken[record.Token]; {
+		case record.Outcome != OK:
+		case first == nil:
+			firstByToken[record.Token] = record
+		case getNamespace(first) != getNamespace(record):
+			c.addViolation(RuleTokenOrder, []*Record{first, record},
+				"grants of %s and %s have token %d", first.Locks[0], record.Locks[0], record.Token)
+		}
+	}
+}
+
 func (c *checker) checkLossNotices() {
 	for _, record := range c.recordsByKind[LossNotice] {
 		limit := time.Duration(float64(record.TTL)*(1+c.MaxClockDrift)) + record.Stall

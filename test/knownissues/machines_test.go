@@ -24,10 +24,6 @@ func TestLockSurvivesVerySlowSyncs(t *testing.T) {
 	expectSeededFailure(t, simulation.VerySlowSyncs, 300) // About one seed in 30 fails.
 }
 
-func TestNamespaceMovesAfterTheWallClocksStepBackInARecovery(t *testing.T) {
-	expectSimulatedFailure(t, simulation.MoveAfterSetbackInRecovery)
-}
-
 func TestBusyGatewayHidesDelaySpikes(t *testing.T) {
 	const gateway, path = "us-east-gateway-1", "eu-central/lock"
 	const pauseDuration, maxLatency = 30 * time.Millisecond, time.Second

@@ -9,7 +9,3 @@ import (
 func TestFalseAttestationOverridesNoMajorityInAGlobalRecovery(t *testing.T) {
 	expectSimulatedFailure(t, simulation.FalseAttestationInRecovery)
 }
-
-func TestMoveAfterAClockSetbackGetsAFullTokenRange(t *testing.T) {
-	expectSimulatedFailure(t, simulation.TokenRangeAfterClockSetback)
-}

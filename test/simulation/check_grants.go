@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -118,11 +119,21 @@ func (s *simulation) recordGrant(g *grant) {
 		}
 		history.maxTokens[name] = token
 	}
+	s.checkTokenIsUnique(g)
 	if token < history.tokenFloor {
 		s.failCheck(checkHandover, "%s started after its table was dropped", g)
 	}
 	history.maxRevision, history.grantsByToken[token] = max(history.maxRevision, token), g
 	history.grants, history.activeGrants = append(history.grants, g), append(history.activeGrants, g)
+}
+
+// checkTokenIsUnique compares g with the grants of the other namespaces.
+func (s *simulation) checkTokenIsUnique(g *grant) {
+	for _, namespace := range slices.Sorted(maps.Keys(s.namespaces)) {
+		if other := s.namespaces[namespace].grantsByToken[g.token]; other != nil && other.isProtected() {
+			s.failCheck(checkTokenOrder, "%s shares its token with %s", g, other)
+		}
+	}
 }
 
 func (g *grant) recordEnd(cause error) {

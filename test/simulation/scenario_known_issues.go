@@ -17,11 +17,11 @@ var (
 
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
-		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs, MoveAfterSetbackInRecovery,
+		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs,
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 		PowerFailureWithoutIDs, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,
-		FalseAttestationInRecovery, TokenRangeAfterClockSetback,
+		FalseAttestationInRecovery,
 	}
 )
 

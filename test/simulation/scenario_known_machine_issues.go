@@ -10,7 +10,6 @@ var (
 	MachinesWithOneHardwareID    = Scenario{"machines-with-one-hardware-id", runMachinesWithOneHardwareID}
 	TakeoverDuringRollingRestart = Scenario{"takeover-during-rolling-restart", runTakeoverDuringRollingRestart}
 	VerySlowSyncs                = Scenario{"very-slow-syncs", runVerySlowSyncs}
-	MoveAfterSetbackInRecovery   = Scenario{"move-after-setback-in-recovery", runMoveAfterSetbackInRecovery}
 )
 
 // runMachinesWithOneHardwareID starts copies of two disks on machines with the hardware IDs of
@@ -62,18 +61,4 @@ func runVerySlowSyncs(s *simulation) {
 	s.addRemoteContendersFor(6 * probeTTL)
 	s.diskDelay = normalDelay
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the slow syncs", held)
-}
-
-// runMoveAfterSetbackInRecovery is runMoveAfterClockSetback just after a power failure, when the tokens are furthest ahead.
-//
-// Expected: the same.
-func runMoveAfterSetbackInRecovery(s *simulation) {
-	s.configureScript(1, 1, 1)
-	s.needsWallClocks = true
-	s.startScript()
-	s.rebootNodes(s.nodes...)
-	s.waitForCondition("a recovery starts", func() bool { return s.directory.Recovery != nil })
-	s.runFor(scriptDuration)
-	s.waitForGlobalRecovery()
-	s.finishKnownIssue(s.moveAfterClockSetback(), "the namespace did not move within %s", s.livenessTimeout)
 }

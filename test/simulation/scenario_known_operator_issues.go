@@ -1,15 +1,8 @@
 package simulation
 
-import (
-	"time"
-
-	"github.com/cinderholt/meridian/internal/directory"
-)
-
 // These scenarios are elements of KnownIssues in which an operator's command has an unexpected outcome.
 var (
-	FalseAttestationInRecovery  = Scenario{"false-attestation-in-recovery", func(s *simulation) { s.runFalseAttestation(true) }}
-	TokenRangeAfterClockSetback = Scenario{"token-range-after-clock-setback", func(s *simulation) { s.runMoveOfTokenRange(true) }}
+	FalseAttestationInRecovery = Scenario{"false-attestation-in-recovery", func(s *simulation) { s.runFalseAttestation(true) }}
 )
 
 // runFalseAttestation replaces the only replica of a group. The replaced one returns to an old image, and yields. Its
@@ -46,27 +39,4 @@ func (s *simulation) runFalseAttestation(areVotersRebooted bool) {
 	if s.requireHeld(held); waiter.grant != nil {
 		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
 	}
-}
-
-// runMoveOfTokenRange moves a namespace of a new cluster after the voters' wall clocks have stepped back, if hasSetback.
-//
-// Expected: the new owner gets half of the 2^32 tokens for which a move waits.
-func (s *simulation) runMoveOfTokenRange(hasSetback bool) {
-	const minTokenCount = 1 << 31
-	s.configureScript(1, 1, 1)
-	s.clusterAge, s.needsWallClocks = 0, true
-	s.startScript()
-	s.runFor(time.Minute) // The clocks pass their values from before the start's random steps.
-	if hasSetback {
-		// A range may end 17 s after the wall clock, so this leaves no tokens.
-		wallTime := time.Unix(0, s.getScriptNamespace().TokenLimit).Add(-20 * time.Second)
-		for _, n := range s.global.nodes {
-			n.wallClockError = wallTime.Sub(runStartTime.Add(s.now))
-		}
-	}
-	s.runFor(scriptDuration)
-	s.startMove("b")
-	s.waitForOwner("b")
-	floor, limit := directory.GetTokenRange(s.getScriptNamespace())
-	s.finishKnownIssue(limit-floor >= minTokenCount, "the new owner got %d tokens, expected at least %d", limit-floor, minTokenCount)
 }

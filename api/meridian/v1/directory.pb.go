@@ -1168,7 +1168,7 @@ type Namespace struct {
 	// The owner. Empty if the namespace is deleted or no group can take it.
 	Group  string `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	Policy Policy `protobuf:"varint,3,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
-	// Raised by each change of the owner or of the range of tokens.
+	// Raised by each change of the owner, and by its request for more tokens.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Identifies the owner's lock table: the global log index of the creation or
 	// takeover that started it empty, or the id of the move that delivered it.
@@ -1186,6 +1186,9 @@ type Namespace struct {
 	// epoch that started under version 1, whose tokens have the epoch as their high bits.
 	TokenFloor int64 `protobuf:"varint,11,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
 	TokenLimit int64 `protobuf:"varint,12,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
+	// Sizes the next range of tokens, and rises with their use. It is 0 until the namespace has a range that
+	// overlaps no other. From version 5.
+	TokenWeight uint32 `protobuf:"varint,80,opt,name=token_weight,json=tokenWeight,proto3" json:"token_weight,omitempty"`
 	// CreateNamespace.creation_id. From version 2.
 	CreationId uint64 `protobuf:"fixed64,20,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	// Unset once the namespace changes owner, or an operator moves it to where it is. From version 3.
@@ -1306,6 +1309,13 @@ func (x *Namespace) GetTokenFloor() int64 {
 func (x *Namespace) GetTokenLimit() int64 {
 	if x != nil {
 		return x.TokenLimit
+	}
+	return 0
+}
+
+func (x *Namespace) GetTokenWeight() uint32 {
+	if x != nil {
+		return x.TokenWeight
 	}
 	return 0
 }
@@ -1580,7 +1590,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
 	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\x12\x16\n" +
-	"\x06weight\x18x \x01(\rR\x06weight\"\x86\x04\n" +
+	"\x06weight\x18x \x01(\rR\x06weight\"\xa9\x04\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -1597,7 +1607,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\vtoken_floor\x18\v \x01(\x03R\n" +
 	"tokenFloor\x12\x1f\n" +
 	"\vtoken_limit\x18\f \x01(\x03R\n" +
-	"tokenLimit\x12\x1f\n" +
+	"tokenLimit\x12!\n" +
+	"\ftoken_weight\x18P \x01(\rR\vtokenWeight\x12\x1f\n" +
 	"\vcreation_id\x18\x14 \x01(\x06R\n" +
 	"creationId\x126\n" +
 	"\n" +

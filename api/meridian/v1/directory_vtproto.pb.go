@@ -364,6 +364,7 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.Deleted = m.Deleted
 	r.TokenFloor = m.TokenFloor
 	r.TokenLimit = m.TokenLimit
+	r.TokenWeight = m.TokenWeight
 	r.CreationId = m.CreationId
 	r.LastAbort = m.LastAbort.CloneVT()
 	r.UsesDefaultPolicy = m.UsesDefaultPolicy
@@ -1010,6 +1011,9 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 		return false
 	}
 	if this.CreationId != that.CreationId {
+		return false
+	}
+	if this.TokenWeight != that.TokenWeight {
 		return false
 	}
 	if !this.LastAbort.EqualVT(that.LastAbort) {
@@ -2073,6 +2077,13 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.TokenWeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenWeight))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.CreationId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationId))
@@ -2715,6 +2726,9 @@ func (m *Namespace) SizeVT() (n int) {
 	}
 	if m.CreationId != 0 {
 		n += 10
+	}
+	if m.TokenWeight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenWeight))
 	}
 	if m.LastAbort != nil {
 		l = m.LastAbort.SizeVT()
@@ -5329,6 +5343,25 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CreationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenWeight", wireType)
+			}
+			m.TokenWeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenWeight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastAbort", wireType)
@@ -8329,6 +8362,25 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CreationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenWeight", wireType)
+			}
+			m.TokenWeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenWeight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastAbort", wireType)

@@ -164,6 +164,9 @@ func (s *State) CheckNamespaceReport(report *peerpb.NamespaceReport) *Rejection 
 		if namespace.Epoch != report.Epoch {
 			return rejectPrecondition("namespace %q is at epoch %d, expected %d", namespace.Name, namespace.Epoch, report.Epoch)
 		}
+		if !s.mayReplaceRanges() {
+			return s.rejectDuringRecovery()
+		}
 		return cmp.Or(checkNoMovePending(namespace), s.checkEpochAvailable(namespace))
 	case peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_IN_USE:
 		if !namespace.Move.GetRequiresNoLocks() {
@@ -195,7 +198,7 @@ func (t *transition) applyNamespaceReport(report *peerpb.NamespaceReport) *Rejec
 }
 
 func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejection {
-	if rejection := t.startTokenRange(namespace); rejection != nil {
+	if rejection := t.passTokenRange(namespace); rejection != nil {
 		return rejection
 	}
 	destination := getDestinationLease(namespace)

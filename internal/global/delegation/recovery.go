@@ -199,6 +199,9 @@ func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 	t.Restoring, t.Directory.Recovery, t.Directory.TokenLimit = false, nil, max(t.Directory.TokenLimit, t.TokenFloor)
 	t.HasNoPredecessor, t.UnlistedNodes = false, nil
 	t.completeDeferredDeletions()
+	if t.HasTokenCursor() {
+		t.getTokenSupply().coverFirstRanges()
+	}
 	for _, namespace := range t.Directory.Namespaces {
 		if !needsOwner(namespace) || !acceptsNamespaces(directory.FindGroup(t.Directory, namespace.HomeGroup)) {
 			continue

@@ -129,15 +129,14 @@ func TestNewLogNeedsAPlausibleWallClock(t *testing.T) {
 func TestTokenRangesRiseUnderAnyWallClock(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	f := newFixture(t)
-	for i, wallClockError := range []time.Duration{0, -year, time.Hour, 0, 230 * year, 0, 160 * year, -50 * year, 0} {
+	for _, wallClockError := range []time.Duration{0, -year, time.Hour, 0, 230 * year, 0, 160 * year, -50 * year, 0} {
 		previous := f.findNamespace("a")
 		f.wallClockError = wallClockError
-		f.requireAdminSuccess(fmt.Sprintf(`move_namespace {name: "a" region: %q}`, []string{"b", "a"}[i%2]))
-		f.releaseOwnership("a")
-		moved := f.findNamespace("a")
-		require.GreaterOrEqual(t, moved.TokenFloor, previous.TokenLimit)
-		require.GreaterOrEqual(t, moved.TokenLimit-moved.TokenFloor, int64(minRangeSize))
-		require.Less(t, moved.TokenLimit, int64(maxWallClock))
+		require.Nil(t, f.requestTokens("a"))
+		next := f.findNamespace("a")
+		require.GreaterOrEqual(t, next.TokenFloor, previous.TokenLimit)
+		require.GreaterOrEqual(t, next.TokenLimit-next.TokenFloor, int64(minRangeSize))
+		require.Less(t, next.TokenLimit, int64(maxWallClock))
 	}
 }
 
@@ -252,7 +251,7 @@ func TestTokenRangesGrowWithTheWallClock(t *testing.T) {
 		}
 	}
 	advanceClock(time.Hour)
-	require.Greater(t, getDaysOfTokens(), int64(55))
+	require.Greater(t, getDaysOfTokens(), int64(31))
 	advanceClock(24 * time.Hour)
 	require.Greater(t, getDaysOfTokens(), int64(550))
 	require.Less(t, entryCount, 15)

@@ -122,7 +122,7 @@ func (s *State) getTokenMargin() protocol.Token {
 
 // setFirstTokenRange lengthens a range that starts ahead of the wall clock, and would otherwise be minimal.
 func (t *transition) setFirstTokenRange(namespace *meridianv1.Namespace) {
-	if floor, limit := directory.GetTokenRange(namespace); t.Version >= shortValidityVersion {
+	if floor, limit := directory.GetTokenRange(namespace); t.Version >= shortValidityVersion && !t.HasTokenCursor() {
 		t.setTokenRange(namespace, floor, max(limit, floor+firstRangeSize))
 	}
 }

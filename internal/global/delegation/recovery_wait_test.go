@@ -85,7 +85,7 @@ func TestShortWaitExceedsUnknownTokensDespiteAWallClockSetback(t *testing.T) {
 	f.requireOwnerAfter(shortRecoveryWait, "a")
 	namespace := f.findNamespace("a")
 	require.GreaterOrEqual(t, namespace.TokenFloor, highestUnknownToken)
-	require.GreaterOrEqual(t, namespace.TokenLimit-namespace.TokenFloor, int64(firstRangeSize))
+	require.GreaterOrEqual(t, namespace.TokenLimit-namespace.TokenFloor, int64(firstRangeSize/len(f.state.Directory.Namespaces)-1))
 }
 
 func TestWallClockAfterThePlausibleYearsFinishesNoRecovery(t *testing.T) {

@@ -108,6 +108,8 @@ type transition struct {
 	steps         []*Command
 	// clockToken is the command's wall clock as a token, or 0.
 	clockToken protocol.Token
+	// tokenSupply is measured when the command first needs it.
+	tokenSupply *tokenSupply
 }
 
 // Apply returns the outcome of command as log entry index. It does not modify s.
@@ -118,6 +120,9 @@ func (s *State) Apply(index uint64, command *Command) Result {
 	t := transition{State: s.CloneVT(), index: protocol.DirectoryIndex(index), clockToken: s.getClockToken(command.WallClock)}
 	if rejection := t.applyCommand(command); rejection != nil {
 		return Result{State: s, Rejection: rejection}
+	}
+	if t.clockToken != 0 && t.HasTokenCursor() {
+		t.LastClockToken = int64(t.clockToken)
 	}
 	t.concludeVerification()
 	t.updateTerms()

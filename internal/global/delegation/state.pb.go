@@ -54,8 +54,10 @@ type State struct {
 	HasNoPredecessor bool `protobuf:"varint,150,opt,name=has_no_predecessor,json=hasNoPredecessor,proto3" json:"has_no_predecessor,omitempty"`
 	// The nodes that ran during the current recovery while a leader's configuration file omitted them. From version 4.
 	UnlistedNodes []*UnlistedNodeRecord `protobuf:"bytes,160,rep,name=unlisted_nodes,json=unlistedNodes,proto3" json:"unlisted_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The wall clock of the latest command that had one, as a token. From version 5.
+	LastClockToken int64 `protobuf:"varint,80,opt,name=last_clock_token,json=lastClockToken,proto3" json:"last_clock_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -184,6 +186,13 @@ func (x *State) GetUnlistedNodes() []*UnlistedNodeRecord {
 		return x.UnlistedNodes
 	}
 	return nil
+}
+
+func (x *State) GetLastClockToken() int64 {
+	if x != nil {
+		return x.LastClockToken
+	}
+	return 0
 }
 
 type UnlistedNodeRecord struct {
@@ -1460,7 +1469,7 @@ var File_internal_global_delegation_state_proto protoreflect.FileDescriptor
 
 const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\n" +
-	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\x9e\x05\n" +
+	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\xc8\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x122\n" +
@@ -1480,7 +1489,8 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\vround_trips\x18< \x03(\v2$.meridian.delegation.GroupRoundTripsR\n" +
 	"roundTrips\x12-\n" +
 	"\x12has_no_predecessor\x18\x96\x01 \x01(\bR\x10hasNoPredecessor\x12O\n" +
-	"\x0eunlisted_nodes\x18\xa0\x01 \x03(\v2'.meridian.delegation.UnlistedNodeRecordR\runlistedNodes\"_\n" +
+	"\x0eunlisted_nodes\x18\xa0\x01 \x03(\v2'.meridian.delegation.UnlistedNodeRecordR\runlistedNodes\x12(\n" +
+	"\x10last_clock_token\x18P \x01(\x03R\x0elastClockToken\"_\n" +
 	"\x12UnlistedNodeRecord\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeR\x04node\x12\x18\n" +
 	"\acovered\x18\x02 \x01(\bR\acovered\"\xb1\f\n" +

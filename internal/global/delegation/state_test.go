@@ -36,7 +36,8 @@ func TestInitialState(t *testing.T) {
 		require.Equal(t, test.majorityQuorum, leases[1].Terms.RenewalQuorum)
 		require.Nil(t, leases[2].Terms)
 		expected := &meridianv1.Namespace{Name: "a", Group: "a", HomeGroup: "a", Policy: test.defaultPolicy, UsesDefaultPolicy: true, Epoch: 1, TableId: state.Directory.Index}
-		expected.TokenFloor, expected.TokenLimit = minWallClock, minWallClock+tokenLead/2
+		expected.TokenFloor, expected.TokenWeight = minWallClock, 1
+		expected.TokenLimit = minWallClock + firstRangeSize/2/int64(len(test.regions))*2
 		require.True(t, expected.EqualVT(state.Directory.Namespaces[0]))
 
 		slices.Reverse(cfg.Nodes)

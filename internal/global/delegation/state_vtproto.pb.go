@@ -36,6 +36,7 @@ func (m *State) CloneVT() *State {
 	r.LeaderTerm = m.LeaderTerm
 	r.BranchId = m.BranchId
 	r.HasNoPredecessor = m.HasNoPredecessor
+	r.LastClockToken = m.LastClockToken
 	if rhs := m.Directory; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
 			r.Directory = vtpb.CloneVT()
@@ -837,6 +838,9 @@ func (this *State) EqualVT(that *State) bool {
 				return false
 			}
 		}
+	}
+	if this.LastClockToken != that.LastClockToken {
+		return false
 	}
 	if this.HasNoPredecessor != that.HasNoPredecessor {
 		return false
@@ -2069,6 +2073,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.LastClockToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastClockToken))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.RoundTrips) > 0 {
 		for iNdEx := len(m.RoundTrips) - 1; iNdEx >= 0; iNdEx-- {
@@ -3810,6 +3821,9 @@ func (m *State) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LastClockToken != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastClockToken))
+	}
 	if m.HasNoPredecessor {
 		n += 3
 	}
@@ -4893,6 +4907,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastClockToken", wireType)
+			}
+			m.LastClockToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastClockToken |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasNoPredecessor", wireType)
@@ -8174,6 +8207,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastClockToken", wireType)
+			}
+			m.LastClockToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastClockToken |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasNoPredecessor", wireType)

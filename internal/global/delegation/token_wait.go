@@ -1,8 +1,8 @@
 package delegation
 
-// Each planned change of owner starts a token range above the previous one. The leader delays
-// such a change until the wall clock allows a range of useful size. So no series of them can put the
-// tokens further ahead of the wall clock than tokenLead. A takeover is never delayed.
+// In a log below format version 5, each planned change of owner starts a token range above the previous one.
+// The leader delays such a change until the wall clock allows a range of useful size. So no series of them
+// can put the tokens further ahead of the wall clock than tokenLead. A takeover is never delayed.
 
 import (
 	"time"

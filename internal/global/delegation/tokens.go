@@ -2,16 +2,15 @@ package delegation
 
 // From format version 2, the global log gives each namespace a range of tokens.
 //
-// Invariant: a new owner starts above every earlier range of its namespace.
+// Invariant: an empty table starts above every earlier range of its namespace.
 // That alone orders the tokens of one log, whatever the wall clocks read.
 //
 // A range also ends less than tokenLead ahead of the wall clock, counted at one token
 // per nanosecond. So a log that has waited for longer than that exceeds the tokens of
 // a predecessor, or of lost entries, that it knows nothing about.
 //
-// The tokens between a namespace's floor and that bound are available to it. An owner
-// gets half of them, up to maxRangeSize, which leaves as many to its successor. They are
-// few only shortly after a recovery, and the leader lengthens ranges as the clock advances.
+// token_cursor.go divides the tokens below that bound. In a log below format version 5, ranges overlap: an owner gets
+// half of the tokens above its namespace's floor, and the leader lengthens its range as the clock advances.
 
 import (
 	"math"
@@ -94,19 +93,36 @@ func (t *transition) setTokenRange(namespace *meridianv1.Namespace, floor, minLi
 // startTokenRange opens the epoch of a new owner or an empty table.
 func (t *transition) startTokenRange(namespace *meridianv1.Namespace) *Rejection {
 	rejection := t.checkEpochAvailable(namespace)
-	if rejection == nil {
+	if rejection != nil {
+		return rejection
+	}
+	if t.HasTokenCursor() {
+		t.cutTokenRange(namespace, 0)
+	} else {
 		floor := max(getTokenLimit(namespace), protocol.Token(t.TokenFloor))
 		t.setTokenRange(namespace, floor, floor)
-		namespace.Epoch++
 	}
-	return rejection
+	namespace.Epoch++
+	return nil
 }
 
-// extendTokenRange opens an epoch that at least doubles the range of a busy table,
-// whatever the wall clock reads. The table keeps its revision.
+// passTokenRange opens the epoch of a table's next owner, which continues from the revision at the freeze.
+// The range of an epoch from format version 1 depends on that epoch, so it cannot be kept.
+func (t *transition) passTokenRange(namespace *meridianv1.Namespace) *Rejection {
+	if !t.HasTokenCursor() || namespace.TokenLimit == 0 {
+		return t.startTokenRange(namespace)
+	}
+	namespace.Epoch++
+	return nil
+}
+
+// extendTokenRange opens an epoch with more tokens for a busy table, whatever the wall clock reads.
 func (t *transition) extendTokenRange(namespace *meridianv1.Namespace) {
-	floor, limit := directory.GetTokenRange(namespace)
-	t.setTokenRange(namespace, floor, limit+min(limit-floor, maxRangeSize))
+	if floor, limit := directory.GetTokenRange(namespace); t.HasTokenCursor() {
+		t.cutRangeForBusyNamespace(namespace)
+	} else {
+		t.setTokenRange(namespace, floor, limit+min(limit-floor, maxRangeSize))
+	}
 	namespace.Epoch++
 }
 
@@ -114,6 +130,9 @@ func (t *transition) extendTokenRange(namespace *meridianv1.Namespace) {
 // Waiting for that keeps the number of entries logarithmic.
 func (s *State) HasShortTokenRange(wallClock int64) bool {
 	clockToken := s.getClockToken(wallClock)
+	if s.HasTokenCursor() {
+		return !s.IsFrozen() && s.hasShortShare(clockToken)
+	}
 	return s.Version >= tokenRangeVersion && clockToken != 0 && !s.IsFrozen() &&
 		slices.ContainsFunc(s.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool {
 			floor, limit := directory.GetTokenRange(namespace)
@@ -124,6 +143,10 @@ func (s *State) HasShortTokenRange(wallClock int64) bool {
 // growTokenRanges opens no epoch, so it disturbs no move. An owner that misses the
 // change stays within its earlier limit.
 func (t *transition) growTokenRanges() {
+	if t.HasTokenCursor() {
+		t.replaceShortRanges()
+		return
+	}
 	for _, namespace := range t.Directory.Namespaces {
 		if namespace.Group != "" {
 			floor, limit := directory.GetTokenRange(namespace)
@@ -136,7 +159,9 @@ func (t *transition) growTokenRanges() {
 // count of assignments from carrying into the generation.
 func (s *State) checkEpochAvailable(namespace *meridianv1.Namespace) *Rejection {
 	isExhausted := max(getTokenLimit(namespace), protocol.Token(s.TokenFloor)) > maxTokenLimit
-	if s.Version < tokenRangeVersion {
+	if s.HasTokenCursor() {
+		isExhausted = isExhausted || s.getTokenCursor() > maxTokenLimit
+	} else if s.Version < tokenRangeVersion {
 		isExhausted = namespace.Epoch&protocol.MaxAssignment == protocol.MaxAssignment
 	}
 	if isExhausted {

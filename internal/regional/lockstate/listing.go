@@ -16,14 +16,14 @@ import (
 
 // listRecords scans a slab in slot order, which needs no sorted index on the
 // write path. Slots are local to a replica, so a page token names its scope.
-// Table IDs and terms start again in a restore, but the token floor rises.
+// Table IDs and terms start again in a restore, but the global log gets a new ID.
 func (t *Table) listRecords(c *call) {
 	query := c.request.List
 	if query.GetCandidateLabel() != "" {
 		c.response.Page = &meridianv1.ListPage{Waiters: t.listCandidate(query.Prefix, query.CandidateLabel)}
 		return
 	}
-	scope := fmt.Sprintf("%d.%d.%d.%d.", t.Namespace.TokenFloor, t.Namespace.TableId, c.Term, query.GetKind())
+	scope := fmt.Sprintf("%d.%d.%d.%d.", c.view.LogId, t.Namespace.TableId, c.Term, query.GetKind())
 	position, isInScope := strings.CutPrefix(cmp.Or(query.GetPageToken(), scope+"0"), scope)
 	start, err := strconv.ParseUint(position, 10, 31)
 	if !isInScope || err != nil {

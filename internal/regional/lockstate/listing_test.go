@@ -27,6 +27,7 @@ func TestPageTokenIsRejectedAfterARestore(t *testing.T) {
 	for logIndex, expectedStatus := range []meridianv1.Status{statusOK, meridianv1.Status_STATUS_FAILED_PRECONDITION} {
 		f, floor := newFixture(t), int64(logIndex+1)<<60
 		f.applyView(2, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, TokenFloor: floor, TokenLimit: floor + 1<<32})
+		f.state.view.LogId = uint64(logIndex + 1)
 		f.acquire(1, "a", "b", "c")
 		response := f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_LIST, List: query})
 		require.Equal(t, expectedStatus, response.Status)

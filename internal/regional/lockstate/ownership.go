@@ -152,11 +152,9 @@ func (s *State) addTable(namespace *meridianv1.Namespace, table *Table) {
 	s.mayNeedReclaim = s.mayNeedReclaim || table.HasEndedSessions()
 }
 
-// NeedsEpoch reports whether a sixteenth of the epoch's tokens is used. The rest
-// lasts while the global group is unreachable.
+// NeedsEpoch reports whether the table should ask the global group for more tokens.
 func (t *Table) NeedsEpoch() bool {
-	floor, limit := directory.GetTokenRange(t.Namespace)
-	return t.Revision-floor > (limit-floor)/16
+	return directory.NeedsTokenRange(t.Namespace, t.Revision) || t.LacksTokensForRecords()
 }
 
 func (s *State) hasMoveEnded(name string, moveID protocol.MoveID) bool {

@@ -75,6 +75,13 @@ func (t *Store) getSenderSize(last Sender) int {
 	return senderOverhead + len(t.Gateways[last.Gateway])
 }
 
+// RejectForTokens returns the answer of a table that may issue no token.
+func (t *Store) RejectForTokens() *Rejection {
+	return NewRejection(meridianv1.Status_STATUS_UNAVAILABLE,
+		"namespace %s has used the tokens of epoch %d, and needs the global group to open the next",
+		t.Namespace.Name, t.Namespace.Epoch)
+}
+
 // CheckGroupCapacity returns a rejection if no table of the group may grow, or this one may issue no token.
 //
 // RESOURCE_EXHAUSTED promises no effect. A rejected attach records no request ID, so a
@@ -82,9 +89,7 @@ func (t *Store) getSenderSize(last Sender) int {
 func (t *Store) CheckGroupCapacity() *Rejection {
 	switch {
 	case t.isOutOfTokens():
-		return NewRejection(meridianv1.Status_STATUS_UNAVAILABLE,
-			"namespace %s has used the tokens of epoch %d, and needs the global group to open the next",
-			t.Namespace.Name, t.Namespace.Epoch)
+		return t.RejectForTokens()
 	case t.Capacity.Size >= t.Capacity.MaxSize:
 		return NewRejection(meridianv1.Status_STATUS_UNAVAILABLE,
 			"the group of namespace %s has reached its limit of %d bytes of sessions, locks and waiters",

@@ -82,6 +82,15 @@ func (t *Store) isOutOfTokens() bool {
 	return t.Revision > limit-min(SequenceReserve, (limit-floor)/8)
 }
 
+// LacksTokensForRecords reports whether the end of every record could leave less than a sixteenth of the range.
+// A waiter may still be granted, released and freed after a retention, and none of those steps can be rejected.
+// The tokens above the range belong to other namespaces.
+func (t *Store) LacksTokensForRecords() bool {
+	floor, limit := directory.GetTokenRange(t.Namespace)
+	revisionCount := 3*t.Waiters.GetCount() + 2*t.Locks.GetCount() + t.Sessions.GetCount()
+	return t.Revision+protocol.Token(revisionCount) > limit-min(SequenceReserve/2, (limit-floor)/16)
+}
+
 // FindLock returns the lock name, or 0 if it has no record.
 func (t *Store) FindLock(name string) LockSlot {
 	return t.LockIndex.find(

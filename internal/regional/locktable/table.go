@@ -71,5 +71,8 @@ func (t *Table) checkGrowth(identity protocol.IdentityID, hasMargin bool) *locks
 	if failure := t.CheckGroupCapacity(); failure != nil {
 		return failure
 	}
+	if t.LacksTokensForRecords() { // Guard TOKEN_RESERVE.
+		return t.RejectForTokens()
+	}
 	return t.CheckIdentityShare(identity, hasMargin)
 }

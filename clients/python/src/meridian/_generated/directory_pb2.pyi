@@ -217,7 +217,7 @@ class Acceptor(_message.Message):
     def __init__(self, node: _Optional[str] = ..., group: _Optional[str] = ..., group_start_index: _Optional[int] = ..., weight: _Optional[int] = ...) -> None: ...
 
 class Namespace(_message.Message):
-    __slots__ = ("name", "group", "policy", "epoch", "table_id", "imported", "home_group", "failover_regions", "move", "deleted", "token_floor", "token_limit", "creation_id", "last_abort", "uses_default_policy")
+    __slots__ = ("name", "group", "policy", "epoch", "table_id", "imported", "home_group", "failover_regions", "move", "deleted", "token_floor", "token_limit", "token_weight", "creation_id", "last_abort", "uses_default_policy")
     NAME_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     POLICY_FIELD_NUMBER: _ClassVar[int]
@@ -230,6 +230,7 @@ class Namespace(_message.Message):
     DELETED_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FLOOR_FIELD_NUMBER: _ClassVar[int]
     TOKEN_LIMIT_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_WEIGHT_FIELD_NUMBER: _ClassVar[int]
     CREATION_ID_FIELD_NUMBER: _ClassVar[int]
     LAST_ABORT_FIELD_NUMBER: _ClassVar[int]
     USES_DEFAULT_POLICY_FIELD_NUMBER: _ClassVar[int]
@@ -245,10 +246,11 @@ class Namespace(_message.Message):
     deleted: bool
     token_floor: int
     token_limit: int
+    token_weight: int
     creation_id: int
     last_abort: MoveAbort
     uses_default_policy: bool
-    def __init__(self, name: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., epoch: _Optional[int] = ..., table_id: _Optional[int] = ..., imported: bool = ..., home_group: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ..., move: _Optional[_Union[Move, _Mapping]] = ..., deleted: bool = ..., token_floor: _Optional[int] = ..., token_limit: _Optional[int] = ..., creation_id: _Optional[int] = ..., last_abort: _Optional[_Union[MoveAbort, _Mapping]] = ..., uses_default_policy: bool = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., epoch: _Optional[int] = ..., table_id: _Optional[int] = ..., imported: bool = ..., home_group: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ..., move: _Optional[_Union[Move, _Mapping]] = ..., deleted: bool = ..., token_floor: _Optional[int] = ..., token_limit: _Optional[int] = ..., token_weight: _Optional[int] = ..., creation_id: _Optional[int] = ..., last_abort: _Optional[_Union[MoveAbort, _Mapping]] = ..., uses_default_policy: bool = ...) -> None: ...
 
 class MoveAbort(_message.Message):
     __slots__ = ("move_id", "destination_group", "cause", "count")
