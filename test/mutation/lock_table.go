@@ -23,6 +23,7 @@ func init() {
 		{"turn-is-kept-once", "regional/locktable/missed_turns.go", " || key.AcquireID == owner.PromotedAcquireID", ""},
 		{"waiting-call-renews-no-holder", "regional/lockstate/current_rules.go", "return !isFromGateway ||", "return isFromGateway || !isFromGateway ||"},
 		{"poll-renews-no-holder", "regional/lockstate/renewals.go", "case request.UnlessHolding &&", "case false &&"},
+		{"follower-records-no-poll", "regional/lockstate/renewals.go", "if renewal.unlessHolding &&", "if false &&"},
 		// Delayed and repeated commands.
 		{"table-request-id-order", "regional/locktable/sessions.go", "sender.RequestID <= record.LastRequestID", "false"},
 		{"table-tombstone", "regional/locktable/reclaim.go", "t.AppendTombstone(lockstore.GetTombstoneKey(record.ID, record.Nonce))", "_ = record"},
