@@ -26,7 +26,8 @@ func DescribeAbort(namespace *meridianv1.Namespace) (cause, remedy string) {
 	case meridianv1.AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE:
 		return "a lock was held", "release it, or confirm the deletion"
 	case meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_OUTDATED:
-		return fmt.Sprintf("an election was being revoked, and group %s is not upgraded", destination), "move the namespace after the revocation"
+		return fmt.Sprintf("group %s has an earlier format than group %s", destination, source),
+			fmt.Sprintf("upgrade every replica of group %s, and move the namespace again", destination)
 	default:
 		return "the cause is unknown", "read the log of the global leader"
 	}

@@ -90,7 +90,7 @@ const (
 	AbortCause_ABORT_CAUSE_HISTORY_REPLACED AbortCause = 6
 	// The owner found a lock when it was to freeze for a deletion without force.
 	AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE AbortCause = 7
-	// The table has a revoked election that the format version of the destination would misreport.
+	// The format version of the destination is below that of the table.
 	AbortCause_ABORT_CAUSE_DESTINATION_OUTDATED AbortCause = 8
 )
 

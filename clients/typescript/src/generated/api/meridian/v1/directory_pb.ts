@@ -887,7 +887,7 @@ export enum AbortCause {
   NAMESPACE_IN_USE = 7,
 
   /**
-   * The table has a revoked election that the format version of the destination would misreport.
+   * The format version of the destination is below that of the table.
    *
    * @generated from enum value: ABORT_CAUSE_DESTINATION_OUTDATED = 8;
    */
