@@ -106,6 +106,9 @@ func (o *certsOptions) initializeDirectory() error {
 		if _, err := os.Lstat(path); err != nil {
 			return fmt.Errorf("directory %s has the authority's key, but not its certificate; copy that back from a node: %w", o.directory, err)
 		}
+		if err := pki.CheckAuthority(o.directory); err != nil {
+			return err
+		}
 		fmt.Fprintln(o.output, "kept", path)
 	case err != nil:
 		return err

@@ -133,3 +133,11 @@ func TestCertsInitRejectsAnAuthorityKeyWithoutItsCertificate(t *testing.T) {
 	require.ErrorContains(t, runCerts("init"), "has the authority's key, but not its certificate")
 	require.FileExists(t, pki.GetKeyPath(directory, pki.AuthorityName))
 }
+
+func TestCertsInitRejectsAnEmptyAuthorityCertificate(t *testing.T) {
+	directory := t.TempDir()
+	runCerts := newCertsRunner(directory)
+	require.NoError(t, runCerts("init"))
+	require.NoError(t, os.Truncate(pki.GetCertificatePath(directory, pki.AuthorityName), 0))
+	require.ErrorContains(t, runCerts("init"), "copy it back from a node")
+}

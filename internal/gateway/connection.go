@@ -68,8 +68,9 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 	}
 	c.frames = protocol.NewFrameReader(c.stream, access.InputAllowance)
 	if stream, usesTLS := c.stream.(*tls.Conn); usesTLS {
-		if c.stopWatchingPeer, err = g.options.Credentials.WatchPeer(stream.ConnectionState(), c.abort); err != nil {
-			c.finish(nil)
+		if c.stopWatchingPeer, err = g.options.Credentials.WatchClient(stream.ConnectionState(), c.abort); err != nil {
+			c.close()
+			c.closeSocket(newFailure(meridianv1.Status_STATUS_UNAVAILABLE, err))
 			return
 		}
 	}

@@ -97,6 +97,7 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 		if s.revocations, err = loadRevocationStore(s.node.DataDirectory, cfg, s.credentials); err != nil {
 			return err
 		}
+		s.awaitRevocations(cfg)
 	}
 	if s.ticker, err = actor.StartTicker(s.lifetime); err != nil {
 		return err
@@ -116,9 +117,13 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 	s.transport, err = transport.Start(transport.Options{
 		Config: cfg, Node: s.node.Name, Credentials: s.credentials, Logger: s.logger, Deliver: s.deliverEnvelope, ReportExit: s.reportExit,
 		ReportUnlistedNode: s.reportUnlistedNode, HasEarlierCluster: s.hasEarlierCluster,
+		ReportRevocations: s.receiveRevocations,
 	})
 	if err != nil {
 		return err
+	}
+	if s.credentials != nil {
+		s.announceRevocations() // It dials every peer while the stores load.
 	}
 	// The stores load concurrently, so that no marker expires behind another store. The gateway listens only afterwards.
 	var members errgroup.Group
@@ -156,7 +161,7 @@ func (s *Server) deliverEnvelope(envelope *peerpb.Envelope) {
 		s.transport.Send(s.drift.buildReply(envelope))
 	}
 	if list := envelope.GetRevocationList(); list != nil && s.credentials != nil {
-		s.receiveRevocations(envelope.From, list)
+		s.receiveRevocations(envelope.From, list.Serials, true)
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 
 // hello is the dialler's first frame, as JSON. The acceptor's first frame gives the
 // reason for a rejection as text. Otherwise it is processIDPrefix and the acceptor's
-// ProcessID. A preface precedes each.
+// ProcessID. A preface precedes each. The revocation lists follow.
 type hello struct {
 	Cluster    string      `json:"cluster"`
 	Generation uint32      `json:"generation"`
@@ -37,6 +37,8 @@ type hello struct {
 	IsGatewayOnly bool `json:"gateway_only,omitempty"`
 	// IsHistoryQuery asks for a rejection that says whether the acceptor has an earlier cluster.
 	IsHistoryQuery bool `json:"history_query,omitempty"`
+	// ExchangesRevocations asks for the acceptor's revocation list, and offers the dialler's.
+	ExchangesRevocations bool `json:"revocations,omitempty"`
 	// ProcessID is random. It distinguishes two processes with one node name.
 	ProcessID string `json:"process,omitempty"`
 	// Secret asks the acceptor to open a datagram session with it.
@@ -48,7 +50,7 @@ func (t *Transport) openStream(socket net.Conn, p *peer, lane peerpb.Lane) (*str
 	stream := newStream(p.ctx, socket)
 	request := hello{
 		Cluster: t.cluster, Generation: t.generation, From: t.name, To: p.name, Lane: lane, IsShared: t.sharesConnectionsWith(p), ProcessID: t.processID,
-		IsGatewayOnly: t.isGatewayOnly,
+		IsGatewayOnly: t.isGatewayOnly, ExchangesRevocations: t.exchangesRevocations(),
 	}
 	if p.copier != nil && t.endpoint != nil && lane == peerpb.Lane_LANE_CONTROL {
 		stream.secret = datagram.NewSecret()
@@ -89,7 +91,11 @@ func (t *Transport) sendHello(stream *stream, request hello) error {
 	} else if !isAccepted {
 		return fmt.Errorf("rejected by the peer: %#q", reason)
 	}
+	id, hasList := strings.CutSuffix(id, revocationsSuffix)
 	stream.peerProcessID = id
+	if err := t.exchangeRevocations(stream, request.To, hasList, false); err != nil {
+		return err
+	}
 	return stream.socket.SetDeadline(time.Time{})
 }
 
@@ -109,7 +115,14 @@ func (t *Transport) answerHello(stream *stream) (*peer, hello, error) {
 		return nil, hello{}, err
 	}
 	stream.secret, stream.peerProcessID = request.Secret, request.ProcessID
-	return sender, request, writeFirstFrame(stream, []byte(processIDPrefix+t.processID))
+	answer := processIDPrefix + t.processID
+	if request.ExchangesRevocations && t.exchangesRevocations() {
+		answer += revocationsSuffix
+	}
+	if err := writeFirstFrame(stream, []byte(answer)); err != nil {
+		return nil, hello{}, err
+	}
+	return sender, request, t.exchangeRevocations(stream, sender.name, request.ExchangesRevocations, true)
 }
 
 func (t *Transport) readHello(stream *stream) (*peer, hello, error) {

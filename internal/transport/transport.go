@@ -54,6 +54,9 @@ type Options struct {
 	// ReportUnlistedNode, if set, receives an authenticated voter or replica of this cluster that was
 	// rejected because Config omits it. It is called like Deliver.
 	ReportUnlistedNode func(node string)
+	// ReportRevocations, if set, receives a peer's revocation list in each TLS handshake, before any envelope of
+	// that connection. hasList is false for a peer of release 0.6.0. It is called like Deliver.
+	ReportRevocations func(peer string, serials []string, hasList bool)
 	// HasEarlierCluster answers CheckNoEarlierCluster. It may block. If it is nil, the answer is true.
 	HasEarlierCluster func() bool
 
@@ -78,6 +81,7 @@ type Transport struct {
 	isGatewayOnly      bool
 	reportUnlistedNode func(node string)
 	hasEarlierCluster  func() bool
+	reportRevocations  func(peer string, serials []string, hasList bool)
 
 	topology      atomic.Pointer[topology]
 	topologyMutex sync.Mutex
@@ -109,8 +113,8 @@ func Start(options Options) (*Transport, error) {
 		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region,
 		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver, listener: listener,
 		isGatewayOnly: !node.Voter && !node.IsReplica(), reportUnlistedNode: options.ReportUnlistedNode,
-		hasEarlierCluster: options.HasEarlierCluster,
-		reportExit:        options.ReportExit, processID: rand.Text(), scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
+		hasEarlierCluster: options.HasEarlierCluster, reportRevocations: options.ReportRevocations,
+		reportExit: options.ReportExit, processID: rand.Text(), scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if t.endpoint, err = datagram.Listen(listener.Addr().String()); err == nil {

@@ -8,18 +8,14 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"math/big"
-	"net"
 	"os"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/platform/pki"
-	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
@@ -63,28 +59,11 @@ func checkRevocationMatchesIssuerAndChain(f *fixture) {
 		issueCertificate(f.t, directory, "reports", false, issueCertificate(f.t, directory, "client-authority", true, nil))
 		revokeCertificate("reports")
 
-		listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{*chain}, SessionTicketsDisabled: true, MinVersion: tls.VersionTLS13})
-		require.NoError(f.t, err)
-		f.t.Cleanup(func() { listener.Close() })
-		gateway := newScriptedGateways(listener)
-		settings := devcluster.ClientSettings{
-			Endpoints: gateway.addresses, CAFile: pki.GetCertificatePath(directory, pki.AuthorityName),
-			CertFile: pki.GetCertificatePath(directory, "worker"), KeyFile: pki.GetKeyPath(directory, "worker"),
-		}
-		f.driver = startDriver(f.t, f.driverArguments, settings.FormatEnvironment())
-		var sockets sync.Map
-		go func() {
-			for request := range gateway.requests {
-				if sockets.Store(request.socket, true); request.Operation == meridianv1.Operation_OPERATION_GET {
-					writeFrame(request.socket, protocol.AppendItem(nil, &meridianv1.Response{Id: request.Id, State: &meridianv1.LockState{}}))
-				}
-			}
-		}()
-		f.completeRoundTrip()
+		var presented atomic.Pointer[tls.Certificate]
+		presented.Store(chain)
+		closeSockets := f.connectToTLSGateway(directory, &presented)
 		revokeCertificate(revokedName)
-		for socket := range sockets.Range {
-			socket.(net.Conn).Close()
-		}
+		closeSockets()
 		f.sendQuery(command.Get, f.path).requireError("UNAVAILABLE")
 	}
 }

@@ -22,7 +22,6 @@ keyUsage = keyCertSign
 [node]
 extendedKeyUsage = serverAuth, clientAuth
 """
-REQUIRES_ROOT = pytest.mark.xfail(strict=True, raises=ssl.SSLCertVerificationError, reason="OpenSSL requires a root")
 
 
 def issue_certificate(directory: Path, name: str, extensions: str, issuer: str | None = None) -> None:
@@ -34,7 +33,7 @@ def issue_certificate(directory: Path, name: str, extensions: str, issuer: str |
 
 
 @pytest.mark.skipif(not shutil.which("openssl") and os.getenv("CI") != "true", reason="openssl is not installed")
-@pytest.mark.parametrize("authority", ["root", pytest.param("intermediate", marks=REQUIRES_ROOT)])
+@pytest.mark.parametrize("authority", ["root", "intermediate"])
 def test_ca_file_needs_only_one_authority_of_the_chain(tmp_path, authority):
     (tmp_path / "openssl.cnf").write_text(OPENSSL_CONFIG)
     issue_certificate(tmp_path, "root", "authority")

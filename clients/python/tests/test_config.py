@@ -1,7 +1,7 @@
 import pytest
 
 import meridian
-from meridian._link.revocations import Revocation, read_revocations
+from meridian._link.revocations import Revocations, read_revocations
 from meridian.testing import TestServer
 
 
@@ -28,13 +28,13 @@ def test_missing_file_is_named(server, tmp_path):
 def test_revocation_list_reads_as_an_editor_saves_it(tmp_path):
     file = tmp_path / "revoked.txt"
     file.write_text("\ufeff0A:ff # old node\r\n\r\n1b\r\n", encoding="utf-8")
-    serials: set[Revocation] = set()
+    serials: Revocations = {}
     read_revocations(file, serials)
-    assert serials == {(0xAFF,), (0x1B,)}
+    assert set(serials) == {(0xAFF,), (0x1B,)}
     file.write_text("1b\nnode-1\n2c\n")
     with pytest.raises(OSError, match="line 2"):
         read_revocations(file, serials)
-    assert serials == {(0xAFF,), (0x1B,), (0x2C,)}
+    assert set(serials) == {(0xAFF,), (0x1B,), (0x2C,)}
 
 
 def test_server_that_cannot_start_is_reported():

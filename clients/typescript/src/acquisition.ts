@@ -94,7 +94,9 @@ export class Acquisition implements Dependent, Waiter {
     const handlers: CallHandlers = {
       buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, minHoldMs, ...names }),
       handleResponse: (response) => this.#handleResponse(response),
-      cancel: (error) => this.#abandon(error, this.#call.sendCount > 0),
+      cancel: (error) => {
+        if (!waitForAvailability) this.#abandon(error, this.#call.sendCount > 0);
+      },
       handleUnavailable: (error, areSessionsLost) => {
         if (areSessionsLost) this.#wasQueued = false;
         // Unlike UNAVAILABLE, this rejection means that the last transmission has no effect.

@@ -32,7 +32,7 @@ export interface CallHandlers {
   handleUnavailable(error: MeridianError, areSessionsLost?: boolean): void;
   /** Follows a lost connection, or a response that calls for a retry. */
   handleInterruption?(): void;
-  /** Takes an error that waiting cannot remove. Without this handler, the call continues. */
+  /** Takes an error that probably needs an operator. Without this handler, the call continues. */
   cancel?(error: MeridianError): void;
   /** Takes the ID of a transmission on the current connection whose responses are now ignored. */
   handleSuperseded?(id: bigint): void;

@@ -19,7 +19,7 @@ const AUTHENTICATION_FAILURE_CODE = /CERT|SIGNATURE|ALERT|^PERMISSION_DENIED$/;
 
 class UnresponsiveAddressError extends Error {}
 
-/** Authentication has failed repeatedly at every address. That needs an operator, so no call waits for it to pass. */
+/** Authentication has failed repeatedly at every address. That probably needs an operator. */
 export class CertificateRejectedError extends Error {}
 
 /**

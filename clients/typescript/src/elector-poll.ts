@@ -60,7 +60,6 @@ export class ElectorPoll {
       buildRequest: () => this.#buildRequest(),
       handleResponse: (response) => this.#handleResponse(response),
       handleUnavailable: () => undefined,
-      cancel: (error) => handlers.handleFailure(error),
     });
   }
 

@@ -34,7 +34,9 @@ export class Query {
       handleUnavailable: (error) => {
         if (!options.waitForAvailability) this.fail(error);
       },
-      cancel: (error) => this.fail(error),
+      cancel: (error) => {
+        if (!options.waitForAvailability) this.fail(error);
+      },
     });
     this.#call.transmit();
   }

@@ -1,26 +1,30 @@
-import { createHash } from "node:crypto";
+import { createHash, X509Certificate } from "node:crypto";
 import { readFileSync, statSync } from "node:fs";
 import type { DetailedPeerCertificate } from "node:tls";
 
 const VERSION_TAG = 0xa0;
 export const CERTIFICATE_BLOCK = /^-----BEGIN CERTIFICATE-----\s[\sA-Za-z0-9+/=]+-----END/gm;
 
-/** Every revocation that each list has had since the process started, as a result of formatRevocation. */
-const revocationsByFile = new Map<string, Set<string>>();
+/** The keys are results of formatRevocation. A value names the line and the file that had it. */
+export type Revocations = Map<string, string>;
+
+/** Every revocation that each list has had since the process started. */
+const revocationsByFile = new Map<string, Revocations>();
 
 /**
  * Reads a revocation list, which need not exist: a hexadecimal serial number on each line, and comments after "#". It
- * adds every valid line to the set that earlier calls returned, even if it throws for another.
+ * adds every valid line to the map that earlier calls returned, even if it throws for another.
  */
-export function readRevocations(file: string): Set<string> {
-  const revocations = revocationsByFile.get(file) ?? new Set();
+export function readRevocations(file: string): Revocations {
+  const revocations = revocationsByFile.get(file) ?? new Map<string, string>();
   revocationsByFile.set(file, revocations);
   const text = statSync(file, { throwIfNoEntry: false }) ? readFileSync(file, "utf8") : "";
   let invalidLineNumber: number | undefined;
   for (const [index, line] of text.replaceAll(":", "").split("\n").entries()) {
     const issuerHashes = /#.*? issuer-hash=(.*)/.exec(line)?.slice(1) ?? [];
     const fields = [line.replace(/#.*/, ""), ...issuerHashes].map((field) => field.trim());
-    if (fields.every((field) => /^[0-9a-f]+$/i.test(field))) revocations.add(formatRevocation(fields));
+    if (fields.every((field) => /^[0-9a-f]+$/i.test(field)))
+      revocations.set(formatRevocation(fields), `line ${index + 1} of ${file}`);
     else if (fields[0]) invalidLineNumber ??= index + 1;
   }
   if (invalidLineNumber) throw new Error(`${file}: line ${invalidLineNumber} must be a hexadecimal serial number`);
@@ -28,24 +32,56 @@ export function readRevocations(file: string): Set<string> {
 }
 
 /**
- * Returns the serial number of leaf, or of one of its intermediate authorities, if that is revoked. The chain ends
- * before an authority in caText, which is the content of the CA file.
+ * Returns the trust set: authorities, less the revoked ones and those that a revoked one has issued. It throws if that
+ * is empty.
  */
-export function findRevokedSerial(
-  revocations: Set<string>,
+export function listTrustedAuthorities(authorities: X509Certificate[], revocations: Revocations): X509Certificate[] {
+  const causes = authorities.map((authority) => {
+    const lineage = new Set([authority]);
+    for (const member of lineage) for (const other of authorities) if (isIssuedBy(member, other)) lineage.add(other);
+    return [...lineage].map((member) => describeRevocation(member, revocations)).find(Boolean);
+  });
+  if (causes.every(Boolean)) throw new Error(`no authority is trusted: ${causes[0] ?? "the CA file has none"}`);
+  return authorities.filter((_, index) => !causes[index]);
+}
+
+/**
+ * Throws unless unrevoked certificates lead from leaf to the trust set. Node does not expose the chain that OpenSSL
+ * has verified, and links the presented certificates only by their names, so each link is verified again.
+ */
+export function checkChain(
   leaf: DetailedPeerCertificate,
-  caText: string,
-): string | undefined {
-  const chain = new Set([leaf]);
-  const trusted = (caText.match(CERTIFICATE_BLOCK) ?? []).map((block) => block.replace(/-----[A-Z ]+(-----)?|\s/g, ""));
-  for (const { raw, serialNumber, issuerCertificate } of chain) {
-    const matches = [[serialNumber], [serialNumber, hashIssuer(raw)]];
-    if (matches.some((fields) => revocations.has(formatRevocation(fields)))) return serialNumber;
-    const issuer = issuerCertificate as DetailedPeerCertificate | undefined;
-    if (!issuer || issuer.issuerCertificate === issuer) continue;
-    if (!trusted.includes(issuer.raw.toString("base64"))) chain.add(issuer);
+  authorities: X509Certificate[],
+  revocations: Revocations,
+): void {
+  const trusted = listTrustedAuthorities(authorities, revocations);
+  const links = new Set([leaf]);
+  let previous: X509Certificate | undefined;
+  for (const link of links) {
+    const certificate = new X509Certificate(link.raw);
+    const revocation = describeRevocation(certificate, revocations);
+    if (revocation) throw new Error(revocation);
+    if (previous && !(certificate.ca && isCurrent(certificate) && isIssuedBy(previous, certificate))) break;
+    if (trusted.some((authority) => authority.raw.equals(link.raw) || isIssuedBy(certificate, authority))) return;
+    previous = certificate;
+    links.add((link.issuerCertificate as DetailedPeerCertificate | undefined) ?? link);
   }
-  return undefined;
+  throw new Error("the presented certificates lead to no trusted authority");
+}
+
+function isIssuedBy(certificate: X509Certificate, issuer: X509Certificate): boolean {
+  return certificate.checkIssued(issuer) && certificate.verify(issuer.publicKey);
+}
+
+function isCurrent({ validFrom, validTo }: X509Certificate): boolean {
+  return Date.parse(validFrom) <= Date.now() && Date.now() <= Date.parse(validTo);
+}
+
+function describeRevocation({ raw, serialNumber }: X509Certificate, revocations: Revocations): string | undefined {
+  const source =
+    revocations.get(formatRevocation([serialNumber])) ??
+    revocations.get(formatRevocation([serialNumber, hashIssuer(raw)]));
+  return source && `certificate ${serialNumber} is revoked in ${source}`;
 }
 
 /** fields has a hexadecimal serial number, and optionally the hash of the only issuer for which it is revoked. */

@@ -4,7 +4,7 @@ import type { Socket } from "node:net";
 import path from "node:path";
 import tls from "node:tls";
 import type { TlsFiles } from "./config.js";
-import { CERTIFICATE_BLOCK, findRevokedSerial, readRevocations } from "./revocations.js";
+import { CERTIFICATE_BLOCK, checkChain, listTrustedAuthorities, readRevocations } from "./revocations.js";
 
 const NODE_ORGANIZATIONAL_UNIT = "meridian-node";
 const SERVER_AUTHENTICATION_OID = "1.3.6.1.5.5.7.3.1";
@@ -24,19 +24,26 @@ class CertificateError extends Error {
 export function loadSocketWrapper(files: TlsFiles | undefined): SocketWrapper {
   if (!files) return (socket) => socket;
   const revocations = readRevocations(path.resolve(path.dirname(files.caFile), "revoked.txt"));
-  const [ca, cert, key] = [
+  const [caText, cert, key] = [
     readCertificates(files.caFile),
     readCertificates(files.certFile),
     readFileSync(files.keyFile),
   ];
   if (!new X509Certificate(cert).checkPrivateKey(createPrivateKey(key)))
     throw new Error(`${files.keyFile} is not the key of ${files.certFile}`);
-  const secureContext = tls.createSecureContext({ ca, cert, key, minVersion: "TLSv1.3" });
+  const authorities = (caText.match(CERTIFICATE_BLOCK) ?? []).map(
+    (block) => new X509Certificate(`${block} CERTIFICATE-----`),
+  );
+  const ca = listTrustedAuthorities(authorities, revocations).map(String);
+  // Every authority of the file ends a chain, as in Go. Before 20.18, Node ignores that option and requires a root.
+  const secureContext = tls.createSecureContext({ ca, cert, key, minVersion: "TLSv1.3", allowPartialTrustChain: true });
   const checkServerIdentity = (host: string, certificate: tls.PeerCertificate) => {
-    const serial = findRevokedSerial(revocations, certificate as tls.DetailedPeerCertificate, ca);
-    return serial
-      ? new CertificateError(`the certificate of ${host} with serial number ${serial} is revoked`)
-      : checkNodeCertificate(host, certificate);
+    try {
+      checkChain(certificate as tls.DetailedPeerCertificate, authorities, revocations);
+    } catch (error) {
+      return new CertificateError(`the certificate of ${host} is rejected: ${(error as Error).message}`);
+    }
+    return checkNodeCertificate(host, certificate);
   };
   // The default of rejectUnauthorized depends on NODE_TLS_REJECT_UNAUTHORIZED.
   return (socket, host) => tls.connect({ socket, host, secureContext, checkServerIdentity, rejectUnauthorized: true });

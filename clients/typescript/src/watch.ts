@@ -87,7 +87,9 @@ export class Watch {
         if (!this.#isEstablished && !options.waitForAvailability) this.fail(error);
       },
       handleInterruption: () => this.recordInterruption(),
-      cancel: (error) => this.fail(error),
+      cancel: (error) => {
+        if (!options.waitForAvailability) this.fail(error);
+      },
       handleSuperseded: (watchId) => {
         if (this.#isRequested) channel.sendRequest({ operation: Operation.UNWATCH, watchId });
       },

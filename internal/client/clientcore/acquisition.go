@@ -204,3 +204,5 @@ func (a *Acquisition) handleNamespaceSessionEnd(cause error) {
 		a.abandon(nil, false)
 	}
 }
+
+func (a *Acquisition) waitsForAvailability() bool { return a.WaitForAvailability }

@@ -153,11 +153,17 @@ func (c *Core) newDisconnectedError() error {
 	return fmt.Errorf("%w: no gateway is reachable: %s", ErrUnavailable, c.disconnectCause.Error())
 }
 
-// CancelCalls follows SetDisconnected if waiting cannot remove its cause. It fails
-// all acquisitions, queries and watches. Grants keep their deadlines.
+// cancelableOperation is an operation that a caller awaits.
+type cancelableOperation interface {
+	Cancel(cause error)
+	waitsForAvailability() bool
+}
+
+// CancelCalls follows SetDisconnected if its cause probably needs an operator. It fails the acquisitions,
+// queries and watches that do not wait for availability. Electors continue, and grants keep their deadlines.
 func (c *Core) CancelCalls() {
 	for _, call := range c.listCalls() {
-		if operation, ok := call.operation.(interface{ Cancel(cause error) }); ok {
+		if operation, ok := call.operation.(cancelableOperation); ok && !operation.waitsForAvailability() {
 			operation.Cancel(c.newDisconnectedError())
 		}
 	}

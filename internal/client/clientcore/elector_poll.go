@@ -80,9 +80,6 @@ func (p *electorPoll) stop() {
 	p.reportDeclaration(cmp.Or(p.elector.err, ErrClosed))
 }
 
-// Cancel stops the elector with cause. Core.CancelCalls calls it.
-func (p *electorPoll) Cancel(cause error) { p.finish(cause) }
-
 // sendWithin makes a new poll start after at most delay, or after the reply to the one in flight.
 func (p *electorPoll) sendWithin(delay time.Duration) {
 	p.nextPollAt = min(p.nextPollAt, p.core.now.Add(delay))

@@ -76,3 +76,5 @@ func (w *PrefixWatch) markStale() {
 func (w *PrefixWatch) handleUnavailable(err error) bool {
 	return w.retryOrFinish(err, w.WaitForAvailability)
 }
+
+func (w *PrefixWatch) waitsForAvailability() bool { return w.WaitForAvailability }

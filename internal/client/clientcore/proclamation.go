@@ -94,3 +94,5 @@ func (p *Proclamation) handleUnavailable(err error) bool {
 	}
 	return p.grant.WaitForAvailability
 }
+
+func (p *Proclamation) waitsForAvailability() bool { return p.grant.WaitForAvailability }

@@ -62,3 +62,5 @@ func (q *Query) handleUnavailable(err error) bool {
 	}
 	return q.WaitForAvailability
 }
+
+func (q *Query) waitsForAvailability() bool { return q.WaitForAvailability }

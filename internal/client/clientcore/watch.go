@@ -87,3 +87,5 @@ func (w *Watch) handleResponse(response *meridianv1.Response) {
 }
 
 func (w *Watch) handleUnavailable(err error) bool { return w.retryOrFinish(err, w.WaitForAvailability) }
+
+func (w *Watch) waitsForAvailability() bool { return w.WaitForAvailability }

@@ -30,7 +30,8 @@ var (
 	errUnresponsiveAddress = errors.New("no response")
 	errAgentAuthentication = errors.New("authentication failure")
 	errRejectedPass        = errors.New("TLS authentication failed at every address; the certificates may be expired, revoked or of another cluster")
-	// ErrCertificateRejected replaces it from the minFailedPassCount-th failure on. It needs an operator, so no call waits for it to pass.
+	// ErrCertificateRejected replaces it from the minFailedPassCount-th failure on.
+	// It probably needs an operator, so it ends Connect, and the calls that do not wait for availability.
 	ErrCertificateRejected = fmt.Errorf("%w", errRejectedPass)
 )
 

@@ -114,6 +114,20 @@ func issueCertificate(directory string, template *x509.Certificate, validity tim
 	return writeKeyPair(directory, name, authority, min(validity, remaining), template)
 }
 
+// CheckAuthority fails unless ca.crt in directory has an authority that revoked.txt leaves trusted.
+func CheckAuthority(directory string) error {
+	path := GetCertificatePath(directory, AuthorityName)
+	authorities, err := readCertificates(path)
+	if err != nil {
+		return fmt.Errorf("the authority's certificate is unusable; copy it back from a node: %w", err)
+	}
+	revocations := revocationList{path: GetRevocationPath(directory)}
+	if err := revocations.update(); err != nil {
+		return err
+	}
+	return revocations.checkTrustSet(path, newAuthoritySet(authorities))
+}
+
 // loadAuthority returns ca.key with its certificate, which may be any in ca.crt.
 func loadAuthority(directory string) (*tls.Certificate, error) {
 	bundlePath, keyPath := GetCertificatePath(directory, AuthorityName), GetKeyPath(directory, AuthorityName)

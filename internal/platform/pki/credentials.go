@@ -2,11 +2,11 @@ package pki
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -26,16 +26,20 @@ type Credentials struct {
 	revocations revocationList
 	// peers has a *trustedPeer for each certificate that was passed to WatchPeer.
 	peers sync.Map
-	// chainsByNode has the last []*x509.Certificate that WatchPeer accepted for each node name.
-	chainsByNode sync.Map
+	// pathsByNode has the last verifiedPaths that WatchPeer accepted for each node name.
+	pathsByNode sync.Map
+	// awaitsRevocations makes WatchClient fail.
+	awaitsRevocations atomic.Bool
 }
 
 // keyMaterial is one consistent version of the three files.
 type keyMaterial struct {
 	fileContents [][]byte
-	authorities  *x509.CertPool
+	authorities  *authoritySet
 	certificate  tls.Certificate
-	clients      clientVerifier
+	// ownPaths are the verified paths of a node's certificate. A client's has only its leaf.
+	ownPaths [][]*x509.Certificate
+	clients  clientVerifier
 	// authorityExpiry is when the first of authorities expires, and chainExpiry the first of certificate's chain.
 	authorityExpiry, chainExpiry time.Time
 }
@@ -81,11 +85,9 @@ func (c *Credentials) Expiry() time.Time { return c.current.Load().chainExpiry }
 func (c *Credentials) CountRevocations() int { return len(c.revocations.getSerials()) }
 
 // ListFileRevocations returns the serial numbers that the revocation file had when it
-// was last read. The caller must not modify them.
+// was last read. It does not wait for the disk.
 func (c *Credentials) ListFileRevocations() []string {
-	c.reloadMutex.Lock()
-	defer c.reloadMutex.Unlock()
-	return c.revocations.fileSerials
+	return slices.Collect(maps.Keys(c.revocations.getFileLines()))
 }
 
 // AddRevocations revokes a peer's ListFileRevocations, and returns how many are new.
@@ -106,14 +108,19 @@ func (c *Credentials) ServerConfig() *tls.Config {
 			if len(state.PeerCertificates) == 0 {
 				return nil // ClientAuth decides.
 			}
-			return c.verifyPeer(state.PeerCertificates)
+			_, err := c.verifyPeer(state.PeerCertificates)
+			return err
 		},
 	}
 }
 
 // verifyPeer accepts the chain of a client or a node.
-func (c *Credentials) verifyPeer(chain []*x509.Certificate) error {
-	return cmp.Or(c.current.Load().clients.verifyClient(chain), c.revocations.checkChain(chain))
+func (c *Credentials) verifyPeer(chain []*x509.Certificate) (verifiedPaths, error) {
+	verified, err := c.current.Load().clients.verifyClient(chain)
+	if err != nil {
+		return verifiedPaths{}, err
+	}
+	return verified, c.revocations.checkPaths(verified.paths)
 }
 
 // DialConfig returns a new configuration that requires the server to have a node
@@ -125,8 +132,11 @@ func (c *Credentials) DialConfig(node string) *tls.Config {
 		// VerifyConnection replaces the built-in check, whose authorities are fixed.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return cmp.Or(verifyNodeChain(state.PeerCertificates, c.refreshMaterial().authorities, node),
-				c.revocations.checkChain(state.PeerCertificates))
+			verified, err := c.refreshMaterial().authorities.verifyNodeChain(state.PeerCertificates, node)
+			if err != nil {
+				return err
+			}
+			return c.revocations.checkPaths(verified.paths)
 		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.current.Load().certificate, nil
@@ -149,7 +159,11 @@ func (c *Credentials) readFiles() error {
 	if err := errors.Join(c.revocations.update(), c.readKeyMaterial()); err != nil {
 		return err
 	}
-	return c.revocations.checkChain([]*x509.Certificate{c.current.Load().certificate.Leaf})
+	material := c.current.Load()
+	if err := c.revocations.checkTrustSet(c.caFile, material.authorities); err != nil {
+		return err
+	}
+	return c.revocations.checkPaths(material.ownPaths)
 }
 
 func (c *Credentials) readKeyMaterial() error {
@@ -173,17 +187,20 @@ func (c *Credentials) readKeyMaterial() error {
 	if err != nil {
 		return err
 	}
-	material := &keyMaterial{fileContents: contents, authorities: newPool(authorities)}
+	material := &keyMaterial{fileContents: contents, authorities: newAuthoritySet(authorities)}
 	material.authorityExpiry, material.chainExpiry = findEarliestExpiry(authorities), findEarliestExpiry(chain)
 	material.clients.authorities = material.authorities
 	if material.certificate, err = tls.X509KeyPair(certPEM, keyPEM); err != nil {
 		return fmt.Errorf("load %s with key %s: %w", c.certFile, c.keyFile, err)
 	}
 	material.certificate.Leaf = chain[0]
+	material.ownPaths = [][]*x509.Certificate{chain[:1]}
 	if c.node != "" {
-		if err := verifyNodeChain(chain, material.authorities, c.node); err != nil {
+		verified, err := material.authorities.verifyNodeChain(chain, c.node)
+		if err != nil {
 			return fmt.Errorf("verify %s against %s: %w", c.certFile, c.caFile, err)
 		}
+		material.ownPaths = verified.paths
 	}
 	c.current.Store(material)
 	return nil

@@ -17,7 +17,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 )
 
 // AuthorityName is the base name of the certificate authority's files.
@@ -66,28 +65,16 @@ func isNodeCertificate(certificate *x509.Certificate) bool {
 		slices.Contains(certificate.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 }
 
-// verifyChain checks that chain, leaf first, leads to one of authorities. It returns
-// when the first certificate on that path expires.
-func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool, usage x509.ExtKeyUsage) (time.Time, error) {
-	options := x509.VerifyOptions{Roots: authorities, Intermediates: newPool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}}
-	paths, err := chain[0].Verify(options)
-	if err != nil {
-		return time.Time{}, &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
-	}
-	return slices.MinFunc(paths[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter, nil
-}
-
 // verifyNodeChain checks that chain belongs to node, or to any node if node is empty.
-func verifyNodeChain(chain []*x509.Certificate, authorities *x509.CertPool, node string) error {
+func (s *authoritySet) verifyNodeChain(chain []*x509.Certificate, node string) (verifiedPaths, error) {
 	name := chain[0].Subject.CommonName
 	if !isNodeCertificate(chain[0]) {
-		return fmt.Errorf("the certificate of %q is not a node certificate", name)
+		return verifiedPaths{}, fmt.Errorf("the certificate of %q is not a node certificate", name)
 	}
 	if node != "" && name != node {
-		return fmt.Errorf("the certificate is for node %q, expected %q", name, node)
+		return verifiedPaths{}, fmt.Errorf("the certificate is for node %q, expected %q", name, node)
 	}
-	_, err := verifyChain(chain, authorities, x509.ExtKeyUsageServerAuth)
-	return err
+	return s.verifyChain(chain, x509.ExtKeyUsageServerAuth)
 }
 
 func newPool(certificates []*x509.Certificate) *x509.CertPool {

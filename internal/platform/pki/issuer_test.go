@@ -65,7 +65,8 @@ func TestConnectionClosesWhenItsIntermediateExpires(t *testing.T) {
 		root := writeChain(t, directory, AuthorityName, 1, time.Hour, nil)
 		chain := writeChain(t, directory, "reports", 3, time.Hour, writeChain(t, directory, "intermediate", 2, time.Minute, root))
 		var server Credentials
-		server.current.Store(&keyMaterial{authorities: newPool(root), clients: clientVerifier{authorities: newPool(root)}})
+		authorities := newAuthoritySet(root)
+		server.current.Store(&keyMaterial{authorities: authorities, clients: clientVerifier{authorities: authorities}})
 		_, err := server.WatchPeer(tls.ConnectionState{PeerCertificates: chain}, func() {})
 		require.NoError(t, err)
 		require.Empty(t, server.RecheckPeers())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -15,9 +16,9 @@ type trustedPeer struct {
 	chain    []*x509.Certificate
 	lifetime context.Context
 	cancel   context.CancelFunc
-	// authorities is the pool with which RecheckPeers last verified chain, and expiry is when that result ends.
-	authorities     *x509.CertPool
-	expiry          time.Time
+	// authorities is the set with which RecheckPeers last verified chain, and verified is the result.
+	authorities     *authoritySet
+	verified        verifiedPaths
 	connectionCount atomic.Int64
 }
 
@@ -26,16 +27,16 @@ type trustedPeer struct {
 // stop when the connection ends. WatchPeer fails if the certificate has become invalid since
 // the handshake; the caller must then serve no request of the connection.
 func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func()) (stop func() bool, err error) {
-	if err := c.verifyPeer(state.PeerCertificates); err != nil {
+	verified, err := c.verifyPeer(state.PeerCertificates)
+	if err != nil {
 		return nil, err
 	}
 	if leaf := state.PeerCertificates[0]; isNodeCertificate(leaf) {
-		c.chainsByNode.Store(leaf.Subject.CommonName, state.PeerCertificates)
+		c.pathsByNode.Store(leaf.Subject.CommonName, verified)
 	}
 	peer := &trustedPeer{chain: state.PeerCertificates}
 	peer.lifetime, peer.cancel = context.WithCancel(context.Background())
-	// The key is the signed part, so the entries are bounded by the certificates issued.
-	stored, _ := c.peers.LoadOrStore(string(peer.chain[0].RawTBSCertificate), peer)
+	stored, _ := c.peers.LoadOrStore(verified.formatKey(), peer)
 	peer = stored.(*trustedPeer)
 	peer.connectionCount.Add(1)
 	stopWatching, removeConnection := context.AfterFunc(peer.lifetime, closeConnection), sync.OnceFunc(func() { peer.connectionCount.Add(-1) })
@@ -45,10 +46,29 @@ func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func(
 	}, nil
 }
 
+// ErrAwaitingRevocations is the error of WatchClient after SetAwaitingRevocations(true).
+var ErrAwaitingRevocations = errors.New(
+	"this node has reached no other node since its start, so it cannot tell which certificates are revoked")
+
+// SetAwaitingRevocations says whether the node still lacks its first list from a peer.
+// The call with false must follow AddRevocations.
+func (c *Credentials) SetAwaitingRevocations(isAwaiting bool) { c.awaitsRevocations.Store(isAwaiting) }
+
+// IsAwaitingRevocations returns the last argument of SetAwaitingRevocations.
+func (c *Credentials) IsAwaitingRevocations() bool { return c.awaitsRevocations.Load() }
+
+// WatchClient is WatchPeer for the client and HTTP addresses, which serve nobody before the first list from a peer.
+func (c *Credentials) WatchClient(state tls.ConnectionState, closeConnection func()) (stop func() bool, err error) {
+	if c.IsAwaitingRevocations() {
+		return nil, ErrAwaitingRevocations
+	}
+	return c.WatchPeer(state, closeConnection)
+}
+
 // IsNodeRevoked reports whether the certificate of the last accepted connection with node has since been revoked.
 func (c *Credentials) IsNodeRevoked(node string) bool {
-	chain, isKnown := c.chainsByNode.Load(node)
-	return isKnown && c.revocations.checkChain(chain.([]*x509.Certificate)) != nil
+	verified, isKnown := c.pathsByNode.Load(node)
+	return isKnown && c.revocations.checkPaths(verified.(verifiedPaths).paths) != nil
 }
 
 // RecheckPeers closes the watched connections whose certificate is revoked, has
@@ -58,13 +78,16 @@ func (c *Credentials) RecheckPeers() (causes []error) {
 	authorities, now := c.current.Load().authorities, time.Now()
 	for key, value := range c.peers.Range {
 		peer := value.(*trustedPeer)
-		leaf, err := peer.chain[0], c.revocations.checkChain(peer.chain)
+		var err error
 		// Verifying a signature is expensive, so it is repeated only if the result can differ.
-		if err == nil && (peer.authorities != authorities || now.After(peer.expiry)) {
+		if peer.authorities != authorities || now.After(peer.verified.expiry) {
 			peer.authorities = authorities
-			if peer.expiry, err = verifyChain(peer.chain, authorities, x509.ExtKeyUsageAny); err != nil {
-				err = fmt.Errorf("the certificate of %q is no longer valid: %w", leaf.Subject.CommonName, err)
-			}
+			peer.verified, err = authorities.verifyChain(peer.chain, x509.ExtKeyUsageAny)
+		}
+		if err != nil {
+			err = fmt.Errorf("the certificate of %q is no longer valid: %w", peer.chain[0].Subject.CommonName, err)
+		} else {
+			err = c.revocations.checkPaths(peer.verified.paths)
 		}
 		if err != nil {
 			c.peers.Delete(key)

@@ -97,7 +97,7 @@ func TestGenericClientVerifiesHosts(t *testing.T) {
 	directory := createDirectory(t)
 	material := loadByName(t, directory, "client").current.Load()
 	for host, isValid := range map[string]bool{"127.0.0.1": true, "node.example": true, "other.example": false} {
-		config := &tls.Config{ServerName: host, RootCAs: material.authorities, Certificates: []tls.Certificate{material.certificate}}
+		config := &tls.Config{ServerName: host, RootCAs: material.authorities.pool, Certificates: []tls.Certificate{material.certificate}}
 		_, err := runHandshake(t, loadByName(t, directory, "node").ServerConfig(), config)
 		require.Equal(t, isValid, err == nil, "host %s: %v", host, err)
 	}

@@ -38,7 +38,7 @@ func RevokeCertificate(directory, serial, name string) error {
 	if err != nil {
 		return err
 	}
-	if serials, err := parseRevocations(path, text); err != nil || serials[serial] {
+	if lines, err := parseRevocations(path, text); err != nil || lines[serial] > 0 {
 		return err
 	}
 	number, issuer, hasIssuer := strings.Cut(serial, issuerSeparator)
@@ -69,9 +69,9 @@ func readRevocationFile(path string) (string, error) {
 	return string(data), err
 }
 
-// parseRevocations returns the valid lines of text, and an error for the first invalid one.
-func parseRevocations(path, text string) (serials map[string]bool, firstErr error) {
-	serials = map[string]bool{}
+// parseRevocations returns the line number of each serial number in text, and an error for the first invalid one.
+func parseRevocations(path, text string) (lines map[string]int, firstErr error) {
+	lines = map[string]int{}
 	for index, line := range strings.Split(strings.ReplaceAll(text, "\uFEFF", ""), "\n") {
 		field, comment, _ := strings.Cut(line, "#")
 		if field = strings.TrimSpace(field); field == "" {
@@ -81,12 +81,12 @@ func parseRevocations(path, text string) (serials map[string]bool, firstErr erro
 			field += issuerSeparator + strings.TrimSpace(issuer)
 		}
 		if serial, err := ParseSerial(field); err == nil {
-			serials[serial] = true
+			lines[serial] = index + 1
 		} else if firstErr == nil {
 			firstErr = fmt.Errorf("parse %s: line %d: %w", path, index+1, err)
 		}
 	}
-	return serials, firstErr
+	return lines, firstErr
 }
 
 // revocationList has every serial number that its file or a peer has listed since the
@@ -98,11 +98,11 @@ type revocationList struct {
 	// mutex serializes the replacement of serials, whose map is immutable.
 	mutex   sync.Mutex
 	serials atomic.Pointer[map[string]bool]
-	// text is the file's content at the last update, fileSerials has its valid lines,
+	// text is the file's content at the last update, fileLines has its valid lines,
 	// and parseErr describes its first invalid one.
-	text        string
-	fileSerials []string
-	parseErr    error
+	text      string
+	fileLines atomic.Pointer[map[string]int]
+	parseErr  error
 }
 
 // sharedListsByPath has a *revocationList for each absolute path, because a client process may load its credentials repeatedly.
@@ -115,9 +115,10 @@ func (l *revocationList) update() error {
 		return err
 	}
 	if text != l.text {
-		serials, err := parseRevocations(l.path, text)
-		l.text, l.fileSerials, l.parseErr = text, slices.Collect(maps.Keys(serials)), err
-		l.addSerials(l.fileSerials)
+		lines, err := parseRevocations(l.path, text)
+		l.text, l.parseErr = text, err
+		l.fileLines.Store(&lines)
+		l.addSerials(slices.Collect(maps.Keys(lines)))
 	}
 	return l.parseErr
 }
@@ -148,11 +149,23 @@ func (l *revocationList) getSerials() map[string]bool {
 	return nil
 }
 
+func (l *revocationList) getFileLines() map[string]int {
+	if lines := l.fileLines.Load(); lines != nil {
+		return *lines
+	}
+	return nil
+}
+
 func (l *revocationList) checkChain(chain []*x509.Certificate) error {
 	for _, certificate := range chain {
-		if serial := formatSerial(certificate.SerialNumber); l.getSerials()[serial] || l.getSerials()[formatUniqueSerial(certificate)] {
-			return fmt.Errorf("the certificate of %q with serial number %s is revoked in %s or in a peer's copy of it",
-				certificate.Subject.CommonName, serial, l.path)
+		serial, uniqueSerial := formatSerial(certificate.SerialNumber), formatUniqueSerial(certificate)
+		if l.getSerials()[serial] || l.getSerials()[uniqueSerial] {
+			source := "a peer's copy or an earlier version"
+			if line := cmp.Or(l.getFileLines()[serial], l.getFileLines()[uniqueSerial]); line > 0 {
+				source = fmt.Sprintf("line %d", line)
+			}
+			return fmt.Errorf("the certificate of %q with serial number %s is revoked in %s of %s",
+				certificate.Subject.CommonName, serial, source, l.path)
 		}
 	}
 	return nil

@@ -71,14 +71,14 @@ func ReadSerial(directory, name string) (string, error) {
 
 // rejectAuthoritySerial fails if serial names no issuer, and would revoke an authority
 // with a sequential number in one of directory's certificate files. It also fails for
-// an authority in ca.crt, which is trusted although no peer presents it.
+// an authority in ca.crt, whose revocation would end all of its certificates at once.
 func rejectAuthoritySerial(directory, serial string) error {
 	names, err := fs.Glob(os.DirFS(directory), "*.crt")
 	for _, name := range names {
 		chain, _ := readCertificates(filepath.Join(directory, name)) // An unrelated file must not prevent a revocation.
 		for _, certificate := range chain {
 			if name == AuthorityName+".crt" && serial == formatUniqueSerial(certificate) {
-				return fmt.Errorf("the authority %q would stay trusted: first remove it from %s on every machine", certificate.Subject.CommonName, name)
+				return fmt.Errorf("that would revoke every certificate of the authority %q: first remove it from %s on every machine", certificate.Subject.CommonName, name)
 			}
 			if certificate.IsCA && serial == formatSerial(certificate.SerialNumber) && serial != formatUniqueSerial(certificate) {
 				return fmt.Errorf("that number is also that of the authority %q in %s; save the certificate as NAME.crt and revoke NAME, or pass %s to revoke the authority",

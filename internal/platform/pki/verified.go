@@ -15,35 +15,34 @@ const maxVerifiedClients = 16384
 // them reconnect, its signature is checked once (journal/reconnect-storms.md). Each
 // handshake still proves that it has the key, and is checked for revocation.
 type clientVerifier struct {
-	authorities *x509.CertPool
+	authorities *authoritySet
 
 	mutex sync.Mutex
-	// expiries has the earliest expiry in each verified chain, by the hash of the whole
-	// chain. With the leaf alone as the key, a client could omit a revoked intermediate.
-	expiries map[[sha256.Size]byte]time.Time
+	// results is keyed by the hash of the whole chain, because the paths of a leaf depend on its intermediates.
+	results map[[sha256.Size]byte]verifiedPaths
 }
 
-func (v *clientVerifier) verifyClient(chain []*x509.Certificate) error {
+func (v *clientVerifier) verifyClient(chain []*x509.Certificate) (verifiedPaths, error) {
 	hash := sha256.New()
 	for _, certificate := range chain {
 		hash.Write(certificate.Raw)
 	}
 	key := [sha256.Size]byte(hash.Sum(nil))
 	v.mutex.Lock()
-	expiry := v.expiries[key]
+	verified := v.results[key]
 	v.mutex.Unlock()
-	if time.Now().Before(expiry) {
-		return nil
+	if time.Now().Before(verified.expiry) {
+		return verified, nil
 	}
-	expiry, err := verifyChain(chain, v.authorities, x509.ExtKeyUsageClientAuth)
+	verified, err := v.authorities.verifyChain(chain, x509.ExtKeyUsageClientAuth)
 	if err != nil {
-		return err
+		return verifiedPaths{}, err
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.expiries == nil || len(v.expiries) >= maxVerifiedClients {
-		v.expiries = map[[sha256.Size]byte]time.Time{}
+	if v.results == nil || len(v.results) >= maxVerifiedClients {
+		v.results = map[[sha256.Size]byte]verifiedPaths{}
 	}
-	v.expiries[key] = expiry
-	return nil
+	v.results[key] = verified
+	return verified, nil
 }

@@ -39,7 +39,11 @@ func (s *Server) admitRequest(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		sender := getPeer(request)
 		s.identities.applyCurrentConfig()
-		if err := sender.ensureIdentity(s.identities.controller); err != nil {
+		err := sender.watchCertificate(s.options.Credentials)
+		if err == nil {
+			err = sender.ensureIdentity(s.identities.controller)
+		}
+		if err != nil {
 			writer.Header().Set("Connection", "close")
 			s.writeError(writer, request, err)
 			return

@@ -88,7 +88,6 @@ func (s *Server) handleConnectionState(conn net.Conn, state http.ConnState) {
 		found.(*peer).endHandshake = sync.OnceFunc(func() { netio.ClientHandshakes.RemoveConnection(socket) })
 	case state == http.StateActive: // It follows the TLS handshake, and precedes the first handler.
 		found.(*peer).endHandshake()
-		found.(*peer).watchCertificate(s.options.Credentials)
 	case state == http.StateClosed:
 		s.peers.Delete(conn)
 		found.(*peer).endHandshake()
@@ -96,23 +95,23 @@ func (s *Server) handleConnectionState(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// watchCertificate closes the connection once its certificate is no longer valid.
-func (p *peer) watchCertificate(credentials *pki.Credentials) {
+// watchCertificate must succeed before a request is served. The connection then closes once its certificate is
+// no longer valid.
+func (p *peer) watchCertificate(credentials *pki.Credentials) (err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if stream, usesTLS := p.conn.(*tls.Conn); usesTLS && p.stopWatching == nil {
-		if state := stream.ConnectionState(); len(state.PeerCertificates) > 0 {
-			var err error
-			p.stopWatching, err = credentials.WatchPeer(state, func() {
-				_ = stream.NetConn().Close()
-				p.cancelCalls() // After a pipelined request, net/http does not notice the closed socket until the handler returns.
-			})
-			if err != nil {
-				p.isClosed = true // The request has been read already.
-				_ = stream.NetConn().Close()
-			}
-		}
+	stream, usesTLS := p.conn.(*tls.Conn)
+	if !usesTLS || p.stopWatching != nil || p.isClosed {
+		return nil
 	}
+	p.stopWatching, err = credentials.WatchClient(stream.ConnectionState(), func() {
+		_ = stream.NetConn().Close()
+		p.cancelCalls() // After a pipelined request, net/http does not notice the closed socket until the handler returns.
+	})
+	if err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return nil
 }
 
 func (p *peer) close() {

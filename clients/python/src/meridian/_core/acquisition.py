@@ -110,6 +110,9 @@ class Acquisition(Command):
         if not self._wait_for_availability and not self._was_queued:
             self._abandon(error, needs_cancel=uncertain_count > 0)
 
+    def waits_for_availability(self) -> bool:
+        return self._wait_for_availability
+
     def handle_fatal_error(self, error: MeridianError) -> None:
         self._abandon(error, needs_cancel=self.send_count > 0)
 

@@ -57,6 +57,10 @@ class Call(ABC):
     def handle_fatal_error(self, error: MeridianError) -> None:  # noqa: B027
         """Takes an error that waiting cannot remove. By default the call continues."""
 
+    def waits_for_availability(self) -> bool:
+        """Returns whether the call outlasts a failure of TLS authentication."""
+        return True
+
     def handle_superseded(self, request_id: int) -> None:  # noqa: B027
         """Takes the ID of a transmission on the current connection whose responses are now ignored."""
 

@@ -22,6 +22,7 @@ class UnfinishedCall(Protocol):
     def transmit(self) -> None: ...
     def handle_disconnect(self) -> None: ...
     def handle_fatal_error(self, error: MeridianError) -> None: ...
+    def waits_for_availability(self) -> bool: ...
 
 
 class ChannelListener(Protocol):
@@ -75,6 +76,12 @@ class Channel:
         for call in list(self.calls):
             if call in self.calls:
                 call.handle_fatal_error(error)
+
+    def handle_rejected_certificate(self) -> None:
+        """Fails the calls that do not wait for availability. Electors continue."""
+        for call in list(self.calls):
+            if call in self.calls and not call.waits_for_availability():
+                call.handle_fatal_error(self.create_disconnected_error())
 
     def create_disconnected_error(self) -> UnavailableError:
         return UnavailableError(f"no gateway is reachable: {self.disconnect_cause}")

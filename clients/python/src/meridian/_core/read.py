@@ -67,6 +67,9 @@ class Read(Call):
         if not self._wait_for_availability:
             self.handle_fatal_error(error)
 
+    def waits_for_availability(self) -> bool:
+        return self._wait_for_availability
+
     def handle_fatal_error(self, error: MeridianError) -> None:
         self.finish()
         settle_future(self._result, error)

@@ -174,6 +174,9 @@ class WatchCall(Call, Generic[Item]):
         if not self._wait_for_availability and not self._pending and not self._repetition:
             self.handle_fatal_error(error)
 
+    def waits_for_availability(self) -> bool:
+        return self._wait_for_availability
+
     def handle_fatal_error(self, error: MeridianError) -> None:
         self._error = error
         self.finish()

@@ -18,7 +18,7 @@ FULL_BACKLOG_RETRY_DELAY = 0.005
 
 
 class CertificateRejectedError(ConnectionError):
-    """Authentication has failed at every address. If that repeats, it needs an operator, so no call waits."""
+    """Authentication has failed at every address. If that repeats, it probably needs an operator."""
 
 
 class _UnresponsiveAddressError(ConnectionError):

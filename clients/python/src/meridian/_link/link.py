@@ -86,7 +86,7 @@ class Link:
         delay = MIN_REDIAL_DELAY
         while error := await self._dial_once():
             if self._is_permanent_failure(error) and not self._connection:
-                self._channel.fail_calls(self._channel.create_disconnected_error())
+                self._channel.handle_rejected_certificate()
             delay = await _back_off(delay)
 
     async def _dial_once(self) -> OSError | None:

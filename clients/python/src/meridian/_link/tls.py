@@ -9,7 +9,13 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from meridian._link.revocations import Revocation, check_chain, read_revocations
+from meridian._link.revocations import (
+    Revocations,
+    find_revocation,
+    list_verified_chain,
+    parse_certificate,
+    read_revocations,
+)
 from meridian._threads import start_thread
 from meridian.config import TlsFiles
 
@@ -20,7 +26,7 @@ RELOAD_TIMEOUT = 1.0
 CERTIFICATE_START = re.compile(r"(?:^|\A\ufeff|-\n\ufeff)-----BEGIN CERTIFICATE-----\s", re.MULTILINE)
 """OpenSSL accepts a byte order mark only at the start of a file, or directly after another block."""
 
-_revoked_serials_by_path: defaultdict[Path, set[Revocation]] = defaultdict(set)
+_revoked_serials_by_path: defaultdict[Path, Revocations] = defaultdict(dict)
 """Every serial number that each revocation list has had since the process started."""
 
 
@@ -31,11 +37,11 @@ class Credentials:
         revocation_path = Path(files.ca_file).absolute().with_name("revoked.txt")
         self._revoked_serials = _revoked_serials_by_path[revocation_path]
         read_revocations(revocation_path, self._revoked_serials)
-        self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self.context.minimum_version = ssl.TLSVersion.TLSv1_3
-        self.context.check_hostname = False  # check_certificate replaces that check.
+        self.context = _create_context()
         try:
             self._load_authorities(Path(files.ca_file))
+            self._authorities = [parse_certificate(der) for der in self.context.get_ca_certs(binary_form=True)]
+            self._exclude_revoked_authorities()
             _check_certificate_blocks(cert_path := Path(files.cert_file), cert_path.read_text("utf-8", "replace"))
             self.context.load_cert_chain(files.cert_file, files.key_file, password="")
         except OSError as error:
@@ -49,13 +55,32 @@ class Credentials:
         else:
             self.context.load_verify_locations(cadata=unmarked_text.encode("ascii", "replace").decode())
 
+    def _exclude_revoked_authorities(self) -> None:
+        """Leaves the trust set: the authorities less the revoked ones, and those that a revoked one has issued."""
+        causes = {each: find_revocation([each], self._authorities, self._revoked_serials) for each in self._authorities}
+        if not any(causes.values()):
+            return
+        if all(causes.values()):
+            raise OSError(f"no authority is trusted: {causes[self._authorities[0]]}")
+        self.context = _create_context()
+        self.context.load_verify_locations(cadata=b"".join(each.der for each, cause in causes.items() if not cause))
+
     def check_certificate(self, connection: ssl.SSLObject) -> None:
         """Checks a gateway's certificate, whose chain and key usage OpenSSL has verified."""
         certificate: dict[str, Any] = connection.getpeercert() or {}
         serial = certificate["serialNumber"]
         if not any(("organizationalUnitName", NODE_ORGANIZATIONAL_UNIT) in name for name in certificate["subject"]):
             raise ssl.SSLCertVerificationError(1, f"certificate {serial} is not a node certificate")
-        check_chain(connection, self._revoked_serials)
+        if cause := find_revocation(list_verified_chain(connection), self._authorities, self._revoked_serials):
+            raise ssl.SSLCertVerificationError(1, cause)
+
+
+def _create_context() -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False  # check_certificate replaces that check.
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # Every authority of the file ends a chain, as in Go.
+    return context
 
 
 def _check_certificate_blocks(path: Path, text: str) -> None:

@@ -120,6 +120,11 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   }
 
   @Override
+  boolean waitsForAvailability() {
+    return waitForAvailability;
+  }
+
+  @Override
   protected void handleFatalError(MeridianException error) {
     abandon(error, sendCount > 0);
   }

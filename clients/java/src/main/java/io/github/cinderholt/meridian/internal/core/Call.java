@@ -92,6 +92,11 @@ public abstract class Call {
   /** Takes an error that waiting cannot remove. By default the call continues. */
   protected void handleFatalError(MeridianException error) {}
 
+  /** Returns whether the call outlasts a failure of TLS authentication. */
+  boolean waitsForAvailability() {
+    return true;
+  }
+
   /** Takes the ID of a transmission on the current connection whose responses are now ignored. */
   void handleSuperseded(long id) {}
 

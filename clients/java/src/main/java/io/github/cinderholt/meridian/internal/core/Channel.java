@@ -92,6 +92,15 @@ public final class Channel {
     }
   }
 
+  /** Fails the calls that do not wait for availability. Electors continue. */
+  public void handleRejectedCertificate() {
+    for (Call call : List.copyOf(calls)) {
+      if (!call.isFinished() && !call.waitsForAvailability()) {
+        call.handleFatalError(createDisconnectedError());
+      }
+    }
+  }
+
   public MeridianException createDisconnectedError() {
     return new MeridianException(Code.UNAVAILABLE, "no gateway is reachable: " + disconnectCause);
   }

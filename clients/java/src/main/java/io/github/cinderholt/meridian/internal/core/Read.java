@@ -84,6 +84,11 @@ public final class Read<T> extends Call {
   }
 
   @Override
+  boolean waitsForAvailability() {
+    return options.waitForAvailability();
+  }
+
+  @Override
   protected void handleFatalError(MeridianException error) {
     finish();
     outcome.settle(error);

@@ -27,6 +27,8 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
   private final Condition changed = scheduler.createCondition();
   private final Outcome<Void> establishment = new Outcome<>(scheduler);
   private boolean survivesOutage;
+
+  private boolean waitForAvailability;
   private Scheduler.Timer interruptionTimer;
   private MeridianException endCause;
 
@@ -48,7 +50,8 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
   void checkAge() {}
 
   public final Watch<T> start(CallOptions options) {
-    survivesOutage = options.waitForAvailability();
+    waitForAvailability = options.waitForAvailability();
+    survivesOutage = waitForAvailability;
     establishment
         .limitTime(options.timeout())
         .addListener(
@@ -132,6 +135,11 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
     if (!survivesOutage) {
       handleFatalError(error);
     }
+  }
+
+  @Override
+  final boolean waitsForAvailability() {
+    return waitForAvailability;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.github.cinderholt.meridian.internal.link;
 
 import io.github.cinderholt.meridian.ClientConfig;
-import io.github.cinderholt.meridian.internal.core.Digests;
 import java.io.ByteArrayInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -24,10 +23,10 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,7 +38,6 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManagerFactory;
 
 /** The content of the TLS files, and of the revocation list beside the CA file. */
 final class Credentials {
@@ -51,25 +49,23 @@ final class Credentials {
   private static final Pattern ISSUER_HASH = Pattern.compile("#.*? issuer-hash=(.*)");
 
   /** Every serial number that each revocation list has had since the process started. */
-  private static final Map<Path, Set<Revocation>> REVOKED_SERIALS = new ConcurrentHashMap<>();
+  private static final Map<Path, Map<Revocation, String>> REVOKED_SERIALS =
+      new ConcurrentHashMap<>();
 
   /** {@code issuerHash} is null if the serial number is revoked for every issuer. */
   record Revocation(BigInteger serial, BigInteger issuerHash) {}
 
   private final SSLContext context;
-  private final Set<Revocation> revokedSerials;
+  private final TrustSet trustSet;
 
   Credentials(ClientConfig.TlsFiles files) throws IOException {
-    revokedSerials = readRevokedSerials(files.caFile().resolveSibling("revoked.txt"));
+    Map<Revocation, String> revocations =
+        readRevokedSerials(files.caFile().resolveSibling("revoked.txt"));
     try {
       // The default type, PKCS12, would spend 10,000 hash iterations on a key that stays in memory.
-      KeyStore authorities = KeyStore.getInstance("JKS");
       KeyStore identity = KeyStore.getInstance("JKS");
-      authorities.load(null, null);
       identity.load(null, null);
-      for (Certificate authority : readCertificates(files.caFile())) {
-        authorities.setCertificateEntry("authority-" + authorities.size(), authority);
-      }
+      trustSet = new TrustSet(Arrays.asList(readCertificates(files.caFile())), revocations);
       Certificate[] chain = readCertificates(files.certFile());
       char[] password = {};
       PrivateKey key = readKey(files.keyFile(), chain[0]);
@@ -78,13 +74,11 @@ final class Credentials {
       }
       identity.setKeyEntry("client", key, password, chain);
 
-      TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-      trustManagers.init(authorities);
       KeyManagerFactory keyManagers =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keyManagers.init(identity, password);
       context = SSLContext.getInstance("TLSv1.3");
-      context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+      context.init(keyManagers.getKeyManagers(), trustSet.createTrustManagers(), null);
     } catch (GeneralSecurityException | IllegalArgumentException error) {
       throw new IOException("load " + files + ": " + error.getMessage(), error);
     }
@@ -100,12 +94,12 @@ final class Credentials {
 
   /**
    * Reads a list that need not exist: a hexadecimal serial number on each line, and comments after
-   * "#". It adds every valid line to the set that earlier calls returned, even if it throws.
+   * "#". It adds every valid line to the map that earlier calls returned, even if it throws. A
+   * value names the line and the file.
    */
-  static Set<Revocation> readRevokedSerials(Path file) throws IOException {
-    Set<Revocation> serials =
-        REVOKED_SERIALS.computeIfAbsent(
-            file.toAbsolutePath(), key -> ConcurrentHashMap.newKeySet());
+  static Map<Revocation, String> readRevokedSerials(Path file) throws IOException {
+    Map<Revocation, String> serials =
+        REVOKED_SERIALS.computeIfAbsent(file.toAbsolutePath(), key -> new ConcurrentHashMap<>());
     List<String> lines;
     try {
       lines = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).lines().toList();
@@ -119,7 +113,9 @@ final class Credentials {
       String hash = issuer.find() ? issuer.group(1).strip() : null;
       if (digits.matches("\\p{XDigit}+") && (hash == null || hash.matches("\\p{XDigit}+"))) {
         BigInteger issuerHash = hash == null ? null : new BigInteger(hash, 16);
-        serials.add(new Revocation(new BigInteger(digits, 16), issuerHash));
+        serials.put(
+            new Revocation(new BigInteger(digits, 16), issuerHash),
+            "line " + (index + 1) + " of " + file);
       } else if (!digits.isEmpty()) {
         invalidLineNumber = index + 1;
       }
@@ -149,19 +145,12 @@ final class Credentials {
     if (!isNodeCertificate(certificate)) {
       throw new SSLPeerUnverifiedException(description + " is not a node certificate");
     }
-    for (Certificate element : secured.getSession().getPeerCertificates()) {
-      checkRevocation((X509Certificate) element);
+    // These credentials outlast a revocation of their authority only if the reload has failed.
+    String revocation = trustSet.findRevokedAuthority();
+    if (revocation != null) {
+      throw new SSLPeerUnverifiedException(revocation);
     }
     return secured;
-  }
-
-  private void checkRevocation(X509Certificate certificate) throws SSLPeerUnverifiedException {
-    BigInteger serial = certificate.getSerialNumber();
-    byte[] digest = Digests.computeSha256(certificate.getIssuerX500Principal().getEncoded());
-    if (revokedSerials.contains(new Revocation(serial, null))
-        || revokedSerials.contains(new Revocation(serial, new BigInteger(1, digest, 0, 8)))) {
-      throw new SSLPeerUnverifiedException("certificate " + serial.toString(16) + " is revoked");
-    }
   }
 
   private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey)
@@ -189,7 +178,7 @@ final class Credentials {
     }
   }
 
-  private static Certificate[] readCertificates(Path file)
+  private static X509Certificate[] readCertificates(Path file)
       throws IOException, CertificateException {
     try (InputStream input = new FileInputStream(file.toFile())) {
       byte[] content = input.readAllBytes();
@@ -198,10 +187,10 @@ final class Credentials {
       if (blockCount > 0) { // Otherwise the file may be in DER.
         content = KEY_BLOCK.matcher(text).replaceAll("").getBytes(StandardCharsets.UTF_8);
       }
-      Certificate[] certificates =
+      X509Certificate[] certificates =
           CertificateFactory.getInstance("X.509")
               .generateCertificates(new ByteArrayInputStream(content))
-              .toArray(Certificate[]::new);
+              .toArray(X509Certificate[]::new);
       if (certificates.length == 0) {
         throw new IOException(file + " has no certificate");
       }

@@ -29,10 +29,7 @@ final class Dialer {
   /** Only then is a rejection final: a load balancer may choose another gateway next time. */
   private static final int MIN_FAILED_PASS_COUNT = 8;
 
-  /**
-   * Authentication has failed repeatedly at every address. That needs an operator, so no call waits
-   * for it to pass.
-   */
+  /** Authentication has failed repeatedly at every address. That probably needs an operator. */
   static final class CertificateRejectedException extends IOException {
     private static final long serialVersionUID = 1;
 

@@ -124,7 +124,7 @@ public final class Link implements Connection.Listener {
       firstConnection.settle(channel.createDisconnectedError());
     }
     if (isRejected) {
-      channel.failCalls(channel.createDisconnectedError());
+      channel.handleRejectedCertificate();
     }
   }
 

@@ -52,7 +52,7 @@ class LinkTest {
         Set.of(
             new Credentials.Revocation(BigInteger.valueOf(0xaff), null),
             new Credentials.Revocation(BigInteger.valueOf(0x1b), null)),
-        Credentials.readRevokedSerials(file));
+        Credentials.readRevokedSerials(file).keySet());
     Files.writeString(file, "1b\nnode-1\n");
     assertThrows(IOException.class, () -> Credentials.readRevokedSerials(file));
   }

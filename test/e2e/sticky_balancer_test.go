@@ -1,4 +1,4 @@
-package knownissues
+package e2e
 
 import (
 	"crypto/tls"
@@ -46,7 +46,6 @@ func startBalancer(t *testing.T, gatewayAddress string, isRejecting *atomic.Bool
 }
 
 func TestWaitOutlastsOneInvalidCertificateBehindAStickyBalancer(t *testing.T) {
-	t.Parallel()
 	const path = "us-east/book"
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	clientConfig, err := c.GetClientConfig(usEast)
@@ -56,27 +55,23 @@ func TestWaitOutlastsOneInvalidCertificateBehindAStickyBalancer(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(proxy.Close)
 	clientConfig.Endpoints, clientConfig.OnlyListedEndpoints = proxy.Endpoints, true
-	session, err := c.connectClient(clientConfig).NewSession()
+	connection, err := client.Connect(c.ctx, clientConfig)
 	require.NoError(t, err)
-	grant, result := c.acquireLock(path), make(chan error, 1)
+	defer connection.Close()
+	session, err := connection.NewSession()
+	require.NoError(t, err)
+	grant, result := c.acquireLock(usEast, path), make(chan error, 1)
 	session.AcquireAsync(c.ctx, path, func(_ *client.Grant, err error) { result <- err }, client.WithWaitForAvailability())
 	c.waitForWaiterCount(path, 1)
+	ordinarySession, err := connection.NewSession()
+	require.NoError(t, err)
+	ordinaryResult := c.startAcquire(ordinarySession, path)
+	c.waitForWaiterCount(path, 2)
 
 	isRejecting.Store(true)
 	proxy.DropConnections()
-	isMetWithin(stepTimeout, func() bool { return len(result) > 0 })
+	require.ErrorContains(t, receiveValue(t, ordinaryResult).err, "certificate")
 	isRejecting.Store(false)
-	_ = grant.Release(c.ctx) // A lost grant frees the lock too.
-	if err = <-result; err != nil {
-		require.ErrorContains(t, err, "certificate")
-	}
-	expectFailure(t, err == nil, "the waiter gets the lock once the load balancer chooses a valid gateway")
-}
-
-func (c *testCluster) waitForWaiterCount(path string, expectedCount int) {
-	connection := c.newClient()
-	require.True(c.t, isMetWithin(stepTimeout, func() bool {
-		state, err := connection.Get(c.ctx, path)
-		return err == nil && int(state.WaiterCount) == expectedCount
-	}), "%s does not have %d waiters", path, expectedCount)
+	require.NoError(t, grant.Release(c.ctx))
+	require.NoError(t, receiveValue(t, result))
 }
