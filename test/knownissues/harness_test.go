@@ -17,7 +17,6 @@ import (
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
 	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 )
 
@@ -94,17 +93,6 @@ func (c *testCluster) connectClient(clientConfig client.Config) *client.Client {
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { connection.Close() })
 	return connection
-}
-
-// newProxiedClient returns a client that reaches usEast only through the proxy.
-func (c *testCluster) newProxiedClient() (*client.Client, *wanproxy.ClientProxy) {
-	clientConfig, err := c.GetClientConfig(usEast)
-	require.NoError(c.t, err)
-	proxy, err := wanproxy.StartClientProxy(clientConfig.Endpoints[0])
-	require.NoError(c.t, err)
-	c.t.Cleanup(proxy.Close)
-	clientConfig.Endpoints, clientConfig.OnlyListedEndpoints = proxy.Endpoints, true
-	return c.connectClient(clientConfig), proxy
 }
 
 // newSession returns a session with its own connection and the longest TTL.

@@ -64,7 +64,8 @@ export function checkChain(
     if (previous && !(certificate.ca && isCurrent(certificate) && isIssuedBy(previous, certificate))) break;
     if (trusted.some((authority) => authority.raw.equals(link.raw) || isIssuedBy(certificate, authority))) return;
     previous = certificate;
-    links.add((link.issuerCertificate as DetailedPeerCertificate | undefined) ?? link);
+    const issuer = link.issuerCertificate as DetailedPeerCertificate | undefined;
+    if (issuer) links.add(issuer);
   }
   throw new Error("the presented certificates lead to no trusted authority");
 }
