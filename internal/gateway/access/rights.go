@@ -99,7 +99,8 @@ func (r *Rights) authorizeQuery(request *meridianv1.AdminRequest) error {
 	return nil
 }
 
-// FilterAdminResponse removes, in place, the namespaces that the identity may not read.
+// FilterAdminResponse removes, in place, the namespaces that the identity may not read. It also removes the
+// names of other identities, unless it may read every namespace.
 func (r *Rights) FilterAdminResponse(response *meridianv1.AdminResponse) {
 	if directory := response.GetDirectory(); directory != nil {
 		directory.Namespaces = filterReadable(r, directory.Namespaces)
@@ -109,6 +110,17 @@ func (r *Rights) FilterAdminResponse(response *meridianv1.AdminResponse) {
 		if !r.CanRead(status.DominantNamespace) {
 			status.DominantNamespace = ""
 		}
+		r.filterIdentityName(&status.IdentityName)
+		if status.StateSize != nil {
+			r.filterIdentityName(&status.StateSize.LargestIdentityName)
+		}
+	}
+}
+
+// filterIdentityName also clears an ID in place of a name, which is the hash of a name that is easy to guess.
+func (r *Rights) filterIdentityName(name *string) {
+	if r.everywhere < protocol.RightRead && *name != r.identity {
+		*name = ""
 	}
 }
 

@@ -123,7 +123,7 @@ func isNearlyFull(size *meridianv1.StateSize) bool { return size.GetBytes() > si
 
 func (b *builder) checkStateSize(group string) {
 	if size := b.leaders[group].GetStateSize(); isNearlyFull(size) {
-		identity := cmp.Or(b.identityNames[size.LargestIdentityName], size.LargestIdentityName)
+		identity := cmp.Or(b.identityNames[size.LargestIdentityName], size.LargestIdentityName, "(hidden)")
 		b.addWarning(SeverityWarning, "state_nearly_full", group,
 			fmt.Sprintf("group %s has %d of at most %d MiB of sessions, locks and waiters; identity %s has %d MiB, and an identity with %d MiB can add no more",
 				group, size.Bytes>>20, size.MaxBytes>>20, identity, size.LargestIdentityBytes>>20, size.IdentityShareBytes>>20),
