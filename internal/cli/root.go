@@ -66,6 +66,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newServerCommand(),
 		newAgentCommand(),
+		newPodCommand(),
 		newInitCommand(),
 		newDevCommand(),
 		newTestServerCommand(),

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/server"
 )
 
@@ -61,7 +62,7 @@ func runServer(ctx context.Context, flags serverFlags, logger *slog.Logger) erro
 		watchFile(ctx, flags.configPath, func() { signals <- syscall.SIGHUP })
 	}
 	cfg, err := config.Load(flags.configPath)
-	if err != nil {
+	if err := errors.Join(err, vfs.CheckMachineIDFile()); err != nil {
 		return err
 	}
 	node, err := server.Start(cfg, flags.node, logger)

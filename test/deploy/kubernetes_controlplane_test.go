@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/platform/pki"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
 // kubeconfigFormat takes the API server's address and a token.
@@ -26,13 +27,15 @@ clusters: [{name: test, cluster: {server: "https://%s", certificate-authority: a
 users: [{name: test, user: {token: %s}}]
 `
 
-// machineFormat takes an index and a zone. It describes a machine that has no kubelet, and a volume.
+// machineFormat takes an index, a zone and a boot ID. It describes a machine that has no kubelet, and a volume.
 const machineFormat = `
 ---
 apiVersion: v1
 kind: Node
 metadata: {name: machine-%[1]d, labels: {kubernetes.io/hostname: machine-%[1]d, topology.kubernetes.io/zone: zone-%[2]d}}
-status: {allocatable: {cpu: 64, memory: 64Gi, pods: 100}}
+status:
+  allocatable: {cpu: 64, memory: 64Gi, pods: 100}
+  nodeInfo: {systemUUID: ec2e1916-9099-7caf-fd21-%012[1]d, bootID: %[3]q}
 ---
 apiVersion: v1
 kind: PersistentVolume
@@ -46,6 +49,8 @@ const machineCount, zoneCount = 9, 3
 type controlPlane struct {
 	t         *testing.T
 	directory string
+	// address is the API server's.
+	address string
 	// unreachableAddresses has a key for each pod's "IP:port" that does not answer the API server.
 	unreachableAddresses sync.Map
 }
@@ -54,6 +59,7 @@ func startControlPlane(t *testing.T) *controlPlane {
 	requirePrograms(t, "etcd", "kube-apiserver", "kube-controller-manager", "kube-scheduler", "kubectl", "helm")
 	c := &controlPlane{t: t, directory: t.TempDir()}
 	address, etcdURL, token := allocateAddress(t), "http://"+allocateAddress(t), rand.Text()
+	c.address = address
 	host, port, _ := net.SplitHostPort(address)
 	writeFile(t, filepath.Join(c.directory, "kubeconfig"), fmt.Sprintf(kubeconfigFormat, address, token))
 	writeFile(t, filepath.Join(c.directory, "tokens"), token+",test,test,system:masters\n")
@@ -75,12 +81,15 @@ func startControlPlane(t *testing.T) *controlPlane {
 		"--controllers=statefulset,daemonset,job,disruption,garbagecollector,persistentvolume-binder"))
 
 	objects := "{apiVersion: v1, kind: Namespace, metadata: {name: meridian, labels: {pod-security.kubernetes.io/enforce: restricted}}}"
+	bootID, err := vfs.ReadBootID()
+	require.NoError(t, err)
 	var machines strings.Builder
 	for index := range machineCount {
-		fmt.Fprintf(&machines, machineFormat, index, index%zoneCount)
+		fmt.Fprintf(&machines, machineFormat, index, index%zoneCount, bootID)
 	}
 	writeFile(t, filepath.Join(c.directory, "objects.yaml"), "---\n"+objects+machines.String())
 	c.runCommand("kubectl create --validate=false --filename objects.yaml")
+	c.runCommand("kubectl create configmap kube-root-ca.crt --from-file ca.crt=apiserver.crt")
 	return c
 }
 

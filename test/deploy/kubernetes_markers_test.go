@@ -45,7 +45,7 @@ func TestHelmExplicitMarkerPathNeedsNoAccessToTheNamespace(t *testing.T) {
 	r.prepareFiles()
 	r.allowHostPaths()
 	r.grantToDeployer("*", "secrets,configmaps,services,persistentvolumeclaims,pods,statefulsets,daemonsets,jobs,poddisruptionbudgets")
-	r.runCommand(installCommand + " --kube-as-user deployer --set initialize=,markerHostPath=/dev/shm")
+	r.runCommand(installCommand + " --kube-as-user deployer --set initialize=,markerHostPath=/dev/shm,serviceAccount=existing")
 	r.waitForPods("component=server", serverCount)
 	r.runCommand(upgradeCommand + "--kube-as-user deployer")
 	r.runCommand(upgradeCommand + "--kube-as-user deployer --set markerHostPath=")

@@ -6,6 +6,7 @@ package deploy
 import (
 	"errors"
 	"maps"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,13 +21,14 @@ import (
 type pod struct {
 	Metadata struct{ Name, UID, DeletionTimestamp string }
 	Spec     struct {
-		NodeName                   string
-		Containers, InitContainers []container
-		Volumes                    []volume
+		NodeName, ServiceAccountName string
+		Containers, InitContainers   []container
+		Volumes                      []volume
 	}
 }
 
 type container struct {
+	RestartPolicy                               string
 	Args                                        []string
 	Env                                         []environmentVariable
 	VolumeMounts                                []struct{ Name, MountPath, SubPath string }
@@ -51,7 +53,10 @@ type volume struct {
 	PersistentVolumeClaim struct{ ClaimName string }
 	HostPath              struct{ Path string }
 	Projected             struct {
-		Sources []struct{ ConfigMap, Secret *projection }
+		Sources []struct {
+			ConfigMap, Secret   *projection
+			ServiceAccountToken *struct{ Path string }
+		}
 	}
 }
 
@@ -100,9 +105,13 @@ func (r *podRunner) mountVolumes(target pod) map[string]string {
 		require.NoError(r.t, os.MkdirAll(directory, 0o700))
 		directories[mounted.Name] = directory
 		for _, source := range mounted.Projected.Sources {
-			if source.Secret != nil {
+			switch {
+			case source.Secret != nil:
 				r.projectSecret(source.Secret, directory)
-			} else {
+			case source.ServiceAccountToken != nil:
+				token := r.runCommand("kubectl create token " + target.Spec.ServiceAccountName)
+				writeFile(r.t, filepath.Join(directory, source.ServiceAccountToken.Path), token)
+			default:
 				r.projectConfig(source.ConfigMap, directory)
 			}
 		}
@@ -150,24 +159,43 @@ func (r *podRunner) projectConfig(source *projection, directory string) {
 	writeFile(r.t, filepath.Join(directory, "meridian.toml"), string(encoded))
 }
 
-// newPodCommand returns the image's program with arguments, as it would run in the pod's container.
+// newPodCommand runs the pod's init containers. It returns the image's program with arguments, as it would run in
+// the pod's main container.
 func (r *podRunner) newPodCommand(target pod, arguments []string, environment ...string) *exec.Cmd {
-	require.Empty(r.t, target.Spec.InitContainers)
 	require.Len(r.t, target.Spec.Containers, 1)
 	directories := r.mountVolumes(target)
+	for _, auxiliary := range target.Spec.InitContainers {
+		if command := r.newContainerCommand(target, auxiliary, directories, auxiliary.Args); auxiliary.RestartPolicy == "Always" {
+			startProcess(r.t, command)
+		} else {
+			runCommand(r.t, command)
+		}
+	}
+	return r.newContainerCommand(target, target.Spec.Containers[0], directories, arguments, environment...)
+}
+
+func (r *podRunner) newContainerCommand(
+	target pod, selected container, directories map[string]string, arguments []string, environment ...string,
+) *exec.Cmd {
+	host, port, _ := net.SplitHostPort(r.address)
+	environment = append(environment, "KUBERNETES_SERVICE_HOST="+host, "KUBERNETES_SERVICE_PORT="+port)
 	replacements := []string{
+		"$(NODE_NAME)", target.Spec.NodeName,
 		"$(POD_NAME)", target.Metadata.Name, ":7403", r.getAddress(target.Metadata.Name + ":7403"), "us-east.meridian.svc:7401", r.listGateways(),
 	}
-	for _, mount := range target.Spec.Containers[0].VolumeMounts {
+	for _, mount := range selected.VolumeMounts {
 		directory := filepath.Join(directories[mount.Name], mount.SubPath)
 		require.NoError(r.t, os.MkdirAll(directory, 0o700))
 		replacements = append(replacements, mount.MountPath, directory)
 		// The configuration file finds its data directory through this link. A marker's name depends on that path.
 		link := filepath.Join(r.directory, target.Metadata.Name, "root", mount.MountPath)
+		if mount.MountPath == "/etc/meridian/certs" { // It is inside the configuration's mount.
+			link = filepath.Join(directories["config"], "certs")
+		}
 		require.NoError(r.t, errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.RemoveAll(link), os.Symlink(directory, link)))
 	}
 	replacer := strings.NewReplacer(replacements...)
-	for _, variable := range target.Spec.Containers[0].Env {
+	for _, variable := range selected.Env {
 		if variable.ValueFrom.FieldRef.FieldPath == "spec.nodeName" {
 			variable.Value = target.Spec.NodeName
 		}

@@ -42,6 +42,7 @@ func TestHelmChart(t *testing.T) {
 	r.initializeVolumes(installCommand)
 	r.startServers()
 	r.checkPlacement()
+	r.checkServerMountsOnlyItsKey()
 	holder := r.startHolder()
 	r.evictPod()
 	r.replaceLostDisk()

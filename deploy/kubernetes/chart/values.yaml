@@ -41,6 +41,13 @@ serviceAnnotations: {}
 # Pod Security label forbids host paths. auto needs the right to get the namespace.
 markerHostPath: auto
 
+# How a server recognizes its machine after a reboot.
+#   node: by the Kubernetes node's annotation meridian/machine-id, or else by the firmware UUID that the node reports.
+#   none: not at all. A region whose machines all reboot then needs an attestation.
+machineID: node
+# An existing service account that may get nodes. Empty creates one, with a ClusterRole and its binding.
+serviceAccount: ""
+
 # One DaemonSet of host agents for each client identity:
 #   agents:
 #     settlement:                  # The identity. Its socket is /run/meridian-agent/settlement/agent.sock.

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"fmt"
 	"io/fs"
 	"net/url"
 	"os"
@@ -8,27 +9,57 @@ import (
 	"strings"
 )
 
-// MachineIDVariable names the environment variable with which a platform identifies the machine.
-const MachineIDVariable = "MERIDIAN_MACHINE_ID"
+const (
+	// MachineIDVariable names the environment variable with which a platform identifies the machine.
+	MachineIDVariable = "MERIDIAN_MACHINE_ID"
+	// MachineIDFileVariable takes precedence. It names a file with that ID, which is empty for an unknown machine.
+	MachineIDFileVariable = "MERIDIAN_MACHINE_ID_FILE"
+)
 
 // ListHardwareIDs defaults to the permanent addresses of the physical network interfaces. A cloned
 // virtual machine gets new ones, and unlike the firmware's UUID they need no privilege.
 func (osFS) ListHardwareIDs() []string {
-	if id := os.Getenv(MachineIDVariable); id != "" {
-		return []string{"machine=" + url.QueryEscape(id)}
+	if path := os.Getenv(MachineIDFileVariable); path != "" {
+		id, _ := os.ReadFile(path) // CheckMachineIDFile reports the error. An unknown machine is safe.
+		return formatMachineID(strings.TrimSpace(string(id)))
 	}
-	if os.Getenv("KUBERNETES_SERVICE_HOST") != "" {
-		return nil // A pod's interfaces need not be its machine's.
+	if id := os.Getenv(MachineIDVariable); id != "" || isInPod() {
+		return formatMachineID(id) // A pod's interfaces need not be its machine's.
 	}
 	return listHardwareIDs(os.DirFS("/"))
 }
 
-// ListUniqueHardwareIDs returns none in a pod, whose MachineIDVariable may be the name of a Kubernetes node.
+// ListUniqueHardwareIDs omits a pod's MachineIDVariable, which the chart of 0.6.0 sets to the name of a Kubernetes node.
 func (o osFS) ListUniqueHardwareIDs() []string {
-	if os.Getenv("KUBERNETES_SERVICE_HOST") != "" {
+	if isInPod() && os.Getenv(MachineIDFileVariable) == "" {
 		return nil
 	}
 	return o.ListHardwareIDs()
+}
+
+// CheckMachineIDFile fails if MachineIDFileVariable names an unreadable file.
+func CheckMachineIDFile() error {
+	if path := os.Getenv(MachineIDFileVariable); path != "" {
+		if _, err := os.ReadFile(path); err != nil {
+			return fmt.Errorf("%s: %w", MachineIDFileVariable, err)
+		}
+	}
+	return nil
+}
+
+// ReadBootID returns the kernel's ID of the current boot.
+func ReadBootID() (string, error) {
+	id, err := readBootID()
+	return strings.TrimSpace(id), err
+}
+
+func isInPod() bool { return os.Getenv("KUBERNETES_SERVICE_HOST") != "" }
+
+func formatMachineID(id string) []string {
+	if id == "" {
+		return nil
+	}
+	return []string{"machine=" + url.QueryEscape(id)}
 }
 
 func listHardwareIDs(root fs.FS) (addresses []string) {

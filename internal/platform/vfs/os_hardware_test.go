@@ -1,6 +1,8 @@
 package vfs
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/fstest"
 
@@ -24,4 +26,19 @@ func TestPodHasOnlyTheHardwareIDThatItsPlatformSupplies(t *testing.T) {
 	require.Empty(t, OS.ListHardwareIDs())
 	t.Setenv(MachineIDVariable, "rack 1")
 	require.Equal(t, []string{"machine=rack+1"}, OS.ListHardwareIDs())
+}
+
+func TestOnlyAFileGivesAPodAUniqueHardwareID(t *testing.T) {
+	t.Setenv("KUBERNETES_SERVICE_HOST", "127.0.0.1")
+	t.Setenv(MachineIDVariable, "node-name")
+	require.Empty(t, OS.ListUniqueHardwareIDs())
+	path := filepath.Join(t.TempDir(), "id")
+	t.Setenv(MachineIDFileVariable, path)
+	require.ErrorContains(t, CheckMachineIDFile(), MachineIDFileVariable)
+	for content, expected := range map[string][]string{"": nil, "uuid\r\n": {"machine=uuid"}} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		require.NoError(t, CheckMachineIDFile())
+		require.Equal(t, expected, OS.ListHardwareIDs())
+		require.Equal(t, expected, OS.ListUniqueHardwareIDs())
+	}
 }

@@ -39,6 +39,10 @@ securityContext:
 {{- define "meridian.nodeContainerFields" -}}
 image: {{ quote .Values.image }}
 resources: {{ toJson .Values.resources }}
+{{ include "meridian.containerSecurity" . }}
+{{- end }}
+
+{{- define "meridian.containerSecurity" -}}
 securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true

@@ -36,6 +36,32 @@ spec:
       annotations: {{ merge (dict "checksum/config" (include "meridian.restartHash" .)) .Values.podAnnotations | toJson }}
     spec:
       {{- include "meridian.nodePodFields" . | nindent 6 }}
+      {{- $readsMachineID := include "meridian.readsMachineID" . }}
+      {{- if $readsMachineID }}
+      serviceAccountName: {{ include "meridian.serviceAccount" . | quote }}
+      {{- end }}
+      initContainers:
+        - name: prepare
+          {{- include "meridian.copierFields" . | nindent 10 }}
+          {{- if $readsMachineID }}
+            - {name: service-account, mountPath: /var/run/service-account, readOnly: true}
+            - {name: machine, mountPath: /var/run/machine}
+          {{- end }}
+          args:
+            - pod
+            - prepare
+            - --node=$(POD_NAME)
+            - --secret-dir=/etc/meridian-secret
+            - --cert-dir=/etc/meridian/certs
+            {{- if $readsMachineID }}
+            - --machine-id-file=/var/run/machine/id
+            - --kubernetes-node=$(NODE_NAME)
+            - --service-account-dir=/var/run/service-account
+            {{- end }}
+        - name: certificates
+          restartPolicy: Always
+          {{- include "meridian.copierFields" . | nindent 10 }}
+          args: [pod, follow, --node=$(POD_NAME), --secret-dir=/etc/meridian-secret, --cert-dir=/etc/meridian/certs]
       containers:
         - name: server
           {{- include "meridian.nodeContainerFields" . | nindent 10 }}
@@ -48,8 +74,9 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            - name: MERIDIAN_MACHINE_ID
-              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            {{- if $readsMachineID }}
+            - {name: MERIDIAN_MACHINE_ID_FILE, value: /var/run/machine/id}
+            {{- end }}
             - {name: RUNTIME_DIRECTORY, value: /run/meridian}
           ports:
             - {name: peer, containerPort: 7400}
@@ -73,7 +100,8 @@ spec:
             timeoutSeconds: 5
           volumeMounts:
             - {name: config, mountPath: /etc/meridian, readOnly: true}
-            - {name: certificates, mountPath: /etc/meridian/certs, readOnly: true}
+            - {name: own-certificates, mountPath: /etc/meridian/certs, readOnly: true}
+            - {name: machine, mountPath: /var/run/machine, readOnly: true}
             - {name: data, mountPath: /var/lib/meridian}
             - name: markers
               mountPath: /run/meridian
@@ -93,6 +121,19 @@ spec:
             defaultMode: 0440
             sources:
               - secret: {name: {{ quote $secret }}}
+        - name: own-certificates
+          emptyDir: {medium: Memory}
+        # It is in memory, so that no image of the machine's disk has the ID.
+        - name: machine
+          emptyDir: {medium: Memory}
+        {{- if $readsMachineID }}
+        - name: service-account
+          projected:
+            defaultMode: 0440
+            sources:
+              - serviceAccountToken: {path: token}
+              - configMap: {name: kube-root-ca.crt, items: [{key: ca.crt, path: ca.crt}]}
+        {{- end }}
         - name: markers
           {{- with $markerHostPath }}
           hostPath: {path: {{ quote . }}, type: Directory}
