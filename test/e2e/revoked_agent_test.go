@@ -30,11 +30,12 @@ func TestRevokedAgentEndsTheWaitsOfItsClients(t *testing.T) {
 	defer connection.Close()
 	session, err := connection.NewSession()
 	require.NoError(t, err)
-	result := c.startAcquire(session, path)
+	result := make(chan error, 1)
+	session.AcquireAsync(c.ctx, path, func(_ *client.Grant, err error) { result <- err })
 	c.waitForWaiterCount(path, 1)
 
 	c.newCLI(usEast).runCommand("certs", "revoke", "--cert-dir", c.CertificateDirectory(), lockIdentity)
-	err = receiveValue(t, result).err
+	err = receiveValue(t, result)
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	require.ErrorContains(t, err, "certificate")
 
