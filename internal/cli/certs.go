@@ -110,6 +110,9 @@ func (o *certsOptions) initializeDirectory() error {
 			return err
 		}
 		fmt.Fprintln(o.output, "kept", path)
+		if err := o.writeCRL(); err != nil {
+			return err
+		}
 	case err != nil:
 		return err
 	default:

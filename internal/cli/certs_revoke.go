@@ -54,9 +54,27 @@ func (o *certsOptions) revokeCertificates(revocations []revocation, instruction 
 		}
 		fmt.Fprintln(o.output, "revoked", revoked.serial, revoked.name)
 	}
-	if len(revocations) > 0 {
-		fmt.Fprintf(o.output, "%s %s beside ca.crt on every node, and on every client if it lists a node.\n"+
-			"A machine accepts the revoked certificates until it has that file.\n", instruction, pki.GetRevocationPath(o.directory))
+	if len(revocations) == 0 {
+		return nil
 	}
-	return nil
+	fmt.Fprintf(o.output, "%s %s beside ca.crt on every node, and on every client if it lists a node.\n"+
+		"A machine accepts the revoked certificates until it has that file.\n", instruction, pki.GetRevocationPath(o.directory))
+	return o.writeCRL()
+}
+
+// writeCRL succeeds without a suitable ca.key, because an external authority publishes its own CRL.
+func (o *certsOptions) writeCRL() error {
+	path := pki.GetCRLPath(o.directory)
+	isAuthorityUpdated, err := pki.WriteCRL(o.directory)
+	if isAuthorityUpdated {
+		fmt.Fprintf(o.output, "updated %s, with the same key, so that it can sign a CRL; copy it to the callers that load one\n",
+			pki.GetCertificatePath(o.directory, pki.AuthorityName))
+	}
+	if errors.Is(err, pki.ErrNoCRLSigner) {
+		fmt.Fprintf(o.output, "did not write %s, so gRPC and HTTP callers need a CRL from your own authority: %v\n", path, err)
+		return nil
+	} else if err == nil {
+		fmt.Fprintf(o.output, "wrote %s for gRPC and HTTP callers\n", path)
+	}
+	return err
 }

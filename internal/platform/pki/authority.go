@@ -21,10 +21,12 @@ const (
 	authorityValidity = 10 * DefaultValidity
 	// maxClockOffset is how far a verifier's clock may be behind the issuer's.
 	maxClockOffset = 24 * time.Hour
+
+	authorityNamePrefix = "Meridian CA "
 )
 
-// CreateAuthority writes ca.crt and ca.key, creating directory if necessary. If
-// either file exists it changes nothing, and the error wraps fs.ErrExist.
+// CreateAuthority writes ca.crt, ca.key and the CRL, creating directory if necessary. If
+// one of the first two exists it changes nothing, and the error wraps fs.ErrExist.
 func CreateAuthority(directory string) error {
 	for _, path := range []string{GetCertificatePath(directory, AuthorityName), GetKeyPath(directory, AuthorityName)} {
 		if _, err := os.Lstat(path); err == nil {
@@ -34,13 +36,17 @@ func CreateAuthority(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create certificate authority: %w", err)
 	}
-	return writeKeyPair(directory, AuthorityName, nil, authorityValidity, &x509.Certificate{
+	err := writeKeyPair(directory, AuthorityName, nil, authorityValidity, &x509.Certificate{
 		// The suffix distinguishes the authorities in a bundle during a rotation.
-		Subject:        pkix.Name{CommonName: "Meridian CA " + rand.Text()[:8]},
-		KeyUsage:       x509.KeyUsageCertSign,
+		Subject:        pkix.Name{CommonName: authorityNamePrefix + rand.Text()[:8]},
+		KeyUsage:       x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		IsCA:           true,
 		MaxPathLenZero: true,
 	})
+	if err == nil {
+		_, err = WriteCRL(directory)
+	}
+	return err
 }
 
 // IssueNodeCertificate writes or replaces node's certificate and key. hosts are
@@ -177,8 +183,8 @@ func writeKeyPair(directory, name string, authority *tls.Certificate, validity t
 	if err != nil {
 		return fmt.Errorf("encode the key of %q: %w", name, err)
 	}
-	if err := writePEM(GetKeyPath(directory, name), keyBlockType, keyDER, 0o600); err != nil {
+	if err := writePEM(GetKeyPath(directory, name), 0o600, &pem.Block{Type: keyBlockType, Bytes: keyDER}); err != nil {
 		return err
 	}
-	return writePEM(GetCertificatePath(directory, name), certificateBlockType, certificateDER, 0o644)
+	return writePEM(GetCertificatePath(directory, name), 0o644, &pem.Block{Type: certificateBlockType, Bytes: certificateDER})
 }

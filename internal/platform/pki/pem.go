@@ -47,13 +47,16 @@ func readPEM(path string) ([]byte, error) {
 
 // writePEM replaces path atomically. The file never has wider permissions than mode.
 // Package atomicfile would keep the old mode, and add a dependency to the client.
-func writePEM(path, blockType string, der []byte, mode fs.FileMode) error {
+func writePEM(path string, mode fs.FileMode, blocks ...*pem.Block) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer os.Remove(file.Name())
-	err = errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: der}), file.Chmod(mode), file.Sync(), file.Close())
+	for _, block := range blocks {
+		err = errors.Join(err, pem.Encode(file, block))
+	}
+	err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}

@@ -43,8 +43,12 @@ func formatUniqueSerial(certificate *x509.Certificate) string {
 	if certificate.SerialNumber.BitLen() > maxSequentialSerialBits {
 		return serial
 	}
-	issuerHash := sha256.Sum256(certificate.RawIssuer)
-	return serial + issuerSeparator + formatSerial(new(big.Int).SetBytes(issuerHash[:8]))
+	return serial + issuerSeparator + hashIssuer(certificate.RawIssuer)
+}
+
+func hashIssuer(rawName []byte) string {
+	hash := sha256.Sum256(rawName)
+	return formatSerial(new(big.Int).SetBytes(hash[:8]))
 }
 
 // ReadSerial returns the serial number of name's certificate in directory.
