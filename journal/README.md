@@ -47,6 +47,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Planning only what has changed, and waves of crashes](incremental-planner.md)
 - [An independent check of the promises](independent-check.md)
 - [The Java and Python clients](java-and-python-clients.md)
+- [Machine IDs and keys in a pod](kubernetes-machine-ids.md)
 - [Packaging: Kubernetes, systemd and the test server](kubernetes.md)
 - [Lease acceptors](lease-acceptors.md)
 - [The cost of an idle cluster and of light traffic](light-load.md)
@@ -96,10 +97,12 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The simulator and its mutation run](simulator.md)
 - [Where a sparse acquire's time goes](sparse-path.md)
 - [Revocations that commit late](stale-revocations.md)
+- [A standard CRL for gRPC and HTTP callers](standard-crl.md)
 - [Host affinity, steering and leader placement](steering.md)
 - [Snapshots and moves in bounded memory](streamed-snapshots.md)
 - [The tail at high rates](tail-latency.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)
+- [One trust set, and no request before a peer's revocation list](trust-set.md)
 - [Policies in a cluster that grows](two-regions.md)
 - [The TypeScript client's clock and callbacks](typescript-client.md)
 - [A regional log that may have lost commits](unproven-history.md)

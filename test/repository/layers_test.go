@@ -34,7 +34,7 @@ var layers = [][]string{
 	{"internal/server/httpapi"},
 	{"internal/devcluster/wanproxy", "internal/server"},
 	{"internal/devcluster"},
-	{"client/meridiantest", "internal/testserver"},
+	{"client/meridiantest", "internal/pod", "internal/testserver"},
 	{"internal/cli"},
 	{"cmd/...", "internal/testutil/..."},
 	{"clients/benchmark", "examples/...", "scripts/...", "test/..."},
