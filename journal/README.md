@@ -51,6 +51,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Packaging: Kubernetes, systemd and the test server](kubernetes.md)
 - [Lease acceptors](lease-acceptors.md)
 - [The cost of an idle cluster and of light traffic](light-load.md)
+- [Known issues that became limits of the fault model](limits-without-a-fix.md)
 - [A load generator that checks every run](load-generator.md)
 - [The lock table](lock-table.md)
 - [A group that is initialized twice](log-registration.md)

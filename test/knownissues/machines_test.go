@@ -20,10 +20,6 @@ func TestRollingRestartDelaysNoOtherTakeover(t *testing.T) {
 	expectSimulatedFailure(t, simulation.TakeoverDuringRollingRestart)
 }
 
-func TestLockSurvivesVerySlowSyncs(t *testing.T) {
-	expectSeededFailure(t, simulation.VerySlowSyncs, 300) // About one seed in 30 fails.
-}
-
 func TestBusyGatewayHidesDelaySpikes(t *testing.T) {
 	const gateway, path = "us-east-gateway-1", "eu-central/lock"
 	const pauseDuration, maxLatency = 30 * time.Millisecond, time.Second

@@ -28,10 +28,6 @@ func expectSeededFailure(t *testing.T, scenario simulation.Scenario, seedCount u
 	expectFailure(t, violation == nil, "%d seeds of %s pass", seedCount, scenario.Name)
 }
 
-func TestLockSurvivesALeaderChangeOnSlowDisks(t *testing.T) {
-	expectSimulatedFailure(t, simulation.LeaderChangeOnSlowDisks)
-}
-
 func TestRestoreBesideAnUnlistedMajorityGivesOneHolder(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RestoreBesideUnlistedMajority)
 }
@@ -42,10 +38,6 @@ func TestRestoreAfterFastClocksRaisesTokens(t *testing.T) {
 
 func TestLockSurvivesASplitAtTheEndOfAMove(t *testing.T) {
 	expectSimulatedFailure(t, simulation.SplitAtOwnershipRelease)
-}
-
-func TestDelaySpikeKeepsTheOrderOfWaiters(t *testing.T) {
-	expectSimulatedFailure(t, simulation.WaiterBehindDelaySpike)
 }
 
 func TestRegionServesAfterALongStopOfItsPeerDuringASplit(t *testing.T) {

@@ -78,18 +78,6 @@ func TestSuspendedPipelineStopsItsLockedCommand(t *testing.T) {
 	}), "the command stops with its job")
 }
 
-func TestLockedCommandInheritsIgnoredSignals(t *testing.T) {
-	t.Parallel()
-	const script = `trap '' TERM QUIT PIPE; exec "$0" lock us-east/job --wait-for-availability -- ` +
-		`sh -c 'echo started; for name in TERM QUIT PIPE; do kill -$name $$; done; echo finished'`
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	shell := exec.CommandContext(c.ctx, "sh", "-c", script, meridianBinary)
-	shell.Env = c.newCommand().Env
-	output, err := shell.Output()
-	require.Contains(t, string(output), "started")
-	expectFailure(t, err == nil, "the command ignores the signals that its caller ignores (%v)", err)
-}
-
 func TestInterruptFromTheCommandDoesNotReachTheCallingScript(t *testing.T) {
 	t.Parallel()
 	// SIGALRM expires timeout, which sends SIGINT to its whole process group.

@@ -3,7 +3,8 @@ package main
 // Without these, the command of `meridian lock` would outlive its lock.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"reaper-kills-orphans", "cli/supervisor/reaper.go", "killAndWait(0, true)", ""},
+		{"kill-beside-inherited-children", "cli/supervisor/group.go", "killDescendantsExcept(inheritedChildren)", "false"},
+		{"reaper-kills-orphans", "cli/supervisor/reaper.go", "killAndWait(0, nil)", ""},
 		{"kill-before-scan", "cli/supervisor/watchdog.go", "defer killRegistered()", "_ = killRegistered"},
 		{"pipe-holder", "cli/supervisor/kill_on_exit_linux.go", " && s.movePipesToHolder() != nil", ""},
 		{"retry-only-unstarted", "cli/holder.go", "errors.Is(err, supervisor.ErrNotStarted)", "true"},

@@ -10,14 +10,12 @@ const CheckKnownIssue = "known issue"
 // These scenarios are the expected failures of test/knownissues.
 var (
 	RestoreBesideUnlistedMajority = Scenario{"restore-beside-unlisted-majority", runRestoreBesideUnlistedMajority}
-	LeaderChangeOnSlowDisks       = Scenario{"leader-change-on-slow-disks", runLeaderChangeOnSlowDisks}
 	RestoreAfterFastClocks        = Scenario{"restore-after-fast-clocks", runRestoreAfterFastClocks}
 	SplitAtOwnershipRelease       = Scenario{"split-at-ownership-release", runSplitAtOwnershipRelease}
-	WaiterBehindDelaySpike        = Scenario{"waiter-behind-delay-spike", runWaiterBehindDelaySpike}
 
 	KnownIssues = []Scenario{
-		RestoreBesideUnlistedMajority, LeaderChangeOnSlowDisks, RestoreAfterFastClocks, SplitAtOwnershipRelease, WaiterBehindDelaySpike,
-		MachinesWithOneHardwareID, TakeoverDuringRollingRestart, VerySlowSyncs,
+		RestoreBesideUnlistedMajority, RestoreAfterFastClocks, SplitAtOwnershipRelease,
+		MachinesWithOneHardwareID, TakeoverDuringRollingRestart,
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 		PowerFailureWithoutIDs, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,
@@ -61,22 +59,6 @@ func runRestoreBesideUnlistedMajority(s *simulation) {
 	}
 }
 
-// runLeaderChangeOnSlowDisks kills a group's leader while each write takes about 4 s.
-//
-// Expected: a holder with the default TTL keeps its lock.
-func runLeaderChangeOnSlowDisks(s *simulation) {
-	s.startDefaultTimingScript(3)
-	held, normalDelay := s.holdLock("a", probeTTL), s.diskDelay
-	leader, _ := s.splitMembers(s.groups[0])
-	s.diskDelay = 7 * time.Second // A job takes 9/16 of this on average.
-	s.runFor(2 * probeTTL)
-	s.requireHeld(held)
-	leader.kill(never)
-	s.runFor(2 * probeTTL)
-	s.diskDelay = normalDelay
-	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the election", held)
-}
-
 // runRestoreAfterFastClocks is restoreAfterFastClocks with a reboot of every emptied machine.
 //
 // Expected: the lock's token rises.
@@ -101,21 +83,4 @@ func runSplitAtOwnershipRelease(s *simulation) {
 	s.isolateNodes(s.selectRegion("a").with(s.selectRegion("c")))
 	s.runFor(2 * probeTTL)
 	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the split", held)
-}
-
-// runWaiterBehindDelaySpike releases a lock during a spike of 2 s on the link to its first waiter's region.
-//
-// Expected: that waiter is granted the lock before a later, local one.
-func runWaiterBehindDelaySpike(s *simulation) {
-	s.startDefaultTimingScript(3)
-	held := s.holdLock("a", probeTTL)
-	remote := s.requestLock("b", probeTTL, func(*grant) {})
-	s.runFor(serviceTimeout)
-	local := s.requestLock("a", probeTTL, func(*grant) {})
-	s.runFor(serviceTimeout)
-	s.addRuleUntil(s.now+2*time.Second, &rule{from: s.selectRegion("b"), to: s.selectRegion("a"), kinds: allKinds, effect: effectHold})
-	s.runFor(time.Second / 2)
-	s.releaseLock(held)
-	s.waitForCondition("a waiter is granted the lock", func() bool { return remote.grant != nil || local.grant != nil })
-	s.finishKnownIssue(local.grant == nil, "%s passed the live waiter %s", local.client.name, remote.client.name)
 }

@@ -9,7 +9,6 @@ import (
 var (
 	MachinesWithOneHardwareID    = Scenario{"machines-with-one-hardware-id", runMachinesWithOneHardwareID}
 	TakeoverDuringRollingRestart = Scenario{"takeover-during-rolling-restart", runTakeoverDuringRollingRestart}
-	VerySlowSyncs                = Scenario{"very-slow-syncs", runVerySlowSyncs}
 )
 
 // runMachinesWithOneHardwareID starts copies of two disks on machines with the hardware IDs of
@@ -49,16 +48,4 @@ func runTakeoverDuringRollingRestart(s *simulation) {
 		s.runFor(restartInterval)
 	}
 	s.finishKnownIssue(waiter.grant != nil, "there was no takeover within %s", restartCount*restartInterval)
-}
-
-// runVerySlowSyncs makes each write take about two thirds of the delegation duration, without any other fault.
-//
-// Expected: a holder with the default TTL keeps its lock.
-func runVerySlowSyncs(s *simulation) {
-	s.startDefaultTimingScript(3)
-	held, normalDelay := s.holdLock("a", probeTTL), s.diskDelay
-	s.diskDelay = 18 * time.Second // A job takes 9/16 of this on average.
-	s.addRemoteContendersFor(6 * probeTTL)
-	s.diskDelay = normalDelay
-	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the slow syncs", held)
 }

@@ -94,3 +94,21 @@ func TestKilledWatchdogEndsNoInheritedChild(t *testing.T) {
 	require.NoError(t, err, "the inherited child has ended")
 	require.Contains(t, script.requireExit(exitOtherError), "still running")
 }
+
+// The watchdog is stopped before the new process group starts, so the kernel's kill cannot cover that group.
+func TestSupervisorWithInheritedChildrenEndsANewProcessGroup(t *testing.T) {
+	t.Parallel()
+	const text = `sleep 1; read -r _ _ _ reaper _ </proc/$PPID/stat; kill -KILL $reaper; kill -STOP $PPID
+		setsid --fork --wait sh -c "echo \$\$ $PPID; exec sleep 60"`
+	supervisor := newTestCommand(t, "bash", "-c", `read line <&0 >&- 2>&- & exec "$0" supervise sh -c "$1"`, os.Args[0], text)
+	_, err := supervisor.StdinPipe()
+	require.NoError(t, err)
+	script := startSupervisor(t, supervisor)
+	descendant, err := os.FindProcess(script.group)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = descendant.Kill() })
+
+	require.NoError(t, unix.Kill(script.watchdog, unix.SIGKILL))
+	require.NoError(t, unix.Waitid(unix.P_PID, supervisor.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
+	require.ErrorIs(t, descendant.Signal(unix.Signal(0)), os.ErrProcessDone)
+}

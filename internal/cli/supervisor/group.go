@@ -35,10 +35,10 @@ func isGroupEmpty(group int) bool {
 	return !signalGroup(group, 0)
 }
 
-// killAndWait kills group and, if ownsDescendants is set, every other descendant of this
-// process. It returns once they are gone, and has no timeout: the lock must not be
+// killAndWait kills group and every other descendant of this process, except the trees of
+// inheritedChildren. It returns once they are gone, and has no timeout: the lock must not be
 // released while one of them runs.
-func killAndWait(group int, ownsDescendants bool) {
+func killAndWait(group int, inheritedChildren []int) {
 	warning := time.AfterFunc(killWarningDelay, func() {
 		signal.Ignore(unix.SIGTTOU) // With stty tostop, the write would stop this process.
 		fmt.Fprintln(os.Stderr, "meridian: a process of the command has survived SIGKILL; waiting for it. "+
@@ -48,12 +48,15 @@ func killAndWait(group int, ownsDescendants bool) {
 	groupExists := true
 	for delay := time.Millisecond; ; delay = min(2*delay, pollInterval) {
 		// Orphans are adopted, so a process without children has no descendants.
-		hasDescendants := reapChildren() && ownsDescendants
+		hasDescendants := reapChildren()
 		// An empty group gets no further signal, because another process can reuse its ID.
 		groupExists = groupExists && signalGroup(group, unix.SIGKILL)
-		if hasDescendants {
+		if hasDescendants && len(inheritedChildren) > 0 {
+			hasDescendants = killDescendantsExcept(inheritedChildren)
+		} else if hasDescendants {
 			killDescendants()
-		} else if !groupExists {
+		}
+		if !hasDescendants && !groupExists {
 			return
 		}
 		time.Sleep(delay)

@@ -18,6 +18,10 @@ func adoptOrphans() error { return nil }
 
 func killDescendants() {}
 
+func listInheritedChildren() []int { return nil }
+
+func killDescendantsExcept([]int) bool { return false }
+
 func prepareScanner() error { return nil }
 
 func hideFromProc() {}

@@ -100,7 +100,7 @@ func Run(options Options) (ExitStatus, error) {
 	if options.ObserveSignal == nil {
 		options.ObserveSignal = func(os.Signal) {}
 	}
-	hasInheritedChildren := reapChildren()
+	inheritedChildren := listInheritedChildren()
 	terminal := openTerminal()
 	defer terminal.close()
 	reaper := newChild(reaperName)
@@ -117,9 +117,7 @@ func Run(options Options) (ExitStatus, error) {
 	switch {
 	case last.Outcome == nil:
 		if waitErr != nil || !canAdoptOrphans {
-			// The orphans of an inherited child are indistinguishable from the command's.
-			// The kernel has already killed the groups that the watchdog had registered.
-			killAndWait(last.Group, !hasInheritedChildren)
+			killAndWait(last.Group, inheritedChildren)
 		}
 		return ExitStatus{}, errors.Join(errors.New("the command was killed because its watchdog process ended"), waitErr)
 	case last.Outcome.LeaseLost && last.Outcome.NotStarted:

@@ -93,7 +93,7 @@ func (w *watchdog) runCommand() outcome {
 		return outcome{StartError: &StartError{err.Error()}}
 	}
 	w.group = w.launcher.processID
-	defer killAndWait(w.group, true)
+	defer killAndWait(w.group, nil)
 	killRegistered, err := killDescendantsOnExit(w.group)
 	if err != nil {
 		return outcome{StartError: &StartError{err.Error()}}

@@ -89,9 +89,9 @@ class StopNoticeTest extends ServerFixture {
     }
   }
 
-  /** An expected failure. If the issue is fixed, invert the assertion and update README.md. */
+  /** An interruption needs a free thread, so it can wait for the reads. The stop cause does not. */
   @Test
-  void slowReadsDelayNoOtherInterruptionAtThreadLimit() throws Exception {
+  void slowReadsDelayNoOtherStopCauseAtThreadLimit() throws Exception {
     // There are more reads than idle workers.
     String[] elections = {"a", "b", "c", "d", "e", "f", "g", "h"};
     BlockingQueue<SlowChannel> channels = new LinkedBlockingQueue<>();
@@ -114,15 +114,14 @@ class StopNoticeTest extends ServerFixture {
     try (ThreadLimit limit = new ThreadLimit()) {
       client = MeridianClient.connect(server.getConfig());
       final Elector waiting = startElector(Duration.ofSeconds(10), awaitInterruption, "z");
-      leaders.take();
+      final var waitingLeader = leaders.take();
       Elector reading = startElector(Duration.ofSeconds(10), readSlowly, elections);
       waitUntil(() -> channels.size() == elections.length);
       limit.setReached(true);
       reading.setElections(List.of());
       waitUntil(() -> leaders.stream().allMatch(campaign -> campaign.getStopCause().isPresent()));
       waiting.setElections(List.of());
-      Thread.sleep(3000);
-      assertFalse(interrupted.isDone(), "unexpected pass: the other campaign is interrupted");
+      waitUntil(() -> waitingLeader.getStopCause().isPresent());
     } finally {
       channels.forEach(channel -> channel.unblocked.complete(null));
     }
