@@ -19,7 +19,6 @@ const (
 	handshakeTimeout      = 15 * time.Second
 	maxHandshakeFrameSize = 4096
 	processIDPrefix       = "\x00"
-	obsoletePeerFormat    = "node %.80q sent no process ID, so it runs a release before 0.4.0, which cannot be a peer of this one"
 )
 
 // hello is the dialler's first frame, as JSON. The acceptor's first frame gives the
@@ -39,7 +38,7 @@ type hello struct {
 	IsHistoryQuery bool `json:"history_query,omitempty"`
 	// ExchangesRevocations asks for the acceptor's revocation list, and offers the dialler's.
 	ExchangesRevocations bool `json:"revocations,omitempty"`
-	// ProcessID is random. It distinguishes two processes with one node name.
+	// ProcessID is releasePrefix and random text. It distinguishes two processes with one node name.
 	ProcessID string `json:"process,omitempty"`
 	// Secret asks the acceptor to open a datagram session with it.
 	Secret *datagram.Secret `json:"datagram_secret,omitempty"`
@@ -56,19 +55,33 @@ func (t *Transport) openStream(socket net.Conn, p *peer, lane peerpb.Lane) (*str
 		stream.secret = datagram.NewSecret()
 		request.Secret = stream.secret
 	}
-	if err := t.sendHello(stream, request); err != nil {
+	err := t.sendHello(stream, request)
+	if err == nil {
+		err = t.checkRelease(p, stream.peerProcessID)
+	}
+	if err != nil {
 		stream.close()
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
 	return stream, nil
 }
 
+// peerRejection is the acceptor's reason for rejecting a hello.
+type peerRejection string
+
+func (r peerRejection) Error() string { return fmt.Sprintf("rejected by the peer: %#q", string(r)) }
+
 func (t *Transport) sendHello(stream *stream, request hello) error {
+	return t.exchangeHello(stream, request.To, request)
+}
+
+// exchangeHello sends request, as JSON, to the node called to, and reads its answer.
+func (t *Transport) exchangeHello(stream *stream, to string, request any) error {
 	if err := stream.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
 	if t.credentials != nil {
-		if err := stream.startTLS(tls.Client, t.credentials.DialConfig(request.To), t.credentials); err != nil {
+		if err := stream.startTLS(tls.Client, t.credentials.DialConfig(to), t.credentials); err != nil {
 			return err
 		}
 	}
@@ -87,13 +100,13 @@ func (t *Transport) sendHello(stream *stream, request hello) error {
 	stream.roundTrip = min(time.Since(sentAt), maxHealthyRoundTrip)
 	id, isAccepted := strings.CutPrefix(string(reason), processIDPrefix)
 	if len(reason) == 0 {
-		return fmt.Errorf(obsoletePeerFormat, request.To)
+		return fmt.Errorf(obsoletePeerFormat, to)
 	} else if !isAccepted {
-		return fmt.Errorf("rejected by the peer: %#q", reason)
+		return peerRejection(reason)
 	}
 	id, hasList := strings.CutSuffix(id, revocationsSuffix)
 	stream.peerProcessID = id
-	if err := t.exchangeRevocations(stream, request.To, hasList, false); err != nil {
+	if err := t.exchangeRevocations(stream, to, hasList, false); err != nil {
 		return err
 	}
 	return stream.socket.SetDeadline(time.Time{})
@@ -156,6 +169,8 @@ func (t *Transport) readHello(stream *stream) (*peer, hello, error) {
 		err = fmt.Errorf("lane (%d) is unknown", request.Lane)
 	case request.IsHistoryQuery:
 		err = t.answerHistoryQuery()
+	case !request.IsGatewayOnly: // No release before 0.6.0 sets it.
+		err = t.checkRelease(sender, request.ProcessID)
 	}
 	return sender, request, err
 }

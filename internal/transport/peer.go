@@ -31,6 +31,7 @@ type peer struct {
 	links  [laneCount]*link
 	// listeningProcessID is the string that identifies the process last reached at address.
 	listeningProcessID atomic.Value
+	releaseProbe       releaseProbe
 	// copier is nil for a peer in the local region, which has no sessions either.
 	copier   *copier
 	sessions sessionSet

@@ -110,5 +110,5 @@ func TestPeerOfAnObsoleteReleaseIsRejected(t *testing.T) {
 	socket, err := net.Dial("tcp", dialler.findPeer("a2").address)
 	require.NoError(t, err)
 	err = dialler.sendHello(newStream(t.Context(), socket), hello{Cluster: "test", From: "a1", To: "a2"})
-	require.ErrorContains(t, err, "a release before 0.4.0")
+	require.ErrorContains(t, err, "a release before 0.6.0")
 }

@@ -114,7 +114,8 @@ func Start(options Options) (*Transport, error) {
 		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver, listener: listener,
 		isGatewayOnly: !node.Voter && !node.IsReplica(), reportUnlistedNode: options.ReportUnlistedNode,
 		hasEarlierCluster: options.HasEarlierCluster, reportRevocations: options.ReportRevocations,
-		reportExit: options.ReportExit, processID: rand.Text(), scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
+		reportExit: options.ReportExit, processID: releasePrefix + rand.Text(),
+		scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if t.endpoint, err = datagram.Listen(listener.Addr().String()); err == nil {
