@@ -34,9 +34,7 @@ transfers 0                       2
 transfers 0                       3
 transfers REGISTER_AFTER_MOVE     3
 transfers REGISTER_AFTER_TRANSFER 3
-transfers FREEZE_LIMIT            3
 transfers RELEASE_LIMIT           1
-transfers FREEZE_AFTER_IMPORT     1
 duplicates 0                3 1
 duplicates 0                1 2
 duplicates AWAIT_EVERY_NODE 1 2

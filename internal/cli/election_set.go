@@ -78,7 +78,7 @@ func newElectionMoveCommand(revokes bool, command *cobra.Command) *cobra.Command
 	successor := command.Flags().String("to", "", "the label of the next leader; by default the least loaded instance")
 	advice := "if its work hangs, use `meridian election-set revoke`"
 	if revokes {
-		advice = "this takes up to 2.5 TTLs; an elector of an earlier release needs `meridian force-release`"
+		advice = "this takes up to 2.5 TTLs"
 	}
 	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) error {
 		set, path := call.args[0], protocol.JoinElectionName(call.args[0], call.args[1])

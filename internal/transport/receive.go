@@ -99,6 +99,9 @@ func (c *connection) dispatchMessage(kind messageKind, envelope *peerpb.Envelope
 }
 
 func (t *Transport) deliverEnvelope(origin *peer, envelope *peerpb.Envelope) {
+	if origin.releaseProbe.isObsolete.Load() {
+		return
+	}
 	// Actors retain node names, which must not retain the frame.
 	envelope.From, envelope.To = origin.name, t.name
 	t.deliver(envelope)

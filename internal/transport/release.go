@@ -12,6 +12,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -28,14 +29,17 @@ type releaseProbe struct {
 	mutex     sync.Mutex
 	processID string
 	err       error
+	// isObsolete also stops the messages that other nodes relay for the peer.
+	isObsolete atomic.Bool
 }
 
 // checkRelease returns nil if the process processID of p runs a supported release.
 func (t *Transport) checkRelease(p *peer, processID string) error {
+	probe := &p.releaseProbe
 	if strings.HasPrefix(processID, releasePrefix) {
+		probe.isObsolete.Store(false)
 		return nil
 	}
-	probe := &p.releaseProbe
 	probe.mutex.Lock()
 	defer probe.mutex.Unlock()
 	if probe.processID != processID {
@@ -48,6 +52,7 @@ func (t *Transport) checkRelease(p *peer, processID string) error {
 			probe.err = fmt.Errorf(obsoletePeerFormat, p.name)
 		}
 	}
+	probe.isObsolete.Store(probe.err != nil)
 	return probe.err
 }
 

@@ -60,8 +60,9 @@ func TestHandshakeNeedsRelease6(t *testing.T) {
 			defer listener.Close()
 			var probeCount atomic.Int32
 			go serve(t, listener, &probeCount)
+			isDelivered := false
 			local, err := Start(Options{
-				Node: "a1", Deliver: func(*peerpb.Envelope) {}, Logger: slog.New(slog.DiscardHandler),
+				Node: "a1", Deliver: func(*peerpb.Envelope) { isDelivered = true }, Logger: slog.New(slog.DiscardHandler),
 				Config: &config.Config{Cluster: "test", Nodes: []config.Node{
 					{Name: "a1", Region: "a", PeerAddress: "127.0.0.1:0"}, {Name: "a2", Region: "a", PeerAddress: listener.Addr().String()},
 				}},
@@ -84,6 +85,8 @@ func TestHandshakeNeedsRelease6(t *testing.T) {
 				}
 			}
 			require.EqualValues(t, 1, probeCount.Load())
+			local.deliverEnvelope(local.findPeer("a2"), &peerpb.Envelope{}) // As if another node had relayed it.
+			require.Equal(t, release == "0.6.0", isDelivered)
 		})
 	}
 }

@@ -20,7 +20,7 @@ const (
 
 // writeDeadline belongs to one link epoch of one leader. Its instants are on the gateway's clock.
 type writeDeadline struct {
-	// The leader's clock had passed leaderTime at receivedAt. leaderTime is 0 for a leader of release 0.5.0.
+	// The leader's clock had passed leaderTime at receivedAt.
 	leaderTime, receivedAt clock.Instant
 	// slowLinkDeadline is after the unreachable timeout only if the round trip leaves too little of that.
 	slowLinkDeadline clock.Instant
