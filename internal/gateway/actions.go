@@ -15,9 +15,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// Below ticketClusterVersion, a leader may execute an action for which only a ticket is requested.
-const ticketClusterVersion protocol.ClusterVersion = 3
-
 // submitAfterAudit lets no action take effect without a durable record, or later than access.AuditTimeout
 // after its arrival. It runs on its own goroutine, so neither delay nor the sync affects another request.
 func (r *requester) submitAfterAudit(route *routing.Connection, encoded []byte, delay time.Duration) {
@@ -47,7 +44,7 @@ func (r *requester) submitAfterAudit(route *routing.Connection, encoded []byte, 
 }
 
 func (c *client) selectAuditEvent(request *meridianv1.Request) access.AuditEvent {
-	if request.Admin.GetRequestTicket() && c.gateway.router.GetClusterVersion() >= ticketClusterVersion {
+	if request.Admin.GetRequestTicket() {
 		return access.AuditPrepared
 	}
 	return access.AuditRequested

@@ -155,7 +155,7 @@ func TestEveryEntryPointIsBounded(t *testing.T) {
 	t.Parallel()
 	const floodSize = 9000
 	f := startFixture(t, testTimeout)
-	f.setClusterVersion(ticketClusterVersion)
+	f.setClusterVersion(3) // It has the capabilities of every entry point.
 	for text, kind := range entryPoints {
 		t.Run(text, func(t *testing.T) {
 			request, authorized, unauthorized := parseRequest(t, text), "authorized "+text, "unauthorized "+text
@@ -216,18 +216,13 @@ func TestOversizedFieldIsNotAudited(t *testing.T) {
 	require.Less(t, len(f.readAuditLog()), 1024)
 }
 
-func TestActionThatCanTakeEffectIsAuditedAsRequested(t *testing.T) {
+func TestTicketRequestIsAuditedAsPrepared(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, testTimeout)
 	operator, request := f.connect("operator"), parseRequest(t, `ADMIN admin{group:"east" request_ticket:true ticket:1 add_member{}}`)
 	requireStatus(t, operator.call(request), meridianv1.Status_STATUS_INVALID_ARGUMENT, "request_ticket must not be set")
 
 	request.Admin.Ticket = 0
-	f.setClusterVersion(ticketClusterVersion - 1)
-	operator.call(request)
-	require.Contains(t, f.readAuditLog(), `"requested"`)
-	require.NotContains(t, f.readAuditLog(), `"prepared"`)
-	f.setClusterVersion(ticketClusterVersion)
 	operator.call(request)
 	require.Contains(t, f.readAuditLog(), `"prepared"`)
 }

@@ -7,7 +7,6 @@ func init() {
 		{"limit-action-recipient", "gateway/access/rights.go", `request.GetGroup() != "" || request.GetNode() != ""`, "false"},
 		{"limit-dominant-namespace", "gateway/access/rights.go", "!r.CanRead(status.DominantNamespace)", "false"},
 		{"limit-audit-wait", "gateway/access/audit.go", "case <-ctx.Done():", "case <-l.done:"},
-		{"limit-prepared-event", "gateway/actions.go", " && c.gateway.router.GetClusterVersion() >= ticketClusterVersion", ""},
 		{"limit-large-frames", "gateway/connection.go", "c.stream, access.InputAllowance)", "c.stream, protocol.MaxFrameSize)"},
 		{"limit-large-frames-of-holders", "gateway/largeframes.go", "c.identity.Rights().CanHoldLocks()", "false"},
 		{"limit-ticket-scans", "consensus/replication/tickets.go", "now.Add(ticketScanInterval)", "now"},

@@ -34,8 +34,6 @@ func (a *adminAction) handleResponse(response *meridianv1.Response) {
 		a.startStep(true, 0)
 	case !isOK && ticket == 0 && a.mayHaveOtherCopies():
 		a.finish(newUnknownOutcomeError(GetResponseError(response)))
-	case response.Status == meridianv1.Status_STATUS_INVALID_ARGUMENT && ticket == 0 && (a.admin.RequestTicket || a.admin.Ticket != 0):
-		a.startStep(false, 0) // The gateway may be of a release without tickets.
 	default:
 		a.Query.handleResponse(response)
 	}

@@ -53,11 +53,3 @@ func TestActionReplacesAnExpiredTicket(t *testing.T) {
 	h.answerWith(h.expectAdmin(false, 9), &meridianv1.Response{})
 	h.NoError(done.err)
 }
-
-func TestActionNeedsNoTicketAtAnEarlierGateway(t *testing.T) {
-	h := newHarness(t)
-	done := h.startDeletion()
-	h.answerWith(h.expectAdmin(true, 0), &meridianv1.Response{Status: meridianv1.Status_STATUS_INVALID_ARGUMENT})
-	h.answerWith(h.expectAdmin(false, 0), &meridianv1.Response{})
-	h.NoError(done.err)
-}
