@@ -28,6 +28,8 @@ type watchers struct {
 	// subscriptions is indexed by lock name.
 	subscriptions map[string][]subscription
 	prefixes      []*watchedPrefix
+	// vacancies has, by lock name, when each release that precedes an undecided offer must be published.
+	vacancies map[string]clock.Instant
 	// If the table is still at observedRevision at stallTime, its commits have stalled. stallTime is clock.Never once that is handled.
 	observedRevision protocol.Token
 	stallTime        clock.Instant
@@ -62,7 +64,10 @@ type subscription struct {
 
 func (t *Table) ensureWatchers() {
 	if t.watchers == nil {
-		t.watchers = &watchers{feeds: map[feedKey]*feed{}, subscriptions: map[string][]subscription{}}
+		t.watchers = &watchers{
+			feeds: map[feedKey]*feed{}, subscriptions: map[string][]subscription{},
+			vacancies: map[string]clock.Instant{},
+		}
 	}
 }
 
@@ -158,6 +163,9 @@ func (t *Table) ExpireWatchers(now clock.Instant) {
 // if it may not be sent yet.
 func (t *Table) publishChanges(context *Context) {
 	for _, name := range t.changedNames {
+		if t.delayVacancy(name, context.Now) {
+			continue
+		}
 		// A prefix's table must show the release before a tentative grant, but no watch is woken for that vacancy.
 		isFinal := !t.isTentative(t.FindLock(name))
 		t.watchers.addPrefixChange(name, isFinal)

@@ -23,9 +23,11 @@ const (
 // session's next timeout. The scan reads 8 bytes for most sessions.
 func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context) []*statepb.Command {
 	if t.IsFrozen() {
+		t.publishDueVacancies(context)
 		return commands
 	}
 	t.setScanTime(clock.Never)
+	t.publishDueVacancies(context)
 	t.refreshAge()
 	earliestCheckTime := clock.Never
 	var due timeouts

@@ -236,7 +236,7 @@ func (t *Table) findObstacle(command *AcquireCommand) *lockstore.Rejection {
 		failure = newHoldRejection(remainder, "a takeover or a recovery may have lost a minimum hold of this length")
 	}
 	for _, index := range t.lockSlots {
-		if index == 0 || t.Locks.Get(index).IsFree() || t.findOffer(index) != 0 {
+		if index == 0 || t.Locks.Get(index).IsFree() || t.FindOffer(index) != 0 {
 			continue
 		}
 		if record := t.Locks.Get(index); record.State == lockstore.StateNone {

@@ -35,7 +35,7 @@ func (t *Table) takeMissedTurn(index lockstore.WaiterSlot, command *AcquireComma
 	hasOwnTurn := owner.MissedLockChecksum != 0 && owner.MissedLockChecksum == lockstore.ChecksumName(command.Names[0])
 	takesRemoteTurn := command.IsRemote && awaited.RemoteTurnCount > 0
 	owner.MissedLockChecksum = 0
-	isReserved := awaited.State == lockstore.StateNone && t.findOffer(key.Lock) == 0
+	isReserved := awaited.State == lockstore.StateNone && t.FindOffer(key.Lock) == 0
 	if !hasOwnTurn && !takesRemoteTurn || len(command.Names) > 1 || isReserved {
 		return
 	}

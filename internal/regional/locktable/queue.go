@@ -85,8 +85,8 @@ func (t *Table) reportBlocking(index lockstore.WaiterSlot) {
 	t.events = append(t.events, Event{Kind: EventBlocking, Key: t.Waiters.Get(t.GetFirstWaiter(index)).WaiterKey})
 }
 
-// findOffer returns the offered waiter of a lock, or 0.
-func (t *Table) findOffer(index lockstore.LockSlot) lockstore.WaiterSlot {
+// FindOffer returns the offered waiter of a lock, or 0.
+func (t *Table) FindOffer(index lockstore.LockSlot) lockstore.WaiterSlot {
 	if first := t.Locks.Get(index).Waiters; first != 0 && t.Waiters.Get(first).State == lockstore.StateOffered {
 		return first
 	}
@@ -106,7 +106,7 @@ func (t *Table) insertInOrder(index lockstore.WaiterSlot) {
 			break
 		}
 	}
-	if successor != 0 && successor == t.findOffer(record.Lock) {
+	if successor != 0 && successor == t.FindOffer(record.Lock) {
 		// An offer has no token, so it can be withdrawn. Guard DISPLACE_OFFER.
 		t.setState(t.GetAcquisition(successor), lockstore.StateQueued)
 	}

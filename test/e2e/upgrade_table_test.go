@@ -1,0 +1,93 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/testutil/clustertest"
+)
+
+// The upgrade entry converts the table, and the second round of restarts loads it from the snapshot after that entry.
+func TestRollingUpgradeKeepsEveryLockAndQueue(t *testing.T) {
+	const contended, reserved, waiterCount = "us-east/contended", "us-east/reserved", 4
+	previousBinary := clustertest.BuildPreviousRelease(
+		t,
+		t.TempDir(),
+	) // Before t.Parallel, so that the build starves no cluster.
+	installedBinary := filepath.Join(t.TempDir(), "meridian")
+	reserveNodes(t, 1)
+	require.NoError(t, os.Symlink(previousBinary, installedBinary))
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
+		Binary: installedBinary, DataDirectory: createDataDirectory(t), Regions: []string{usEast},
+	})
+	require.NoError(t, err)
+	t.Cleanup(cluster.Stop)
+	c := bindCluster(t, cluster)
+
+	reader := c.newClient(usEast)
+	held, err := c.newSession(usEast).Acquire(c.ctx, contended, client.WithWaitForAvailability())
+	require.NoError(t, err)
+	grants := make([]chan *client.Grant, waiterCount)
+	for index := range grants {
+		paths, session := []string{contended, reserved}[:1+index%2], c.newSession(usEast)
+		grants[index] = make(chan *client.Grant, 1)
+		go func() {
+			grant, _ := session.AcquireAll(c.ctx, paths, client.WithWaitForAvailability())
+			grants[index] <- grant
+		}()
+		waitUntil(t, func(t *assert.CollectT) {
+			state, err := reader.Get(c.ctx, contended)
+			require.NoError(t, err)
+			require.EqualValues(t, index+1, state.WaiterCount)
+		})
+	}
+	listWaiters := func() (described []string) {
+		waitUntil(t, func(t *assert.CollectT) {
+			described = nil
+			for waiter, err := range reader.ListWaiters(c.ctx, usEast, "") {
+				require.NoError(t, err)
+				described = append(described, fmt.Sprint(waiter.Name, waiter.SessionId, waiter.Revision))
+			}
+		})
+		return described
+	}
+	expectedWaiters := listWaiters()
+
+	require.NoError(t, os.Remove(installedBinary))
+	require.NoError(t, os.Symlink(meridianBinary, installedBinary))
+	for range 2 {
+		for _, node := range c.Config().Nodes {
+			require.NoError(t, c.Restart(c.ctx, node.Name))
+			time.Sleep(time.Second) // The replica catches up before the next one stops.
+		}
+		waitUntil(t, func(t *assert.CollectT) {
+			capabilities, err := reader.ListCapabilities(c.ctx)
+			require.NoError(t, err)
+			require.Contains(t, capabilities, "min-hold")
+		})
+		require.True(t, held.Valid())
+		require.ElementsMatch(t, expectedWaiters, listWaiters())
+	}
+
+	// A waiter that a busy machine has suspended can be passed, so the listings alone show the order.
+	require.NoError(t, held.Release(c.ctx))
+	tokens := make(chan int64, waiterCount)
+	for _, granted := range grants {
+		go func() {
+			if grant := <-granted; grant != nil && grant.Release(c.ctx) == nil {
+				tokens <- grant.Token()
+			}
+		}()
+	}
+	for range grants {
+		require.Greater(t, receiveValue(t, tokens), held.Token())
+	}
+}
