@@ -180,9 +180,11 @@ type Directory struct {
 	// Set while the log is new, or may have lost committed entries.
 	Recovery *Recovery `protobuf:"bytes,13,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The voting members of the global group, and their machines. Unset during a recovery. From version 5.
-	VoterMembers  *GroupMembers `protobuf:"bytes,60,opt,name=voter_members,json=voterMembers,proto3" json:"voter_members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VoterMembers *GroupMembers `protobuf:"bytes,60,opt,name=voter_members,json=voterMembers,proto3" json:"voter_members,omitempty"`
+	// The log may have replaced an earlier cluster, whose namespaces it need not know. From version 5.
+	MayReplaceCluster bool `protobuf:"varint,40,opt,name=may_replace_cluster,json=mayReplaceCluster,proto3" json:"may_replace_cluster,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -311,6 +313,13 @@ func (x *Directory) GetVoterMembers() *GroupMembers {
 		return x.VoterMembers
 	}
 	return nil
+}
+
+func (x *Directory) GetMayReplaceCluster() bool {
+	if x != nil {
+		return x.MayReplaceCluster
+	}
+	return false
 }
 
 type Branch struct {
@@ -1497,7 +1506,7 @@ var File_api_meridian_v1_directory_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xb7\x04\n" +
+	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xe7\x04\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -1519,7 +1528,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\vtoken_limit\x18\f \x01(\x03R\n" +
 	"tokenLimit\x121\n" +
 	"\brecovery\x18\r \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12>\n" +
-	"\rvoter_members\x18< \x01(\v2\x19.meridian.v1.GroupMembersR\fvoterMembers\"7\n" +
+	"\rvoter_members\x18< \x01(\v2\x19.meridian.v1.GroupMembersR\fvoterMembers\x12.\n" +
+	"\x13may_replace_cluster\x18( \x01(\bR\x11mayReplaceCluster\"7\n" +
 	"\x06Branch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +

@@ -36,6 +36,7 @@ func (m *Directory) CloneVT() *Directory {
 	r.TokenLimit = m.TokenLimit
 	r.Recovery = m.Recovery.CloneVT()
 	r.VoterMembers = m.VoterMembers.CloneVT()
+	r.MayReplaceCluster = m.MayReplaceCluster
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]*Voter, len(rhs))
 		for k, v := range rhs {
@@ -524,6 +525,9 @@ func (this *Directory) EqualVT(that *Directory) bool {
 		return false
 	}
 	if !this.Recovery.EqualVT(that.Recovery) {
+		return false
+	}
+	if this.MayReplaceCluster != that.MayReplaceCluster {
 		return false
 	}
 	if !this.VoterMembers.EqualVT(that.VoterMembers) {
@@ -1132,6 +1136,18 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.MayReplaceCluster {
+		i--
+		if m.MayReplaceCluster {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Recovery != nil {
 		size, err := m.Recovery.MarshalToSizedBufferVT(dAtA[:i])
@@ -2363,6 +2379,9 @@ func (m *Directory) SizeVT() (n int) {
 		l = m.Recovery.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MayReplaceCluster {
+		n += 3
+	}
 	if m.VoterMembers != nil {
 		l = m.VoterMembers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3125,6 +3144,26 @@ func (m *Directory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayReplaceCluster", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayReplaceCluster = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoterMembers", wireType)
@@ -6076,6 +6115,26 @@ func (m *Directory) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayReplaceCluster", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayReplaceCluster = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VoterMembers", wireType)

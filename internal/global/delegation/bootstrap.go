@@ -36,6 +36,7 @@ func NewState(cfg *config.Config, previous *meridianv1.Directory) (*State, error
 		Version: directory.LatestVersion, Restoring: true, HasNoPredecessor: previous == nil,
 		Directory: &meridianv1.Directory{
 			Version: directory.LatestVersion, Index: initialIndex, Generation: generation, DurationMs: duration, LongestDurationMs: duration,
+			MayReplaceCluster: previous != nil,
 		},
 	}}
 	if rejection := t.addTopology(cfg); rejection != nil {

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 const minHold = time.Minute
@@ -49,4 +50,28 @@ func TestIdleGroupLogsItsTimeOnlyDuringAHold(t *testing.T) {
 	f.write(buildAcquireWithHold(1))
 	require.InDelta(t, int(minHold/clockEntryInterval), countEntries(2*minHold), 6)
 	require.Zero(t, countEntries(minHold))
+}
+
+// A cluster that is rebuilt without a backup gives its namespaces the epoch 1 again.
+func TestRebuiltClusterOutlastsTheHoldsOfItsPredecessor(t *testing.T) {
+	f := newFixture(t)
+	view := &meridianv1.Directory{
+		LogId: 2, DurationMs: 15_000, MayReplaceCluster: true, Groups: []*meridianv1.Group{{Name: "local"}},
+		Recovery: &meridianv1.Recovery{},
+	}
+	applyViewAfter := func(duration time.Duration) {
+		f.context.Now, view.Index = f.context.Now.Add(duration), view.Index+1
+		f.apply(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: BuildView(view, "local")}})
+	}
+	applyViewAfter(time.Hour)
+	view.Recovery = nil
+	applyViewAfter(time.Hour)
+	f = f.newLeader()
+	view.Namespaces = []*meridianv1.Namespace{
+		{Name: testNamespace, Group: "local", Policy: meridianv1.Policy_POLICY_ANY_PEER, Epoch: 1, TableId: 3},
+	}
+	applyViewAfter(minHold)
+	require.Equal(t, statusLocked, f.write(buildAcquireWithHold(1)).Status)
+	f.context.Now = f.context.Now.Add(minHold / 4)
+	require.Equal(t, statusOK, f.write(buildAcquireWithHold(1)).Status)
 }

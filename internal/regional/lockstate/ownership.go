@@ -31,6 +31,7 @@ func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directo
 	view := &meridianv1.Directory{
 		Version: full.Version, LogId: full.LogId, BranchId: full.BranchId, Index: full.Index,
 		DurationMs: full.DurationMs, LongestDurationMs: full.LongestDurationMs, TokenLimit: full.TokenLimit, Recovery: full.Recovery,
+		MayReplaceCluster: full.MayReplaceCluster,
 	}
 	if group := directory.FindGroup(full, groupName); group != nil {
 		// The group's own entry comes first. Its replicas are acceptors for the others.
@@ -73,6 +74,9 @@ func (s *State) applyDirectory(view *meridianv1.Directory, now clock.Instant) er
 		return err
 	}
 	s.leaveView(previous)
+	if previous.Index == 0 || previous.LogId != s.view.LogId || previous.Recovery != nil && !previous.Recovery.Verifying {
+		s.globalLogTime = s.clock.time
+	}
 	previousTables := s.tablesByName
 	s.tables, s.tablesByName = nil, map[string]*Table{}
 	for _, namespace := range s.view.Namespaces {
@@ -136,10 +140,15 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 }
 
 // newEmptyStore returns the records of a table that starts empty. Only the first owner of a name has the epoch 1.
+// An earlier cluster may have had that name too, but it grants nothing once this global log serves.
 func (s *State) newEmptyStore(namespace *meridianv1.Namespace) *lockstore.Store {
 	records := lockstore.New()
-	if s.version >= CurrentRulesVersion {
-		records.TableHeader = lockstore.TableHeader{HasHeader: true, HasPredecessor: namespace.Epoch > 1, StartIndex: namespace.TableId}
+	if s.version < CurrentRulesVersion {
+		return records
+	}
+	records.HasHeader, records.StartIndex, records.HasPredecessor = true, namespace.TableId, namespace.Epoch > 1
+	if !records.HasPredecessor && s.view.MayReplaceCluster {
+		records.HasPredecessor, records.Age = true, s.clock.time-s.globalLogTime
 	}
 	return records
 }

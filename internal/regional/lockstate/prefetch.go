@@ -3,7 +3,7 @@ package lockstate
 // Executing a request is a chain of dependent cache misses: an index entry, a record, and that
 // record's neighbors in a list. So requests are decoded a window at a time, and each link of the
 // chain is prefetched for the whole window in one short loop. That overlaps the misses, and also
-// their page walks, for which a prefetch instruction waits. Execution uses none of the results but the hash.
+// their page walks, for which a prefetch instruction waits. Execution checks each slot that it found.
 
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -63,6 +64,7 @@ func (s *State) loadHeader(header *statepb.Header) error {
 	}
 	s.unstableTermCount, s.logID, s.historyID = header.UnstableTermCount, header.LogId, header.HistoryId
 	s.clock.applyTime(header.TimeMs, 0)
+	s.globalLogTime = time.Duration(header.GlobalLogTimeMs) * time.Millisecond
 	return s.setView(header.View)
 }
 

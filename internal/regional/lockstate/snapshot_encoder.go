@@ -13,7 +13,7 @@ import (
 // CaptureSnapshot returns a function that writes the current state, from any thread.
 func (s *State) CaptureSnapshot() func(io.Writer) error {
 	header := &statepb.Header{Version: s.version, View: s.view, UnstableTermCount: s.unstableTermCount, LogId: s.logID, HistoryId: s.historyID}
-	header.TimeMs = uint64(s.clock.time.Milliseconds())
+	header.TimeMs, header.GlobalLogTimeMs = uint64(s.clock.time.Milliseconds()), uint64(s.globalLogTime.Milliseconds())
 	var starts []*statepb.TableStart
 	var captures []*lockstore.TableCapture
 	for _, table := range s.tables {

@@ -11,6 +11,9 @@ import (
 
 // FindSession returns the session with id, even if it has ended, or 0.
 func (t *Store) FindSession(id uint64) SessionSlot {
+	if t.LikelySession != 0 && id != 0 && t.Sessions.Get(t.LikelySession).ID == id {
+		return t.LikelySession
+	}
 	return t.SessionIndex.find(
 		HashSessionID(id),
 		func(index SessionSlot) bool { return t.Sessions.Get(index).ID == id },

@@ -34,6 +34,9 @@ type Store struct {
 	grantIndex   grantIndex
 	// RequestName is the lock name of the request in progress.
 	RequestName HashedName
+	// LikelySession and LikelyLock are guesses for that request, or 0. A lookup tries them before the index.
+	LikelySession SessionSlot
+	LikelyLock    LockSlot
 	// RevokedLockCount counts the locks in StateRevoked.
 	RevokedLockCount int
 
@@ -93,6 +96,9 @@ func (t *Store) LacksTokensForRecords() bool {
 
 // FindLock returns the lock name, or 0 if it has no record.
 func (t *Store) FindLock(name string) LockSlot {
+	if t.LikelyLock != 0 && name != "" && t.Locks.Get(t.LikelyLock).Name.equals(t.Cells.Pages, name) {
+		return t.LikelyLock
+	}
 	return t.LockIndex.find(
 		t.RequestName.getHash(name),
 		func(index LockSlot) bool { return t.Locks.Get(index).Name.equals(t.Cells.Pages, name) },

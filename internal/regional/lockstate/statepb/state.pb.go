@@ -1363,9 +1363,11 @@ type Header struct {
 	LogId             uint64                 `protobuf:"fixed64,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	HistoryId         uint64                 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// The highest Entry.time_ms. From version 6.
-	TimeMs        uint64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs uint64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The time_ms at which the group first applied a directory with which view.log_id serves. From version 6.
+	GlobalLogTimeMs uint64 `protobuf:"varint,7,opt,name=global_log_time_ms,json=globalLogTimeMs,proto3" json:"global_log_time_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -1436,6 +1438,13 @@ func (x *Header) GetHistoryId() uint64 {
 func (x *Header) GetTimeMs() uint64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Header) GetGlobalLogTimeMs() uint64 {
+	if x != nil {
+		return x.GlobalLogTimeMs
 	}
 	return 0
 }
@@ -2269,7 +2278,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\vstart_index\x18\x03 \x01(\x04R\n" +
 	"startIndex\x123\n" +
 	"\x16inherited_until_age_ms\x18\x04 \x01(\x04R\x13inheritedUntilAgeMs\x12-\n" +
-	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\xcd\x01\n" +
+	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\xfa\x01\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\x04view\x12.\n" +
@@ -2277,7 +2286,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x06log_id\x18\x04 \x01(\x06R\x05logId\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x05 \x01(\x06R\thistoryId\x12\x17\n" +
-	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\"\xe4\x01\n" +
+	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\x12+\n" +
+	"\x12global_log_time_ms\x18\a \x01(\x04R\x0fglobalLogTimeMs\"\xe4\x01\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +

@@ -518,6 +518,7 @@ func (m *Header) CloneVT() *Header {
 	r.LogId = m.LogId
 	r.HistoryId = m.HistoryId
 	r.TimeMs = m.TimeMs
+	r.GlobalLogTimeMs = m.GlobalLogTimeMs
 	if rhs := m.View; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
 			r.View = vtpb.CloneVT()
@@ -1650,6 +1651,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.TimeMs != that.TimeMs {
+		return false
+	}
+	if this.GlobalLogTimeMs != that.GlobalLogTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3235,6 +3239,11 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GlobalLogTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GlobalLogTimeMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
 		i--
@@ -4547,6 +4556,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.TimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
+	if m.GlobalLogTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GlobalLogTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7658,6 +7670,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GlobalLogTimeMs", wireType)
+			}
+			m.GlobalLogTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GlobalLogTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12236,6 +12267,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GlobalLogTimeMs", wireType)
+			}
+			m.GlobalLogTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GlobalLogTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -39,7 +39,7 @@ ABORT_CAUSE_NAMESPACE_IN_USE: AbortCause
 ABORT_CAUSE_DESTINATION_OUTDATED: AbortCause
 
 class Directory(_message.Message):
-    __slots__ = ("index", "generation", "voters", "groups", "namespaces", "duration_ms", "longest_duration_ms", "version", "log_id", "branch_id", "ancestors", "token_limit", "recovery", "voter_members")
+    __slots__ = ("index", "generation", "voters", "groups", "namespaces", "duration_ms", "longest_duration_ms", "version", "log_id", "branch_id", "ancestors", "token_limit", "recovery", "voter_members", "may_replace_cluster")
     INDEX_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     VOTERS_FIELD_NUMBER: _ClassVar[int]
@@ -54,6 +54,7 @@ class Directory(_message.Message):
     TOKEN_LIMIT_FIELD_NUMBER: _ClassVar[int]
     RECOVERY_FIELD_NUMBER: _ClassVar[int]
     VOTER_MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    MAY_REPLACE_CLUSTER_FIELD_NUMBER: _ClassVar[int]
     index: int
     generation: int
     voters: _containers.RepeatedCompositeFieldContainer[Voter]
@@ -68,7 +69,8 @@ class Directory(_message.Message):
     token_limit: int
     recovery: Recovery
     voter_members: GroupMembers
-    def __init__(self, index: _Optional[int] = ..., generation: _Optional[int] = ..., voters: _Optional[_Iterable[_Union[Voter, _Mapping]]] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[Namespace, _Mapping]]] = ..., duration_ms: _Optional[int] = ..., longest_duration_ms: _Optional[int] = ..., version: _Optional[int] = ..., log_id: _Optional[int] = ..., branch_id: _Optional[int] = ..., ancestors: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., token_limit: _Optional[int] = ..., recovery: _Optional[_Union[Recovery, _Mapping]] = ..., voter_members: _Optional[_Union[GroupMembers, _Mapping]] = ...) -> None: ...
+    may_replace_cluster: bool
+    def __init__(self, index: _Optional[int] = ..., generation: _Optional[int] = ..., voters: _Optional[_Iterable[_Union[Voter, _Mapping]]] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[Namespace, _Mapping]]] = ..., duration_ms: _Optional[int] = ..., longest_duration_ms: _Optional[int] = ..., version: _Optional[int] = ..., log_id: _Optional[int] = ..., branch_id: _Optional[int] = ..., ancestors: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., token_limit: _Optional[int] = ..., recovery: _Optional[_Union[Recovery, _Mapping]] = ..., voter_members: _Optional[_Union[GroupMembers, _Mapping]] = ..., may_replace_cluster: bool = ...) -> None: ...
 
 class Branch(_message.Message):
     __slots__ = ("id", "last_index")
