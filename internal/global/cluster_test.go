@@ -34,6 +34,8 @@ type testCluster struct {
 	random   *rand.Rand
 	nodes    map[string]*testNode
 	inFlight map[clock.Instant][]*peerpb.Envelope
+	// interceptEnvelope may modify an envelope that is sent, and reports whether it is delivered.
+	interceptEnvelope func(*peerpb.Envelope) bool
 }
 
 type testNode struct {
@@ -90,7 +92,7 @@ func (n *testNode) routeEnvelope(envelope *peerpb.Envelope) {
 	if recipient.Node().Region == n.Node().Region {
 		arrivesAt = n.Now().Add(actor.TickInterval)
 	}
-	if n.isIsolated == recipient.isIsolated {
+	if n.isIsolated == recipient.isIsolated && (n.cluster.interceptEnvelope == nil || n.cluster.interceptEnvelope(envelope)) {
 		n.cluster.inFlight[arrivesAt] = append(n.cluster.inFlight[arrivesAt], envelope)
 	}
 }
@@ -106,6 +108,9 @@ func (n *testNode) receiveEnvelope(envelope *peerpb.Envelope) {
 		n.acceptor.MarkCaughtUp()
 	case envelope.GetLeaseRequest() != nil:
 		n.acceptor.AnswerLeaseRequest(envelope)
+	case envelope.GetViewQuery() != nil:
+		reply := &peerpb.ViewReply{Challenge: envelope.GetViewQuery().Challenge, Position: directory.GetPosition(n.follower.Current()).ToMessage()}
+		n.Send(&peerpb.Envelope{To: envelope.From, Body: &peerpb.Envelope_ViewReply{ViewReply: reply}})
 	case envelope.GetLeaderInfo() != nil:
 		n.globalLeader = envelope.From
 	case envelope.GetLeaseReply().GetBootId() != 0:

@@ -12,6 +12,10 @@ import (
 	"github.com/cinderholt/meridian/test/simulation"
 )
 
+func TestCloneWithOneHardwareIDGivesOneHolder(t *testing.T) {
+	expectSimulatedFailure(t, simulation.CloneWithOneHardwareID)
+}
+
 func TestMachinesWithOneHardwareIDGiveOneHolder(t *testing.T) {
 	expectSimulatedFailure(t, simulation.MachinesWithOneHardwareID)
 }

@@ -8,6 +8,7 @@ func init() {
 		{"MACHINE_SETTING", "consensus/replication/machines.go", " && m.environment.Config().TrustsHardwareIDs() {", " {"},
 		{"GROUP_APPLIES", "global/machines.go", "l.reports.IsAppliedByAGroup(current, state.directoryIndex)", "true"},
 		{"ONE_VOTER_CHANGE", "global/machines.go", "return !machines.HasUniqueMachine(record) ||", "return true ||"},
+		{"INTACT_GROUPS", "regional/machines.go", "confirmed && r.isRegistered() && r.mayReportRecovery()", "confirmed"},
 		{"EVERY_GROUP", "global/machines.go", "{ // Guard EVERY_GROUP\n\t\t\treturn nil", "{\n\t\t\tcontinue"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
@@ -26,6 +27,10 @@ func init() {
 		{"PENDING_COUNTS_NOT", "consensus/machines/record.go", "(!entry.GetIsPending() || Matches(entry.PreviousId, machineIDs))", "true"},
 		{"REGISTER_INDEX", "global/delegation/machines.go", " || registration.MembersIndex != group.Members.Index)", ")"},
 		{"ERASE_ATTESTED", "global/delegation/machines.go", " && !isAttested(node)", " && false"},
+		{"VOUCH_BEFORE_ROUND", "global/recovery.go", "!l.hasEndedEarlierHistories(l.environment.Now())", "false"},
+		{"VOTER_MACHINES", "global/machines.go", "machines.Identifies(machines.Find(record, node), machineIDs)", "node != \"\" || machineIDs == nil"},
+		{"READ_AFTER_FENCE", "global/machines.go", "listPositions(current, state.fencedAt)", "listPositions(current, 0)"},
+		{"NO_CONTRADICTION", "global/machines.go", "!directory.Includes(current, position)", "false"},
 		{"MARKER_CLOCK", "consensus/replication/marker.go", "expiresAt.Add(m.marker.memory.ClockOffset())", "expiresAt"},
 		{"ERASE_VOTERS", "global/delegation/recovery.go", "t.Directory.VoterMembers = nil", ""},
 	}...)

@@ -16,7 +16,11 @@ import (
 // maxUnattendedRecoveryTime is the promise for the default timing.
 const maxUnattendedRecoveryTime = 30 * time.Second
 
+// CloneWithOneHardwareID is one of KnownIssues.
+var CloneWithOneHardwareID = Scenario{"clone-with-one-hardware-id", func(s *simulation) { s.runCloneWithOneHardwareID(false) }}
+
 func init() {
+	KnownIssues = append(KnownIssues, CloneWithOneHardwareID)
 	LongDirected = append(LongDirected, []Scenario{
 		{"unattended-reboot", func(s *simulation) { s.runUnattendedRecovery(1, false) }},
 		{"unattended-power-failure", func(s *simulation) { s.runUnattendedRecovery(2, false) }},
@@ -32,6 +36,7 @@ func init() {
 		{"attested-copies", runAttestedCopies},
 		{"originals-beside-attested-copies", runOriginalsBesideAttestedCopies},
 		{"clone-with-distrusted-hardware-id", func(s *simulation) { s.runCloneWithOneHardwareID(true) }},
+		{"old-markers-beside-survivor", runOldMarkersBesideSurvivor},
 		{"reboot-after-restored-peer", runRebootAfterRestoredPeer},
 		{"return-of-abandoned-peer", runReturnOfAbandonedPeer},
 	}...)
@@ -365,6 +370,35 @@ func (s *simulation) runCloneWithOneHardwareID(isDistrusted bool) {
 	if s.requireHeld(held); waiter.grant != nil {
 		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
 	}
+}
+
+// runOldMarkersBesideSurvivor cuts off a0, which never stops. The other two replicas run for a while from copies of their
+// directories, on the same machines, and grant the lock. They then return to their first directories and markers, and
+// reach a0 but no voter. All three now have the same state as after a long stop during a split.
+//
+// Expected: they grant nothing, which would repeat a token.
+func runOldMarkersBesideSurvivor(s *simulation) {
+	s.startPinnedScript(3, 1, 1)
+	g := s.groups[0]
+	stopped, markers := g.nodes[1:], map[*node]vfs.MemoryMarkers{}
+	s.waitForMachines()
+	cuts := s.isolateNodes(newNodeSet(append(s.listGateways("a"), g.nodes[0])...))
+	for _, n := range stopped {
+		n.kill(s.now + exchangeTime)
+		n.recordDiscardedHistory()
+		markers[n], n.markers = n.markers, nil
+	}
+	image := s.saveClusterImage()
+	s.holdLock("b", scriptDuration)
+	s.rollBackDisks(stopped, image, false)
+	for _, n := range stopped {
+		n.markers = markers[n]
+	}
+	s.isolateNodes(s.selectRegion("a").without(newNodeSet(s.global.nodes...)))
+	s.removeRules(cuts...)
+	waiter := s.addWaiter("a")
+	s.runFor(6 * scriptDuration)
+	s.expectWaiting(waiter)
 }
 
 // runRebootAfterRestoredPeer is runConfirmationOfRestoredPeer with a reboot after the restore.

@@ -14,6 +14,7 @@ func init() {
 	LongDirected = append(LongDirected, []Scenario{
 		{"unattended-voter-reboot", runUnattendedVoterReboot},
 		{"voters-beside-silent-group", runVotersBesideSilentGroup},
+		{"voters-beside-rebooted-group", runVotersBesideRebootedGroup},
 		{"replaced-voter-with-old-disk", func(s *simulation) { s.runReplacedVoter(false) }},
 		{"replaced-voter-without-groups", func(s *simulation) { s.runReplacedVoter(true) }},
 		{"replaced-voter-with-current-disk", runReplacedVoterWithCurrentDisk},
@@ -67,6 +68,19 @@ func runVotersBesideSilentGroup(s *simulation) {
 	s.expectCondition(!canCommit(s.global.nodes...), "the voters wait for group c")
 	s.removeRules(cuts...)
 	s.waitForCondition("the global log continues", func() bool { return canCommit(s.global.nodes...) && s.directory.Recovery == nil })
+	s.requireReturnKeepsLock(held)
+}
+
+// runVotersBesideRebootedGroup powers one of three voters off, and reboots the others with group c.
+//
+// Expected: the global group resumes only once that voter returns, because group c may have forgotten a change of machines.
+func runVotersBesideRebootedGroup(s *simulation) {
+	s.startPinnedScript(1, 1, 1)
+	held := s.holdLock("a", scriptDuration)
+	s.global.nodes[0].cutPower(time.Hour)
+	s.rebootNodes(slices.Concat(s.global.nodes[1:], s.groups[2].nodes)...)
+	s.runFor(5 * scriptDuration)
+	s.expectCondition(!canCommit(s.global.nodes...), "the voters wait for the third")
 	s.requireReturnKeepsLock(held)
 }
 
