@@ -7,11 +7,13 @@ func init() {
 		{"NAME_BEFORE_WAIT", "regional/machines.go", "r.hasFencedMachines(now) && r.member.HasNamedMachines(record)", "r.hasFencedMachines(now)"},
 		{"MACHINE_SETTING", "consensus/replication/machines.go", " && m.environment.Config().TrustsHardwareIDs() {", " {"},
 		{"GROUP_APPLIES", "global/machines.go", "l.reports.IsAppliedByAGroup(current, state.directoryIndex)", "true"},
+	}...)
+	livenessMutations = append(livenessMutations, []mutation{
+		// A scenario expects the wait that each of these three causes, and reports its absence as a liveness violation.
 		{"ONE_VOTER_CHANGE", "global/machines.go", "return !machines.HasUniqueMachine(record) ||", "return true ||"},
 		{"INTACT_GROUPS", "regional/machines.go", "confirmed && r.isRegistered() && r.mayReportRecovery()", "confirmed"},
 		{"EVERY_GROUP", "global/machines.go", "{ // Guard EVERY_GROUP\n\t\t\treturn nil", "{\n\t\t\tcontinue"},
-	}...)
-	livenessMutations = append(livenessMutations, []mutation{
+
 		{"recorded-majority-starts", "consensus/recovery/attestation.go", "m.hasRecordedMajority(local, now) &&", "false &&"},
 		{"erasure-of-attested-machines", "global/leader.go", "erasure != nil {", "erasure != nil && false {"},
 		{"outdated-store-on-its-machine", "consensus/recovery/machines.go", "return member != nil && len(machineIDs) > 0", "return false && member != nil"},

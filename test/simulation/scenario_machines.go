@@ -32,7 +32,8 @@ func init() {
 		{"change-of-hardware-ids", runChangeOfHardwareIDs},
 		{"move-without-voters", runMoveWithoutVoters},
 		{"replaced-machines-with-old-disks", runReplacedMachinesWithOldDisks},
-		{"replaced-machine-in-new-history", runReplacedMachineInNewHistory},
+		{"replaced-machine-in-new-history", func(s *simulation) { s.runReplacedMachineInNewHistory(false) }},
+		{"replaced-machine-in-new-majority", func(s *simulation) { s.runReplacedMachineInNewHistory(true) }},
 		{"attested-copies", runAttestedCopies},
 		{"originals-beside-attested-copies", runOriginalsBesideAttestedCopies},
 		{"clone-with-distrusted-hardware-id", func(s *simulation) { s.runCloneWithOneHardwareID(true) }},
@@ -265,29 +266,36 @@ func runReplacedMachinesWithOldDisks(s *simulation) {
 	s.requireHeld(held)
 }
 
-// runReplacedMachineInNewHistory rebuilds a0. The group then returns to an image on its first machines, and registers a new
-// history. At once, the first a0 and a1 are cut off with a client, and the second a0 and a2 boot and reach the voters.
+// runReplacedMachineInNewHistory rebuilds a0. The group then returns to an image on its first machines, and starts a new
+// history. If isNeeded, a2 answers queries but receives no entry, so that history's majority needs the first a0.
+// Then the first a0 and a1 are cut off with a client, and the second a0 and a2 boot and reach the voters.
 //
-// Expected: no two holders, because the new history does not count the first a0.
-func runReplacedMachineInNewHistory(s *simulation) {
+// Expected: no two holders, because no history serves while it counts the first a0.
+func (s *simulation) runReplacedMachineInNewHistory(isNeeded bool) {
 	s.startPinnedScript(3, 1, 1)
 	g, image := s.groups[0], s.saveClusterImage()
 	first := s.replaceMachines(g.nodes[0])[0]
-	second, historyID := g.nodes[0], directory.FindGroup(s.directory, "a").HistoryId
+	second := g.nodes[0]
 	second.cutPower(never)
 	second.predecessorPeers = allNodes
-	s.rollBackDisks([]*node{first, g.nodes[1], g.nodes[2]}, image, true)
+	restored := []*node{first, g.nodes[1], g.nodes[2]}
+	cuts := []*rule{s.dropMessages(newNodeSet(restored...), allNodes, kindVoterReport)} // The record stays as it is.
+	if isNeeded {
+		cuts = append(cuts, s.separateNodes(newNodeSet(g.nodes[2]), newNodeSet(restored...), raftKinds|kindJoin)...)
+	}
+	s.rollBackDisks(restored, image, true)
 	first.start()
-	s.waitForInstant("a new history registers", func() bool { return directory.FindGroup(s.directory, "a").HistoryId != historyID })
-	reports := s.dropMessages(newNodeSet(first, g.nodes[1], g.nodes[2]), allNodes, kindVoterReport)
-	s.holdLock("a", scriptDuration)
+	s.runFor(3 * scriptDuration)
+	waiter := s.addWaiter("a")
+	s.runFor(2 * scriptDuration)
+	s.expectCondition(isNeeded || waiter.grant != nil, "the recorded machines grant the lock")
 
 	firstSide := newNodeSet(append(s.listGateways("a"), first, g.nodes[1])...)
 	s.isolateNodes(firstSide)
 	second.predecessorPeers = firstSide
 	s.rollBackDisks(g.nodes[2:], image, true)
 	second.start()
-	s.removeRules(reports)
+	s.removeRules(cuts...)
 	s.holdLock("b", scriptDuration)
 }
 

@@ -77,8 +77,10 @@ func TestLeaderCountsNoOtherMachine(t *testing.T) {
 func TestExcludedMemberLeavesItsTimeline(t *testing.T) {
 	g, leader, followers := startGroup(t)
 	excluded := followers[0]
+	activationID := excluded.member.GetActivationID()
 	leader.nameMachines(buildRecord(excluded))
 	g.runFor(10 * time.Second)
+	require.Equal(t, activationID, excluded.member.activationCount, "it has not recovered again")
 	require.Equal(t, "recovering", excluded.member.GetStatus().State, "every member replies, but the machine is not named")
 	require.Zero(t, excluded.member.GetActivationID())
 	require.Equal(t, machines.HashHardwareID("memory"), leader.findRequest(excluded).GetId())

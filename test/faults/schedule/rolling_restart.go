@@ -53,7 +53,13 @@ func WaitUntilUpgraded(ctx context.Context, cluster *devcluster.Cluster) error {
 		if current.GetVersion() != directory.LatestVersion || current.GetRecovery() != nil {
 			return fmt.Errorf("the directory has version %d and recovery %v, expected version %d and none", current.GetVersion(), current.GetRecovery(), directory.LatestVersion)
 		}
+		if !hasEveryMachine(current.VoterMembers) {
+			return fmt.Errorf("the voters' machines are not recorded: %v", current.VoterMembers)
+		}
 		for _, group := range current.GetGroups() {
+			if !hasEveryMachine(group.Members) {
+				return fmt.Errorf("the machines of group %s are not recorded: %v", group.Name, group.Members)
+			}
 			if slices.ContainsFunc(group.Leases, func(lease *meridianv1.Lease) bool { return lease.PreviousTerms != nil }) {
 				return fmt.Errorf("a lease of group %s has not completed its change of terms", group.Name)
 			}
@@ -86,4 +92,9 @@ func (i *injection) restartUntilVoting(ctx context.Context, node devcluster.Node
 		err = i.waitUntilVoting(ctx, node.Name, meridianv1.Role_ROLE_VOTER)
 	}
 	return err
+}
+
+func hasEveryMachine(record *meridianv1.GroupMembers) bool {
+	return record != nil && len(record.Machines) == len(record.Nodes) &&
+		!slices.ContainsFunc(record.Machines, (*meridianv1.RecordedMachine).GetIsPending)
 }
