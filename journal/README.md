@@ -81,6 +81,8 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The Raft driver](raft-driver.md)
 - [Renewals and releases are exempt from the rate limit](rate-limit-exemption.md)
 - [Reconnect storms](reconnect-storms.md)
+- [Recovering by recorded machines](recorded-machines.md)
+- [Which recoveries are impossible](recovery-limits.md)
 - [Fencing in Redis and Valkey](redis-fence.md)
 - [A rejoin keeps the member ID](rejoin-without-new-id.md)
 - [Release numbers](releases.md)

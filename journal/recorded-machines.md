@@ -9,12 +9,12 @@ A reboot may hide a restore, so the running members could not exclude that the s
 
 | Option | Result |
 |---|---|
-| Trust a disk whose files keep their inode and birth time (a fingerprint) | Rejected. A prototype served 0.2 to 1.3 s after a reboot beside a dead replica, and 25.6 s after a power failure of five regions with one replica down. But a volume that is reverted in place keeps its fingerprint, as does `cp -a` over existing files. Two ordinary restores also gave two holders in 20 of 20 seeds; they are now the scenarios `reboot-after-restored-peer` and `return-of-abandoned-peer` |
+| Trust a disk whose files keep their inode and birth time (a fingerprint) | Rejected. A [prototype](patches/recovery-by-fingerprints.patch) served 0.2 to 1.3 s after a reboot beside a dead replica, and 25.6 s after a power failure of five regions with one replica down. But a volume that is reverted in place keeps its fingerprint, as does `cp -a` over existing files. Two ordinary restores also gave two holders in 20 of 20 seeds; they are now the scenarios `reboot-after-restored-peer` and `return-of-abandoned-peer` |
 | The same as an option | Rejected. One region's acceptors protect the others' locks, so it would be one setting for the cluster, with a second set of rules to test |
-| The membership names each machine, the directory copies it, and a move first forgets the old one | Prototyped and modelled, with ten guards. A new history's first entry named only the members that had joined, so a silent voter lost its machine, and the prototype did not force a late joiner to rejoin |
+| The membership names each machine, the directory copies it, and a move first forgets the old one | [Prototyped](patches/machines-named-first.patch) and modelled, with ten guards. A new history's first entry named only the members that had joined, so a silent voter lost its machine, and the prototype did not force a late joiner to rejoin |
 | The directory records the change first, and the leader counts only named machines | Chosen |
 
-The chosen design enforces the invariant where Raft counts a response, instead of on each of five paths by which a member becomes active. Its evidence is the existing fence, which
+Both patches apply to release 0.6.0. The chosen design enforces the invariant where Raft counts a response, instead of on each of five paths by which a member becomes active. Its evidence is the existing fence, which
 already proves that a majority has left a history at one instant. A silent voter keeps its machine through a recovery.
 
 For the voters, the first design ran a verifying round on trial, which ended only if every group was intact. That needs a new kind of round in the log, and a failed one can cost locks.
@@ -33,9 +33,9 @@ Real processes on one busy machine, with the default timing and emulated distanc
 
 | Case | Before | After |
 |---|---|---|
-| A region loses power, and two of five replicas stay down: first grant in a `pinned` namespace | Never | MEASURE_PINNED |
-| The same, and another region is cut off: its takeover | Never | MEASURE_TAKEOVER |
-| Two of five voters stay down, and three reboot: first change of the directory | Never | MEASURE_VOTERS |
+| A region loses power, and two of five replicas stay down: first grant in a `pinned` namespace | Never | 19.9 and 20.0 s |
+| The same, and another region is cut off: its takeover | Never | 19.5 and 19.7 s |
+| Two of five voters stay down, and three reboot: first change of the directory | Never | 6.8 and 9.6 s |
 
 Of the first two, 18.3 s is the wait for earlier grants.
 

@@ -20,6 +20,7 @@ func init() {
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"COUNT_NAMED", "consensus/replication/recovery.go", "m.admitMachine(from, message.MachineIds, false)", "m.admitMachine(from, message.MachineIds, false) || true"},
+		{"LEAD_NAMED", "consensus/replication/host.go", "h.admitsMachine(h.environment.Node().Name, h.getMachineIDs())", "true"},
 		{"MACHINE_REJOIN", "consensus/replication/membership.go", "!m.admitMachine(from, request.MachineIds, true)", "!m.admitMachine(from, request.MachineIds, true) && false"},
 		{"MACHINE_ALL_REPLIES", "consensus/recovery/rounds.go", "case m.isOnOtherMachine(local, floor.Term):", "case false:"},
 		{"MACHINE_PROOF", "consensus/recovery/history.go", "!m.getNewestMembership(local).AdmitsMachine(node, reply.MachineIDs, floor.Term)", "false"},

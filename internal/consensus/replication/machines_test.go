@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/consensus/machines"
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
@@ -84,6 +85,29 @@ func TestExcludedMemberLeavesItsTimeline(t *testing.T) {
 	require.Equal(t, "recovering", excluded.member.GetStatus().State, "every member replies, but the machine is not named")
 	require.Zero(t, excluded.member.GetActivationID())
 	require.Equal(t, machines.HashHardwareID("memory"), leader.findRequest(excluded).GetId())
+}
+
+// The excluded member has the entry that names the machines, and learns of its commit only from its own election.
+func TestOtherMachineDoesNotLead(t *testing.T) {
+	g, leader, followers := startGroup(t)
+	excluded := followers[0]
+	commit := uint64(leader.member.Applied().Index)
+	g.interceptMessage = func(envelope *peerpb.Envelope) bool {
+		message := envelope.GetReplication().GetRaft()
+		if message != nil && envelope.To == excluded.name && message.Commit > commit {
+			message.Commit = commit
+		}
+		isRival := envelope.From == followers[1].name && raftadapter.MessageType(message.GetType()) == raftadapter.MessagePreVote
+		return message != nil && !isRival
+	}
+	leader.member.NameMachines(buildRecord(excluded))
+	g.runFor(exchangeTime)
+	leader.isIsolated = true
+	for range 10 * time.Second / actor.TickInterval {
+		g.runFor(actor.TickInterval)
+		require.False(t, excluded.member.IsLeader())
+	}
+	require.NotZero(t, excluded.member.Membership().MachinesTerm, "it was elected")
 }
 
 func TestOtherMachineGivesNoProof(t *testing.T) {
