@@ -21,12 +21,12 @@ const divergenceMessage = "the release gives another state for the entry {%v}; g
 
 func checkFixtures(t *testing.T, tier string, check func(*testing.T, *Transition)) {
 	t.Parallel()
-	releases, err := filepath.Glob("testdata/releases/*")
+	paths, err := filepath.Glob("testdata/releases/*/" + tier + ".gz")
 	require.NoError(t, err)
-	require.NotEmpty(t, releases)
-	for _, release := range releases {
-		t.Run(filepath.Base(release), func(t *testing.T) {
-			transitions, err := ReadFixture(filepath.Join(release, tier+".gz"))
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(filepath.Dir(path)), func(t *testing.T) {
+			transitions, err := ReadFixture(path)
 			require.NoError(t, err)
 			require.NotEmpty(t, transitions)
 			for _, transition := range transitions {
