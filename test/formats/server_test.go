@@ -85,7 +85,7 @@ func formatItems(page *meridianv1.ListPage) (items []string) {
 		items = append(items, waiter.String())
 	}
 	for _, session := range page.GetSessions() {
-		session.ExpiresInMs = 0 // It is not stored.
+		session.ExpiresInMs = 0    // It is not stored.
 		session.RequestedTtlMs = 0 // No recorded listing has it.
 		items = append(items, session.String())
 	}
