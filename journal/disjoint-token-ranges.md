@@ -33,6 +33,7 @@ The first version of that test let ranges grow only once per hour, which made ev
 
 **Cost.** The first ranges after a recovery have 2^32 tokens together, where each had that many. A namespace that was idle, and becomes busy only during an outage, has its equal share.
 A recovering log assigns no range, because its lost entries may have given the same tokens to a namespace whose grants are still live.
+A review found that the first version still gave one to a group that had kept its namespaces, and then registered a new history. That registration now waits for the recovery's end.
 
 **A hazard that small ranges exposed.** A table kept an eighth of its range for the grants and releases that it cannot reject. A long queue needs more:
 each waiter takes two tokens to queue, with its session, and up to four to leave. The excess would now be another namespace's tokens. A table therefore counts its records

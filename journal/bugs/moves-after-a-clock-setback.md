@@ -16,7 +16,9 @@ If the global majority is lost before that, the range lasts 93 s at 180,000 oper
 Any further range would be outside what a restore exceeds, although the clocks had met the [assumption](../../docs/guarantees.md#assumptions).
 Advancing the highest median by the monotonic clock was rejected for that reason: tokens would stay ahead by the whole step, for ever.
 
-The highest median is only in memory, so a voter that starts from a snapshot may lack it. Of 1,000 new `random` seeds, one still fails with this rejection, as it did before the fix: 5842. Its cause was not traced.
+The highest median is only in memory, so a voter that starts from a snapshot may lack it. Of 1,000 new `random` seeds, one still fails with this rejection, as it did before the fix: 5842.
+In that run, two of four voters' clocks stepped back, by 89 min and 69 s. A new leader's first median, with a reading missing, was the one that was 89 min behind. So it discarded
+the highest median as "over 2 min ahead". The full median was then 69 s behind, and a creation had to wait for 50 s, which exceeds the simulator's liveness timeout.
 
 From global format 5, [a move keeps its range](../disjoint-token-ranges.md), and never waits.
 

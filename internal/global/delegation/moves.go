@@ -164,9 +164,6 @@ func (s *State) CheckNamespaceReport(report *peerpb.NamespaceReport) *Rejection 
 		if namespace.Epoch != report.Epoch {
 			return rejectPrecondition("namespace %q is at epoch %d, expected %d", namespace.Name, namespace.Epoch, report.Epoch)
 		}
-		if !s.mayReplaceRanges() {
-			return s.rejectDuringRecovery()
-		}
 		return cmp.Or(checkNoMovePending(namespace), s.checkEpochAvailable(namespace))
 	case peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_IN_USE:
 		if !namespace.Move.GetRequiresNoLocks() {

@@ -30,6 +30,8 @@ func (s *State) CheckLogRegistration(registration *peerpb.LogRegistration) *Reje
 			group.Name, group.LogId, group.HistoryId, registration.ReplacedLogId, registration.ReplacedHistoryId)
 	case s.isNewHistory(registration) && lacksMachineQuorum(group, registration):
 		return rejectPrecondition("the new history of group %q lacks a majority of the recorded machines", group.Name)
+	case s.isNewHistory(registration) && !s.mayReplaceRanges() && ownsNamespace(s.Directory, group.Name):
+		return s.rejectDuringRecovery() // Its empty tables need new ranges.
 	case s.isNewHistory(registration) && registration.HistoryAgeMs > s.Directory.LongestDurationMs:
 	case group.LogId != 0 && slices.ContainsFunc(policies, func(policy meridianv1.Policy) bool { return s.isLeaseUsed(LeaseID{group.Name, policy}) }):
 		return rejectPrecondition("log %016x of group %q still has namespaces", group.LogId, group.Name)
@@ -122,4 +124,8 @@ func (t *transition) replaceTables(group string) *Rejection {
 		}
 	}
 	return nil
+}
+
+func ownsNamespace(current *meridianv1.Directory, group string) bool {
+	return slices.ContainsFunc(current.Namespaces, func(namespace *meridianv1.Namespace) bool { return namespace.Group == group })
 }

@@ -137,7 +137,7 @@ func (s *State) mayReplaceRanges() bool {
 
 func (s *State) hasShortShare(clockToken protocol.Token) bool {
 	supply := s.measureTokenSupply(clockToken)
-	return s.mayReplaceRanges() && slices.ContainsFunc(s.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool {
+	return slices.ContainsFunc(s.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool {
 		return supply.needsRange(namespace, 200) && s.checkEpochAvailable(namespace) == nil
 	})
 }
@@ -146,7 +146,7 @@ func (s *State) hasShortShare(clockToken protocol.Token) bool {
 func (t *transition) replaceShortRanges() {
 	supply := t.getTokenSupply()
 	for _, namespace := range t.Directory.Namespaces {
-		if t.mayReplaceRanges() && supply.needsRange(namespace, 150) && t.checkEpochAvailable(namespace) == nil {
+		if supply.needsRange(namespace, 150) && t.checkEpochAvailable(namespace) == nil {
 			t.cutTokenRange(namespace, 0)
 		}
 	}

@@ -93,6 +93,17 @@ func TestRecoveringLogAssignsNoRange(t *testing.T) {
 	require.Equal(t, cursor, f.state.Directory.TokenLimit)
 }
 
+func TestNewHistoryGetsNoRangeDuringARecovery(t *testing.T) {
+	const logID = 7
+	f := newFixture(t)
+	require.Nil(t, f.commitAction(f.newRegistration("a", logID, 0, 0)))
+	registration := f.newRegistration("a", logID, 1, 2*f.state.Directory.LongestDurationMs)
+	f.state.Restoring = true
+	require.NotNil(t, f.commitAction(registration))
+	f.state.Restoring = false
+	require.Nil(t, f.commitAction(registration))
+}
+
 func TestUpgradeReplacesOverlappingRanges(t *testing.T) {
 	f := newFixture(t)
 	f.state.Version, f.state.Directory.Version = tokenCursorVersion-1, tokenCursorVersion-1

@@ -155,9 +155,12 @@ func (t *transition) growTokenRanges() {
 	}
 }
 
-// checkEpochAvailable keeps a range from overflowing and, under format version 1, the
-// count of assignments from carrying into the generation.
+// checkEpochAvailable precedes every new range. It keeps one from overflowing and, under format version 1,
+// the count of assignments from carrying into the generation.
 func (s *State) checkEpochAvailable(namespace *meridianv1.Namespace) *Rejection {
+	if !s.mayReplaceRanges() {
+		return s.rejectDuringRecovery()
+	}
 	isExhausted := max(getTokenLimit(namespace), protocol.Token(s.TokenFloor)) > maxTokenLimit
 	if s.HasTokenCursor() {
 		isExhausted = isExhausted || s.getTokenCursor() > maxTokenLimit
