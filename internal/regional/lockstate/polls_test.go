@@ -27,3 +27,17 @@ func TestNewLeaderCountsAPollOnlyForASessionWithoutLocks(t *testing.T) {
 		require.Equal(t, expectedAge, age, "holdsLock=%t", holdsLock)
 	}
 }
+
+// A follower that sees a lock does not record the poll, so a later leader may count from an earlier renewal.
+func TestPollProlongsNoTokenValidity(t *testing.T) {
+	const pollDelay = 4 * time.Second
+	f := newFixture(t)
+	incarnation := f.acquire(1, "a").Incarnation
+	f.releaseHolder("a")
+	f.advanceClock(pollDelay)
+	poll := buildRenewal(1, incarnation)
+	poll.UnlessHolding = true
+	f.read(poll)
+	table := f.getTable()
+	require.Equal(t, testTTL-pollDelay, table.getCertainValidity(table.FindSession(1), f.context.Now))
+}
