@@ -1,6 +1,7 @@
 package regional
 
 import (
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
@@ -13,12 +14,21 @@ func (r *Replica) tickUpgrade(now clock.Instant) {
 	case r.state.Version() == lockstate.LatestVersion || r.member.Leader() == "":
 	case leader == nil:
 		r.member.SendVersionReport(lockstate.LatestVersion)
-	case leader.version < lockstate.LatestVersion && leader.versionReports.IncludesAll(r.member.ListOtherNodes(), now) &&
+	case leader.version < lockstate.LatestVersion && r.isEveryMemberUpgraded(now) &&
 		r.member.Propose(lockstate.EncodeUpgradeEntry(leader.version)):
 		r.environment.Logger().Info("raising the group's format version", "version", lockstate.LatestVersion)
 		leader.version = lockstate.LatestVersion
 		leader.recordProposal(0, now)
+		r.state.StartLogClock(now)
 	}
+}
+
+// isEveryMemberUpgraded needs no reports under the latest global format, which follows the upgrade of every replica.
+// So a group that returns to disks from before the upgrade has the capabilities that gateways announce,
+// even while a member is down.
+func (r *Replica) isEveryMemberUpgraded(now clock.Instant) bool {
+	return r.directory.Current().GetVersion() == directory.LatestVersion ||
+		r.leadership.versionReports.IncludesAll(r.member.ListOtherNodes(), now)
 }
 
 func (r *Replica) receiveVersionReport(from string, report *peerpb.VersionReport) {

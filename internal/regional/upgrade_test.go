@@ -8,11 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/actor/actortest"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -82,7 +84,8 @@ func (g *upgradingGroup) requireSettledVersion(expected uint32) string {
 	return g.replicas["a"].member.Leader()
 }
 
-func TestVersionRisesOnceEveryReplicaIsUpgraded(t *testing.T) {
+// startOutdatedGroup returns three replicas at format version 1, of which one sends no VersionReport.
+func startOutdatedGroup(t *testing.T) *upgradingGroup {
 	snapshot, err := os.ReadFile("lockstate/testdata/snapshot-v1")
 	require.NoError(t, err)
 	g := newUpgradingGroup(t)
@@ -96,6 +99,20 @@ func TestVersionRisesOnceEveryReplicaIsUpgraded(t *testing.T) {
 		require.NoError(t, err)
 	}
 	g.requireSettledVersion(1)
+	return g
+}
+
+// A group that is restored from disks of before the upgrade may have a member down.
+func TestVersionRisesWithoutReportsUnderTheLatestGlobalFormat(t *testing.T) {
+	g := startOutdatedGroup(t)
+	for _, replica := range g.replicas {
+		require.True(t, replica.directory.Accept(&meridianv1.Directory{Index: 100, Version: directory.LatestVersion}))
+	}
+	g.requireSettledVersion(lockstate.LatestVersion)
+}
+
+func TestVersionRisesOnceEveryReplicaIsUpgraded(t *testing.T) {
+	g := startOutdatedGroup(t)
 	g.oldNode = ""
 	leader := g.requireSettledVersion(lockstate.LatestVersion)
 	require.Empty(t, g.replicas[leader].leadership.proposals)

@@ -25,6 +25,11 @@ func init() {
 		{"waiting-call-renews-no-holder", "regional/lockstate/current_rules.go", "return !isFromGateway ||", "return isFromGateway || !isFromGateway ||"},
 		{"poll-renews-no-holder", "regional/lockstate/renewals.go", "case request.UnlessHolding &&", "case false &&"},
 		{"follower-records-no-poll", "regional/lockstate/renewals.go", "if renewal.unlessHolding &&", "if false &&"},
+		{"poll-prolongs-no-validity", "regional/lockstate/liveness.go", "if !c.request.UnlessHolding {", "if true {"},
+		// Minimum holds after a rollback.
+		{"converted-table-outlasts-holds", "regional/lockstate/version.go", "= s.historyID != 0", "= false"},
+		{"rollback-needs-no-version-report", "regional/upgrade.go", "GetVersion() == directory.LatestVersion", "GetVersion() > directory.LatestVersion"},
+		{"rollback-may-replace-cluster", "global/delegation/recovery.go", "MayReplaceCluster = true", "MayReplaceCluster = false"},
 		// Delayed and repeated commands.
 		{"table-request-id-order", "regional/locktable/sessions.go", "sender.RequestID <= record.LastRequestID", "false"},
 		{"table-tombstone", "regional/locktable/reclaim.go", "t.AppendTombstone(lockstore.GetTombstoneKey(record.ID, record.Nonce))", "_ = record"},

@@ -44,6 +44,10 @@ func (c *logClock) startLeading(now clock.Instant) {
 	c.baseTime, c.baseAt, c.nextEntryTime = c.time, cmp.Or(c.appliedAt, now), 0
 }
 
+// StartLogClock is for a leader that proposes the upgrade entry. A converted table then gets no age from the time
+// for which that leader has led before.
+func (s *State) StartLogClock(now clock.Instant) { s.clock.baseAt = now }
+
 // getLeaderTime returns the time for an entry that the leader proposes now.
 func (c *logClock) getLeaderTime(context *Context) time.Duration {
 	return c.baseTime + context.Drift.Shrink(context.Now.Sub(c.baseAt)).Truncate(time.Millisecond)

@@ -128,7 +128,11 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 		return created
 	case arriving != nil && arriving.progress.MoveId == namespace.TableId && arriving.progress.Complete:
 		delete(s.imports, namespace.Name)
+		isLegacy := !arriving.table.HasHeader
 		imported := newTable(arriving.table, &s.sharedState, now)
+		if isLegacy && imported.HasHeader {
+			s.markConvertedTable(imported)
+		}
 		imported.transferTimes = transferTimes{importedAt: now, arrivedAt: now}
 		if imported.current != nil {
 			imported.current.records.Inherit()

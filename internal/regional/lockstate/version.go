@@ -54,10 +54,17 @@ func (s *State) applyEntryVersion(entry *statepb.Entry) error {
 		return err
 	}
 	for _, table := range s.tables {
-		table.selectRules(&s.version)
+		isLegacy := !table.HasHeader
+		if table.selectRules(&s.version); isLegacy && table.HasHeader {
+			s.markConvertedTable(table)
+		}
 	}
 	return nil
 }
+
+// markConvertedTable makes table outlast unknown minimum holds if the group has ever lost entries. Disks from before
+// the upgrade return it to a format without holds, in which a new table does not record that it replaces another.
+func (s *State) markConvertedTable(table *Table) { table.HasPredecessor = s.historyID != 0 }
 
 // applyTermEvent keeps the state equal to that of the release that logged event.
 func (s *State) applyTermEvent(event statepb.TermEvent) {
