@@ -13,3 +13,4 @@
 - **Cost.** Each follower gets up to 256 leading sessions per second. With 3,400 crashed sets, each copy of the list takes 150 KiB and 0.5 ms.
 - **Limits.** An inherited set shows counts but no names. A list of crashed sets has at most 150 KiB (`TestEveryCrashedSetIsCountedAfterALeaderChange`, an expected failure), and a list of leading sessions 256 entries. A sum of the others could not be lowered when they recover, and complete lists would need paging. A takeover inherits only what the owner announced before it was cut off.
 - **Tests.** `TestCrashedElectionSetOutlastsItsGroupsLeader`, `TestCrashedElectionSetIsReportedAfterAMoveAndATakeover` and `TestFailedSetIsInheritedUntilItExpiresOrGetsAMember`.
+- **Later.** [A record in the table](../lock-table-rebuild.md#election-sets) replaced these lists. A takeover now forgets a crashed set, as it forgets locks.

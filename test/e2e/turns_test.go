@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/client"
@@ -52,18 +53,31 @@ func TestSessionSkippedOnTwoLocksKeepsBothTurns(t *testing.T) {
 		}
 	}
 
+	// A suspended waiter still counts in waiter_count, so only a listing shows its state.
+	reader := c.newClient(usEast)
+	waitForSuspendedCount := func(expectedCount int) {
+		waitUntil(t, func(t *assert.CollectT) {
+			count := 0
+			for waiter, err := range reader.ListWaiters(c.ctx, usEast, "") {
+				require.NoError(t, err)
+				if waiter.Suspended {
+					count++
+				}
+			}
+			require.Equal(t, expectedCount, count)
+		})
+	}
 	func() {
 		stall.Lock()
 		defer stall.Unlock()
 		time.Sleep(2 * time.Second)
 		for path, grant := range grantsByPath {
 			require.NoError(t, grant.Release(c.ctx))
-			c.waitForWaiterCount(path, 1)
+			c.waitForWaiterCount(path, 2) // The second session has passed the stalled one.
 		}
+		waitForSuspendedCount(len(grantsByPath))
 	}()
-	for path := range grantsByPath {
-		c.waitForWaiterCount(path, 2)
-	}
+	waitForSuspendedCount(0)
 	require.NoError(t, second.Close(c.ctx))
 	heldCount := 0
 	for path := range grantsByPath {

@@ -55,7 +55,7 @@ func init() {
 		{"logged-validity-end", "regional/lockstate/retention.go", "t.getLeaderAge() + context.Drift.Shrink(", "t.getLeaderAge() + 0*context.Drift.Shrink("},
 		// The guards of spec/closes.pml.
 		{"CLOSE_WAITS", "regional/locktable/moves.go", "return t.Age < t.InheritedUntilAge &&", "return false &&"},
-		{"HANDLE_PERIOD", "regional/lockstate/transfer.go", "c.Now.Sub(t.releaseProposedAt) < locktable.TransferPeriod", "true"},
+		{"HANDLE_PERIOD", "regional/locktable/moves.go", " && clock.FromMilliseconds(record.TTLMilliseconds) < TransferPeriod", " && clock.FromMilliseconds(record.TTLMilliseconds) > 0"},
 		// The upgrade, and the records of election sets.
 		{"move-to-earlier-format", "regional/legacytable/decode.go", "record.TableHeader, record.ElectionSet = nil, nil", ""},
 		{"upgrade-keeps-promotions", "regional/legacytable/upgrade.go", "t.markPromotedWaiters(index)", "_ = index"},
