@@ -19,6 +19,7 @@ An earlier attempt was undone because 0.5.0 could list the root by mistake. A pr
 A node admits no client before the first list. An earlier entry rejected this because "an isolated region could not restart its gateways", but any peer of that
 region suffices. The cost is that a node which has reached no peer since its start gives no `status` and no metrics.
 
+- Rejecting at once failed clients that connected just after a start. A connection now waits for up to 2 s.
 - A sole voter or replica can serve alone, and cannot tell a split from a missed revocation. It waits for 1.5 s.
 - A peer of 0.6.0 announces only every 5 s, and never an empty list after its first minute. Waiting would add over 5 s to the first restart of a rolling upgrade,
   which loses locks behind a single gateway. So its handshake counts as a list, and the old window lasts until the upgrade ends.

@@ -68,7 +68,10 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 	}
 	c.frames = protocol.NewFrameReader(c.stream, access.InputAllowance)
 	if stream, usesTLS := c.stream.(*tls.Conn); usesTLS {
-		if c.stopWatchingPeer, err = g.options.Credentials.WatchClient(stream.ConnectionState(), c.abort); err != nil {
+		if err = g.options.Credentials.WaitForRevocations(g.lifetime); err == nil {
+			c.stopWatchingPeer, err = g.options.Credentials.WatchPeer(stream.ConnectionState(), c.abort)
+		}
+		if err != nil {
 			c.close()
 			c.closeSocket(newFailure(meridianv1.Status_STATUS_UNAVAILABLE, err))
 			return

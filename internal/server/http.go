@@ -60,7 +60,7 @@ func (s *Server) takeSample(ctx context.Context) (*metrics.Sample, error) {
 	defer cancel()
 	sample := &metrics.Sample{Counters: s.transport.GetCounters()}
 	if s.credentials != nil {
-		sample.Certificates = s.credentials.ListExpiries()
+		sample.Certificates, sample.AdmissionErr = s.credentials.ListExpiries(), s.credentials.CheckRevocationsKnown()
 	}
 	roles := s.listRoles()
 	for _, running := range roles {

@@ -21,9 +21,11 @@ const soleMemberTimeout = 1500 * time.Millisecond
 
 // awaitRevocations must precede the start of the transport.
 func (s *Server) awaitRevocations(cfg *config.Config) {
-	s.credentials.SetAwaitingRevocations(len(cfg.Nodes) > 1)
-	if isSoleMember(cfg, s.node) {
-		time.AfterFunc(soleMemberTimeout, func() { s.credentials.SetAwaitingRevocations(false) })
+	s.endRevocationWait = s.credentials.AwaitRevocations()
+	if len(cfg.Nodes) == 1 {
+		s.endRevocationWait()
+	} else if isSoleMember(cfg, s.node) {
+		time.AfterFunc(soleMemberTimeout, s.endRevocationWait)
 	}
 }
 
@@ -55,5 +57,5 @@ func (s *Server) receiveRevocations(sender string, serials []string, hasList boo
 	if hasList {
 		s.revocations.setSerials(sender, serials) // After AddRevocations, so that a list that revokes sender is never saved.
 	}
-	s.credentials.SetAwaitingRevocations(false)
+	s.endRevocationWait()
 }

@@ -37,6 +37,8 @@ type Server struct {
 	gateway     *gateway.Gateway
 	ticker      *actor.Ticker
 	http        *httpapi.Server
+	// endRevocationWait lets the node serve clients. It is nil without TLS.
+	endRevocationWait func()
 	// takeSharedSample serves the HTTP and probe addresses.
 	takeSharedSample metrics.Sampler
 	// roles is replaced, never modified. rolesMutex serializes the changes after Start.

@@ -29,6 +29,8 @@ type Sample struct {
 	IsClusterRecovering bool
 	// Certificates is empty without TLS.
 	Certificates []pki.CertificateExpiry
+	// AdmissionErr is set while the node serves no client, whatever the state of its roles.
+	AdmissionErr error
 }
 
 // SetDirectory sets Directory and IsClusterRecovering.
@@ -41,7 +43,8 @@ func (s *Sample) SetDirectory(current *meridianv1.Directory) {
 type Sampler func(context.Context) (*Sample, error)
 
 // CheckReadiness returns an error for each role that cannot serve.
-func (s *Sample) CheckReadiness() (err error) {
+func (s *Sample) CheckReadiness() error {
+	err := s.AdmissionErr
 	for _, status := range s.Roles {
 		err = errors.Join(err, s.checkRole(status))
 	}

@@ -28,8 +28,8 @@ type Credentials struct {
 	peers sync.Map
 	// pathsByNode has the last verifiedPaths that WatchPeer accepted for each node name.
 	pathsByNode sync.Map
-	// awaitsRevocations makes WatchClient fail.
-	awaitsRevocations atomic.Bool
+	// firstRevocations is nil, or is closed once the node has a peer's revocation list.
+	firstRevocations chan struct{}
 }
 
 // keyMaterial is one consistent version of the three files.

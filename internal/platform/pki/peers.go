@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -44,25 +43,6 @@ func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func(
 		removeConnection()
 		return stopWatching()
 	}, nil
-}
-
-// ErrAwaitingRevocations is the error of WatchClient after SetAwaitingRevocations(true).
-var ErrAwaitingRevocations = errors.New(
-	"this node has reached no other node since its start, so it cannot tell which certificates are revoked")
-
-// SetAwaitingRevocations says whether the node still lacks its first list from a peer.
-// The call with false must follow AddRevocations.
-func (c *Credentials) SetAwaitingRevocations(isAwaiting bool) { c.awaitsRevocations.Store(isAwaiting) }
-
-// IsAwaitingRevocations returns the last argument of SetAwaitingRevocations.
-func (c *Credentials) IsAwaitingRevocations() bool { return c.awaitsRevocations.Load() }
-
-// WatchClient is WatchPeer for the client and HTTP addresses, which serve nobody before the first list from a peer.
-func (c *Credentials) WatchClient(state tls.ConnectionState, closeConnection func()) (stop func() bool, err error) {
-	if c.IsAwaitingRevocations() {
-		return nil, ErrAwaitingRevocations
-	}
-	return c.WatchPeer(state, closeConnection)
 }
 
 // IsNodeRevoked reports whether the certificate of the last accepted connection with node has since been revoked.

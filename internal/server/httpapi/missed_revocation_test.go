@@ -64,9 +64,6 @@ func TestSoleReplicaAdmitsRequestsWithoutAPeer(t *testing.T) {
 		c.stopNode(index)
 	}
 	c.startNode(0)
-	operator := c.connect("operator", 0)
-	polltest.WaitUntil(t, testTimeout, func() bool {
-		status, _ := operator.sendRequest("/metrics", "")
-		return status == http.StatusOK
-	})
+	status, body := c.connect("operator", 0).sendRequest("/metrics", "") // The node holds it until its wait ends.
+	require.Equal(t, http.StatusOK, status, body)
 }

@@ -97,14 +97,20 @@ func (s *Server) handleConnectionState(conn net.Conn, state http.ConnState) {
 
 // watchCertificate must succeed before a request is served. The connection then closes once its certificate is
 // no longer valid.
-func (p *peer) watchCertificate(credentials *pki.Credentials) (err error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+func (p *peer) watchCertificate(ctx context.Context, credentials *pki.Credentials) (err error) {
 	stream, usesTLS := p.conn.(*tls.Conn)
-	if !usesTLS || p.stopWatching != nil || p.isClosed {
+	if !usesTLS {
 		return nil
 	}
-	p.stopWatching, err = credentials.WatchClient(stream.ConnectionState(), func() {
+	if err := credentials.WaitForRevocations(ctx); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.stopWatching != nil || p.isClosed {
+		return nil
+	}
+	p.stopWatching, err = credentials.WatchPeer(stream.ConnectionState(), func() {
 		_ = stream.NetConn().Close()
 		p.cancelCalls() // After a pipelined request, net/http does not notice the closed socket until the handler returns.
 	})
