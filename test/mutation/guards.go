@@ -11,7 +11,7 @@ func init() {
 		{"reissue-revokes", "cli/certs.go", "if !o.reissue || o.keepPrevious || o.isAuthorityNew {", "if true {"},
 		{"peer-revocations", "platform/pki/credentials.go", "return c.revocations.addSerials(serials)", "return 0"},
 		{"verified-whole-chain", "platform/pki/verified.go", "range chain {", "range chain[:1] {"},
-		{"inherited-children", "cli/supervisor/group.go", " && ownsDescendants", ""},
+		{"inherited-children", "cli/supervisor/group.go", "len(inheritedChildren) > 0", "false"},
 		{"highest-clock-drift", "server/drift.go", "max(effective.Timing.MaxClockDrift, setting)", "configured.Timing.MaxClockDrift"},
 		{"raised-drift-in-promises", "global/delegation/promises.go", "}, getDrift, now", "}, func() clock.Drift { return 0.1 }, now"},
 	}...)
