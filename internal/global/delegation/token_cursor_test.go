@@ -76,6 +76,7 @@ func TestMoveKeepsItsRangeUnderAnyWallClock(t *testing.T) {
 
 func TestCreationsDoNotOutrunTheWallClock(t *testing.T) {
 	f := newFixture(t)
+	f.state.Directory.TokenLimit = minWallClock + int64(f.now) + shareLead // No tokens are available.
 	for i := range 300 {
 		f.requireAdminSuccess(fmt.Sprintf(`create_namespace {name: "n%d" region: "b"}`, i))
 	}
