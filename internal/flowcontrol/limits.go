@@ -18,6 +18,8 @@ const (
 	// pageCost covers the largest page of a listing, and the scan that fills it.
 	pageCost          = protocol.MaxPageBytes/responseBytesPerCost + scannedRecordCost*protocol.MaxScannedRecords
 	scannedRecordCost = 3
+	// usedIDCost is about a quarter of the work to rewrite a session's largest list of used acquire IDs.
+	usedIDCost = protocol.MaxAcquireIDRanges
 	// deliveryCost is a gateway's work for one response, besides its bytes.
 	deliveryCost = 64
 	// NestedMessageCost is its work to decode and validate a request with protocol.HasNestedMessage.
@@ -107,6 +109,11 @@ func GetRequestCost(request *meridianv1.Request, size int) int {
 	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_FORCE_RELEASE,
 		meridianv1.Operation_OPERATION_POLL_ELECTION_SET:
 		return size + StateCost
+	case meridianv1.Operation_OPERATION_CANCEL:
+		if request.SingleUse { // No rate limit applies, and the sender chooses the gaps between its IDs.
+			return size + usedIDCost
+		}
+		return size
 	default:
 		return size
 	}

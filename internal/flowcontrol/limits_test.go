@@ -56,3 +56,11 @@ func TestLimitsAreConsistent(t *testing.T) {
 		assert.Less(t, relation.lesser, relation.greater, relation.reason)
 	}
 }
+
+// A throttled flood of these must not keep a leader's queue full, as it would if only their bytes counted.
+func TestThrottleBoundsTheWorkOfSingleUseCancellations(t *testing.T) {
+	const requestSize, largestWork = 48, 30 * time.Microsecond
+	cancellation := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CANCEL, SingleUse: true}
+	countPerSecond := minThrottledRate / GetRequestCost(cancellation, requestSize)
+	assert.Less(t, time.Duration(countPerSecond)*largestWork, time.Second)
+}

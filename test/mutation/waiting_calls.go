@@ -6,6 +6,7 @@ func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"adapter-polls-unless-holding", adapter + "polls.go", ", UnlessHolding: true", ""},
 		{"missed-notification-of-a-call", adapter + "acquisitions.go", "notificationCount > s.notificationCount+deliveredCount", "false"},
+		{"cost-of-a-cancellation", "flowcontrol/limits.go", "return size + usedIDCost", "return size"},
 		{"ended-acquisition-status", adapter + "acquire.go", "return nil, newAcquisitionEndedError(w.request.AcquireId)", "return nil, err"},
 	}...)
 	safetyMutations = append(safetyMutations, []mutation{
