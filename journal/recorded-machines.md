@@ -29,15 +29,15 @@ The groups now answer a read before the leader's first entry, so a failure has n
 
 ## Measured
 
-Real processes on one busy machine, with the default timing and emulated distances, from the start of the rebooted processes:
+Seven runs each of real processes on one busy machine, with the default timing and emulated distances, from the start of the rebooted processes:
 
 | Case | Before | After |
 |---|---|---|
-| A region loses power, and two of five replicas stay down: first grant in a `pinned` namespace | Never | 19.9 and 20.0 s |
-| The same, and another region is cut off: its takeover | Never | 19.5 and 19.7 s |
-| Two of five voters stay down, and three reboot: first change of the directory | Never | 6.8 and 9.6 s |
+| A region loses power, and two of five replicas stay down: first grant in a `pinned` namespace | Never | 19.9 to 20.1 s |
+| The same, and another region is cut off: its takeover | Never | 19.5 to 19.9 s |
+| Two of five voters stay down, and three reboot: first change of the directory | Never | 6.8 to 9.7 s |
 
-Of the first two, 18.3 s is the wait for earlier grants.
+Of the first two, 18.3 s is the wait for earlier grants. The column "Before" is from the rules, and was not measured again.
 
 ## What failed
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: test/formats/record.sh VERSION COMMIT
 # Writes the fixtures of the release at COMMIT to testdata/releases/VERSION. See docs/contributing/format-fixtures.md.
-# The VERSION "unreleased" records only the unit tests of the regional state machine.
+# The VERSION "unreleased" records only the unit tests of the two state machines.
 set -euo pipefail
 version=${1:-} commit=${2:?usage: record.sh VERSION COMMIT}
 formats=$(cd "$(dirname "$0")" && pwd)
@@ -38,10 +38,10 @@ fi
 
 if [[ $version == unreleased ]]; then
 	go test -count 1 -skip 'Alloc|TestFormat5' "$(find_package lockstate)"
-	touch "$RECORDING_DIRECTORY"/{global,regional.rules,global.rules}
+	go test -count 1 -skip Alloc "$(find_package delegation)"
+	touch "$RECORDING_DIRECTORY"/{regional.rules,global.rules}
 	cd "$formats"
 	go run ./cmd/select "$RECORDING_DIRECTORY" testdata/releases/unreleased
-	rm testdata/releases/unreleased/global.gz
 	exit
 fi
 
