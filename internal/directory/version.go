@@ -15,3 +15,6 @@ const ReinstatementVersion = 3
 
 // MachinesVersion is the first format version that records the machine of each voter of either tier.
 const MachinesVersion = 5
+
+// MinimumHoldVersion is the first format version with minimum holds, and with Directory.may_replace_cluster.
+const MinimumHoldVersion = 5

@@ -29,6 +29,8 @@ func init() {
 		// Minimum holds after a rollback.
 		{"converted-table-outlasts-holds", "regional/lockstate/version.go", "= s.historyID != 0", "= false"},
 		{"rollback-needs-no-version-report", "regional/upgrade.go", "GetVersion() == directory.LatestVersion", "GetVersion() > directory.LatestVersion"},
+		{"upgrade-may-replace-cluster", "global/delegation/upgrade.go", "MayReplaceCluster = true", "MayReplaceCluster = false"},
+		{"earlier-format-may-replace-cluster", "regional/lockstate/ownership.go", " || lacksFlag", " || lacksFlag && false"},
 		{"rollback-may-replace-cluster", "global/delegation/recovery.go", "MayReplaceCluster = true", "MayReplaceCluster = false"},
 		// Delayed and repeated commands.
 		{"table-request-id-order", "regional/locktable/sessions.go", "sender.RequestID <= record.LastRequestID", "false"},
@@ -42,7 +44,7 @@ func init() {
 		// Retained grants. A name in upper case is that of the same guard in spec/holds.pml.
 		{"HOLD_RETAINS", "regional/locktable/states.go", "terms.EndAge = t.GetHold(index).EndAge", ""},
 		{"HOLD_AFTER_LOSS", "regional/locktable/holds.go", "if !t.HasPredecessor {", "if true {"},
-		{"hold-after-rebuild", "regional/lockstate/ownership.go", " && s.view.MayReplaceCluster", " && false"},
+		{"hold-after-rebuild", "regional/lockstate/ownership.go", "(s.view.MayReplaceCluster ||", "(false ||"},
 		{"HOLD_MOVES", "regional/lockstate/table.go", "shared.clock.time - records.Age", "-records.Age"},
 		{"CLOCK_FROM_LAST_ENTRY", "regional/lockstate/log_clock.go", "= c.time, cmp.Or(c.appliedAt, now), 0", "= c.time, cmp.Or(c.baseAt, now), 0"},
 		{"clock-drift-shrink", "regional/lockstate/log_clock.go", "context.Drift.Shrink(", "("},

@@ -34,9 +34,6 @@ import (
 // lastingAttestationVersion is the first format version in which an attestation also covers the next fencing round.
 const lastingAttestationVersion = 3
 
-// minimumHoldVersion is the first global format version with Directory.may_replace_cluster.
-const minimumHoldVersion = 5
-
 // hasLogID is false from init until the first leader has drawn the log's ID.
 func (s *State) hasLogID() bool { return s.Directory.Recovery == nil || s.Directory.Recovery.Id != 0 }
 
@@ -200,7 +197,7 @@ func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 	}
 	t.TokenFloor = max(t.TokenFloor, recovery.GetTokenFloor(), int64(t.clockToken+t.getTokenMargin())) // Guard CLOCK_FLOOR.
 	t.Restoring, t.Directory.Recovery, t.Directory.TokenLimit = false, nil, max(t.Directory.TokenLimit, t.TokenFloor)
-	if t.Version >= minimumHoldVersion && !t.HasNoPredecessor { // Lost entries may have created namespaces.
+	if t.Version >= directory.MinimumHoldVersion && !t.HasNoPredecessor { // Lost entries may have created namespaces.
 		t.Directory.MayReplaceCluster = true
 	}
 	t.HasNoPredecessor, t.UnlistedNodes = false, nil

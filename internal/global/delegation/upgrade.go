@@ -1,5 +1,7 @@
 package delegation
 
+import "github.com/cinderholt/meridian/internal/directory"
+
 // upgradeFormat raises the format version by one step. The version is replicated
 // state, so every voter applies an entry by the same rules: a rule that a version
 // introduces tests State.Version.
@@ -10,6 +12,9 @@ func (t *transition) upgradeFormat(version uint32) *Rejection {
 	// From version 1, the directory follows in startTerm, which also starts a round of reports.
 	if t.Directory.Version >= tokenRangeVersion {
 		t.Directory.Version = version
+	}
+	if version == directory.MinimumHoldVersion { // A rollback may have undone an earlier upgrade, and lost namespaces.
+		t.Directory.MayReplaceCluster = true
 	}
 	t.Version = version
 	return nil

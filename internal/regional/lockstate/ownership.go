@@ -151,7 +151,9 @@ func (s *State) newEmptyStore(namespace *meridianv1.Namespace) *lockstore.Store 
 		return records
 	}
 	records.HasHeader, records.StartIndex, records.HasPredecessor = true, namespace.TableId, namespace.Epoch > 1
-	if !records.HasPredecessor && s.view.MayReplaceCluster {
+	// A global log that was rolled back to an earlier format lacks the flag until its next upgrade.
+	lacksFlag := s.view.Version >= directory.RecoveryVersion && s.view.Version < directory.MinimumHoldVersion
+	if !records.HasPredecessor && (s.view.MayReplaceCluster || lacksFlag) {
 		records.HasPredecessor, records.Age = true, s.clock.time-s.globalLogTime
 	}
 	return records

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
@@ -45,4 +46,17 @@ func TestImportOfAnEarlierFormatAfterARollbackOutlastsLostHolds(t *testing.T) {
 		f.applyView(6, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 5, Imported: true})
 		f.requireHoldAfterConversion(historyID)
 	}
+}
+
+// A global log that has returned to an earlier format cannot record that it may have lost namespaces.
+func TestNewNamespaceUnderAnEarlierGlobalFormatOutlastsLostHolds(t *testing.T) {
+	f := newFixture(t)
+	f.apply(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: BuildView(&meridianv1.Directory{
+		Version: directory.MinimumHoldVersion - 1, LogId: 2, Index: 1, DurationMs: 15_000,
+		Groups: []*meridianv1.Group{{Name: "local"}},
+		Namespaces: []*meridianv1.Namespace{
+			{Name: testNamespace, Group: "local", Policy: meridianv1.Policy_POLICY_ANY_PEER, Epoch: 1, TableId: 1},
+		},
+	}, "local")}})
+	require.Equal(t, statusLocked, f.write(buildAcquireWithHold(1)).Status)
 }
