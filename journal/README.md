@@ -53,6 +53,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The cost of an idle cluster and of light traffic](light-load.md)
 - [Known issues that became limits of the fault model](limits-without-a-fix.md)
 - [A load generator that checks every run](load-generator.md)
+- [An independent check of the rebuilt lock table](lock-table-independent-check.md)
 - [Rebuilding the lock table as format 6](lock-table-rebuild.md)
 - [The lock table](lock-table.md)
 - [A group that is initialized twice](log-registration.md)
