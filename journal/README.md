@@ -46,6 +46,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [gRPC and HTTP/JSON over a protocol that assumes a stateful client](http-adapter.md)
 - [Planning only what has changed, and waves of crashes](incremental-planner.md)
 - [An independent check of the promises](independent-check.md)
+- [An independent model-run check of `init`, second logs and token ranges](init-and-token-ranges-check.md)
 - [The Java and Python clients](java-and-python-clients.md)
 - [Machine IDs and keys in a pod](kubernetes-machine-ids.md)
 - [Packaging: Kubernetes, systemd and the test server](kubernetes.md)

@@ -18,4 +18,5 @@ A hello is answered at once, and a refused connection costs nothing. A node of 0
 
 **Late evidence restores the wait instead of stopping the voters.** The result is then exactly that of a plain `init`, which is safe, and needs no operator.
 
-**Measured.** Three replicas and a voter on loopback granted 0.9 s after the last start. `first-cluster-beside-earlier-replica` and `first-cluster-beside-unlisted-replica` cover the last two checks.
+**Measured.** Three replicas and a voter on loopback granted 0.9 s after the last start. That was too soon for a distant unlisted node to connect,
+so the first round now [lasts for 2 s](init-and-token-ranges-check.md). `first-cluster-beside-earlier-replica` and `first-cluster-beside-unlisted-replica` cover the last two checks.

@@ -17,6 +17,9 @@ import (
 // GlobalGroup is the name of the global group, which no regional group may use.
 const GlobalGroup = "global"
 
+// DevelopmentCluster is the name of a cluster that `meridian dev` runs on one machine.
+const DevelopmentCluster = "dev"
+
 // maxGroupsPerNode bounds the replicas of a node, each of which has its own thread, log and timers.
 const maxGroupsPerNode = 64
 

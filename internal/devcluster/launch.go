@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
@@ -24,7 +25,7 @@ import (
 const (
 	// ClusterName is the name of a development cluster. One that Options.EditConfig
 	// renames waits for earlier grants, like a production cluster.
-	ClusterName = "dev"
+	ClusterName = config.DevelopmentCluster
 	// FirstStartVariable stands for `init --first-cluster` in a release that lacks that flag, or in a harness
 	// that runs such releases too. It is accepted only for ClusterName.
 	FirstStartVariable = "MERIDIAN_DEV_FIRST_START"

@@ -166,7 +166,8 @@ func (n *testNode) rebootVoter() {
 
 // startCluster starts regions a to e, each the owner of a namespace with its
 // name, and two witnesses.
-func startCluster(t *testing.T) *testCluster {
+// newCluster returns a first cluster in which no time has passed.
+func newCluster(t *testing.T) *testCluster {
 	cfg := &config.Config{Cluster: "test", Timing: config.DefaultTiming()}
 	for _, region := range []string{"a", "b", "c", "d", "e"} {
 		cfg.Nodes = append(cfg.Nodes,
@@ -194,6 +195,11 @@ func startCluster(t *testing.T) *testCluster {
 		require.NoError(t, Initialize(fs, cfg, &entry, nil))
 		node.startVoter(fs)
 	}
+	return c
+}
+
+func startCluster(t *testing.T) *testCluster {
+	c := newCluster(t)
 	c.runUntil(time.Minute, func() bool { return c.findLeader() != nil && c.findLeader().voter.Directory().GetLogId() != 0 })
 	c.runUntil(time.Minute, func() bool { return !c.reportRecovery() })
 	for _, node := range c.nodes {

@@ -26,3 +26,27 @@ func TestRecoveryDoesNotFinishBeforeTheRoundForAnAddedNode(t *testing.T) {
 	c.setConfig(&reloaded)
 	require.False(t, leader.mayFinishRecovery(c.now))
 }
+
+func TestFirstClusterAwaitsTheConnectionOfADistantUnlistedNode(t *testing.T) {
+	const connectionDelay = 1900 * time.Millisecond
+	for _, hasUnlistedNode := range []bool{false, true} {
+		c := newCluster(t)
+		for _, name := range c.config.ListVoters() {
+			c.nodes[name].voter.AwaitUnlistedConnections()
+		}
+		c.runUntil(time.Minute, func() bool { return c.findLeader() != nil })
+		electedAt := c.now
+		runUntilAge := func(age time.Duration) {
+			c.runUntil(time.Minute, func() bool {
+				c.reportRecovery()
+				return c.now.Sub(electedAt) >= age
+			})
+		}
+		runUntilAge(connectionDelay)
+		if hasUnlistedNode {
+			c.findLeader().voter.ObserveUnlistedNode("a2")
+		}
+		runUntilAge(3 * time.Second)
+		require.Equal(t, hasUnlistedNode, c.reportRecovery())
+	}
+}

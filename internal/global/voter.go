@@ -64,7 +64,8 @@ type Voter struct {
 	replicaSet  replicaSet
 	transfers   latestTransfers
 	// unlistedUntil has the last instant at which each unlisted node may have run during the current recovery.
-	unlistedUntil map[unlistedSender]clock.Instant
+	unlistedUntil             map[unlistedSender]clock.Instant
+	awaitsUnlistedConnections bool
 	// hasRepeatedRound is set if a group may have registered beside such a node, so that being intact proves nothing.
 	hasRepeatedRound    bool
 	fencedByAttestation map[replicaID]bool

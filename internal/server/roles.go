@@ -11,6 +11,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/gateway"
 	"github.com/cinderholt/meridian/internal/global"
@@ -127,7 +128,11 @@ func (s *Server) openRole(r *role) (err error) {
 	r.outbox = s.transport.NewOutbox()
 	switch r.kind {
 	case meridianv1.Role_ROLE_VOTER:
-		return r.setMember(global.Open(r.loop, vfs.OS, replication.Tuning{}))
+		voter, err := global.Open(r.loop, vfs.OS, replication.Tuning{})
+		if err == nil && s.config.Load().Cluster != config.DevelopmentCluster { // Its launcher lists every node.
+			voter.AwaitUnlistedConnections()
+		}
+		return r.setMember(voter, err)
 	case meridianv1.Role_ROLE_REPLICA:
 		return r.setMember(regional.Open(r.loop, r.group, vfs.OS, regional.GetDefaultTuning()))
 	default:

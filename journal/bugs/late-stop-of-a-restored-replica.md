@@ -27,7 +27,7 @@ That history has no more rights than the one that it had before it yielded: it i
 So a `pinned` namespace, or any in a cluster of one group, waits. Counting attested voters toward the wait of a new history would end that.
 It was rejected: one false attestation would then override both the configured and the recorded majority, even outside a global recovery. Starting the nodes again, on any disk, ends the wait.
 
-**No safe rule ends that wait.** `TestLateFalseAttestationOfTheRestoredReplicaGivesOneHolder` takes the same steps, but the restored replica is cut off and serves, instead of being stopped.
+**No rule ends that wait and also survives a false attestation.** `TestLateFalseAttestationOfTheRestoredReplicaGivesOneHolder` takes the same steps, but the restored replica is cut off and serves, instead of being stopped.
 Every other node has the same disk and receives the same messages in both runs, so a rule that grants in one gives two holders in the other. `status` names the recorded replicas to start.
 
 **Cost.** A safeguard against a false `attest stopped` is gone during a global recovery, which accepts the same attestation for the recorded voters. An independent model-run test let a replaced replica

@@ -34,6 +34,7 @@ func TestFirstClusterGrantsWithoutTheWaitAndRejectsAnEarlierCluster(t *testing.T
 
 	require.NoError(t, c.Kill(nodes[0]))
 	require.NoError(t, c.WipeDisk(nodes[0]))
+	initializedAt := time.Now()
 	for _, name := range nodes { // Each init asks the nodes that run already.
 		cli.runCommand(initializeFirst(name)...)
 		require.NoError(t, c.StartNodes(c.ctx, name))
@@ -44,6 +45,7 @@ func TestFirstClusterGrantsWithoutTheWaitAndRejectsAnEarlierCluster(t *testing.T
 	require.NoError(t, c.WaitUntilReady(ctx))
 	c.acquireLock(usEast, "us-east/lock")
 	t.Logf("the first grant took %s", time.Since(startedAt))
+	require.Greater(t, time.Since(initializedAt), 2*time.Second, "an unlisted node must have time to connect")
 
 	require.NoError(t, c.Kill(nodes[0]))
 	require.NoError(t, c.WipeDisk(nodes[0]))

@@ -5,6 +5,7 @@ func init() {
 	unitTestMutations = append(unitTestMutations,
 		mutation{"destroyed-probe", "cli/init.go", "checkNodesAreSilent(ctx, cfg, destroyedNodes)", "ctx.Err()"},
 		mutation{"first-cluster-peer", "transport/history_query.go", " || t.hasEarlierCluster()", ""},
+		mutation{"first-cluster-duration", "global/unlisted.go", " && !l.mayMissUnlistedNodes(now)", ""},
 	)
 	safetyMutations = append(safetyMutations,
 		mutation{"first-cluster-report", "global/delegation/recovery.go",
