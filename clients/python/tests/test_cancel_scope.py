@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import cProfile
 import inspect
 import itertools
 from typing import Any
@@ -234,3 +235,95 @@ def test_previous_task_factory_still_creates_every_task():
         assert created == ["work", "run_steps"]
 
     asyncio.run(run_scenario())
+
+
+def count_steps_after_expiry(run_work, prepare_expiry=lambda: run_steps(100)):
+    """Runs work that discards one cancellation in run_work. The scope expires after prepare_expiry."""
+
+    async def run_scenario():
+        is_expired, is_over, steps = False, False, []
+
+        async def work():
+            for _ in range(2):
+                with contextlib.suppress(asyncio.CancelledError):
+                    while not is_over:
+                        await asyncio.sleep(0)
+                        steps.append(is_expired)
+
+        scope = CancelScope(lambda: is_expired)
+        scope.create_task(run_work(work))
+        await prepare_expiry()
+        is_expired = True
+        await run_steps(1000)
+        is_over = True
+        await asyncio.wait_for(scope.wait_for_members(), TIMEOUT)
+        assert False in steps
+        return steps.count(True)
+
+    return asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("depth", [1, 8, 50])
+def test_innermost_of_many_task_groups_takes_no_step_after_the_expiry(depth):
+    async def run_nested(work, remaining_depth=depth):
+        async with asyncio.TaskGroup() as group:
+            group.create_task(run_nested(work, remaining_depth - 1) if remaining_depth else work())
+
+    assert count_steps_after_expiry(run_nested) == 0
+
+
+@pytest.mark.parametrize("failure_step_count", [10, *range(94, 102)])
+def test_child_of_an_aborted_task_group_takes_no_step_after_the_expiry(failure_step_count):
+    """A TaskGroup cancels its children only once, which here precedes the expiry."""
+
+    async def fail_later():
+        await run_steps(failure_step_count)
+        raise ConnectionError
+
+    async def run_beside_a_failure(work):
+        with contextlib.suppress(ExceptionGroup):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(work())
+                group.create_task(fail_later())
+
+    assert count_steps_after_expiry(run_beside_a_failure) == 0
+
+
+@pytest.mark.parametrize("task_factory", TASK_FACTORIES)
+def test_children_stop_after_the_task_factory_is_replaced(task_factory):
+    async def replace_factory():
+        await run_steps(5)
+        asyncio.get_running_loop().set_task_factory(task_factory)
+        await run_steps(50)
+
+    async def run_later(work):
+        await run_steps(20)
+        await run_in_nested_task_groups(work)
+
+    assert count_steps_after_expiry(run_later, replace_factory) == 0
+
+
+def test_worker_that_discarded_an_earlier_cancellation_takes_no_step_after_the_expiry():
+    async def run_and_cancel(work):
+        worker = asyncio.create_task(work())
+        await run_steps(10)
+        worker.cancel()
+        await asyncio.Event().wait()
+
+    assert count_steps_after_expiry(run_and_cancel) == 0
+
+
+def test_cancellation_takes_linear_time():
+    """It runs at each handover too, on the event loop that renews the client's other locks."""
+
+    async def count_calls(member_count):
+        scope, profile = CancelScope(lambda: False), cProfile.Profile()
+        for _ in range(member_count):
+            scope.create_task(run_in_task_group(asyncio.Event().wait))
+        await run_steps(5)
+        with profile:
+            scope.cancel()
+            await scope.wait_for_members()
+        return sum(entry.callcount for entry in profile.getstats())
+
+    assert asyncio.run(count_calls(400)) < 5 * asyncio.run(count_calls(100))

@@ -13,7 +13,7 @@ from meridian._core.call import settle_future
 Result = TypeVar("Result")
 
 DEFERRED_STEP_COUNT = 32
-"""The iterations of the loop for which a descendant waits for the cancellation. Each nested TaskGroup takes about 5."""
+"""The iterations of the loop for which a descendant waits after the last change of members. A TaskGroup takes 5."""
 UNDELAYED_THROW_COUNT = 32
 RETRY_DELAY = 0.02
 """A task that retries its awaits even longer, as TaskGroup does until its children end, must not occupy the loop."""
@@ -23,23 +23,22 @@ class CancelScope:
     """A set of member tasks. Once it is canceled or expired, each await of a member raises CancelledError.
 
     Any other task that a member starts is a descendant. It may serve the whole process, as a connection pool's does,
-    so it becomes a member only when the cancellation reaches it: through gather or TaskGroup, or by a member's call.
+    so it becomes a member only when a member cancels it, directly or through gather or TaskGroup.
     It takes no step while the cancellation may be on its way.
     """
 
     def __init__(self, is_expired: Callable[[], bool]) -> None:
         self._is_expired, self._is_canceled = is_expired, False
-        self._loop = asyncio.get_running_loop()
+        self.loop = asyncio.get_running_loop()
         self._members: set[asyncio.Task[Any]] = set()
-        self._descendants: dict[asyncio.Task[Any], _GuardedCoroutine[Any]] = {}
-        factory = self._loop.get_task_factory()
-        self.factory = factory if isinstance(factory, _TaskFactory) else _TaskFactory(factory)
-        self._loop.set_task_factory(self.factory)
+        self.change_count = 0
+        """Counts the starts and ends of memberships."""
+        self.is_member_running = False
 
     def create_task(self, coroutine: Coroutine[Any, Any, Result], name: str | None = None) -> asyncio.Task[Result]:
         if not asyncio.iscoroutine(coroutine):
             raise TypeError(f"a coroutine was expected, not {coroutine!r}")
-        task = self._loop.create_task(_GuardedCoroutine(self, coroutine, is_member=True), name=name)
+        task = self.loop.create_task(_GuardedCoroutine(self, coroutine, is_member=True), name=name)
         self._add_member(task)
         if self._is_canceled:
             task.cancel()
@@ -54,43 +53,69 @@ class CancelScope:
     def cancel(self) -> None:
         if not self._is_canceled:
             self._is_canceled = True
-            counts = self.count_cancellations()
-            for task in self._members:
+            was_member_running, self.is_member_running = self.is_member_running, True
+            for task in list(self._members):
                 task.cancel()
-            self.adopt_canceled_descendants(counts)
+            self.is_member_running = was_member_running
 
     async def wait_for_members(self) -> None:
         while self._members:
             await asyncio.wait(self._members)
 
     def add_descendant(self, task: asyncio.Task[Any], coroutine: "_GuardedCoroutine[Any]") -> None:
-        self._descendants[task] = coroutine
-        task.add_done_callback(lambda _: self._descendants.pop(task, None))
+        """Overrides task.cancel, because polling Task.cancelling of all descendants would take quadratic time."""
+        cancel_task = task.cancel
 
-    def count_cancellations(self) -> dict[asyncio.Task[Any], int]:
-        return {task: task.cancelling() for task in self._descendants}
+        def cancel_descendant(*arguments: Any, **options: Any) -> bool:
+            if self.is_member_running:
+                self._adopt_descendant(task, coroutine)
+            return cancel_task(*arguments, **options)
 
-    def adopt_canceled_descendants(self, previous_counts: dict[asyncio.Task[Any], int]) -> None:
-        """Only a member's code may have run since count_cancellations returned previous_counts."""
-        for task in [task for task in self._descendants if task.cancelling() > previous_counts.get(task, 0)]:
-            self._descendants.pop(task).is_member = True
+        task.cancel = cancel_descendant  # type: ignore[method-assign]
+        task.add_done_callback(lambda _: delattr(task, "cancel"))  # The override is a reference cycle.
+
+    def adopt_if_awaited(self, coroutine: "_GuardedCoroutine[Any]") -> None:
+        """Adopts the current descendant if a member that does not end may be waiting for its cancellation.
+
+        A TaskGroup cancels its children only once. If a child fails first, it does so outside a member's step.
+        """
+        if self._members and (task := asyncio.current_task()) and task.cancelling():
+            self._adopt_descendant(task, coroutine)
+
+    def _adopt_descendant(self, task: asyncio.Task[Any], coroutine: "_GuardedCoroutine[Any]") -> None:
+        if not coroutine.is_member:
+            coroutine.is_member = True
             self._add_member(task)
 
     def _add_member(self, task: asyncio.Task[Any]) -> None:
         self._members.add(task)
-        task.add_done_callback(self._members.discard)
+        self.change_count += 1
+        task.add_done_callback(self._remove_member)
+
+    def _remove_member(self, task: asyncio.Task[Any]) -> None:
+        self._members.discard(task)
+        self.change_count += 1
 
 
-class _TaskFactory:
-    """Records the descendants of scopes. It passes every task on to the loop's previous factory."""
+class _StepTaskFactory:
+    """The loop's task factory during one step of a member or descendant. It passes each task on to the previous one.
 
-    def __init__(self, previous: Callable[..., Any] | None) -> None:
-        self.running_scope: CancelScope | None = None
-        """Set during each step of a member or descendant."""
-        self._previous = previous
+    The application can replace a permanent factory at any time.
+    """
+
+    def __init__(self, scope: CancelScope, loop: asyncio.AbstractEventLoop) -> None:
+        self._scope: CancelScope | None = scope
+        self._loop = loop
+        self._previous: Any = loop.get_task_factory()
+        loop.set_task_factory(self)
+
+    def finish_step(self) -> None:
+        self._scope = None  # The step may have set a factory that calls this one.
+        if self._loop.get_task_factory() is self:
+            self._loop.set_task_factory(self._previous)
 
     def __call__(self, loop: asyncio.AbstractEventLoop, coroutine: Any, /, **options: Any) -> Any:
-        scope = self.running_scope
+        scope = self._scope
         if not scope or isinstance(coroutine, _GuardedCoroutine) or not asyncio.iscoroutine(coroutine):
             return self._create_task(loop, coroutine, options)
         guarded = _GuardedCoroutine(scope, coroutine, is_member=False)
@@ -111,7 +136,7 @@ class _GuardedCoroutine(Coroutine[Any, Any, Result], Generator[Any, Any, Result]
         self.is_member = is_member
         self._scope, self._coroutine = scope, coroutine
         self._unwinding: Generator[Any, None, Result] | None = None
-        self._deferred_step_count = 0
+        self._deferred_step_count = self._seen_change_count = 0
         self._deferred_error: tuple[Any, ...] = ()
 
     def __getattr__(self, name: str) -> Any:
@@ -132,21 +157,32 @@ class _GuardedCoroutine(Coroutine[Any, Any, Result], Generator[Any, Any, Result]
 
     def _run_step(self, error: tuple[Any, ...]) -> Any:
         """error has the arguments of throw, if any. A task sends only None."""
-        factory = self._scope.factory
-        outer_scope, factory.running_scope = factory.running_scope, self._scope  # Eager tasks nest their steps.
+        scope = self._scope
+        is_canceled = scope.check_canceled()
+        if is_canceled and not self.is_member:
+            error = error or self._deferred_error
+            if self._defer_step():
+                self._deferred_error = error
+                return None
+            self._deferred_error = ()
+            scope.adopt_if_awaited(self)
+        factory = _StepTaskFactory(scope, scope.loop)
+        was_member_running, scope.is_member_running = scope.is_member_running, self.is_member  # Eager steps nest.
         try:
-            if self._scope.check_canceled():
-                if self.is_member:
-                    self._unwinding = self._unwinding or self._unwind()
-                    return next(self._unwinding)
-                if self._deferred_step_count < DEFERRED_STEP_COUNT:
-                    self._deferred_step_count += 1
-                    self._deferred_error = error or self._deferred_error
-                    return None
-                error, self._deferred_error = error or self._deferred_error, ()
+            if is_canceled and self.is_member:
+                self._unwinding = self._unwinding or self._unwind()
+                return next(self._unwinding)
             return self._coroutine.throw(*error) if error else self._coroutine.send(None)
         finally:
-            factory.running_scope = outer_scope
+            scope.is_member_running = was_member_running
+            factory.finish_step()
+
+    def _defer_step(self) -> bool:
+        """Returns whether the cancellation may still be on its way to this descendant."""
+        if self._seen_change_count != self._scope.change_count:
+            self._seen_change_count, self._deferred_step_count = self._scope.change_count, 0
+        self._deferred_step_count += 1
+        return self._deferred_step_count <= DEFERRED_STEP_COUNT
 
     def _unwind(self) -> Generator[Any, None, Result]:
         """Throws CancelledError at each await until the coroutine ends."""
@@ -166,11 +202,7 @@ class _GuardedCoroutine(Coroutine[Any, Any, Result], Generator[Any, Any, Result]
         """Returns what the coroutine awaits next, canceled."""
         if task := asyncio.current_task():
             task.cancel()  # The higher count tells an expired asyncio.timeout that the cancellation is not its own.
-        counts = self._scope.count_cancellations()
-        try:
-            awaited: asyncio.Future[Any] | None = self._coroutine.throw(asyncio.CancelledError())
-            if awaited is not None:
-                awaited.cancel()
-            return awaited
-        finally:
-            self._scope.adopt_canceled_descendants(counts)
+        awaited: asyncio.Future[Any] | None = self._coroutine.throw(asyncio.CancelledError())
+        if awaited is not None:
+            awaited.cancel()
+        return awaited
