@@ -178,6 +178,23 @@ class ClientTest extends ServerFixture {
   }
 
   @Test
+  void tenThousandEndStagesMakeGrantsEndEarlier() throws Exception {
+    try (Session session = client.createSession()) {
+      IntStream.range(0, 10_000)
+          .mapToObj(index -> session.acquireAsync(List.of(path + index), CallOptions.DEFAULT))
+          .toList()
+          .forEach(grant -> grant.join().onEnd());
+      assertTrue(client.createSession().acquire(path).getRemaining().toMillis() <= 7000);
+    }
+    waitUntil(
+        () -> {
+          try (Session session = client.createSession()) {
+            return session.acquire(path + "-later").getRemaining().toMillis() > 9000;
+          }
+        });
+  }
+
+  @Test
   void manyEndNoticesShortenNoGrant() throws Exception {
     try (Session session = client.createSession()) {
       IntStream.range(0, 2000)

@@ -31,6 +31,7 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   private final Queue<Proclamation> proclamations = new ArrayDeque<>(0);
 
   private volatile MeridianException endCause;
+  private volatile boolean isNoticeCounted;
   private Outcome<Void> release;
 
   HeldGrant(NamespaceSession namespaceSession, LockNames names, long token) {
@@ -106,7 +107,12 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
 
   @Override
   public CompletableFuture<MeridianException> onEnd() {
-    return ended.toFuture().thenApply(MeridianException::new);
+    CompletableFuture<MeridianException> notice = ended.toFuture();
+    if (!isNoticeCounted) {
+      isNoticeCounted = true;
+      notice = EndStages.countNotice(notice);
+    }
+    return notice.thenApply(MeridianException::new);
   }
 
   @Override

@@ -81,6 +81,7 @@ final class NamespaceSession {
   /** The deadline less the margin. Before confirmation it is provisional, and covers no grant. */
   private volatile long endsAt = NEVER;
 
+  private final EndStages endStages = new EndStages();
   private long renewAt = NEVER;
   private long extendedAt = BootClock.now();
   private long notificationCount;
@@ -317,7 +318,9 @@ final class NamespaceSession {
 
   private void extendDeadline(long sentAt, Response response) {
     extendedAt = Math.max(extendedAt, sentAt);
-    endsAt = Math.max(endsAt, sentAt + getValidityMs(response) - EXPIRY_MARGIN_MS);
+    long validityMs = getValidityMs(response);
+    long reservedMs = endStages.getReservedMs(validityMs, BootClock.now() - sentAt);
+    endsAt = Math.max(endsAt, sentAt + validityMs - EXPIRY_MARGIN_MS - reservedMs);
   }
 
   /**

@@ -7,11 +7,14 @@ import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
 import io.github.cinderholt.meridian.internal.core.Watchdog;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** A campaign whose handler has a thread. The methods of {@link Campaign} need no mutex. */
@@ -31,6 +34,12 @@ final class ThreadCampaign extends RunningCampaign implements Campaign {
 
   private static final long WAIT_SLACK_DIVISOR = 10;
 
+  /** The campaigns of the process that have lost their terms, and whose threads have not ended. */
+  private static final Set<ThreadCampaign> LOST_CAMPAIGNS = ConcurrentHashMap.newKeySet();
+
+  private static final int MAX_UNDELAYED_EXITS = 1000;
+  private static final long EXIT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final Thread thread;
   private final CountDownLatch stopRequested = new CountDownLatch(1);
   private final Object interruptionLock = new Object();
@@ -43,7 +52,11 @@ final class ThreadCampaign extends RunningCampaign implements Campaign {
   ThreadCampaign(SetMember member, Scheduler scheduler, String election, Handler handler) {
     super(member, scheduler, election);
     leadership = new Outcome<>(scheduler);
-    finish = campaign -> scheduler.runLocked(campaign::handleReturn);
+    finish =
+        campaign -> {
+          scheduler.runLocked(campaign::handleReturn);
+          LOST_CAMPAIGNS.remove(this);
+        };
     thread = Scheduler.createThread("campaign-" + election, () -> runHandler(handler));
   }
 
@@ -115,6 +128,9 @@ final class ThreadCampaign extends RunningCampaign implements Campaign {
 
   @Override
   void prepareStopNotice(MeridianException cause) {
+    if (cause.getCode() == MeridianException.Code.LOCK_LOST && !hasReturned()) {
+      LOST_CAMPAIGNS.add(this);
+    }
     // Waking thousands of threads takes seconds, which the thread that renews does not have.
     scheduler.getWaker().postNotice(this::wakeThread);
     isInterruptionPending.set(true);
@@ -180,7 +196,22 @@ final class ThreadCampaign extends RunningCampaign implements Campaign {
         logFailure(error);
       }
     } finally {
+      delayExitInMassLoss();
       Watchdog.retryUntilMemoryIsFree(finish, this);
+    }
+  }
+
+  /**
+   * The JVM scans all threads at each thread's exit. So the first threads to end would take the CPU
+   * for seconds from those that have yet to learn of the loss.
+   */
+  private void delayExitInMassLoss() {
+    if (isLost() && LOST_CAMPAIGNS.size() > MAX_UNDELAYED_EXITS) {
+      long endsAt = System.nanoTime() + EXIT_DELAY_NANOS;
+      for (long delay = EXIT_DELAY_NANOS; delay > 0; delay = endsAt - System.nanoTime()) {
+        Thread.interrupted();
+        LockSupport.parkNanos(delay);
+      }
     }
   }
 }
