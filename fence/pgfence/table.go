@@ -24,7 +24,11 @@ BEGIN
 			current_setting('transaction_isolation');
 	END IF;
 	-- Serializes concurrent calls, also with those of version 0.6.0. The key is "meridian" in ASCII.
-	PERFORM pg_advisory_xact_lock(x'6d6572696469616e'::bigint);
+	-- Any role can hold this lock, so a call that creates nothing must not wait for it.
+	IF NOT EXISTS (SELECT FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+		WHERE nspname = 'meridian' AND relname = 'meridian_fence') THEN
+		PERFORM pg_advisory_xact_lock(x'6d6572696469616e'::bigint);
+	END IF;
 	SELECT * INTO fence_schema FROM pg_namespace WHERE nspname = 'meridian';
 	SELECT * INTO fence_table FROM pg_class WHERE relnamespace = fence_schema.oid AND relname = 'meridian_fence';
 	IF fence_schema.oid IS NOT NULL THEN

@@ -224,3 +224,12 @@ func TestUpgradeKeepsEveryMark(t *testing.T) {
 		f.requireMark(owner, 5)
 	})
 }
+
+// Every role can take an advisory lock, and applications call CreateTable at each start.
+func TestCreateTableWaitsForNoAdvisoryLockOnceTheTableExists(t *testing.T) {
+	startTableTests(t).runSubtest("locked", func(f fixture) {
+		owner := f.connectAs("owner", "SET lock_timeout = '2s'", pgfence.Schema)
+		f.connectAs("analyst", "SELECT pg_advisory_lock(x'6d6572696469616e'::bigint)")
+		require.NoError(f, f.createTable(owner))
+	})
+}

@@ -28,13 +28,17 @@ var checkScript string
 //
 // script is Lua source without a shebang line, and finds keys in KEYS and arguments in ARGV. Run
 // returns its result, which is nil if it has none. The marks stay raised if script fails.
-// client must not be a pipeline.
+// client must not be a pipeline or a ring.
 func Run(
 	ctx context.Context, client redis.Scripter, locks []string, token int64,
 	script string, keys []string, arguments ...any,
 ) (any, error) {
 	if _, isPipeline := client.(redis.Pipeliner); isPipeline {
 		return nil, fmt.Errorf("%w: client must not be a pipeline, which has no result yet", fence.ErrInvalidArgument)
+	}
+	if _, isRing := client.(*redis.Ring); isRing {
+		return nil, fmt.Errorf("%w: client must not be a ring, whose servers would have different marks",
+			fence.ErrInvalidArgument)
 	}
 	keys = slices.Clone(keys)
 	for _, lock := range locks {

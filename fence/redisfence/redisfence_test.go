@@ -166,3 +166,18 @@ func TestClusterKeepsTheMarkInTheSlotOfTheData(t *testing.T) {
 	require.NoError(t, f.appendToken(6, "a/{book}"))
 	require.ErrorIs(t, f.appendToken(5, "a/{book}"), fence.ErrStaleToken)
 }
+
+// A ring picks a server by the first key, which is the mark in Advance and the data in Run.
+func TestRingAcceptsNoStaleToken(t *testing.T) {
+	f := startFixture(t)
+	addresses := map[string]string{"a": f.client.Options().Addr, "b": valkeytest.StartForTest(t).Options().Addr}
+	ring := redis.NewRing(&redis.RingOptions{Addrs: addresses})
+	defer ring.Close()
+	locks := []string{"a/book"}
+	advanceErr := redisfence.Advance(t.Context(), ring, locks, 6)
+	for index := range 20 {
+		_, err := redisfence.Run(t.Context(), ring, locks, 5, appendScript, []string{strconv.Itoa(index)}, 5)
+		require.ErrorIs(t, err, fence.ErrInvalidArgument)
+	}
+	require.ErrorIs(t, advanceErr, fence.ErrInvalidArgument)
+}

@@ -44,7 +44,8 @@ export const CHECK_SCRIPT = String.raw`do
     end
     local policy = string.match(memory, 'maxmemory_policy:(%S+)') or 'unknown'
     if policy ~= 'noeviction' and not string.find(policy, '^volatile%-') then
-      return reject('FAILED_PRECONDITION', 'maxmemory-policy (%s) can evict marks; use noeviction or volatile-*', policy)
+      return reject('FAILED_PRECONDITION', 'maxmemory-policy (%s) can evict marks; ' ..
+        'stop all former holders, and then use noeviction or volatile-*', policy)
     end
   end
 
