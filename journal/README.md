@@ -45,6 +45,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The host agent](host-agent.md)
 - [gRPC and HTTP/JSON over a protocol that assumes a stateful client](http-adapter.md)
 - [Planning only what has changed, and waves of crashes](incremental-planner.md)
+- [An independent check of the electors, the fences and `status`](independent-check-of-clients-and-fences.md)
 - [An independent check of the promises](independent-check.md)
 - [An independent model-run check of `init`, second logs and token ranges](init-and-token-ranges-check.md)
 - [The Java and Python clients](java-and-python-clients.md)

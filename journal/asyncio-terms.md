@@ -34,6 +34,8 @@ Two attempts failed:
   dropped on reading; restricted to finished futures it worked, but its backoff delayed the outer of two nested groups, whose children kept running. Deferring descendants made it unnecessary.
 - Making every task that starts after the loss a member would also stop `wait_for`'s inner task, but it would cancel `asyncio.shield(release())`, with which pools take connections back.
 
+A later [independent check](independent-check-of-clients-and-fences.md#asyncio) replaced the permanent factory and the comparison of counts.
+
 ## Costs
 
 - A breaking change, and a task factory on the application's loop. An application that later replaces the factory without calling the previous one loses the tracking of children until the next term starts.

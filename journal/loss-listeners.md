@@ -31,6 +31,8 @@ The table gives the seconds from the last notice to a successor's first grant, o
 
 A Python client whose elector lost 12,000 campaign threads at once also lost an unrelated lock with a TTL of 3 s in 0.6.0. It now kept that lock, with 1.06 s to spare.
 
+A later [independent check](independent-check-of-clients-and-fences.md#java) fixed the late interruptions, and reserved time again for more than 2,000 `onEnd` futures.
+
 ## Costs
 
 - Threads have less margin than the reserved time gave them. With 10,000 `onEnd` stages that all block, 1,503 started after the next grant, by up to 0.7 s. In 0.6.0 that margin was about zero.
