@@ -45,6 +45,7 @@ Of the first two, 18.3 s is the wait for earlier grants. The column "Before" is 
 - **The record's last entry.** In an idle global log, the entry that clears the pending flags is the last one, and no disk records that it is committed. Rebooted voters saw pending machines, and never started: 4 of 200 seeds of `random-reverts`. The start now ignores the flags, and the leader checks them.
 - **The leader's second check needed an operator where the start had not.** A store became foreign between the two, in 1 of 200 seeds of `random-unattended`. The old rule now counts for 5 s after it last held without a leader.
 - **A store that lacks its own rejoin counted as another machine's.** After a power failure of both tiers, 7 of 100 seeds of `random-unattended` waited for an attestation although every machine had returned. The membership now shows on which machine the rejoin ran, and a foreign store records whether it has evidence of another.
+- **I then trusted the hardware ID over the log.** A store on its recorded machine counted even if a log showed that another had replaced it. Two regression scripts, whose replacement machines share the host's ID, gave two holders for 10 s. The membership now has a store ID, which changes at each rejoin with another store, and only an older state of the same store counts (`rebuild-with-one-hardware-id`).
 - I expected the model to need the fence in the wait. It does not once the history has named the machines and committed with them. The fence remains for pending voters, and so that a history on other machines names none and can still apply an erasure.
 
 ## A marker still expires

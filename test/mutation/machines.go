@@ -5,6 +5,7 @@ func init() {
 	safetyMutations = append(safetyMutations, []mutation{
 		{"MACHINE_WAIT", "regional/machines.go", "r.hasFencedMachines(now) && r.member.HasNamedMachines(record)", "true"},
 		{"NAME_BEFORE_WAIT", "regional/machines.go", "r.hasFencedMachines(now) && r.member.HasNamedMachines(record)", "r.hasFencedMachines(now)"},
+		{"SAME_STORE", "consensus/recovery/machines.go", "m.findMember(hasStore) != nil", "(m.findMember(hasStore) != nil || true)"},
 		{"MACHINE_SETTING", "consensus/replication/machines.go", " && m.environment.Config().TrustsHardwareIDs() {", " {"},
 		{"GROUP_APPLIES", "global/machines.go", "l.reports.IsAppliedByAGroup(current, state.directoryIndex)", "true"},
 	}...)

@@ -37,6 +37,7 @@ func init() {
 		{"attested-copies", runAttestedCopies},
 		{"originals-beside-attested-copies", runOriginalsBesideAttestedCopies},
 		{"clone-with-distrusted-hardware-id", func(s *simulation) { s.runCloneWithOneHardwareID(true) }},
+		{"rebuild-with-one-hardware-id", runRebuildWithOneHardwareID},
 		{"old-markers-beside-survivor", runOldMarkersBesideSurvivor},
 		{"reboot-after-restored-peer", runRebootAfterRestoredPeer},
 		{"return-of-abandoned-peer", runReturnOfAbandonedPeer},
@@ -378,6 +379,28 @@ func (s *simulation) runCloneWithOneHardwareID(isDistrusted bool) {
 	if s.requireHeld(held); waiter.grant != nil {
 		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
 	}
+}
+
+// runRebuildWithOneHardwareID rebuilds one or two replicas with empty disks, on machines that have the hardware IDs of
+// the first ones. Those then run again with a2, whose log has the rejoins, while the others serve behind a partition.
+//
+// Expected: the first machines grant nothing, and the holder keeps the lock.
+func runRebuildWithOneHardwareID(s *simulation) {
+	s.startPinnedScript(3, 1, 1)
+	g := s.groups[0]
+	var cuts []*rule
+	for _, old := range slices.Clone(g.nodes[:1+s.seed%2]) {
+		cuts = append(cuts, s.isolateNodes(newNodeSet(old))...)
+		rebuilt := s.startSecondMachine(old, vfs.NewMemory())
+		s.waitForCondition("the new machine votes", func() bool { return g.isVoting(rebuilt) })
+	}
+	s.transferLeadership(g, g.nodes[0])
+	s.runFor(time.Second)
+	held := s.holdLock("a", scriptDuration)
+	s.serveBehindPartition(g.nodes[:2]...)
+	s.removeRules(cuts...)
+	s.addRemoteContendersFor(8 * scriptDuration)
+	s.requireHeld(held)
 }
 
 // runOldMarkersBesideSurvivor cuts off a0, which never stops. The other two replicas run for a while from copies of their

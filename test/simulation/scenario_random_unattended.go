@@ -13,7 +13,7 @@ var (
 	// RandomUnattended is Random without any attestation of a stopped node, and so without the faults that need one.
 	RandomUnattended = Scenario{"random-unattended", (*simulation).runRandomUnattended}
 	// RandomReverts repeatedly takes a minority of a group down, and reboots the rest or reverts their disks in place.
-	// It also rebuilds nodes on other machines, whose first machines return in later rounds. Nobody attests.
+	// It also rebuilds nodes on other machines, whose first machines then return. Only those are ever attested.
 	RandomReverts = Scenario{"random-reverts", (*simulation).runRandomReverts}
 )
 
@@ -27,6 +27,10 @@ func (s *simulation) runRandomUnattended() {
 	faultDuration := s.faultsEndAt - s.now
 	s.faultsEndAt = time.Hour
 	s.waitForMachines()
+	for _, n := range s.nodes { // An image from before the record shows neither its machine nor its store.
+		n.images = nil
+		n.saveDiskImage()
+	}
 	s.faultsEndAt = s.now + faultDuration
 	s.injectFaultsOf(slices.DeleteFunc(slices.Clone(faults), func(kind fault) bool {
 		return slices.Contains(attendedNames, kind.name)
@@ -136,9 +140,16 @@ func (s *simulation) revertBesideRebuiltNodes(g *group, image clusterImage) {
 		old.destroy()
 	}
 	for _, n := range g.nodes {
-		n.predecessorPeers = 0
+		n.predecessor, n.predecessorPeers = nil, 0
 	}
 	s.healNetwork()
+	// The first machines may have left a log of a higher timeline, by which their successors' stores look replaced.
+	if s.runFor(4 * scriptDuration); len(firstMachines) > 0 && g.findLeader() == nil {
+		s.countEvent("attestations after two machines ran one node")
+		s.attestStopped(s.selectNodes(func(n *node) bool {
+			return slices.Contains(g.nodes, n) && slices.ContainsFunc(firstMachines, func(old *node) bool { return old.Name == n.Name })
+		})...)
+	}
 }
 
 // requireUnattendedRecovery requires that each group is registered, and that a lock is granted in the first region.

@@ -58,7 +58,8 @@ func (m *Machine) isStoreReplaced(local Local, node string, joinID uint64) bool 
 
 // disownReplacedStore must precede this member's own rejoin, whose entry overwrites the evidence.
 func (m *Machine) disownReplacedStore(local *Local) {
-	hasOtherMachine := local.HasOtherMachine || !m.getNewestMembership(*local).hasJoinedOn(m.options.Node, local.MachineIDs)
+	hasOtherMachine := local.HasOtherMachine ||
+		!m.getNewestMembership(*local).hasJoinedWith(m.options.Node, local.MachineIDs, local.getStoreID())
 	isRecorded := local.IsStoreForeign && local.HasOtherMachine == hasOtherMachine
 	if !m.hasMarker && !isRecorded && m.isStoreReplaced(*local, m.options.Node, local.getJoinID()) &&
 		(m.joinRequestID == 0 || m.isStoreReplaced(*local, m.options.Node, m.joinRequestID)) {
@@ -88,10 +89,15 @@ func (m *Machine) ListUnverifiedNodes(local Local, now clock.Instant) []string {
 		if node == m.options.Node {
 			return !m.isOnLatestMachine(local, now)
 		}
-		reply, membership := m.lastReplies[node], m.getNewestMembership(local)
-		isReplaced := m.isStoreReplaced(local, node, reply.JoinID) && !membership.hasJoinedOn(node, reply.MachineIDs)
-		return m.hasRecentReply(node, now) && membership.hasNode(node) && (reply.IsStoreUnverified || isReplaced)
+		return m.hasRecentReply(node, now) && m.getNewestMembership(local).hasNode(node) && m.isReplyUnverified(local, node)
 	})
+}
+
+// isReplyUnverified reports whether another store or machine may have replaced that of the last reply of node.
+func (m *Machine) isReplyUnverified(local Local, node string) bool {
+	reply := m.lastReplies[node]
+	return reply.IsStoreUnverified || m.isStoreReplaced(local, node, reply.JoinID) &&
+		!m.getNewestMembership(local).hasJoinedWith(node, reply.MachineIDs, reply.StoreID)
 }
 
 func (m *Machine) isResponsive(node string, now clock.Instant) bool {

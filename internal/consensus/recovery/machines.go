@@ -47,6 +47,20 @@ func (m Membership) hasJoinedOn(node string, machineIDs []uint64) bool {
 	return member != nil && len(machineIDs) > 0 && member.MachineID == machineIDs[0] && machines.IsUnique(member.MachineID)
 }
 
+// hasJoinedWith also requires that node has kept the store with storeID, perhaps in a later state. A replacement
+// machine that was given its predecessor's hardware ID starts with an empty disk, which still tells the two apart.
+func (m Membership) hasJoinedWith(node string, machineIDs []uint64, storeID uint64) bool {
+	hasStore := func(member Member) bool { return member.Node == node && member.StoreID == storeID }
+	return storeID != 0 && m.hasJoinedOn(node, machineIDs) && m.findMember(hasStore) != nil // Guard SAME_STORE
+}
+
+func (l Local) getStoreID() uint64 {
+	if self := l.Membership.findID(l.MemberID); self != nil {
+		return self.StoreID
+	}
+	return 0
+}
+
 // isOnLatestMachine reports whether nothing shows that this member's node has moved to another machine. A store
 // that merely lacks a rejoin on the same machine, as after a power failure during that rejoin, shows no move.
 func (m *Machine) isOnLatestMachine(local Local, now clock.Instant) bool {
@@ -69,15 +83,17 @@ func (m *Machine) leaveOtherMachine(local Local) {
 	}
 }
 
-// hasRecordedMajority reports whether a leaderless majority of the record, with this member, answers from its machines.
+// hasRecordedMajority reports whether a leaderless majority of the record, with this member, answers from
+// its machines, with stores that no other has replaced.
 func (m *Machine) hasRecordedMajority(local Local, now clock.Instant) bool {
 	record := local.Record
-	if !record.identifies(m.options.Node, local.MachineIDs) || m.knowsLeader(local, now) {
+	if !record.identifies(m.options.Node, local.MachineIDs) || m.knowsLeader(local, now) || !m.isOnLatestMachine(local, now) {
 		return false
 	}
 	others := slices.DeleteFunc(slices.Clone(record.Members.Nodes), func(node string) bool {
 		reply := m.lastReplies[node]
-		return !m.hasRecentReply(node, now) || !reply.IsLeaderless || !record.identifies(node, reply.MachineIDs)
+		return !m.hasRecentReply(node, now) || !reply.IsLeaderless || !record.identifies(node, reply.MachineIDs) ||
+			m.isReplyUnverified(local, node)
 	})
 	hasLongLog := local.Last.Index >= record.MinLastIndex ||
 		slices.ContainsFunc(others, func(node string) bool { return m.lastReplies[node].Last.Index >= record.MinLastIndex })

@@ -47,8 +47,7 @@ func (m *Machine) knowsLeader(local Local, now clock.Instant) bool {
 }
 
 func (m *Machine) isLeaderless(local Local, now clock.Instant) bool {
-	return m.knowsMembership(local) && !m.knowsLeader(local, now) &&
-		(m.isOnLatestMachine(local, now) || local.Record.identifies(m.options.Node, local.MachineIDs))
+	return m.knowsMembership(local) && !m.knowsLeader(local, now) && m.isOnLatestMachine(local, now)
 }
 
 // hasRecentMajority reports whether the voters with a recent reply that matches are a

@@ -58,7 +58,11 @@ func (m *Machine) requestRejoin(local Local, now clock.Instant, leader string, t
 	if m.joinRequestID == 0 {
 		m.joinRequestID = minJoinRequestID + m.options.Random.Uint64N(maxJoinRequestID-minJoinRequestID)
 	}
-	m.addAction(SendJoinRequest{leader, JoinRequest{m.joinRequestID, m.getNewestMembership(local).Index, m.marker.Incarnation, local.MachineIDs}})
+	request := JoinRequest{m.joinRequestID, m.getNewestMembership(local).Index, m.marker.Incarnation, local.MachineIDs, 0}
+	if !local.HasOtherMachine {
+		request.StoreID = local.getStoreID()
+	}
+	m.addAction(SendJoinRequest{leader, request})
 }
 
 // completeRejoin acts, and reports true, once some member has applied the

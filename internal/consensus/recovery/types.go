@@ -21,6 +21,8 @@ type Member struct {
 	RejoinTerm      raftlog.Term
 	// MachineID is the only machine on which a leader counts the member, or machines.Any.
 	MachineID uint64
+	// StoreID changes whenever the member rejoins with another store. 0 identifies none.
+	StoreID uint64
 }
 
 // Membership is a group's committed list of members. It is zero on an empty disk.
@@ -130,6 +132,8 @@ type Reply struct {
 	// IsStoreUnverified is set if the sender has a log, and another machine may run its node.
 	IsStoreUnverified bool
 	MachineIDs        []uint64
+	// StoreID is that of the sender in the membership of its own store.
+	StoreID uint64
 }
 
 // CommittedEntry is an entry that was committed in CommitTerm or an earlier term.
@@ -145,6 +149,8 @@ type JoinRequest struct {
 	MembershipIndex raftlog.Index
 	Incarnation     Incarnation
 	MachineIDs      []uint64
+	// StoreID is 0 unless the sender's store is its own.
+	StoreID uint64
 }
 
 // Action is an output of the Machine. The member performs the actions in order.

@@ -6,6 +6,7 @@ package replication
 // in the leader's timeline. That holds for commits and for reads, and for the leader itself.
 
 import (
+	"cmp"
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -148,6 +149,7 @@ func (m *Member) NameMachines(record *meridianv1.GroupMembers) {
 	for _, member := range membership.Members {
 		if !member.Learner {
 			member.MachineId = machines.Find(record, member.Node).GetId()
+			member.StoreId = cmp.Or(member.StoreId, member.RejoinRequestId, member.Id)
 		}
 	}
 	m.proposeMembershipChange(raftadapter.ChangeMetadata, 0, membership)

@@ -122,6 +122,9 @@ func (m *Member) receiveJoinRequest(from string, request *peerpb.JoinRequest) {
 		return
 	}
 	member.RejoinRequestId, member.RejoinTerm = request.MemberId, m.Term()
+	if member.StoreId != 0 && member.StoreId != request.StoreId {
+		member.StoreId = request.MemberId
+	}
 	if term := raftlog.Term(membership.MachinesTerm); term != 0 && term.Timeline() != raftlog.Term(m.Term()).Timeline() {
 		// The field restricts nothing in this timeline, but shows a later recovery where the node has run.
 		member.MachineId = machines.Any

@@ -26,7 +26,7 @@ func decodeQuery(query *peerpb.RecoveryQuery) recovery.Query {
 func encodeJoinRequest(request recovery.JoinRequest) *peerpb.ReplicationMessage {
 	encoded := &peerpb.JoinRequest{
 		MemberId: request.RequestID, MembershipIndex: uint64(request.MembershipIndex), Incarnation: uint64(request.Incarnation),
-		MachineIds: request.MachineIDs,
+		MachineIds: request.MachineIDs, StoreId: request.StoreID,
 	}
 	return &peerpb.ReplicationMessage{Body: &peerpb.ReplicationMessage_JoinRequest{JoinRequest: encoded}}
 }
@@ -47,6 +47,7 @@ func encodeReply(reply recovery.Reply) *peerpb.ReplicationMessage {
 		IsStoreUnverified: reply.IsStoreUnverified,
 		JoinId:            reply.JoinID,
 		MachineIds:        reply.MachineIDs,
+		StoreId:           reply.StoreID,
 		Committed: &peerpb.CommittedEntry{
 			Term: uint64(committed.Position.Term), Index: uint64(committed.Position.Index), CommitTerm: uint64(committed.CommitTerm),
 		},
@@ -66,6 +67,7 @@ func decodeReply(reply *peerpb.RecoveryReply) recovery.Reply {
 		IsStoreUnverified: reply.IsStoreUnverified,
 		JoinID:            reply.JoinId,
 		MachineIDs:        reply.MachineIds,
+		StoreID:           reply.StoreId,
 		Proof:             recovery.Proof(reply.Proof),
 		Incarnations:      decodeIncarnations(reply.Incarnations),
 		Committed: recovery.CommittedEntry{
@@ -82,7 +84,8 @@ func encodeMembership(membership recovery.Membership) *peerpb.Membership {
 	for _, member := range membership.Members {
 		encoded.Members = append(encoded.Members, &peerpb.Member{
 			Id: member.ID, Node: member.Node, Learner: member.IsLearner,
-			RejoinRequestId: member.RejoinRequestID, RejoinTerm: uint64(member.RejoinTerm), MachineId: member.MachineID,
+			RejoinRequestId: member.RejoinRequestID, RejoinTerm: uint64(member.RejoinTerm),
+			MachineId: member.MachineID, StoreId: member.StoreID,
 		})
 	}
 	return encoded
@@ -96,7 +99,8 @@ func decodeMembership(encoded *peerpb.Membership) recovery.Membership {
 	for _, member := range encoded.GetMembers() {
 		membership.Members = append(membership.Members, recovery.Member{
 			ID: member.Id, Node: member.Node, IsLearner: member.Learner,
-			RejoinRequestID: member.RejoinRequestId, RejoinTerm: raftlog.Term(member.RejoinTerm), MachineID: member.MachineId,
+			RejoinRequestID: member.RejoinRequestId, RejoinTerm: raftlog.Term(member.RejoinTerm),
+			MachineID: member.MachineId, StoreID: member.StoreId,
 		})
 	}
 	return membership

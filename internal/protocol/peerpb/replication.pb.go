@@ -805,8 +805,10 @@ type RecoveryReply struct {
 	// The sender's store may be a copy, whose original may still run.
 	IsStoreUnverified bool `protobuf:"varint,121,opt,name=is_store_unverified,json=isStoreUnverified,proto3" json:"is_store_unverified,omitempty"`
 	// The last join or rejoin of the sender's node that its own store has applied, or 0.
-	JoinId        uint64   `protobuf:"varint,122,opt,name=join_id,json=joinId,proto3" json:"join_id,omitempty"`
-	MachineIds    []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
+	JoinId     uint64   `protobuf:"varint,122,opt,name=join_id,json=joinId,proto3" json:"join_id,omitempty"`
+	MachineIds []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
+	// The sender's Member.store_id in its own store.
+	StoreId       uint64 `protobuf:"varint,61,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +939,13 @@ func (x *RecoveryReply) GetMachineIds() []uint64 {
 		return x.MachineIds
 	}
 	return nil
+}
+
+func (x *RecoveryReply) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
 }
 
 // Marker is kept in memory that outlives the process, and is in no disk image.
@@ -1184,8 +1193,10 @@ type JoinRequest struct {
 	MembershipIndex uint64   `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
 	Incarnation     uint64   `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	MachineIds      []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's Member.store_id in its own store, or 0 if that store is empty or foreign.
+	StoreId       uint64 `protobuf:"varint,61,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -1244,6 +1255,13 @@ func (x *JoinRequest) GetMachineIds() []uint64 {
 		return x.MachineIds
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
 }
 
 // Membership is a group's replicated list of members.
@@ -1355,7 +1373,9 @@ type Member struct {
 	RejoinRequestId uint64 `protobuf:"varint,4,opt,name=rejoin_request_id,json=rejoinRequestId,proto3" json:"rejoin_request_id,omitempty"`
 	RejoinTerm      uint64 `protobuf:"varint,5,opt,name=rejoin_term,json=rejoinTerm,proto3" json:"rejoin_term,omitempty"`
 	// The only machine on which a leader counts this member, or 0 for any.
-	MachineId     uint64 `protobuf:"fixed64,60,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	MachineId uint64 `protobuf:"fixed64,60,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	// Changes whenever the member rejoins with another store. It is 0 until the machines are first named.
+	StoreId       uint64 `protobuf:"varint,61,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1448,13 @@ func (x *Member) GetRejoinTerm() uint64 {
 func (x *Member) GetMachineId() uint64 {
 	if x != nil {
 		return x.MachineId
+	}
+	return 0
+}
+
+func (x *Member) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
 	}
 	return 0
 }
@@ -1644,7 +1671,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
 	"\fincarnations\x18\x02 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12\x18\n" +
-	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xa4\x04\n" +
+	"\alineage\x18\x03 \x01(\x06R\alineageJ\x04\b\x04\x10\x05\"\xbf\x04\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1664,7 +1691,8 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x13is_store_unverified\x18y \x01(\bR\x11isStoreUnverified\x12\x17\n" +
 	"\ajoin_id\x18z \x01(\x04R\x06joinId\x12\x1f\n" +
 	"\vmachine_ids\x18< \x03(\x06R\n" +
-	"machineIdsJ\x04\b\v\x10\f\"\xbb\x04\n" +
+	"machineIds\x12\x19\n" +
+	"\bstore_id\x18= \x01(\x04R\astoreIdJ\x04\b\v\x10\f\"\xbb\x04\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -1693,13 +1721,14 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vcommit_term\x18\x03 \x01(\x04R\n" +
-	"commitTerm\"\x98\x01\n" +
+	"commitTerm\"\xb3\x01\n" +
 	"\vJoinRequest\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vmachine_ids\x18< \x03(\x06R\n" +
-	"machineIds\"\xf8\x01\n" +
+	"machineIds\x12\x19\n" +
+	"\bstore_id\x18= \x01(\x04R\astoreId\"\xf8\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12/\n" +
@@ -1708,7 +1737,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\rfounding_hash\x18\x04 \x01(\x06R\ffoundingHash\x12#\n" +
 	"\rnodes_version\x18\x05 \x01(\x04R\fnodesVersion\x12\x18\n" +
 	"\alineage\x18\x06 \x01(\x06R\alineage\x12#\n" +
-	"\rmachines_term\x18< \x01(\x04R\fmachinesTermJ\x04\b\a\x10\b\"\xb2\x01\n" +
+	"\rmachines_term\x18< \x01(\x04R\fmachinesTermJ\x04\b\a\x10\b\"\xcd\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x18\n" +
@@ -1717,7 +1746,8 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\vrejoin_term\x18\x05 \x01(\x04R\n" +
 	"rejoinTerm\x12\x1d\n" +
 	"\n" +
-	"machine_id\x18< \x01(\x06R\tmachineId\">\n" +
+	"machine_id\x18< \x01(\x06R\tmachineId\x12\x19\n" +
+	"\bstore_id\x18= \x01(\x04R\astoreId\">\n" +
 	"\n" +
 	"FenceQuery\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +

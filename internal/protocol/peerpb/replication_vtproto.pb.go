@@ -310,6 +310,7 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.IsLeaderless = m.IsLeaderless
 	r.IsStoreUnverified = m.IsStoreUnverified
 	r.JoinId = m.JoinId
+	r.StoreId = m.StoreId
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -402,6 +403,7 @@ func (m *JoinRequest) CloneVT() *JoinRequest {
 	r.MemberId = m.MemberId
 	r.MembershipIndex = m.MembershipIndex
 	r.Incarnation = m.Incarnation
+	r.StoreId = m.StoreId
 	if rhs := m.MachineIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -462,6 +464,7 @@ func (m *Member) CloneVT() *Member {
 	r.RejoinRequestId = m.RejoinRequestId
 	r.RejoinTerm = m.RejoinTerm
 	r.MachineId = m.MachineId
+	r.StoreId = m.StoreId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1066,6 +1069,9 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 			return false
 		}
 	}
+	if this.StoreId != that.StoreId {
+		return false
+	}
 	if this.IsLeaderless != that.IsLeaderless {
 		return false
 	}
@@ -1218,6 +1224,9 @@ func (this *JoinRequest) EqualVT(that *JoinRequest) bool {
 			return false
 		}
 	}
+	if this.StoreId != that.StoreId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1307,6 +1316,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.MachineId != that.MachineId {
+		return false
+	}
+	if this.StoreId != that.StoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2135,6 +2147,13 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.StoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.MachineIds) > 0 {
 		for iNdEx := len(m.MachineIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2447,6 +2466,13 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.MachineIds) > 0 {
 		for iNdEx := len(m.MachineIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2588,6 +2614,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.MachineId != 0 {
 		i -= 8
@@ -3122,6 +3155,9 @@ func (m *RecoveryReply) SizeVT() (n int) {
 	if len(m.MachineIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MachineIds)*8)) + len(m.MachineIds)*8
 	}
+	if m.StoreId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreId))
+	}
 	if m.IsLeaderless {
 		n += 3
 	}
@@ -3234,6 +3270,9 @@ func (m *JoinRequest) SizeVT() (n int) {
 	if len(m.MachineIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MachineIds)*8)) + len(m.MachineIds)*8
 	}
+	if m.StoreId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3299,6 +3338,9 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.MachineId != 0 {
 		n += 10
+	}
+	if m.StoreId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5220,6 +5262,25 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderless", wireType)
@@ -5950,6 +6011,25 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6314,6 +6394,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MachineId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8496,6 +8595,25 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaderless", wireType)
@@ -9226,6 +9344,25 @@ func (m *JoinRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9598,6 +9735,25 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MachineId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
