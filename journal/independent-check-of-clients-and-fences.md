@@ -41,6 +41,7 @@ Listeners that raised `ValueError`, `SystemExit` or `KeyboardInterrupt` in each 
 
 **Interruptions.** The last of 20,000 came 6.1 s after the successor's grant. The cause was the threads that had already stopped: with their exits postponed, and nothing
 else changed, it came 1.0 s before. So if more than 1,000 are lost together, each waits 3 s before it ends. Two runs then had margins of 1.4 and 1.6 s. No deadline is shortened.
+With 20,000 threads in `awaitStop`, three runs on a busy machine had margins of 1.6, 0.6 and -0.6 s, so the promise stays at 1,000 threads.
 
 **Blocking `onEnd` stages.** The JVM starts one thread in about 0.4 ms, so 10,000 cannot start in 2.2 s. The manual of 0.6.0 promised about 7,000.
 
