@@ -3,17 +3,23 @@ package raftadapter
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // maxReadRounds bounds the leadership confirmations in flight. Reads that arrive
 // meanwhile share the next one.
 const maxReadRounds = 2
+
+// leaderReadTimeout bounds the reads of a leader that has a quorum for appends but none for heartbeats.
+// No gateway waits longer for an answer.
+const leaderReadTimeout = 10 * time.Second
 
 type readRound struct {
 	id        uint64
@@ -105,9 +111,21 @@ func (n *Node) ExpireReads(now clock.Instant) {
 		reads.waiting = nil
 		n.failReads()
 	}
-	for len(reads.rounds) > 0 && now.Sub(reads.rounds[0].startedAt) > 2*n.options.ElectionTimeout {
+	for len(reads.rounds) > 0 && now.Sub(reads.rounds[0].startedAt) > n.getReadTimeout() {
 		n.finishOldestRead(false)
 	}
+}
+
+// getReadTimeout is short for a follower, whose request or its answer may be lost. Each heartbeat of a
+// leader repeats its pending rounds, and a failed quorum check ends them. A retry would only discard the
+// responses in flight, so a slow group would confirm no renewal (journal/bugs/starved-read-rounds.md).
+func (n *Node) getReadTimeout() time.Duration {
+	// A sole voter gets no response for a round that precedes the removal of the others.
+	isOtherVoter := func(member *peerpb.Member) bool { return !member.Learner && member.Id != n.hardState.MemberID }
+	if n.Role() == RoleLeader && slices.ContainsFunc(n.membership.Members, isOtherVoter) {
+		return max(leaderReadTimeout, n.getQuorumCheckInterval())
+	}
+	return n.getQuorumCheckInterval()
 }
 
 func (n *Node) failReads() {
