@@ -8,6 +8,7 @@ func init() {
 		{"elector-abandons-session", "client/clientcore/elector.go", "e.done = nil", "e.done = nil; e.session.Close(nil)"},
 		{"abandoned-session-ends-grants", "client/clientcore/elector.go", "found && len(e.campaigns) > 0", "found && false"},
 		{"poll-of-own-session", "regional/lockstate/electionsets.go", "t.Sessions.Get(index).Identity != c.identity", "false"},
+		{"one-list-upload", "regional/electionset/uploads.go", "now.Sub(pending.askedAt) < responseTimeout", "false"},
 		{"REVOCATION_WAITS", "client/clientcore/elector_campaign.go", "if now >= c.revokedUntil {", "if now >= c.revokedUntil || true {"},
 		{"close-waits-for-revocations", "client/clientcore/elector.go", " && len(e.revokedCampaigns) == 0", ""},
 		{"REVOCATION_ENDS_GRANT", "client/clientcore/grant.go", "if a.phase != phaseHeld {", "if a.phase != phaseHeld && a.phase != phaseRevoked {"},

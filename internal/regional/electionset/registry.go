@@ -89,6 +89,7 @@ type Registry struct {
 	setsByKey        map[setKey]*set
 	membersBySession map[sessionKey]*member
 	accounts         map[protocol.IdentityID]account
+	uploads          pendingUploads
 	size             int
 	// startedAt is the time of the first tick.
 	startedAt, nextSweepAt clock.Instant
@@ -103,7 +104,7 @@ type Registry struct {
 func (r *Registry) DropSets() { *r = Registry{handovers: r.handovers} }
 
 // AnswerPoll answers a valid POLL_ELECTION_SET request, which it does not retain. It
-// fails only if a new member or a new list of elections would exceed a limit.
+// fails with ErrAwaitingUpload, or if a new member or a new list of elections would exceed a limit.
 func (r *Registry) AnswerPoll(now clock.Instant, table Table, sender Sender, request *meridianv1.Request) (*meridianv1.ElectionSetReply, error) {
 	poll, s := request.ElectionSet, r.setsByKey[setKey{request.Namespace, request.Name}]
 	if s == nil {
@@ -115,10 +116,15 @@ func (r *Registry) AnswerPoll(now clock.Instant, table Table, sender Sender, req
 		return &meridianv1.ElectionSetReply{PollAfterMs: clock.ToMilliseconds(idleInterval)}, nil
 	case m != nil && poll.MemberId == m.id:
 	case s.findCatalog(poll.ElectionsDigest) == nil && len(poll.Elections) == 0 && string(poll.ElectionsDigest) != emptyListDigest:
+		if m == nil && !r.uploads.admitUploader(newUploadKey(s, sender.Identity, poll), poll.MemberId, now) {
+			return nil, ErrAwaitingUpload
+		}
 		return &meridianv1.ElectionSetReply{NeedsElections: true}, nil
 	default:
 		var err error
-		if m, err = r.registerMember(s, m, now, sender.Identity, poll); err != nil {
+		m, err = r.registerMember(s, m, now, sender.Identity, poll)
+		r.uploads.finishUpload(newUploadKey(s, sender.Identity, poll), err != nil)
+		if err != nil {
 			if r.dropEmptySets(func(failed *set) bool { return failed == s || errors.Is(err, errMemoryLimit) }) {
 				return r.AnswerPoll(now, table, sender, request)
 			}
@@ -236,6 +242,7 @@ func (r *Registry) Tick(now clock.Instant, findTable func(namespace string) Tabl
 	isSweepDue := now >= r.nextSweepAt
 	if isSweepDue {
 		r.nextSweepAt = now.Add(sweepInterval)
+		r.uploads.expireUploads(now)
 	} else if !r.hasUrgentSet {
 		return
 	}

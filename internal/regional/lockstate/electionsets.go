@@ -2,9 +2,11 @@ package lockstate
 
 import (
 	"cmp"
+	"errors"
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/regional/electionset"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
@@ -32,7 +34,10 @@ func (t *Table) pollElectionSet(c *call) {
 	}
 	sender := electionset.Sender{Identity: c.identity, Gateway: uint32(c.route.Gateway), Connection: c.route.Connection}
 	reply, err := c.electionSets.AnswerPoll(c.Now, plannerView{t, c.Context}, sender, c.request)
-	if err != nil {
+	if errors.Is(err, electionset.ErrAwaitingUpload) {
+		c.reject(meridianv1.Status_STATUS_RETRY, "%s", err)
+		c.response.RetryAfterMs = clock.ToMilliseconds(electionset.UploadRetryDelay)
+	} else if err != nil {
 		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "%s", err)
 	}
 	c.response.ElectionSet = reply
