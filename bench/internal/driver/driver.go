@@ -51,6 +51,12 @@ type Session interface {
 	Close(ctx context.Context) error
 }
 
+// LossReporter is a Grant that knows why it was lost.
+type LossReporter interface {
+	// GetLossCause must follow a Remaining that is not positive.
+	GetLossCause() error
+}
+
 // Grant is a held lock.
 type Grant interface {
 	// Token returns the fencing token, or 0 if the lock recipe has none.

@@ -121,4 +121,6 @@ func (s meridianSession) Close(ctx context.Context) error { return s.session.Clo
 
 type meridianGrant struct{ *client.Grant }
 
+func (g meridianGrant) GetLossCause() error { return context.Cause(g.Context()) }
+
 func (g meridianGrant) Release(done func(error)) { g.ReleaseAsync(done) }

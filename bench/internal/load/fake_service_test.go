@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,6 +102,8 @@ func (s fakeSession) Campaign(ctx context.Context, path string) (driver.Grant, e
 func (fakeSession) Close(context.Context) error { return nil }
 
 func (g *fakeGrant) Token() int64 { return g.token }
+
+func (*fakeGrant) GetLossCause() error { return errors.New("injected loss") }
 
 func (g *fakeGrant) Remaining() time.Duration {
 	if g.service.losesLocks.Load() {

@@ -25,7 +25,7 @@ func newHolder(grant driver.Grant, received time.Duration) holder {
 func (r *run) checkHolder(session *session, key key, holder holder) {
 	interval := exclusion.Interval{Token: holder.grant.Token(), Start: holder.start, End: r.readClock()}
 	if holder.grant.Remaining() <= 0 {
-		r.recordLoss(session, result.Counters{LostGrants: 1})
+		r.recordLoss(session, holder.grant, result.Counters{LostGrants: 1})
 		if holder.deadline <= holder.start {
 			return
 		}

@@ -115,6 +115,8 @@ func TestLostSessionFailsRunUnlessAllowed(t *testing.T) {
 	service.losesLocks.Store(true)
 	report := runFleet(t, workload.Traffic, worker)
 	require.ErrorContains(t, report.Err(), "live sessions lost")
+	require.ErrorContains(t, report.Err(), "injected loss")
+	require.Equal(t, report.Total.UnexpectedLosses, report.Total.LossCauses["injected loss"])
 	require.EqualValues(t, workload.Population.SessionCount, report.Total.LostSessions)
 
 	workload.Traffic.AllowedLossRegions = workload.Population.Regions

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/cinderholt/meridian/bench/internal/driver"
 	"github.com/cinderholt/meridian/bench/internal/result"
 )
 
@@ -117,17 +118,21 @@ func (r *run) monitorSessions(ctx context.Context) {
 		liveSessions = slices.DeleteFunc(liveSessions, func(session *session) bool {
 			isLost := session.heldLocks[0].Remaining() <= 0
 			if isLost {
-				r.recordLoss(session, result.Counters{LostSessions: 1, LostGrants: int64(len(session.heldLocks))})
+				loss := result.Counters{LostSessions: 1, LostGrants: int64(len(session.heldLocks))}
+				r.recordLoss(session, session.heldLocks[0], loss)
 			}
 			return isLost
 		})
 	}
 }
 
-func (r *run) recordLoss(session *session, loss result.Counters) {
+func (r *run) recordLoss(session *session, grant driver.Grant, loss result.Counters) {
 	regions, allowed := r.worker.options.Population.Regions, r.traffic.AllowedLossRegions
 	if !slices.Contains(allowed, regions[session.clientRegion]) && !slices.Contains(allowed, regions[session.homeRegion]) {
 		loss.UnexpectedLosses = loss.LostGrants
+		if reporter, ok := grant.(driver.LossReporter); ok {
+			loss.LossCauses.Add(reporter.GetLossCause().Error(), loss.LostGrants)
+		}
 	}
 	if session.clientRegion == session.homeRegion {
 		loss.LostLocalGrants = loss.LostGrants

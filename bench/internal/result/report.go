@@ -149,7 +149,8 @@ func (r *Result) BuildReport(options ReportOptions) *Report {
 		report.Failures = append(report.Failures, fmt.Sprintf("%d safety violations, such as %s", count, report.Violations.Examples[0]))
 	}
 	if count := report.Total.UnexpectedLosses; count > 0 {
-		report.Failures = append(report.Failures, fmt.Sprintf("live sessions lost %d grants", count))
+		causes := report.Total.LossCauses.FormatLines()
+		report.Failures = append(report.Failures, fmt.Sprintf("live sessions lost %d grants%s", count, causes))
 	}
 	if len(report.Total.Latencies) == 0 && !r.IsIdle {
 		report.Failures = append(report.Failures, "no request succeeded")

@@ -42,6 +42,8 @@ type Counters struct {
 	LostLocalGrants int64 `json:"lost_local_grants"`
 	// UnexpectedLosses counts the lost grants that the workload does not allow.
 	UnexpectedLosses int64 `json:"unexpected_losses"`
+	// LossCauses divides UnexpectedLosses, as far as their clients report a cause.
+	LossCauses LossCauses `json:"loss_causes,omitempty"`
 	// Observations counts the leaders that election observers were told of.
 	Observations int64 `json:"observations"`
 }
@@ -53,6 +55,9 @@ func (c *Counters) Merge(other Counters) {
 			c.Errors = map[string]int64{}
 		}
 		c.Errors[kind] += count
+	}
+	for cause, count := range other.LossCauses {
+		c.LossCauses.Add(cause, count)
 	}
 	c.LostGrants += other.LostGrants
 	c.LostLocalGrants += other.LostLocalGrants

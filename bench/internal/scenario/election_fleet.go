@@ -11,6 +11,7 @@ import (
 	"math"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -35,9 +36,10 @@ type electionFleet struct {
 	// processGroups has, by index, the process group that an instance joins.
 	processGroups map[int]int
 
-	mutex     sync.Mutex
-	terms     map[string][]*fleetTerm
-	lostCount int64
+	mutex      sync.Mutex
+	terms      map[string][]*fleetTerm
+	lostCount  int64
+	lossCauses result.LossCauses
 }
 
 // fleetTerm has times on the machine's clock. Its End is math.MaxInt64 while it runs.
@@ -143,6 +145,12 @@ func (f *electionFleet) groupInstances(ctx context.Context, first, end int) (kil
 func (f *electionFleet) recordTerms(instance *fleetInstance, output io.Reader) error {
 	running, lines := map[int64]*fleetTerm{}, bufio.NewScanner(output)
 	for lines.Scan() {
+		if cause, found := strings.CutPrefix(lines.Text(), lossCausePrefix); found {
+			f.mutex.Lock()
+			f.lossCauses.Add(cause, 1)
+			f.mutex.Unlock()
+			continue
+		}
 		event, election, token, now, err := parseTermEvent(lines.Text())
 		if err != nil {
 			return fmt.Errorf("parse the event %q: %w", lines.Text(), err)
@@ -234,6 +242,9 @@ func (f *electionFleet) checkHistory() error {
 	}
 	violations := exclusion.CheckHistory(history, 0)
 	f.outcome.ExpectZero("grants lost unexpectedly", f.lostCount)
+	if f.lostCount > 0 {
+		f.logProgress("the causes of the lost grants:%s", f.lossCauses.FormatLines())
+	}
 	f.outcome.ExpectZero("safety violations", violations.Count)
 	if violations.Count > 0 {
 		return fmt.Errorf("%d safety violations, such as %s", violations.Count, violations.Examples[0])

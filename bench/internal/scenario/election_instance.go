@@ -22,6 +22,9 @@ const (
 	termFailed = "failed"
 )
 
+// lossCausePrefix starts a line with the quoted cause of one termLost.
+const lossCausePrefix = "cause "
+
 // parseTermEvent avoids fmt.Sscan, which would take CPU time from the instances during a failover.
 func parseTermEvent(line string) (event, election string, token int64, now time.Duration, err error) {
 	fields := strings.Fields(line)
@@ -72,6 +75,7 @@ func (i ElectorInstance) RunElector(ctx context.Context, input io.Reader, output
 		stoppedAt := clock.Now()
 		if !leadership.Valid() {
 			event = termLost
+			fmt.Fprintf(output, "%s%q\n", lossCausePrefix, context.Cause(leadership.Context()))
 		}
 		fmt.Fprintln(output, event, election, leadership.Token(), int64(stoppedAt))
 	}
