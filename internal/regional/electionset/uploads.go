@@ -79,5 +79,7 @@ func (u pendingUploads) finishUpload(key uploadKey, isRejected bool) {
 }
 
 func (u pendingUploads) expireUploads(now clock.Instant) {
-	maps.DeleteFunc(u, func(_ uploadKey, pending *pendingUpload) bool { return now.Sub(pending.askedAt) > uploadTimeout })
+	maps.DeleteFunc(u, func(_ uploadKey, pending *pendingUpload) bool {
+		return now.Sub(pending.askedAt) > uploadTimeout
+	})
 }
