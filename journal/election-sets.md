@@ -49,7 +49,7 @@ no holder or member changed: 1.4, 1.4 and 1.7 ms, measured alternately. The runs
 | With a grace period | 487 | 12.4 | 146 | 227 |
 | With a grace period | 758 | 8.3 | 143 | 259 |
 
-The second run lost 11,635 grants, for a cause that was not established, and was stopped after 90 s. The others lost none and made 1.97 handovers
+The second run lost 11,635 grants, for causes that were [found later](overloaded-benchmarks.md), and was stopped after 90 s. The others lost none and made 1.97 handovers
 per election. None had a safety violation. These runs are too noisy to compare the two variants; the deterministic test below does.
 
 ## Wrong guesses

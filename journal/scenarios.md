@@ -16,7 +16,7 @@ election during the setup moved the leader's one entry into the measurement. And
 gateway, so clients were free to redial when the synchronized phase ended; a status query timed out at that instant at
 full scale. That cause was inferred, and the fix was run only at a quarter of the scale.
 
-At a load average of 180, with a leader change every few seconds, one setup lost 4% of its sessions. It was not diagnosed.
+At a load average of 180, with a leader change every few seconds, one setup lost 4% of its sessions. [A later trace](overloaded-benchmarks.md#renewals) found no early expiry.
 
 ## Renewals once per tick
 

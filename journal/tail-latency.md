@@ -97,4 +97,25 @@ closed-loop warm-up, which the temporary log had not excluded.
 
 `scenario overload` peaked at 1,282 MiB on one replica, where an older commit had 367. We blamed the larger heap, but without it
 the peak was still 1,185 MiB. One run each on a noisy machine gave 567 MiB at `2a54439`, 792 at `2bf1726` (before the changes in
-this entry) and 722 at `89cacb2`, with a goodput of only 39, 68 and 51%. The cause is not known.
+this entry) and 722 at `89cacb2`, with a goodput of only 39, 68 and 51%.
+
+Heap profiles at the greatest live heap, on 4 cores, did not reproduce that peak. The generator offered only about twice the capacity, and the goodput was 32 to 46%.
+
+| Build and scale | Greatest RSS, MiB | Growth | Greatest live heap, MiB |
+|---|---|---|---|
+| After 0.6.0, 0.25 | 275 | 2.0x | 114 |
+| 0.6.0, 1 | 457 | 1.7x | 199 |
+| 0.6.0, 0.1, with all 1,000 pollers and 100 stalled watchers | 231 | 2.2x | 108 |
+
+The RSS was twice the live heap, which is the collector's goal, plus about 20 to 40 MiB. No single queue holds the growth. The leader's profile at the full scale had 191 MB:
+
+| Holder | MB | Bound |
+|---|---|---|
+| The lock table, with the pages that were copied for a snapshot | 68 | The locks that are held. At a tenth of the scale its records still took up to 31 MB, so we infer that the flood holds some 400,000 locks whose releases wait behind its tries |
+| Responses that clients have not read, in the output queue and again in the socket's buffer | 31 | Reading stops at 1 MiB, and the connection is closed at 64 MiB. **Each connection has its own, and nothing bounds their sum** |
+| Input of connections: TLS records, frames and submissions | 28 | Per connection |
+| Messages from peers | 12 | The flow control windows |
+
+The 8,000 clients connected 20,347 times in that run, and a replaced connection stays open for 1 s. Output is the likely cause of 1,282 MiB, with a
+generator that fills the queues of all 148 flooding and stalled connections, but that is not shown. The work on overload should first profile that run on 32 cores.
+A budget for each identity's unread output, and releases that overtake tries, would bound the two largest parts. Neither is a contained change, so neither was built.

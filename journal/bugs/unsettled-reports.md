@@ -23,4 +23,4 @@ Independent model-run readings and tests left these unsettled. The runs used 4 c
 | Moves abort under spikes on all links | 30 of 30 completed within 4.9 s, with stalls of 2 s and 3% loss. No lock was lost, and none of 1,007 tries failed |
 | A takeover is missing during another region's node faults | [Reproduced](rolling-restart-blocks-takeover.md), and a known issue |
 | The agent exits without a cause | It survived 949 killed or stopped clients, its own pauses, and faults of its gateways. SIGHUP ends it without a message, which may have been the cause |
-| Overloaded benchmarks of earlier builds lost grants or sessions, or stalled a gateway | At 5% of their scale on 2 cores, `election-set`, `renewals`, `follower-kill-one-core` and `mass-reconnect-one-core` lost nothing and failed no request. The slowest acquire took 1.6 s. The two losses were at load averages of 180 and 758, and remain undiagnosed. Not run: the full scale |
+| Overloaded benchmarks of earlier builds lost grants or sessions, or stalled a gateway | At 5% of their scale on 2 cores, `election-set`, `renewals`, `follower-kill-one-core` and `mass-reconnect-one-core` lost nothing and failed no request. The slowest acquire took 1.6 s. The two losses were at load averages of 180 and 758, and were [traced later](../overloaded-benchmarks.md) |
