@@ -76,6 +76,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [`status` reports a blocked recovery once](one-entry-for-a-blocked-recovery.md)
 - [The paths other than acquire and release](other-paths.md)
 - [Overload: refuse in the client](overload.md)
+- [Why overloaded benchmarks lost grants](overloaded-benchmarks.md)
 - [Liveness and relaying on peer links](peer-link-liveness.md)
 - [The write path between nodes](peer-write-path.md)
 - [The CPU of a pipelined operation](pipelined-throughput.md)

@@ -24,7 +24,7 @@ No process paused for nearly a TTL, so these were bugs:
 1. [A slow leader discarded its confirmations](bugs/starved-read-rounds.md), and so renewed neither sessions nor its lease.
 2. [Every member sent its list to each new leader](bugs/election-list-uploads.md).
 
-Twice a leader proposed an expiry from a renewal older than the client's last; in the one that we traced, it had been deposed during a pass of 18 s, and could not commit.
+Once a leader proposed an expiry from a renewal older than the client's last. It had been deposed during a pass of 18 s, and could not commit.
 One pass took 35 s while its process never paused for more than 0.6 s. We infer that Go had preempted the actor, which then waited behind the goroutines of handshakes and copies.
 
 ### What remains

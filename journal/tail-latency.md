@@ -107,7 +107,7 @@ Heap profiles at the greatest live heap, on 4 cores, did not reproduce that peak
 | 0.6.0, 1 | 457 | 1.7x | 199 |
 | 0.6.0, 0.1, with all 1,000 pollers and 100 stalled watchers | 231 | 2.2x | 108 |
 
-The RSS was twice the live heap, which is the collector's goal, plus about 20 to 40 MiB. No single queue holds the growth. The leader's profile at the full scale had 191 MB:
+The RSS was twice the live heap, which is the collector's goal, plus 15 to 60 MiB. No single queue holds the growth. The leader's profile at the full scale had 191 MB:
 
 | Holder | MB | Bound |
 |---|---|---|

@@ -46,6 +46,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)
 - [Membership commands succeeded too early](early-membership-success.md)
 - [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
+- [Every member sent its list of elections to each slow new leader](election-list-uploads.md)
 - [After a namespace move, a live election set had "no members"](election-move-rejected-after-a-namespace-move.md)
 - [Dead or abandoned work kept its election](elections-held-by-dead-work.md)
 - [Races in the end-to-end tests](end-to-end-test-races.md)
@@ -224,6 +225,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Stalled large frames made a healthy client lose its locks](stalled-large-frames.md)
 - [Groups that cannot commit](stalled-majority.md)
 - [Fault runs on two cores lost locks](starved-link-emulator.md)
+- [A slow leader discarded the confirmations of its renewals](starved-read-rounds.md)
 - [`status` and the alerts missed outages](status-and-alerts-miss-outages.md)
 - [`status` missed a cut that has no relay](status-misses-cut.md)
 - [Status and alerts omitted a leaderless election set](status-omits-election-sets.md)
