@@ -29,7 +29,7 @@ A node that needs longer to connect counts as cut off, so the operator's stateme
 | An upgrade from 0.6.0, then moves, deletions, creations and a takeover | 1 | 8,720 grants. The 6,212 after the upgrade have distinct tokens; on 0.6.0 the same check fails |
 | A development cluster restarts on its directory | 2 | One holder, rising tokens |
 
-The simulator found no violation in 150 seeds of `random-duplicates`. Unit tests caught the mutations `restore-old-confirmation` and `attestation-of-survivor`.
+The simulator found no violation in 150 seeds each of `random-duplicates` and `random-mistakes`, before the fix. Unit tests caught the mutations `restore-old-confirmation` and `attestation-of-survivor`.
 
 ## Claims of impossibility
 
