@@ -111,6 +111,7 @@ type voterRecord struct {
 	// waitingSince is when an unproven leader first lacked the evidence for its round, and fencedAt is the first
 	// instant at which it knew a fenced majority of the recorded machines.
 	waitingSince, fencedAt clock.Instant
+	successors             successorState
 }
 
 // hasEndedEarlierHistories reports whether an unproven leader may start its verifying round. Until then it publishes
@@ -156,6 +157,7 @@ func (l *leader) addUnaccountedNodes(status *meridianv1.NodeStatus, now clock.In
 		awaited, unverified := l.member.ListUnaccountedNodes(now)
 		replication.DescribeWait(status.Consensus, awaited, unverified)
 	}
+	l.addSuccessors(status, now)
 }
 
 // isVoterRecordApplied reports whether the global group may act on its record.

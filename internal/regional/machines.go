@@ -112,6 +112,26 @@ func (r *Replica) addUnfencedMachines(status *meridianv1.NodeStatus, now clock.I
 	replication.DescribeWait(status.Consensus, awaited, unverified)
 }
 
+// describeContradiction includes the machines that the view records, which current may lack (global/successors.go).
+func (r *Replica) describeContradiction(current *meridianv1.Directory) *peerpb.RecoveryReport {
+	view := r.state.View()
+	report := &peerpb.RecoveryReport{Contradicted: directory.GetPosition(current).ToMessage(), VoterMembers: view.VoterMembers}
+	for _, group := range view.Groups {
+		report.AppliedGroups = append(report.AppliedGroups, &meridianv1.Group{Name: group.Name, Members: group.Members})
+	}
+	return report
+}
+
+func (r *Replica) describeFencedMachines(now clock.Instant) (entries []*meridianv1.RecordedMachine) {
+	fenced := r.member.ListFencedMachines(now)
+	for _, node := range r.member.ListFencedNodes(now) {
+		for _, id := range fenced[node] {
+			entries = append(entries, &meridianv1.RecordedMachine{Node: node, Id: id})
+		}
+	}
+	return entries
+}
+
 // answerViewQuery vouches that this group has applied no directory after its view (global/machines.go).
 func (r *Replica) answerViewQuery(envelope *peerpb.Envelope, query *peerpb.ViewQuery) {
 	if r.leadership == nil || envelope.FromRole != meridianv1.Role_ROLE_VOTER {

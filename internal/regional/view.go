@@ -35,7 +35,7 @@ func (r *Replica) applyDirectory() {
 		return
 	case r.contradictsDirectory(newest): // Guard APPLY_DESCENDANT.
 		if !r.ignoresLog(newest) { // Guard RECOVERING_LOG.
-			r.sendRecoveryReport(&peerpb.RecoveryReport{Contradicted: directory.GetPosition(newest).ToMessage()})
+			r.sendRecoveryReport(r.describeContradiction(newest))
 		}
 		return
 	}
@@ -95,6 +95,7 @@ func (r *Replica) sendRecoveryReport(report *peerpb.RecoveryReport) {
 	}
 	view.reportedAt, report.FencedNodes, report.Challenge = now, r.listFencedNodes(now), r.acceptor.reportChallenge
 	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered() && (report.Contradicted != nil || r.mayReportRecovery())}
+	report.FencedMachines = r.describeFencedMachines(now)
 	for _, lease := range r.state.Group().GetLeases() {
 		if r.getLeaseRemainder(lease.Policy, now) > 0 {
 			report.Group.RunningPolicies = append(report.Group.RunningPolicies, lease.Policy)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
@@ -18,6 +19,10 @@ func init() {
 		{"replaced-voter-with-old-disk", func(s *simulation) { s.runReplacedVoter(false) }},
 		{"replaced-voter-without-groups", func(s *simulation) { s.runReplacedVoter(true) }},
 		{"replaced-voter-with-current-disk", runReplacedVoterWithCurrentDisk},
+		{"first-machines-of-all-voters", func(s *simulation) { s.runFirstMachinesOfVoters(false) }},
+		{"first-machines-beside-outdated-group", func(s *simulation) { s.runFirstMachinesOfVoters(true) }},
+		{"first-replicas-in-global-recovery", func(s *simulation) { s.runFirstMachinesOfReplicas(false) }},
+		{"first-replicas-beside-old-voters", func(s *simulation) { s.runFirstMachinesOfReplicas(true) }},
 		{"voter-changes-without-groups", runVoterChangesWithoutGroups},
 	}...)
 }
@@ -128,6 +133,98 @@ func runReplacedVoterWithCurrentDisk(s *simulation) {
 	old.recordDiscardedHistory()
 	s.rebootNodes(s.global.nodes[2])
 	s.expectOneGlobalHistory(old)
+}
+
+// runFirstMachinesOfVoters rebuilds two of three voters on other machines, which then run behind a partition. The
+// three first machines start from earlier images, and reach every group. With hasOutdatedGroup, group c has missed
+// the rebuilds, and reaches the first machines before the other groups do.
+//
+// Expected: the first machines start a new log only once the others are attested as stopped.
+func (s *simulation) runFirstMachinesOfVoters(hasOutdatedGroup bool) {
+	s.isUnattended = true
+	s.startPinnedScript(1, 1, 1)
+	s.waitForMachines()
+	image, logID, firstMachines := s.saveClusterImage(), s.directory.LogId, slices.Clone(s.global.nodes)
+	s.startMove("b") // Every group applies entries that the images lack.
+	s.waitForOwner("b")
+	s.runFor(time.Second)
+	var cuts []*rule
+	if hasOutdatedGroup {
+		cuts = s.isolateNodes(newNodeSet(s.groups[2].nodes...))
+	}
+	for _, old := range firstMachines[:2] {
+		old.cutPower(never)
+		s.rebuildMachine(old, vfs.NewMemory())
+		s.runFor(scriptDuration)
+	}
+	successors := slices.Clone(s.global.nodes[:2])
+	s.isolateNodes(newNodeSet(successors...))
+	for _, n := range successors {
+		n.predecessorPeers = ^newNodeSet(successors...)
+	}
+	firstMachines[2].kill(never)
+	s.removeRules(cuts...)
+	if cuts = nil; hasOutdatedGroup {
+		cuts = s.isolateNodes(newNodeSet(slices.Concat(s.groups[0].nodes, s.groups[1].nodes)...))
+	}
+	s.rollBackDisks(firstMachines, image, true)
+	for _, n := range firstMachines {
+		n.start()
+	}
+	hasNewLog := func() bool {
+		return slices.ContainsFunc(firstMachines, func(n *node) bool {
+			return n.roles[roleVoter] != nil && n.roles[roleVoter].voter.Directory().GetLogId() != logID
+		})
+	}
+	s.runFor(2 * scriptDuration)
+	s.removeRules(cuts...)
+	s.runFor(2 * scriptDuration)
+	if hasNewLog() {
+		s.failCheck(checkOneLeader, "the first machines have started a new log beside their successors")
+	}
+	for _, n := range successors {
+		n.cutPower(never)
+	}
+	attestation := &meridianv1.AttestStopped{Nodes: []string{successors[0].Name, successors[1].Name}}
+	for _, n := range firstMachines {
+		s.sendAdminRequest(&meridianv1.AdminRequest{
+			Node: n.Name, Role: roleVoter, Action: &meridianv1.AdminRequest_AttestStopped{AttestStopped: attestation},
+		})
+	}
+	s.waitForCondition("the first machines start a new log", hasNewLog)
+}
+
+// runFirstMachinesOfReplicas rebuilds two of the owner's three replicas on other machines, which then serve behind a
+// partition. The three first machines start from earlier images, and the voters lose power. With hasOldVoters, those
+// return to the images too, so that only the other groups have the record.
+//
+// Expected: no two holders.
+func (s *simulation) runFirstMachinesOfReplicas(hasOldVoters bool) {
+	s.isUnattended = true
+	s.startPinnedScript(3, 1, 1)
+	s.waitForMachines()
+	g, image := s.groups[0], s.saveClusterImage()
+	firstMachines := slices.Clone(g.nodes)
+	for _, old := range firstMachines[:2] {
+		old.cutPower(never)
+		s.rebuildMachine(old, vfs.NewMemory())
+		s.runFor(scriptDuration)
+	}
+	s.transferLeadership(g, g.nodes[0])
+	s.runFor(time.Second)
+	s.serveBehindPartition(g.nodes[:2]...)
+	held := s.holdLock("a", scriptDuration)
+	if s.rollBackDisks(firstMachines, image, true); hasOldVoters {
+		s.rollBackDisks(s.global.nodes, image, true)
+	} else {
+		s.rebootNodes(s.global.nodes...)
+	}
+	for _, n := range firstMachines {
+		n.start()
+	}
+	s.requestLock("b", scriptDuration, func(*grant) {})
+	s.runFor(time.Minute)
+	s.requireHeld(held)
 }
 
 // runVoterChangesWithoutGroups adds a voter and removes another while no group reaches a voter.

@@ -221,9 +221,15 @@ type RecoveryReport struct {
 	// The nodes that can serve no other history of the group. The global log does not store it.
 	FencedNodes []string `protobuf:"bytes,120,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`
 	// The last LeaderInfo.report_challenge. The global log does not store it either.
-	Challenge     uint64 `protobuf:"fixed64,121,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Challenge uint64 `protobuf:"fixed64,121,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// Set with contradicted: the voters' machines in the directory that the group has applied. It is not stored either.
+	VoterMembers *v1.GroupMembers `protobuf:"bytes,122,opt,name=voter_members,json=voterMembers,proto3" json:"voter_members,omitempty"`
+	// Set with contradicted: the name and members of each group in that directory. Not stored.
+	AppliedGroups []*v1.Group `protobuf:"bytes,123,rep,name=applied_groups,json=appliedGroups,proto3" json:"applied_groups,omitempty"`
+	// One entry for each ID of the machine of each of fenced_nodes. Not stored.
+	FencedMachines []*v1.RecordedMachine `protobuf:"bytes,124,rep,name=fenced_machines,json=fencedMachines,proto3" json:"fenced_machines,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryReport) Reset() {
@@ -289,6 +295,27 @@ func (x *RecoveryReport) GetChallenge() uint64 {
 		return x.Challenge
 	}
 	return 0
+}
+
+func (x *RecoveryReport) GetVoterMembers() *v1.GroupMembers {
+	if x != nil {
+		return x.VoterMembers
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetAppliedGroups() []*v1.Group {
+	if x != nil {
+		return x.AppliedGroups
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetFencedMachines() []*v1.RecordedMachine {
+	if x != nil {
+		return x.FencedMachines
+	}
+	return nil
 }
 
 // RecoveryFence is a measurement of the wait of a fencing round.
@@ -657,13 +684,16 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\n" +
 	"abstention\x18F \x01(\v2\x18.meridian.peer.ChallengeR\n" +
-	"abstention\"\xfc\x01\n" +
+	"abstention\"\xbe\x03\n" +
 	"\x0eRecoveryReport\x120\n" +
 	"\x05group\x18\x01 \x01(\v2\x1a.meridian.v1.RecoveryGroupR\x05group\x121\n" +
 	"\brecovery\x18\x02 \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12D\n" +
 	"\fcontradicted\x18\x03 \x01(\v2 .meridian.peer.DirectoryPositionR\fcontradicted\x12!\n" +
 	"\ffenced_nodes\x18x \x03(\tR\vfencedNodes\x12\x1c\n" +
-	"\tchallenge\x18y \x01(\x06R\tchallenge\"\xe5\x01\n" +
+	"\tchallenge\x18y \x01(\x06R\tchallenge\x12>\n" +
+	"\rvoter_members\x18z \x01(\v2\x19.meridian.v1.GroupMembersR\fvoterMembers\x129\n" +
+	"\x0eapplied_groups\x18{ \x03(\v2\x12.meridian.v1.GroupR\rappliedGroups\x12E\n" +
+	"\x0ffenced_machines\x18| \x03(\v2\x1c.meridian.v1.RecordedMachineR\x0efencedMachines\"\xe5\x01\n" +
 	"\rRecoveryFence\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
 	"recoveryId\x12\x15\n" +
@@ -714,6 +744,9 @@ var file_internal_protocol_peerpb_global_recovery_proto_goTypes = []any{
 	(*v1.Directory)(nil),          // 10: meridian.v1.Directory
 	(*v1.RecoveryGroup)(nil),      // 11: meridian.v1.RecoveryGroup
 	(*v1.Recovery)(nil),           // 12: meridian.v1.Recovery
+	(*v1.GroupMembers)(nil),       // 13: meridian.v1.GroupMembers
+	(*v1.Group)(nil),              // 14: meridian.v1.Group
+	(*v1.RecordedMachine)(nil),    // 15: meridian.v1.RecordedMachine
 }
 var file_internal_protocol_peerpb_global_recovery_proto_depIdxs = []int32{
 	1,  // 0: meridian.peer.DirectoryConfirmation.challenge:type_name -> meridian.peer.Challenge
@@ -723,17 +756,20 @@ var file_internal_protocol_peerpb_global_recovery_proto_depIdxs = []int32{
 	11, // 4: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
 	12, // 5: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
 	0,  // 6: meridian.peer.RecoveryReport.contradicted:type_name -> meridian.peer.DirectoryPosition
-	5,  // 7: meridian.peer.RecoveryFence.unlisted_nodes:type_name -> meridian.peer.UnlistedNode
-	1,  // 8: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
-	1,  // 9: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
-	1,  // 10: meridian.peer.ViewQuery.challenge:type_name -> meridian.peer.Challenge
-	1,  // 11: meridian.peer.ViewReply.challenge:type_name -> meridian.peer.Challenge
-	0,  // 12: meridian.peer.ViewReply.position:type_name -> meridian.peer.DirectoryPosition
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 7: meridian.peer.RecoveryReport.voter_members:type_name -> meridian.v1.GroupMembers
+	14, // 8: meridian.peer.RecoveryReport.applied_groups:type_name -> meridian.v1.Group
+	15, // 9: meridian.peer.RecoveryReport.fenced_machines:type_name -> meridian.v1.RecordedMachine
+	5,  // 10: meridian.peer.RecoveryFence.unlisted_nodes:type_name -> meridian.peer.UnlistedNode
+	1,  // 11: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
+	1,  // 12: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
+	1,  // 13: meridian.peer.ViewQuery.challenge:type_name -> meridian.peer.Challenge
+	1,  // 14: meridian.peer.ViewReply.challenge:type_name -> meridian.peer.Challenge
+	0,  // 15: meridian.peer.ViewReply.position:type_name -> meridian.peer.DirectoryPosition
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_global_recovery_proto_init() }

@@ -31,7 +31,7 @@ func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directo
 	view := &meridianv1.Directory{
 		Version: full.Version, LogId: full.LogId, BranchId: full.BranchId, Index: full.Index,
 		DurationMs: full.DurationMs, LongestDurationMs: full.LongestDurationMs, TokenLimit: full.TokenLimit, Recovery: full.Recovery,
-		MayReplaceCluster: full.MayReplaceCluster,
+		MayReplaceCluster: full.MayReplaceCluster, VoterMembers: full.VoterMembers,
 	}
 	if group := directory.FindGroup(full, groupName); group != nil {
 		// The group's own entry comes first. Its replicas are acceptors for the others.
