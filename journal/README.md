@@ -86,6 +86,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Renewals and releases are exempt from the rate limit](rate-limit-exemption.md)
 - [Reconnect storms](reconnect-storms.md)
 - [Recovering by recorded machines](recorded-machines.md)
+- [An independent check of recovery by recorded machines](recovery-check.md)
 - [Which recoveries are impossible](recovery-limits.md)
 - [Fencing in Redis and Valkey](redis-fence.md)
 - [A rejoin keeps the member ID](rejoin-without-new-id.md)

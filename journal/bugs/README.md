@@ -62,6 +62,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A forced release after a move reported "not held"](forced-release-reported-not-held.md)
 - [A recovery forgot an unlisted node](forgotten-unlisted-nodes.md)
 - [Gateways follow a replaced replica](gateways-follow-a-replaced-replica.md)
+- [A global recovery ignored the recorded machines](global-recovery-ignored-recorded-machines.md)
 - [`group remove` dropped acceptors that a takeover still needed](group-removal-drops-acceptors.md)
 - [Process groups beyond the descriptor limit outlived their lock](groups-beyond-the-descriptor-limit.md)
 - [An HTTP Acquire was answered CANCELED, and took the lock](half-closed-call-reported-canceled.md)
