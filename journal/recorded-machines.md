@@ -39,6 +39,10 @@ Seven runs each of real processes on one busy machine, with the default timing a
 
 Of the first two, 18.3 s is the wait for earlier grants. The column "Before" is from the rules, and was not measured again.
 
+10,400 seeds of `random-reverts` gave no wrong answer. Three did not recover without an operator (seeds 1436, 2246 and 7799). In each, a member had rejoined with a new store, a disk then
+returned to an earlier image, and a third member was down. A store then counts as replaced, and `status` asks for an attestation. That is the cost of the store ID below.
+In about 3% of the rounds in which replaced machines run again, their log makes their successors look replaced, and the scenario attests those nodes.
+
 ## What failed
 
 - **A proof from an excluded machine.** Counting only named machines is not enough: a fenced member could recover into the old history by the replies of one survivor and one excluded member. The model's `MACHINE_PROOF` is that case.
