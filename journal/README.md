@@ -111,6 +111,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Host affinity, steering and leader placement](steering.md)
 - [Snapshots and moves in bounded memory](streamed-snapshots.md)
 - [The tail at high rates](tail-latency.md)
+- [Test tiers, and suites in lanes](test-lanes.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)
 - [One trust set, and no request before a peer's revocation list](trust-set.md)
 - [Policies in a cluster that grows](two-regions.md)
