@@ -8,7 +8,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Restart or replace it before a second member fails."
+          summary: "{{ $labels.instance }} does not answer, or has reached no peer since its start. Read its log, and restart, reconnect or replace it before a second member fails."
 
       - alert: MeridianNoNodeAnswers
         expr: absent(up{job="meridian"} == 1)

@@ -39,7 +39,7 @@ func (s *Server) admitRequest(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		sender := getPeer(request)
 		s.identities.applyCurrentConfig()
-		err := sender.watchCertificate(request.Context(), s.options.Credentials)
+		err := sender.watchCertificate(request, s.options.Credentials)
 		if err == nil {
 			err = sender.ensureIdentity(s.identities.controller)
 		}

@@ -67,3 +67,21 @@ func TestSoleReplicaAdmitsRequestsWithoutAPeer(t *testing.T) {
 	status, body := c.connect("operator", 0).sendRequest("/metrics", "") // The node holds it until its wait ends.
 	require.Equal(t, http.StatusOK, status, body)
 }
+
+// A supervisor restarts a process that fails /healthz, and a restart cannot bring a peer back.
+func TestNodeWithoutAPeerPassesOnlyItsLivenessCheck(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	for index := range c.config.Nodes {
+		c.stopNode(index)
+	}
+	c.startNode(0)
+	operator := c.connect("operator", 0)
+	for _, path := range []string{"/readyz", "/metrics"} {
+		status, body := operator.sendRequest("/healthz", "")
+		require.Equal(t, http.StatusOK, status, body)
+		status, body = operator.sendRequest(path, "") // It reuses that connection.
+		require.Equal(t, http.StatusServiceUnavailable, status, path)
+		require.Contains(t, body, "cannot tell which certificates are revoked")
+	}
+}

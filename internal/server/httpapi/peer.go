@@ -97,13 +97,16 @@ func (s *Server) handleConnectionState(conn net.Conn, state http.ConnState) {
 
 // watchCertificate must succeed before a request is served. The connection then closes once its certificate is
 // no longer valid.
-func (p *peer) watchCertificate(ctx context.Context, credentials *pki.Credentials) (err error) {
+func (p *peer) watchCertificate(request *http.Request, credentials *pki.Credentials) (err error) {
 	stream, usesTLS := p.conn.(*tls.Conn)
 	if !usesTLS {
 		return nil
 	}
-	if err := credentials.WaitForRevocations(ctx); err != nil {
-		return connect.NewError(connect.CodeUnavailable, err)
+	// The liveness check needs no right, and its failure would make a supervisor restart a node that only lacks peers.
+	if request.RequestURI != "/healthz" {
+		if err := credentials.WaitForRevocations(request.Context()); err != nil {
+			return connect.NewError(connect.CodeUnavailable, err)
+		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
