@@ -113,6 +113,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The tail at high rates](tail-latency.md)
 - [Test tiers, and suites in lanes](test-lanes.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)
+- [An independent check of the trust set and the wait for revocations](trust-set-check.md)
 - [One trust set, and no request before a peer's revocation list](trust-set.md)
 - [Policies in a cluster that grows](two-regions.md)
 - [The TypeScript client's clock and callbacks](typescript-client.md)
