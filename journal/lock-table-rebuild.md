@@ -65,3 +65,19 @@ It calls them leaderless only once every session that holds locks has renewed wi
 
 The first version had a median of 553 against 516 with 1,000 locks, although their profiles were equal. A lookup now tries the slot that prefetching has found before it searches the index. That gave the figures above.
 Handoffs per second were not measured, because the machine was overloaded.
+
+## The whole build against 0.6.0
+
+a6319256 against fb94a962, in four alternating runs on 32 vCPUs, with 0.6.0 always first. The build also has the changes to recovery, tokens and certificates.
+
+| | 0.6.0 | a6319256 |
+|---|---|---|
+| `hot-peak` p99, ms | 14.1, 12.3, 20.6, 21.3 | 12.4, 11.5, 17.3, 13.3 |
+| Its p50, ms | 5.6, 5.1, 8.6, 7.4 | 5.0, 4.6, 7.1, 5.5 |
+| Its server cores in the hot region | 8.5, 8.3, 8.2, 8.3 | 8.3, 8.3, 8.4, 8.4 |
+| Pipelined, one namespace, thousand operations/s | 1,341; 1,313; 1,506; 1,303 | 1,355; 1,404; 1,168; 1,411 |
+| Handoffs/s | 767, 701, 665, 649 | 750, 744, 590, 739 |
+| CPU time that the host withheld, s | 10, 8, 49, 35 | 9, 5, 32, 8 |
+
+The latency follows the withheld time, so this shows no regression and no gain. An earlier series was useless: its host withheld 86 to 900 s per run,
+and the p99 was 929 to 1,169 ms for 0.6.0, and 12 to 2,664 ms for the new build.
