@@ -16,3 +16,7 @@ The lanes share the clients' builds, so `java-test` and `typescript-test` no lon
 
 **Shared files.** The README's table of known issues changed in 105 of 387 commits. Each issue now has its own page, and the indexes are generated.
 `test/mutation/detectors.json` is still one file, because only `-update` writes it.
+
+**An intermittent coverage failure.** The fault runs took a gap in a namespace's tokens as proof of a transfer. Planned moves now keep their range, so one
+run in four, which had no takeover, failed that check with no broken promise. The runs now compare the directory before and after the faults. An independent
+model-run review found that less strict, because it needed no grant after the transfer, so that is required too. As before, the schedule does not guarantee a transfer.

@@ -154,7 +154,7 @@ func (r *localRun) selectSchedule() (runSchedule func(context.Context, schedule.
 	case r.isPowerFailureRun:
 		return schedule.RunPowerFailures, map[string]int{history.FormatCountName(workload.RecoveryScenario, history.OK): 1}
 	}
-	return schedule.Run, map[string]int{history.FormatCountName(workload.PausedLeaderScenario, history.OK): 1, history.CountEpochChanges: 1}
+	return schedule.RunWithTransfer, map[string]int{history.FormatCountName(workload.PausedLeaderScenario, history.OK): 1}
 }
 
 func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.LocalNetwork) (*devcluster.Cluster, error) {
