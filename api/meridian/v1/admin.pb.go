@@ -906,8 +906,10 @@ func (x *RemoveGroup) GetName() string {
 }
 
 type SetDuration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DurationMs    uint32                 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	DurationMs uint32                 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// POLICY_FAST sets the duration of that policy alone. Unspecified sets the delegation duration.
+	Policy        Policy `protobuf:"varint,2,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,6 +949,13 @@ func (x *SetDuration) GetDurationMs() uint32 {
 		return x.DurationMs
 	}
 	return 0
+}
+
+func (x *SetDuration) GetPolicy() Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return Policy_POLICY_UNSPECIFIED
 }
 
 // AttestDestroyed states that a voter, a whole region or a group will never run
@@ -2354,10 +2363,11 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"!\n" +
 	"\vRemoveGroup\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\".\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"[\n" +
 	"\vSetDuration\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\rR\n" +
-	"durationMs\"U\n" +
+	"durationMs\x12+\n" +
+	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\"U\n" +
 	"\x0fAttestDestroyed\x12\x14\n" +
 	"\x05voter\x18\x01 \x01(\tR\x05voter\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -2548,27 +2558,28 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	17, // 16: meridian.v1.AdminRequest.attest_stopped:type_name -> meridian.v1.AttestStopped
 	29, // 17: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
 	29, // 18: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	30, // 19: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
-	20, // 20: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
-	19, // 21: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
-	0,  // 22: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	24, // 23: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	25, // 24: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	26, // 25: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	27, // 26: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	28, // 27: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	23, // 28: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	22, // 29: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	25, // 30: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
-	21, // 31: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
-	0,  // 32: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	29, // 33: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	31, // 34: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	29, // 19: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
+	30, // 20: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	20, // 21: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
+	19, // 22: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
+	0,  // 23: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
+	24, // 24: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	25, // 25: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	26, // 26: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	27, // 27: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	28, // 28: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	23, // 29: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	22, // 30: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	25, // 31: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
+	21, // 32: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
+	0,  // 33: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	29, // 34: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	31, // 35: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }

@@ -28,6 +28,8 @@ const (
 	Policy_POLICY_ANY_PEER    Policy = 1
 	Policy_POLICY_MAJORITY    Policy = 2
 	Policy_POLICY_PINNED      Policy = 3
+	// POLICY_MAJORITY with a shorter duration. From version 5.
+	Policy_POLICY_FAST Policy = 4
 )
 
 // Enum value maps for Policy.
@@ -37,12 +39,14 @@ var (
 		1: "POLICY_ANY_PEER",
 		2: "POLICY_MAJORITY",
 		3: "POLICY_PINNED",
+		4: "POLICY_FAST",
 	}
 	Policy_value = map[string]int32{
 		"POLICY_UNSPECIFIED": 0,
 		"POLICY_ANY_PEER":    1,
 		"POLICY_MAJORITY":    2,
 		"POLICY_PINNED":      3,
+		"POLICY_FAST":        4,
 	}
 )
 
@@ -163,6 +167,10 @@ type Directory struct {
 	DurationMs uint32 `protobuf:"varint,6,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// The greatest value that duration_ms has had.
 	LongestDurationMs uint32 `protobuf:"varint,7,opt,name=longest_duration_ms,json=longestDurationMs,proto3" json:"longest_duration_ms,omitempty"`
+	// The duration of leases with POLICY_FAST, unless duration_ms is shorter. From version 5.
+	FastDurationMs uint32 `protobuf:"varint,90,opt,name=fast_duration_ms,json=fastDurationMs,proto3" json:"fast_duration_ms,omitempty"`
+	// Bounds every lease with POLICY_FAST that may still run. If it is 0, longest_duration_ms does. From version 5.
+	LongestFastDurationMs uint32 `protobuf:"varint,91,opt,name=longest_fast_duration_ms,json=longestFastDurationMs,proto3" json:"longest_fast_duration_ms,omitempty"`
 	// The format version of the global log, or 0 for version 1. From version 2,
 	// every voter and every replica runs a release that reads this version.
 	Version uint32 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
@@ -262,6 +270,20 @@ func (x *Directory) GetDurationMs() uint32 {
 func (x *Directory) GetLongestDurationMs() uint32 {
 	if x != nil {
 		return x.LongestDurationMs
+	}
+	return 0
+}
+
+func (x *Directory) GetFastDurationMs() uint32 {
+	if x != nil {
+		return x.FastDurationMs
+	}
+	return 0
+}
+
+func (x *Directory) GetLongestFastDurationMs() uint32 {
+	if x != nil {
+		return x.LongestFastDurationMs
 	}
 	return 0
 }
@@ -611,7 +633,7 @@ type Group struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	// One for each policy.
+	// One for each policy. That of POLICY_FAST is added once the group has regional format 6.
 	Leases []*Lease `protobuf:"bytes,3,rep,name=leases,proto3" json:"leases,omitempty"`
 	// The group is assigned no namespace, and those that it has are moved away.
 	Draining bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -1506,7 +1528,7 @@ var File_api_meridian_v1_directory_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xe7\x04\n" +
+	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xca\x05\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -1519,7 +1541,9 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"namespaces\x12\x1f\n" +
 	"\vduration_ms\x18\x06 \x01(\rR\n" +
 	"durationMs\x12.\n" +
-	"\x13longest_duration_ms\x18\a \x01(\rR\x11longestDurationMs\x12\x18\n" +
+	"\x13longest_duration_ms\x18\a \x01(\rR\x11longestDurationMs\x12(\n" +
+	"\x10fast_duration_ms\x18Z \x01(\rR\x0efastDurationMs\x127\n" +
+	"\x18longest_fast_duration_ms\x18[ \x01(\rR\x15longestFastDurationMs\x12\x18\n" +
 	"\aversion\x18\b \x01(\rR\aversion\x12\x15\n" +
 	"\x06log_id\x18\t \x01(\x06R\x05logId\x12\x1b\n" +
 	"\tbranch_id\x18\n" +
@@ -1634,12 +1658,13 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12+\n" +
 	"\x06policy\x18\x03 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12&\n" +
 	"\x0fsets_home_group\x18\x04 \x01(\bR\rsetsHomeGroup\x12*\n" +
-	"\x11requires_no_locks\x18\x05 \x01(\bR\x0frequiresNoLocks*]\n" +
+	"\x11requires_no_locks\x18\x05 \x01(\bR\x0frequiresNoLocks*n\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x12POLICY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOLICY_ANY_PEER\x10\x01\x12\x13\n" +
 	"\x0fPOLICY_MAJORITY\x10\x02\x12\x11\n" +
-	"\rPOLICY_PINNED\x10\x03*\xda\x02\n" +
+	"\rPOLICY_PINNED\x10\x03\x12\x0f\n" +
+	"\vPOLICY_FAST\x10\x04*\xda\x02\n" +
 	"\n" +
 	"AbortCause\x12\x1b\n" +
 	"\x17ABORT_CAUSE_UNSPECIFIED\x10\x00\x12#\n" +

@@ -30,6 +30,8 @@ func (m *Directory) CloneVT() *Directory {
 	r.Generation = m.Generation
 	r.DurationMs = m.DurationMs
 	r.LongestDurationMs = m.LongestDurationMs
+	r.FastDurationMs = m.FastDurationMs
+	r.LongestFastDurationMs = m.LongestFastDurationMs
 	r.Version = m.Version
 	r.LogId = m.LogId
 	r.BranchId = m.BranchId
@@ -531,6 +533,12 @@ func (this *Directory) EqualVT(that *Directory) bool {
 		return false
 	}
 	if !this.VoterMembers.EqualVT(that.VoterMembers) {
+		return false
+	}
+	if this.FastDurationMs != that.FastDurationMs {
+		return false
+	}
+	if this.LongestFastDurationMs != that.LongestFastDurationMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1124,6 +1132,20 @@ func (m *Directory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LongestFastDurationMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LongestFastDurationMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.FastDurationMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FastDurationMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.VoterMembers != nil {
 		size, err := m.VoterMembers.MarshalToSizedBufferVT(dAtA[:i])
@@ -2386,6 +2408,12 @@ func (m *Directory) SizeVT() (n int) {
 		l = m.VoterMembers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FastDurationMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FastDurationMs))
+	}
+	if m.LongestFastDurationMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LongestFastDurationMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3200,6 +3228,44 @@ func (m *Directory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FastDurationMs", wireType)
+			}
+			m.FastDurationMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FastDurationMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestFastDurationMs", wireType)
+			}
+			m.LongestFastDurationMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongestFastDurationMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6171,6 +6237,44 @@ func (m *Directory) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FastDurationMs", wireType)
+			}
+			m.FastDurationMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FastDurationMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongestFastDurationMs", wireType)
+			}
+			m.LongestFastDurationMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LongestFastDurationMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

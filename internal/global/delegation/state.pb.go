@@ -279,6 +279,7 @@ type Command struct {
 	//	*Command_SetRoundTrips
 	//	*Command_ReinstateLease
 	//	*Command_RecordUnlistedNode
+	//	*Command_AddFastLease
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -542,6 +543,15 @@ func (x *Command) GetRecordUnlistedNode() *peerpb.UnlistedNode {
 	return nil
 }
 
+func (x *Command) GetAddFastLease() string {
+	if x != nil {
+		if x, ok := x.Action.(*Command_AddFastLease); ok {
+			return x.AddFastLease
+		}
+	}
+	return ""
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -619,7 +629,7 @@ type Command_ReinstateVoter struct {
 }
 
 type Command_LowerLongestDuration struct {
-	// Sets longest_duration_ms to duration_ms, if the directory has this index.
+	// Sets each longest duration to the current one, if the directory has this index.
 	// The proposer has the proof that every longer grant has expired.
 	LowerLongestDuration uint64 `protobuf:"varint,22,opt,name=lower_longest_duration,json=lowerLongestDuration,proto3,oneof"`
 }
@@ -645,6 +655,11 @@ type Command_ReinstateLease struct {
 type Command_RecordUnlistedNode struct {
 	// Records the node in State.unlisted_nodes as not covered. From version 4.
 	RecordUnlistedNode *peerpb.UnlistedNode `protobuf:"bytes,160,opt,name=record_unlisted_node,json=recordUnlistedNode,proto3,oneof"`
+}
+
+type Command_AddFastLease struct {
+	// The name of a group that has reported supports_fast_lease. From version 5.
+	AddFastLease string `protobuf:"bytes,90,opt,name=add_fast_lease,json=addFastLease,proto3,oneof"`
 }
 
 func (*Command_Admin) isCommand_Action() {}
@@ -692,6 +707,8 @@ func (*Command_SetRoundTrips) isCommand_Action() {}
 func (*Command_ReinstateLease) isCommand_Action() {}
 
 func (*Command_RecordUnlistedNode) isCommand_Action() {}
+
+func (*Command_AddFastLease) isCommand_Action() {}
 
 type GroupRoundTrips struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1493,7 +1510,7 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x10last_clock_token\x18P \x01(\x03R\x0elastClockToken\"_\n" +
 	"\x12UnlistedNodeRecord\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeR\x04node\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\bR\acovered\"\xb1\f\n" +
+	"\acovered\x18\x02 \x01(\bR\acovered\"\xd9\f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1527,7 +1544,8 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x11grow_token_ranges\x18\x18 \x01(\bH\x00R\x0fgrowTokenRanges\x12N\n" +
 	"\x0fset_round_trips\x18< \x01(\v2$.meridian.delegation.GroupRoundTripsH\x00R\rsetRoundTrips\x12K\n" +
 	"\x0freinstate_lease\x18\x96\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\x0ereinstateLease\x12P\n" +
-	"\x14record_unlisted_node\x18\xa0\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeH\x00R\x12recordUnlistedNodeB\b\n" +
+	"\x14record_unlisted_node\x18\xa0\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeH\x00R\x12recordUnlistedNode\x12&\n" +
+	"\x0eadd_fast_lease\x18Z \x01(\tH\x00R\faddFastLeaseB\b\n" +
 	"\x06action\"b\n" +
 	"\x0fGroupRoundTrips\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x129\n" +
@@ -1705,6 +1723,7 @@ func file_internal_global_delegation_state_proto_init() {
 		(*Command_SetRoundTrips)(nil),
 		(*Command_ReinstateLease)(nil),
 		(*Command_RecordUnlistedNode)(nil),
+		(*Command_AddFastLease)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -376,6 +376,15 @@ func (m *Command_RecordUnlistedNode) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_AddFastLease) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_AddFastLease)(nil)
+	}
+	r := new(Command_AddFastLease)
+	r.AddFastLease = m.AddFastLease
+	return r
+}
+
 func (m *GroupRoundTrips) CloneVT() *GroupRoundTrips {
 	if m == nil {
 		return (*GroupRoundTrips)(nil)
@@ -1431,6 +1440,23 @@ func (this *Command_SetRoundTrips) EqualVT(thatIface isCommand_Action) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_AddFastLease) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_AddFastLease)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AddFastLease != that.AddFastLease {
+		return false
 	}
 	return true
 }
@@ -2834,6 +2860,22 @@ func (m *Command_SetRoundTrips) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_AddFastLease) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AddFastLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.AddFastLease)
+	copy(dAtA[i:], m.AddFastLease)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AddFastLease)))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0xd2
+	return len(dAtA) - i, nil
+}
 func (m *Command_ReinstateLease) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4166,6 +4208,16 @@ func (m *Command_SetRoundTrips) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Command_AddFastLease) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.AddFastLease)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *Command_ReinstateLease) SizeVT() (n int) {
@@ -6012,6 +6064,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Action = &Command_SetRoundTrips{SetRoundTrips: v}
 			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddFastLease", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Action = &Command_AddFastLease{AddFastLease: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {
@@ -9320,6 +9404,42 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Action = &Command_SetRoundTrips{SetRoundTrips: v}
 			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddFastLease", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Action = &Command_AddFastLease{AddFastLease: stringValue}
 			iNdEx = postIndex
 		case 150:
 			if wireType != 2 {

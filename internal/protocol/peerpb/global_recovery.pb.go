@@ -228,8 +228,10 @@ type RecoveryReport struct {
 	AppliedGroups []*v1.Group `protobuf:"bytes,123,rep,name=applied_groups,json=appliedGroups,proto3" json:"applied_groups,omitempty"`
 	// One entry for each ID of the machine of each of fenced_nodes. Not stored.
 	FencedMachines []*v1.RecordedMachine `protobuf:"bytes,124,rep,name=fenced_machines,json=fencedMachines,proto3" json:"fenced_machines,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in AcceptorReport.
+	SupportsFastLease bool `protobuf:"varint,90,opt,name=supports_fast_lease,json=supportsFastLease,proto3" json:"supports_fast_lease,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoveryReport) Reset() {
@@ -316,6 +318,13 @@ func (x *RecoveryReport) GetFencedMachines() []*v1.RecordedMachine {
 		return x.FencedMachines
 	}
 	return nil
+}
+
+func (x *RecoveryReport) GetSupportsFastLease() bool {
+	if x != nil {
+		return x.SupportsFastLease
+	}
+	return false
 }
 
 // RecoveryFence is a measurement of the wait of a fencing round.
@@ -684,7 +693,7 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\n" +
 	"abstention\x18F \x01(\v2\x18.meridian.peer.ChallengeR\n" +
-	"abstention\"\xbe\x03\n" +
+	"abstention\"\xee\x03\n" +
 	"\x0eRecoveryReport\x120\n" +
 	"\x05group\x18\x01 \x01(\v2\x1a.meridian.v1.RecoveryGroupR\x05group\x121\n" +
 	"\brecovery\x18\x02 \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12D\n" +
@@ -693,7 +702,8 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\tchallenge\x18y \x01(\x06R\tchallenge\x12>\n" +
 	"\rvoter_members\x18z \x01(\v2\x19.meridian.v1.GroupMembersR\fvoterMembers\x129\n" +
 	"\x0eapplied_groups\x18{ \x03(\v2\x12.meridian.v1.GroupR\rappliedGroups\x12E\n" +
-	"\x0ffenced_machines\x18| \x03(\v2\x1c.meridian.v1.RecordedMachineR\x0efencedMachines\"\xe5\x01\n" +
+	"\x0ffenced_machines\x18| \x03(\v2\x1c.meridian.v1.RecordedMachineR\x0efencedMachines\x12.\n" +
+	"\x13supports_fast_lease\x18Z \x01(\bR\x11supportsFastLease\"\xe5\x01\n" +
 	"\rRecoveryFence\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
 	"recoveryId\x12\x15\n" +

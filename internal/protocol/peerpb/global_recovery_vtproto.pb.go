@@ -92,6 +92,7 @@ func (m *RecoveryReport) CloneVT() *RecoveryReport {
 	r := new(RecoveryReport)
 	r.Contradicted = m.Contradicted.CloneVT()
 	r.Challenge = m.Challenge
+	r.SupportsFastLease = m.SupportsFastLease
 	if rhs := m.Group; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RecoveryGroup }); ok {
 			r.Group = vtpb.CloneVT()
@@ -368,6 +369,9 @@ func (this *RecoveryReport) EqualVT(that *RecoveryReport) bool {
 		return false
 	}
 	if !this.Contradicted.EqualVT(that.Contradicted) {
+		return false
+	}
+	if this.SupportsFastLease != that.SupportsFastLease {
 		return false
 	}
 	if len(this.FencedNodes) != len(that.FencedNodes) {
@@ -904,6 +908,18 @@ func (m *RecoveryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.SupportsFastLease {
+		i--
+		if m.SupportsFastLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Contradicted != nil {
 		size, err := m.Contradicted.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1373,6 +1389,9 @@ func (m *RecoveryReport) SizeVT() (n int) {
 	if m.Contradicted != nil {
 		l = m.Contradicted.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SupportsFastLease {
+		n += 3
 	}
 	if len(m.FencedNodes) > 0 {
 		for _, s := range m.FencedNodes {
@@ -2062,6 +2081,26 @@ func (m *RecoveryReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsFastLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsFastLease = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FencedNodes", wireType)
@@ -3480,6 +3519,26 @@ func (m *RecoveryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsFastLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsFastLease = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FencedNodes", wireType)

@@ -1896,8 +1896,10 @@ type AcceptorReport struct {
 	RoundTrips []*RoundTrip     `protobuf:"bytes,60,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	// Set by an acceptor that has applied a fencing round.
 	RecoveryFence *RecoveryFence `protobuf:"bytes,120,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set with members: the group's format version lets it have a lease with POLICY_FAST.
+	SupportsFastLease bool `protobuf:"varint,90,opt,name=supports_fast_lease,json=supportsFastLease,proto3" json:"supports_fast_lease,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AcceptorReport) Reset() {
@@ -1970,6 +1972,13 @@ func (x *AcceptorReport) GetRecoveryFence() *RecoveryFence {
 		return x.RecoveryFence
 	}
 	return nil
+}
+
+func (x *AcceptorReport) GetSupportsFastLease() bool {
+	if x != nil {
+		return x.SupportsFastLease
+	}
+	return false
 }
 
 // RoundTrip is the usual time until a region answers a lease renewal.
@@ -2939,7 +2948,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +
-	"durationMs\"\xcc\x02\n" +
+	"durationMs\"\xfc\x02\n" +
 	"\x0eAcceptorReport\x128\n" +
 	"\bpromises\x18\x01 \x03(\v2\x1c.meridian.peer.PromiseReportR\bpromises\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12'\n" +
@@ -2947,7 +2956,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\amembers\x18\x16 \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\x129\n" +
 	"\vround_trips\x18< \x03(\v2\x18.meridian.peer.RoundTripR\n" +
 	"roundTrips\x12C\n" +
-	"\x0erecovery_fence\x18x \x01(\v2\x1c.meridian.peer.RecoveryFenceR\rrecoveryFence\"D\n" +
+	"\x0erecovery_fence\x18x \x01(\v2\x1c.meridian.peer.RecoveryFenceR\rrecoveryFence\x12.\n" +
+	"\x13supports_fast_lease\x18Z \x01(\bR\x11supportsFastLease\"D\n" +
 	"\tRoundTrip\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +

@@ -674,6 +674,7 @@ func (m *AcceptorReport) CloneVT() *AcceptorReport {
 	r.GlobalLogId = m.GlobalLogId
 	r.DirectoryIndex = m.DirectoryIndex
 	r.RecoveryFence = m.RecoveryFence.CloneVT()
+	r.SupportsFastLease = m.SupportsFastLease
 	if rhs := m.Promises; rhs != nil {
 		tmpContainer := make([]*PromiseReport, len(rhs))
 		for k, v := range rhs {
@@ -2312,6 +2313,9 @@ func (this *AcceptorReport) EqualVT(that *AcceptorReport) bool {
 				return false
 			}
 		}
+	}
+	if this.SupportsFastLease != that.SupportsFastLease {
+		return false
 	}
 	if !this.RecoveryFence.EqualVT(that.RecoveryFence) {
 		return false
@@ -4578,6 +4582,18 @@ func (m *AcceptorReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.SupportsFastLease {
+		i--
+		if m.SupportsFastLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.RoundTrips) > 0 {
 		for iNdEx := len(m.RoundTrips) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RoundTrips[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6269,6 +6285,9 @@ func (m *AcceptorReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SupportsFastLease {
+		n += 3
 	}
 	if m.RecoveryFence != nil {
 		l = m.RecoveryFence.SizeVT()
@@ -10306,6 +10325,26 @@ func (m *AcceptorReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsFastLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsFastLease = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryFence", wireType)
@@ -15861,6 +15900,26 @@ func (m *AcceptorReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsFastLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsFastLease = bool(v != 0)
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryFence", wireType)
