@@ -771,8 +771,11 @@ type Request struct {
 	StreamAction     StreamAction     `protobuf:"varint,51,opt,name=stream_action,json=streamAction,proto3,enum=meridian.v1.StreamAction" json:"stream_action,omitempty"`
 	Process          *ProcessName     `protobuf:"bytes,52,opt,name=process,proto3" json:"process,omitempty"`
 	Host             *Host            `protobuf:"bytes,80,opt,name=host,proto3" json:"host,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// PING: make this connection a standby, which accepts only PING. The gateway discards its watches
+	// and reports its waiters as disconnected. A PING without standby activates the connection again.
+	Standby       bool `protobuf:"varint,81,opt,name=standby,proto3" json:"standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1022,6 +1025,13 @@ func (x *Request) GetHost() *Host {
 	return nil
 }
 
+func (x *Request) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
+}
+
 // Attach creates a namespace session if it does not exist.
 type Attach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1160,8 +1170,13 @@ type Response struct {
 	GatewayAddress string `protobuf:"bytes,80,opt,name=gateway_address,json=gatewayAddress,proto3" json:"gateway_address,omitempty"`
 	// PING: this gateway is slow or cut off, so the client should prefer any other.
 	GatewayDegraded bool `protobuf:"varint,81,opt,name=gateway_degraded,json=gatewayDegraded,proto3" json:"gateway_degraded,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// PING: not 0 if the gateway accepts standbys. Clients that lose this connection spread the dials
+	// of their next standbys over this period.
+	StandbySpreadMs uint32 `protobuf:"varint,82,opt,name=standby_spread_ms,json=standbySpreadMs,proto3" json:"standby_spread_ms,omitempty"`
+	// PING: the connection is now a standby.
+	Standby       bool `protobuf:"varint,83,opt,name=standby,proto3" json:"standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1407,6 +1422,20 @@ func (x *Response) GetGatewayAddress() string {
 func (x *Response) GetGatewayDegraded() bool {
 	if x != nil {
 		return x.GatewayDegraded
+	}
+	return false
+}
+
+func (x *Response) GetStandbySpreadMs() uint32 {
+	if x != nil {
+		return x.StandbySpreadMs
+	}
+	return 0
+}
+
+func (x *Response) GetStandby() bool {
+	if x != nil {
+		return x.Standby
 	}
 	return false
 }
@@ -2076,7 +2105,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0eis_sole_worker\x18\x05 \x01(\bR\fisSoleWorker\"=\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0edialed_address\x18\x02 \x01(\tR\rdialedAddress\"\xac\t\n" +
+	"\x0edialed_address\x18\x02 \x01(\tR\rdialedAddress\"\xc6\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -2114,13 +2143,15 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\tstream_id\x182 \x01(\x04R\bstreamId\x12>\n" +
 	"\rstream_action\x183 \x01(\x0e2\x19.meridian.v1.StreamActionR\fstreamAction\x122\n" +
 	"\aprocess\x184 \x01(\v2\x18.meridian.v1.ProcessNameR\aprocess\x12%\n" +
-	"\x04host\x18P \x01(\v2\x11.meridian.v1.HostR\x04hostJ\x04\b\x13\x10\x14\"\x9e\x01\n" +
+	"\x04host\x18P \x01(\v2\x11.meridian.v1.HostR\x04host\x12\x18\n" +
+	"\astandby\x18Q \x01(\bR\astandbyJ\x04\b\x13\x10\x14\"\x9e\x01\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12'\n" +
 	"\x0fdirectory_index\x18\x04 \x01(\x04R\x0edirectoryIndex\x12(\n" +
-	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\"\xe8\t\n" +
+	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\"\xae\n" +
+	"\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -2156,7 +2187,9 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x13stream_acknowledged\x183 \x01(\bR\x12streamAcknowledged\x12*\n" +
 	"\x11stream_local_cost\x184 \x01(\x04R\x0fstreamLocalCost\x12'\n" +
 	"\x0fgateway_address\x18P \x01(\tR\x0egatewayAddress\x12)\n" +
-	"\x10gateway_degraded\x18Q \x01(\bR\x0fgatewayDegraded\"\x84\x03\n" +
+	"\x10gateway_degraded\x18Q \x01(\bR\x0fgatewayDegraded\x12*\n" +
+	"\x11standby_spread_ms\x18R \x01(\rR\x0fstandbySpreadMs\x12\x18\n" +
+	"\astandby\x18S \x01(\bR\astandby\"\x84\x03\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +

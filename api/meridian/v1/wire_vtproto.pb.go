@@ -138,6 +138,7 @@ func (m *Request) CloneVT() *Request {
 	r.StreamAction = m.StreamAction
 	r.Process = m.Process.CloneVT()
 	r.Host = m.Host.CloneVT()
+	r.Standby = m.Standby
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -224,6 +225,8 @@ func (m *Response) CloneVT() *Response {
 	r.StreamLocalCost = m.StreamLocalCost
 	r.GatewayAddress = m.GatewayAddress
 	r.GatewayDegraded = m.GatewayDegraded
+	r.StandbySpreadMs = m.StandbySpreadMs
+	r.Standby = m.Standby
 	if rhs := m.Renewals; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -669,6 +672,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if !this.Host.EqualVT(that.Host) {
 		return false
 	}
+	if this.Standby != that.Standby {
+		return false
+	}
 	if !this.ElectionMove.EqualVT(that.ElectionMove) {
 		return false
 	}
@@ -816,6 +822,12 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.GatewayDegraded != that.GatewayDegraded {
+		return false
+	}
+	if this.StandbySpreadMs != that.StandbySpreadMs {
+		return false
+	}
+	if this.Standby != that.Standby {
 		return false
 	}
 	if !this.ElectionSetStatus.EqualVT(that.ElectionSetStatus) {
@@ -1381,6 +1393,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.Standby {
+		i--
+		if m.Standby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Host != nil {
 		size, err := m.Host.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1771,6 +1795,25 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.Standby {
+		i--
+		if m.Standby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.StandbySpreadMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandbySpreadMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.GatewayDegraded {
 		i--
@@ -2771,6 +2814,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Host.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Standby {
+		n += 3
+	}
 	if m.ElectionMove != nil {
 		l = m.ElectionMove.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2910,6 +2956,12 @@ func (m *Response) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.GatewayDegraded {
+		n += 3
+	}
+	if m.StandbySpreadMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StandbySpreadMs))
+	}
+	if m.Standby {
 		n += 3
 	}
 	if m.ElectionSetStatus != nil {
@@ -4470,6 +4522,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Standby = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElectionMove", wireType)
@@ -5416,6 +5488,45 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.GatewayDegraded = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbySpreadMs", wireType)
+			}
+			m.StandbySpreadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandbySpreadMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Standby = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElectionSetStatus", wireType)
@@ -8274,6 +8385,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Standby = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElectionMove", wireType)
@@ -9236,6 +9367,45 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.GatewayDegraded = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbySpreadMs", wireType)
+			}
+			m.StandbySpreadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandbySpreadMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Standby = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElectionSetStatus", wireType)

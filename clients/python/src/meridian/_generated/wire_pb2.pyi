@@ -169,7 +169,7 @@ class Host(_message.Message):
     def __init__(self, id: _Optional[str] = ..., dialed_address: _Optional[str] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "operation", "namespace", "name", "session_id", "incarnation", "acquire_id", "token", "wait", "value", "attach", "additional_names", "session_ids", "incarnations", "successor", "watch_id", "list", "admin", "prefix_poll", "existing_only", "single_use", "value_sequence", "min_hold_ms", "unless_holding", "list_capabilities", "election_set", "election_move", "stream_id", "stream_action", "process", "host")
+    __slots__ = ("id", "operation", "namespace", "name", "session_id", "incarnation", "acquire_id", "token", "wait", "value", "attach", "additional_names", "session_ids", "incarnations", "successor", "watch_id", "list", "admin", "prefix_poll", "existing_only", "single_use", "value_sequence", "min_hold_ms", "unless_holding", "list_capabilities", "election_set", "election_move", "stream_id", "stream_action", "process", "host", "standby")
     ID_FIELD_NUMBER: _ClassVar[int]
     OPERATION_FIELD_NUMBER: _ClassVar[int]
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
@@ -201,6 +201,7 @@ class Request(_message.Message):
     STREAM_ACTION_FIELD_NUMBER: _ClassVar[int]
     PROCESS_FIELD_NUMBER: _ClassVar[int]
     HOST_FIELD_NUMBER: _ClassVar[int]
+    STANDBY_FIELD_NUMBER: _ClassVar[int]
     id: int
     operation: Operation
     namespace: str
@@ -232,7 +233,8 @@ class Request(_message.Message):
     stream_action: StreamAction
     process: ProcessName
     host: Host
-    def __init__(self, id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., namespace: _Optional[str] = ..., name: _Optional[str] = ..., session_id: _Optional[int] = ..., incarnation: _Optional[int] = ..., acquire_id: _Optional[int] = ..., token: _Optional[int] = ..., wait: bool = ..., value: _Optional[bytes] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., additional_names: _Optional[_Iterable[str]] = ..., session_ids: _Optional[_Iterable[int]] = ..., incarnations: _Optional[_Iterable[int]] = ..., successor: _Optional[str] = ..., watch_id: _Optional[int] = ..., list: _Optional[_Union[ListQuery, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminRequest, _Mapping]] = ..., prefix_poll: _Optional[_Union[PrefixPoll, _Mapping]] = ..., existing_only: bool = ..., single_use: bool = ..., value_sequence: _Optional[int] = ..., min_hold_ms: _Optional[int] = ..., unless_holding: bool = ..., list_capabilities: bool = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetPoll, _Mapping]] = ..., election_move: _Optional[_Union[_election_pb2.ElectionMove, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_action: _Optional[_Union[StreamAction, str]] = ..., process: _Optional[_Union[ProcessName, _Mapping]] = ..., host: _Optional[_Union[Host, _Mapping]] = ...) -> None: ...
+    standby: bool
+    def __init__(self, id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., namespace: _Optional[str] = ..., name: _Optional[str] = ..., session_id: _Optional[int] = ..., incarnation: _Optional[int] = ..., acquire_id: _Optional[int] = ..., token: _Optional[int] = ..., wait: bool = ..., value: _Optional[bytes] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., additional_names: _Optional[_Iterable[str]] = ..., session_ids: _Optional[_Iterable[int]] = ..., incarnations: _Optional[_Iterable[int]] = ..., successor: _Optional[str] = ..., watch_id: _Optional[int] = ..., list: _Optional[_Union[ListQuery, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminRequest, _Mapping]] = ..., prefix_poll: _Optional[_Union[PrefixPoll, _Mapping]] = ..., existing_only: bool = ..., single_use: bool = ..., value_sequence: _Optional[int] = ..., min_hold_ms: _Optional[int] = ..., unless_holding: bool = ..., list_capabilities: bool = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetPoll, _Mapping]] = ..., election_move: _Optional[_Union[_election_pb2.ElectionMove, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_action: _Optional[_Union[StreamAction, str]] = ..., process: _Optional[_Union[ProcessName, _Mapping]] = ..., host: _Optional[_Union[Host, _Mapping]] = ..., standby: bool = ...) -> None: ...
 
 class Attach(_message.Message):
     __slots__ = ("nonce", "ttl_ms", "label", "directory_index", "directory_log_id")
@@ -249,7 +251,7 @@ class Attach(_message.Message):
     def __init__(self, nonce: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., label: _Optional[str] = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "status", "token", "incarnation", "validity_ms", "event", "session_id", "acquire_id", "notification_count", "renewals", "state", "message", "retry_after_ms", "page", "admin", "prefix_update", "stale", "last_request_id", "redundant", "sessions_lost", "reason", "directory_index", "directory_log_id", "capabilities", "election_set", "election_set_status", "stream_id", "stream_acknowledged", "stream_local_cost", "gateway_address", "gateway_degraded")
+    __slots__ = ("id", "status", "token", "incarnation", "validity_ms", "event", "session_id", "acquire_id", "notification_count", "renewals", "state", "message", "retry_after_ms", "page", "admin", "prefix_update", "stale", "last_request_id", "redundant", "sessions_lost", "reason", "directory_index", "directory_log_id", "capabilities", "election_set", "election_set_status", "stream_id", "stream_acknowledged", "stream_local_cost", "gateway_address", "gateway_degraded", "standby_spread_ms", "standby")
     ID_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -281,6 +283,8 @@ class Response(_message.Message):
     STREAM_LOCAL_COST_FIELD_NUMBER: _ClassVar[int]
     GATEWAY_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     GATEWAY_DEGRADED_FIELD_NUMBER: _ClassVar[int]
+    STANDBY_SPREAD_MS_FIELD_NUMBER: _ClassVar[int]
+    STANDBY_FIELD_NUMBER: _ClassVar[int]
     id: int
     status: Status
     token: int
@@ -312,7 +316,9 @@ class Response(_message.Message):
     stream_local_cost: int
     gateway_address: str
     gateway_degraded: bool
-    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., reason: _Optional[_Union[ErrorReason, str]] = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ...) -> None: ...
+    standby_spread_ms: int
+    standby: bool
+    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., reason: _Optional[_Union[ErrorReason, str]] = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ..., standby_spread_ms: _Optional[int] = ..., standby: bool = ...) -> None: ...
 
 class LockState(_message.Message):
     __slots__ = ("name", "held", "token", "value", "session_id", "label", "waiter_count", "region", "revision", "retained_token", "retained_ms", "stale", "sent_after_ms")
