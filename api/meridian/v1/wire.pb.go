@@ -52,6 +52,9 @@ const (
 	Operation_OPERATION_DISCONNECT Operation = 8
 	// Renews session_ids[i] at incarnations[i].
 	Operation_OPERATION_RENEW Operation = 9
+	// The deadline of session_id at incarnation has passed at its client. The owner renews it no
+	// more, and discounts the renewals whose responses came too late. Needs the capability "abandon-session".
+	Operation_OPERATION_ABANDON_SESSION Operation = 30
 	// Returns the state of name.
 	Operation_OPERATION_GET Operation = 10
 	// Answers OK with validity_ms if name is held under token, else NOT_HELD.
@@ -100,6 +103,7 @@ var (
 		7:  "OPERATION_FORCE_RELEASE",
 		8:  "OPERATION_DISCONNECT",
 		9:  "OPERATION_RENEW",
+		30: "OPERATION_ABANDON_SESSION",
 		10: "OPERATION_GET",
 		11: "OPERATION_VALIDATE_TOKEN",
 		12: "OPERATION_LIST",
@@ -126,6 +130,7 @@ var (
 		"OPERATION_FORCE_RELEASE":     7,
 		"OPERATION_DISCONNECT":        8,
 		"OPERATION_RENEW":             9,
+		"OPERATION_ABANDON_SESSION":   30,
 		"OPERATION_GET":               10,
 		"OPERATION_VALIDATE_TOKEN":    11,
 		"OPERATION_LIST":              12,
@@ -375,6 +380,8 @@ const (
 	Event_EVENT_GRANTED Event = 1
 	// Events may have been lost. Renew every namespace session that has waiters now.
 	Event_EVENT_RESYNC Event = 2
+	// The outage of namespace has ended. Send the calls that wait for it again.
+	Event_EVENT_AVAILABLE Event = 30
 	// The election set member whose member_id is in session_id should poll now.
 	Event_EVENT_ASSIGNMENT_CHANGED Event = 8
 	// The client should move to gateway_address, or if that is empty to any other gateway.
@@ -388,6 +395,7 @@ var (
 		0:  "EVENT_UNSPECIFIED",
 		1:  "EVENT_GRANTED",
 		2:  "EVENT_RESYNC",
+		30: "EVENT_AVAILABLE",
 		8:  "EVENT_ASSIGNMENT_CHANGED",
 		80: "EVENT_REDIRECT",
 	}
@@ -395,6 +403,7 @@ var (
 		"EVENT_UNSPECIFIED":        0,
 		"EVENT_GRANTED":            1,
 		"EVENT_RESYNC":             2,
+		"EVENT_AVAILABLE":          30,
 		"EVENT_ASSIGNMENT_CHANGED": 8,
 		"EVENT_REDIRECT":           80,
 	}
@@ -1150,7 +1159,11 @@ type Response struct {
 	// waiter that the namespace had when the request arrived.
 	SessionsLost bool        `protobuf:"varint,18,opt,name=sessions_lost,json=sessionsLost,proto3" json:"sessions_lost,omitempty"`
 	Reason       ErrorReason `protobuf:"varint,19,opt,name=reason,proto3,enum=meridian.v1.ErrorReason" json:"reason,omitempty"`
-	// In answers to PING, and with RETRY for an outdated attach: a position in the global log.
+	// With UNAVAILABLE, if the cause is that this namespace has no serving owner, and in EVENT_AVAILABLE.
+	Namespace string `protobuf:"bytes,31,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// With UNAVAILABLE: this connection gets EVENT_AVAILABLE for namespace once a retry may succeed.
+	AnnouncesAvailability bool `protobuf:"varint,32,opt,name=announces_availability,json=announcesAvailability,proto3" json:"announces_availability,omitempty"`
+	// In answers to PING, in EVENT_AVAILABLE, and with RETRY after a change of owner: a position in the global log.
 	// The client repeats the latest pair in each Attach.
 	DirectoryIndex uint64 `protobuf:"varint,20,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
 	DirectoryLogId uint64 `protobuf:"fixed64,21,opt,name=directory_log_id,json=directoryLogId,proto3" json:"directory_log_id,omitempty"`
@@ -1354,6 +1367,20 @@ func (x *Response) GetReason() ErrorReason {
 		return x.Reason
 	}
 	return ErrorReason_ERROR_REASON_UNSPECIFIED
+}
+
+func (x *Response) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *Response) GetAnnouncesAvailability() bool {
+	if x != nil {
+		return x.AnnouncesAvailability
+	}
+	return false
 }
 
 func (x *Response) GetDirectoryIndex() uint64 {
@@ -2150,8 +2177,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12'\n" +
 	"\x0fdirectory_index\x18\x04 \x01(\x04R\x0edirectoryIndex\x12(\n" +
-	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\"\xae\n" +
-	"\n" +
+	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\"\x83\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -2177,7 +2203,9 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\x12\x1c\n" +
 	"\tredundant\x18\x11 \x01(\bR\tredundant\x12#\n" +
 	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x120\n" +
-	"\x06reason\x18\x13 \x01(\x0e2\x18.meridian.v1.ErrorReasonR\x06reason\x12'\n" +
+	"\x06reason\x18\x13 \x01(\x0e2\x18.meridian.v1.ErrorReasonR\x06reason\x12\x1c\n" +
+	"\tnamespace\x18\x1f \x01(\tR\tnamespace\x125\n" +
+	"\x16announces_availability\x18  \x01(\bR\x15announcesAvailability\x12'\n" +
 	"\x0fdirectory_index\x18\x14 \x01(\x04R\x0edirectoryIndex\x12(\n" +
 	"\x10directory_log_id\x18\x15 \x01(\x06R\x0edirectoryLogId\x12\"\n" +
 	"\fcapabilities\x18\x1e \x03(\tR\fcapabilities\x12@\n" +
@@ -2251,7 +2279,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x06 \x01(\rR\vwaiterCount\x12\"\n" +
 	"\fdisconnected\x18\a \x01(\bR\fdisconnected\x12\x18\n" +
 	"\arevoked\x18\b \x01(\bR\arevoked\x12(\n" +
-	"\x10requested_ttl_ms\x18\t \x01(\rR\x0erequestedTtlMs*\xf0\x04\n" +
+	"\x10requested_ttl_ms\x18\t \x01(\rR\x0erequestedTtlMs*\x8f\x05\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ACQUIRE\x10\x01\x12\x15\n" +
@@ -2262,7 +2290,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x17OPERATION_CLOSE_SESSION\x10\x06\x12\x1b\n" +
 	"\x17OPERATION_FORCE_RELEASE\x10\a\x12\x18\n" +
 	"\x14OPERATION_DISCONNECT\x10\b\x12\x13\n" +
-	"\x0fOPERATION_RENEW\x10\t\x12\x11\n" +
+	"\x0fOPERATION_RENEW\x10\t\x12\x1d\n" +
+	"\x19OPERATION_ABANDON_SESSION\x10\x1e\x12\x11\n" +
 	"\rOPERATION_GET\x10\n" +
 	"\x12\x1c\n" +
 	"\x18OPERATION_VALIDATE_TOKEN\x10\v\x12\x12\n" +
@@ -2302,11 +2331,12 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERROR_REASON_FOREIGN_SESSION\x10\x01\x12\x1d\n" +
 	"\x19ERROR_REASON_TTL_TOO_LONG\x10\x02\x12\x1d\n" +
-	"\x19ERROR_REASON_MINIMUM_HOLD\x10\x03*u\n" +
+	"\x19ERROR_REASON_MINIMUM_HOLD\x10\x03*\x8a\x01\n" +
 	"\x05Event\x12\x15\n" +
 	"\x11EVENT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rEVENT_GRANTED\x10\x01\x12\x10\n" +
-	"\fEVENT_RESYNC\x10\x02\x12\x1c\n" +
+	"\fEVENT_RESYNC\x10\x02\x12\x13\n" +
+	"\x0fEVENT_AVAILABLE\x10\x1e\x12\x1c\n" +
 	"\x18EVENT_ASSIGNMENT_CHANGED\x10\b\x12\x12\n" +
 	"\x0eEVENT_REDIRECT\x10P*i\n" +
 	"\bListKind\x12\x19\n" +

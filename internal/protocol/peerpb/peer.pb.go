@@ -1150,9 +1150,11 @@ type BatchReply struct {
 	// Changes from this gateway's feeds.
 	Changes []*LockChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	// What each answered batch of reads with has_bulk has really cost.
-	Costs         []*BatchCost `protobuf:"bytes,100,rep,name=costs,proto3" json:"costs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Costs []*BatchCost `protobuf:"bytes,100,rep,name=costs,proto3" json:"costs,omitempty"`
+	// Some response in segments has Response.namespace.
+	HasLeaseRejections bool `protobuf:"varint,130,opt,name=has_lease_rejections,json=hasLeaseRejections,proto3" json:"has_lease_rejections,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BatchReply) Reset() {
@@ -1218,6 +1220,13 @@ func (x *BatchReply) GetCosts() []*BatchCost {
 		return x.Costs
 	}
 	return nil
+}
+
+func (x *BatchReply) GetHasLeaseRejections() bool {
+	if x != nil {
+		return x.HasLeaseRejections
+	}
+	return false
 }
 
 type BatchCost struct {
@@ -1462,6 +1471,8 @@ type LeaderInfo struct {
 	// The leader serves nothing, because the directory does not name its log, history or voters.
 	// Other replicas may have the registered leader, in any term.
 	IsUnregistered bool `protobuf:"varint,101,opt,name=is_unregistered,json=isUnregistered,proto3" json:"is_unregistered,omitempty"`
+	// Bit N is set while the leader has no lease for the Policy with number N.
+	LapsedPolicies uint32 `protobuf:"varint,130,opt,name=lapsed_policies,json=lapsedPolicies,proto3" json:"lapsed_policies,omitempty"`
 	// Set by the global leader. It changes with the term, and with the configured set of replicas.
 	ReportChallenge uint64 `protobuf:"fixed64,120,opt,name=report_challenge,json=reportChallenge,proto3" json:"report_challenge,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1566,6 +1577,13 @@ func (x *LeaderInfo) GetIsUnregistered() bool {
 		return x.IsUnregistered
 	}
 	return false
+}
+
+func (x *LeaderInfo) GetLapsedPolicies() uint32 {
+	if x != nil {
+		return x.LapsedPolicies
+	}
+	return 0
 }
 
 func (x *LeaderInfo) GetReportChallenge() uint64 {
@@ -2881,14 +2899,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"link_epoch\x18\x06 \x01(\x10R\tlinkEpoch\x12#\n" +
 	"\ris_background\x18d \x01(\bR\fisBackground\x12\x1b\n" +
 	"\tis_remote\x18e \x01(\bR\bisRemote\x12.\n" +
-	"\x13has_marked_renewals\x18f \x01(\bR\x11hasMarkedRenewals\"\xe1\x01\n" +
+	"\x13has_marked_renewals\x18f \x01(\bR\x11hasMarkedRenewals\"\x94\x02\n" +
 	"\n" +
 	"BatchReply\x12\x1b\n" +
 	"\tbatch_ids\x18\x01 \x03(\x04R\bbatchIds\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.meridian.peer.BatchOutcomeR\aoutcome\x12\x1a\n" +
 	"\bsegments\x18\x03 \x01(\fR\bsegments\x123\n" +
 	"\achanges\x18\x04 \x03(\v2\x19.meridian.peer.LockChangeR\achanges\x12.\n" +
-	"\x05costs\x18d \x03(\v2\x18.meridian.peer.BatchCostR\x05costs\":\n" +
+	"\x05costs\x18d \x03(\v2\x18.meridian.peer.BatchCostR\x05costs\x121\n" +
+	"\x14has_lease_rejections\x18\x82\x01 \x01(\bR\x12hasLeaseRejections\":\n" +
 	"\tBatchCost\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x04R\abatchId\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x04R\x04cost\"\x9e\x02\n" +
@@ -2906,7 +2925,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\x12%\n" +
 	"\x0ewrite_deadline\x18\x03 \x01(\x10R\rwriteDeadline\x12\x1d\n" +
 	"\n" +
-	"link_epoch\x18\x04 \x01(\x10R\tlinkEpoch\"\xed\x02\n" +
+	"link_epoch\x18\x04 \x01(\x10R\tlinkEpoch\"\x97\x03\n" +
 	"\n" +
 	"LeaderInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
@@ -2920,7 +2939,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vleader_time\x18\b \x01(\x10R\n" +
 	"leaderTime\x12%\n" +
 	"\x0eis_uncontended\x18d \x01(\bR\risUncontended\x12'\n" +
-	"\x0fis_unregistered\x18e \x01(\bR\x0eisUnregistered\x12)\n" +
+	"\x0fis_unregistered\x18e \x01(\bR\x0eisUnregistered\x12(\n" +
+	"\x0flapsed_policies\x18\x82\x01 \x01(\rR\x0elapsedPolicies\x12)\n" +
 	"\x10report_challenge\x18x \x01(\x06R\x0freportChallenge\"\xa1\x01\n" +
 	"\x0eDirectoryQuery\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +

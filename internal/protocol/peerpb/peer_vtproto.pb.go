@@ -432,6 +432,7 @@ func (m *BatchReply) CloneVT() *BatchReply {
 	}
 	r := new(BatchReply)
 	r.Outcome = m.Outcome
+	r.HasLeaseRejections = m.HasLeaseRejections
 	if rhs := m.BatchIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -559,6 +560,7 @@ func (m *LeaderInfo) CloneVT() *LeaderInfo {
 	r.LeaderTime = m.LeaderTime
 	r.IsUncontended = m.IsUncontended
 	r.IsUnregistered = m.IsUnregistered
+	r.LapsedPolicies = m.LapsedPolicies
 	r.ReportChallenge = m.ReportChallenge
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1944,6 +1946,9 @@ func (this *BatchReply) EqualVT(that *BatchReply) bool {
 			}
 		}
 	}
+	if this.HasLeaseRejections != that.HasLeaseRejections {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2100,6 +2105,9 @@ func (this *LeaderInfo) EqualVT(that *LeaderInfo) bool {
 		return false
 	}
 	if this.ReportChallenge != that.ReportChallenge {
+		return false
+	}
+	if this.LapsedPolicies != that.LapsedPolicies {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3866,6 +3874,18 @@ func (m *BatchReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLeaseRejections {
+		i--
+		if m.HasLeaseRejections {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Costs) > 0 {
 		for iNdEx := len(m.Costs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Costs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4173,6 +4193,13 @@ func (m *LeaderInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LapsedPolicies != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LapsedPolicies))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ReportChallenge != 0 {
 		i -= 8
@@ -6011,6 +6038,9 @@ func (m *BatchReply) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HasLeaseRejections {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6141,6 +6171,9 @@ func (m *LeaderInfo) SizeVT() (n int) {
 	}
 	if m.ReportChallenge != 0 {
 		n += 10
+	}
+	if m.LapsedPolicies != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LapsedPolicies))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8836,6 +8869,26 @@ func (m *BatchReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLeaseRejections", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLeaseRejections = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9524,6 +9577,25 @@ func (m *LeaderInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReportChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LapsedPolicies", wireType)
+			}
+			m.LapsedPolicies = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LapsedPolicies |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14395,6 +14467,26 @@ func (m *BatchReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLeaseRejections", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLeaseRejections = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15095,6 +15187,25 @@ func (m *LeaderInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReportChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LapsedPolicies", wireType)
+			}
+			m.LapsedPolicies = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LapsedPolicies |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -140,10 +140,12 @@ class RemoveGroup(_message.Message):
     def __init__(self, name: _Optional[str] = ...) -> None: ...
 
 class SetDuration(_message.Message):
-    __slots__ = ("duration_ms",)
+    __slots__ = ("duration_ms", "policy")
     DURATION_MS_FIELD_NUMBER: _ClassVar[int]
+    POLICY_FIELD_NUMBER: _ClassVar[int]
     duration_ms: int
-    def __init__(self, duration_ms: _Optional[int] = ...) -> None: ...
+    policy: _directory_pb2.Policy
+    def __init__(self, duration_ms: _Optional[int] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ...) -> None: ...
 
 class AttestDestroyed(_message.Message):
     __slots__ = ("voter", "region", "group")

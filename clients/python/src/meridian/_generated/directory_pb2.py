@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1f\x61pi/meridian/v1/directory.proto\x12\x0bmeridian.v1\"\xbd\x03\n\tDirectory\x12\r\n\x05index\x18\x01 \x01(\x04\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\"\n\x06voters\x18\x03 \x03(\x0b\x32\x12.meridian.v1.Voter\x12\"\n\x06groups\x18\x04 \x03(\x0b\x32\x12.meridian.v1.Group\x12*\n\nnamespaces\x18\x05 \x03(\x0b\x32\x16.meridian.v1.Namespace\x12\x13\n\x0b\x64uration_ms\x18\x06 \x01(\r\x12\x1b\n\x13longest_duration_ms\x18\x07 \x01(\r\x12\x0f\n\x07version\x18\x08 \x01(\r\x12\x0e\n\x06log_id\x18\t \x01(\x06\x12\x11\n\tbranch_id\x18\n \x01(\x06\x12&\n\tancestors\x18\x0b \x03(\x0b\x32\x13.meridian.v1.Branch\x12\x13\n\x0btoken_limit\x18\x0c \x01(\x03\x12\'\n\x08recovery\x18\r \x01(\x0b\x32\x15.meridian.v1.Recovery\x12\x30\n\rvoter_members\x18< \x01(\x0b\x32\x19.meridian.v1.GroupMembers\x12\x1b\n\x13may_replace_cluster\x18( \x01(\x08\"(\n\x06\x42ranch\x12\n\n\x02id\x18\x01 \x01(\x06\x12\x12\n\nlast_index\x18\x02 \x01(\x04\"{\n\x08Recovery\x12\n\n\x02id\x18\x01 \x01(\x06\x12\x11\n\tverifying\x18\x02 \x01(\x08\x12*\n\x06groups\x18\x03 \x03(\x0b\x32\x1a.meridian.v1.RecoveryGroup\x12\x0f\n\x07wait_ms\x18\x04 \x01(\r\x12\x13\n\x0btoken_floor\x18\x05 \x01(\x03\"~\n\rRecoveryGroup\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06region\x18\x02 \x01(\t\x12\x10\n\x08reported\x18\x03 \x01(\x08\x12\x0e\n\x06intact\x18\x04 \x01(\x08\x12-\n\x10running_policies\x18\x05 \x03(\x0e\x32\x13.meridian.v1.Policy\"I\n\x05Voter\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0e\n\x06region\x18\x02 \x01(\t\x12\x0f\n\x07witness\x18\x03 \x01(\x08\x12\x11\n\tdestroyed\x18\x04 \x01(\x08\"\x8d\x02\n\x05Group\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06region\x18\x02 \x01(\t\x12\"\n\x06leases\x18\x03 \x03(\x0b\x32\x12.meridian.v1.Lease\x12\x10\n\x08\x64raining\x18\x04 \x01(\x08\x12\x11\n\tdestroyed\x18\x05 \x01(\x08\x12\x13\n\x0blapse_count\x18\x06 \x01(\r\x12\x0e\n\x06log_id\x18\x07 \x01(\x06\x12\x12\n\nhistory_id\x18\x08 \x01(\x06\x12*\n\x07members\x18\x1e \x01(\x0b\x32\x19.meridian.v1.GroupMembers\x12\x13\n\x0bstart_index\x18\x1f \x01(\x04\x12\x10\n\x08\x66ounders\x18n \x03(\t\x12\x11\n\x08removing\x18\xb4\x01 \x01(\x08\"l\n\x0cGroupMembers\x12\r\n\x05nodes\x18\x01 \x03(\t\x12\x0e\n\x06log_id\x18\x02 \x01(\x06\x12\r\n\x05index\x18\x03 \x01(\x04\x12.\n\x08machines\x18< \x03(\x0b\x32\x1c.meridian.v1.RecordedMachine\"T\n\x0fRecordedMachine\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\x06\x12\x12\n\nis_pending\x18\x03 \x01(\x08\x12\x13\n\x0bprevious_id\x18\x04 \x01(\x06\"\xa5\x01\n\x05Lease\x12#\n\x06policy\x18\x01 \x01(\x0e\x32\x13.meridian.v1.Policy\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x0f\n\x07revoked\x18\x03 \x01(\x08\x12&\n\x05terms\x18\x04 \x01(\x0b\x32\x17.meridian.v1.LeaseTerms\x12/\n\x0eprevious_terms\x18\x05 \x01(\x0b\x32\x17.meridian.v1.LeaseTerms\"t\n\nLeaseTerms\x12\x0e\n\x06voters\x18\x01 \x03(\t\x12\x16\n\x0erenewal_quorum\x18\x02 \x01(\r\x12\x13\n\x0b\x64uration_ms\x18\x03 \x01(\r\x12)\n\x07regions\x18\x14 \x03(\x0b\x32\x18.meridian.v1.AcceptorSet\"G\n\x0b\x41\x63\x63\x65ptorSet\x12\x0e\n\x06region\x18\x01 \x01(\t\x12(\n\tacceptors\x18\x02 \x03(\x0b\x32\x15.meridian.v1.Acceptor\"R\n\x08\x41\x63\x63\x65ptor\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\x12\x19\n\x11group_start_index\x18\x03 \x01(\x04\x12\x0e\n\x06weight\x18x \x01(\r\"\x80\x03\n\tNamespace\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\x12#\n\x06policy\x18\x03 \x01(\x0e\x32\x13.meridian.v1.Policy\x12\r\n\x05\x65poch\x18\x04 \x01(\x04\x12\x10\n\x08table_id\x18\x05 \x01(\x04\x12\x10\n\x08imported\x18\x06 \x01(\x08\x12\x12\n\nhome_group\x18\x07 \x01(\t\x12\x18\n\x10\x66\x61ilover_regions\x18\x08 \x03(\t\x12\x1f\n\x04move\x18\t \x01(\x0b\x32\x11.meridian.v1.Move\x12\x0f\n\x07\x64\x65leted\x18\n \x01(\x08\x12\x13\n\x0btoken_floor\x18\x0b \x01(\x03\x12\x13\n\x0btoken_limit\x18\x0c \x01(\x03\x12\x14\n\x0ctoken_weight\x18P \x01(\r\x12\x13\n\x0b\x63reation_id\x18\x14 \x01(\x06\x12+\n\nlast_abort\x18\x96\x01 \x01(\x0b\x32\x16.meridian.v1.MoveAbort\x12\x1c\n\x13uses_default_policy\x18\x97\x01 \x01(\x08\"n\n\tMoveAbort\x12\x0f\n\x07move_id\x18\x01 \x01(\x04\x12\x19\n\x11\x64\x65stination_group\x18\x02 \x01(\t\x12&\n\x05\x63\x61use\x18\x03 \x01(\x0e\x32\x17.meridian.v1.AbortCause\x12\r\n\x05\x63ount\x18\x04 \x01(\r\"\x86\x01\n\x04Move\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x19\n\x11\x64\x65stination_group\x18\x02 \x01(\t\x12#\n\x06policy\x18\x03 \x01(\x0e\x32\x13.meridian.v1.Policy\x12\x17\n\x0fsets_home_group\x18\x04 \x01(\x08\x12\x19\n\x11requires_no_locks\x18\x05 \x01(\x08*]\n\x06Policy\x12\x16\n\x12POLICY_UNSPECIFIED\x10\x00\x12\x13\n\x0fPOLICY_ANY_PEER\x10\x01\x12\x13\n\x0fPOLICY_MAJORITY\x10\x02\x12\x11\n\rPOLICY_PINNED\x10\x03*\xda\x02\n\nAbortCause\x12\x1b\n\x17\x41\x42ORT_CAUSE_UNSPECIFIED\x10\x00\x12#\n\x1f\x41\x42ORT_CAUSE_SOURCE_UNRESPONSIVE\x10\x01\x12*\n&ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE\x10\x02\x12(\n$ABORT_CAUSE_DESTINATION_UNRESPONSIVE\x10\x03\x12 \n\x1c\x41\x42ORT_CAUSE_DESTINATION_FULL\x10\x04\x12(\n$ABORT_CAUSE_DESTINATION_NOT_RENEWING\x10\x05\x12 \n\x1c\x41\x42ORT_CAUSE_HISTORY_REPLACED\x10\x06\x12 \n\x1c\x41\x42ORT_CAUSE_NAMESPACE_IN_USE\x10\x07\x12$\n ABORT_CAUSE_DESTINATION_OUTDATED\x10\x08\x42;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1f\x61pi/meridian/v1/directory.proto\x12\x0bmeridian.v1\"\xf9\x03\n\tDirectory\x12\r\n\x05index\x18\x01 \x01(\x04\x12\x12\n\ngeneration\x18\x02 \x01(\r\x12\"\n\x06voters\x18\x03 \x03(\x0b\x32\x12.meridian.v1.Voter\x12\"\n\x06groups\x18\x04 \x03(\x0b\x32\x12.meridian.v1.Group\x12*\n\nnamespaces\x18\x05 \x03(\x0b\x32\x16.meridian.v1.Namespace\x12\x13\n\x0b\x64uration_ms\x18\x06 \x01(\r\x12\x1b\n\x13longest_duration_ms\x18\x07 \x01(\r\x12\x18\n\x10\x66\x61st_duration_ms\x18Z \x01(\r\x12 \n\x18longest_fast_duration_ms\x18[ \x01(\r\x12\x0f\n\x07version\x18\x08 \x01(\r\x12\x0e\n\x06log_id\x18\t \x01(\x06\x12\x11\n\tbranch_id\x18\n \x01(\x06\x12&\n\tancestors\x18\x0b \x03(\x0b\x32\x13.meridian.v1.Branch\x12\x13\n\x0btoken_limit\x18\x0c \x01(\x03\x12\'\n\x08recovery\x18\r \x01(\x0b\x32\x15.meridian.v1.Recovery\x12\x30\n\rvoter_members\x18< \x01(\x0b\x32\x19.meridian.v1.GroupMembers\x12\x1b\n\x13may_replace_cluster\x18( \x01(\x08\"(\n\x06\x42ranch\x12\n\n\x02id\x18\x01 \x01(\x06\x12\x12\n\nlast_index\x18\x02 \x01(\x04\"{\n\x08Recovery\x12\n\n\x02id\x18\x01 \x01(\x06\x12\x11\n\tverifying\x18\x02 \x01(\x08\x12*\n\x06groups\x18\x03 \x03(\x0b\x32\x1a.meridian.v1.RecoveryGroup\x12\x0f\n\x07wait_ms\x18\x04 \x01(\r\x12\x13\n\x0btoken_floor\x18\x05 \x01(\x03\"~\n\rRecoveryGroup\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06region\x18\x02 \x01(\t\x12\x10\n\x08reported\x18\x03 \x01(\x08\x12\x0e\n\x06intact\x18\x04 \x01(\x08\x12-\n\x10running_policies\x18\x05 \x03(\x0e\x32\x13.meridian.v1.Policy\"I\n\x05Voter\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0e\n\x06region\x18\x02 \x01(\t\x12\x0f\n\x07witness\x18\x03 \x01(\x08\x12\x11\n\tdestroyed\x18\x04 \x01(\x08\"\x8d\x02\n\x05Group\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06region\x18\x02 \x01(\t\x12\"\n\x06leases\x18\x03 \x03(\x0b\x32\x12.meridian.v1.Lease\x12\x10\n\x08\x64raining\x18\x04 \x01(\x08\x12\x11\n\tdestroyed\x18\x05 \x01(\x08\x12\x13\n\x0blapse_count\x18\x06 \x01(\r\x12\x0e\n\x06log_id\x18\x07 \x01(\x06\x12\x12\n\nhistory_id\x18\x08 \x01(\x06\x12*\n\x07members\x18\x1e \x01(\x0b\x32\x19.meridian.v1.GroupMembers\x12\x13\n\x0bstart_index\x18\x1f \x01(\x04\x12\x10\n\x08\x66ounders\x18n \x03(\t\x12\x11\n\x08removing\x18\xb4\x01 \x01(\x08\"l\n\x0cGroupMembers\x12\r\n\x05nodes\x18\x01 \x03(\t\x12\x0e\n\x06log_id\x18\x02 \x01(\x06\x12\r\n\x05index\x18\x03 \x01(\x04\x12.\n\x08machines\x18< \x03(\x0b\x32\x1c.meridian.v1.RecordedMachine\"T\n\x0fRecordedMachine\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\x06\x12\x12\n\nis_pending\x18\x03 \x01(\x08\x12\x13\n\x0bprevious_id\x18\x04 \x01(\x06\"\xa5\x01\n\x05Lease\x12#\n\x06policy\x18\x01 \x01(\x0e\x32\x13.meridian.v1.Policy\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x0f\n\x07revoked\x18\x03 \x01(\x08\x12&\n\x05terms\x18\x04 \x01(\x0b\x32\x17.meridian.v1.LeaseTerms\x12/\n\x0eprevious_terms\x18\x05 \x01(\x0b\x32\x17.meridian.v1.LeaseTerms\"t\n\nLeaseTerms\x12\x0e\n\x06voters\x18\x01 \x03(\t\x12\x16\n\x0erenewal_quorum\x18\x02 \x01(\r\x12\x13\n\x0b\x64uration_ms\x18\x03 \x01(\r\x12)\n\x07regions\x18\x14 \x03(\x0b\x32\x18.meridian.v1.AcceptorSet\"G\n\x0b\x41\x63\x63\x65ptorSet\x12\x0e\n\x06region\x18\x01 \x01(\t\x12(\n\tacceptors\x18\x02 \x03(\x0b\x32\x15.meridian.v1.Acceptor\"R\n\x08\x41\x63\x63\x65ptor\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\x12\x19\n\x11group_start_index\x18\x03 \x01(\x04\x12\x0e\n\x06weight\x18x \x01(\r\"\x80\x03\n\tNamespace\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\x12#\n\x06policy\x18\x03 \x01(\x0e\x32\x13.meridian.v1.Policy\x12\r\n\x05\x65poch\x18\x04 \x01(\x04\x12\x10\n\x08table_id\x18\x05 \x01(\x04\x12\x10\n\x08imported\x18\x06 \x01(\x08\x12\x12\n\nhome_group\x18\x07 \x01(\t\x12\x18\n\x10\x66\x61ilover_regions\x18\x08 \x03(\t\x12\x1f\n\x04move\x18\t \x01(\x0b\x32\x11.meridian.v1.Move\x12\x0f\n\x07\x64\x65leted\x18\n \x01(\x08\x12\x13\n\x0btoken_floor\x18\x0b \x01(\x03\x12\x13\n\x0btoken_limit\x18\x0c \x01(\x03\x12\x14\n\x0ctoken_weight\x18P \x01(\r\x12\x13\n\x0b\x63reation_id\x18\x14 \x01(\x06\x12+\n\nlast_abort\x18\x96\x01 \x01(\x0b\x32\x16.meridian.v1.MoveAbort\x12\x1c\n\x13uses_default_policy\x18\x97\x01 \x01(\x08\"n\n\tMoveAbort\x12\x0f\n\x07move_id\x18\x01 \x01(\x04\x12\x19\n\x11\x64\x65stination_group\x18\x02 \x01(\t\x12&\n\x05\x63\x61use\x18\x03 \x01(\x0e\x32\x17.meridian.v1.AbortCause\x12\r\n\x05\x63ount\x18\x04 \x01(\r\"\x86\x01\n\x04Move\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x19\n\x11\x64\x65stination_group\x18\x02 \x01(\t\x12#\n\x06policy\x18\x03 \x01(\x0e\x32\x13.meridian.v1.Policy\x12\x17\n\x0fsets_home_group\x18\x04 \x01(\x08\x12\x19\n\x11requires_no_locks\x18\x05 \x01(\x08*n\n\x06Policy\x12\x16\n\x12POLICY_UNSPECIFIED\x10\x00\x12\x13\n\x0fPOLICY_ANY_PEER\x10\x01\x12\x13\n\x0fPOLICY_MAJORITY\x10\x02\x12\x11\n\rPOLICY_PINNED\x10\x03\x12\x0f\n\x0bPOLICY_FAST\x10\x04*\xda\x02\n\nAbortCause\x12\x1b\n\x17\x41\x42ORT_CAUSE_UNSPECIFIED\x10\x00\x12#\n\x1f\x41\x42ORT_CAUSE_SOURCE_UNRESPONSIVE\x10\x01\x12*\n&ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE\x10\x02\x12(\n$ABORT_CAUSE_DESTINATION_UNRESPONSIVE\x10\x03\x12 \n\x1c\x41\x42ORT_CAUSE_DESTINATION_FULL\x10\x04\x12(\n$ABORT_CAUSE_DESTINATION_NOT_RENEWING\x10\x05\x12 \n\x1c\x41\x42ORT_CAUSE_HISTORY_REPLACED\x10\x06\x12 \n\x1c\x41\x42ORT_CAUSE_NAMESPACE_IN_USE\x10\x07\x12$\n ABORT_CAUSE_DESTINATION_OUTDATED\x10\x08\x42;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -32,38 +32,38 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'meridian._generated.directo
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1'
-  _globals['_POLICY']._serialized_start=2413
-  _globals['_POLICY']._serialized_end=2506
-  _globals['_ABORTCAUSE']._serialized_start=2509
-  _globals['_ABORTCAUSE']._serialized_end=2855
+  _globals['_POLICY']._serialized_start=2473
+  _globals['_POLICY']._serialized_end=2583
+  _globals['_ABORTCAUSE']._serialized_start=2586
+  _globals['_ABORTCAUSE']._serialized_end=2932
   _globals['_DIRECTORY']._serialized_start=49
-  _globals['_DIRECTORY']._serialized_end=494
-  _globals['_BRANCH']._serialized_start=496
-  _globals['_BRANCH']._serialized_end=536
-  _globals['_RECOVERY']._serialized_start=538
-  _globals['_RECOVERY']._serialized_end=661
-  _globals['_RECOVERYGROUP']._serialized_start=663
-  _globals['_RECOVERYGROUP']._serialized_end=789
-  _globals['_VOTER']._serialized_start=791
-  _globals['_VOTER']._serialized_end=864
-  _globals['_GROUP']._serialized_start=867
-  _globals['_GROUP']._serialized_end=1136
-  _globals['_GROUPMEMBERS']._serialized_start=1138
-  _globals['_GROUPMEMBERS']._serialized_end=1246
-  _globals['_RECORDEDMACHINE']._serialized_start=1248
-  _globals['_RECORDEDMACHINE']._serialized_end=1332
-  _globals['_LEASE']._serialized_start=1335
-  _globals['_LEASE']._serialized_end=1500
-  _globals['_LEASETERMS']._serialized_start=1502
-  _globals['_LEASETERMS']._serialized_end=1618
-  _globals['_ACCEPTORSET']._serialized_start=1620
-  _globals['_ACCEPTORSET']._serialized_end=1691
-  _globals['_ACCEPTOR']._serialized_start=1693
-  _globals['_ACCEPTOR']._serialized_end=1775
-  _globals['_NAMESPACE']._serialized_start=1778
-  _globals['_NAMESPACE']._serialized_end=2162
-  _globals['_MOVEABORT']._serialized_start=2164
-  _globals['_MOVEABORT']._serialized_end=2274
-  _globals['_MOVE']._serialized_start=2277
-  _globals['_MOVE']._serialized_end=2411
+  _globals['_DIRECTORY']._serialized_end=554
+  _globals['_BRANCH']._serialized_start=556
+  _globals['_BRANCH']._serialized_end=596
+  _globals['_RECOVERY']._serialized_start=598
+  _globals['_RECOVERY']._serialized_end=721
+  _globals['_RECOVERYGROUP']._serialized_start=723
+  _globals['_RECOVERYGROUP']._serialized_end=849
+  _globals['_VOTER']._serialized_start=851
+  _globals['_VOTER']._serialized_end=924
+  _globals['_GROUP']._serialized_start=927
+  _globals['_GROUP']._serialized_end=1196
+  _globals['_GROUPMEMBERS']._serialized_start=1198
+  _globals['_GROUPMEMBERS']._serialized_end=1306
+  _globals['_RECORDEDMACHINE']._serialized_start=1308
+  _globals['_RECORDEDMACHINE']._serialized_end=1392
+  _globals['_LEASE']._serialized_start=1395
+  _globals['_LEASE']._serialized_end=1560
+  _globals['_LEASETERMS']._serialized_start=1562
+  _globals['_LEASETERMS']._serialized_end=1678
+  _globals['_ACCEPTORSET']._serialized_start=1680
+  _globals['_ACCEPTORSET']._serialized_end=1751
+  _globals['_ACCEPTOR']._serialized_start=1753
+  _globals['_ACCEPTOR']._serialized_end=1835
+  _globals['_NAMESPACE']._serialized_start=1838
+  _globals['_NAMESPACE']._serialized_end=2222
+  _globals['_MOVEABORT']._serialized_start=2224
+  _globals['_MOVEABORT']._serialized_end=2334
+  _globals['_MOVE']._serialized_start=2337
+  _globals['_MOVE']._serialized_end=2471
 # @@protoc_insertion_point(module_scope)

@@ -12,6 +12,7 @@ class Policy(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     POLICY_ANY_PEER: _ClassVar[Policy]
     POLICY_MAJORITY: _ClassVar[Policy]
     POLICY_PINNED: _ClassVar[Policy]
+    POLICY_FAST: _ClassVar[Policy]
 
 class AbortCause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -28,6 +29,7 @@ POLICY_UNSPECIFIED: Policy
 POLICY_ANY_PEER: Policy
 POLICY_MAJORITY: Policy
 POLICY_PINNED: Policy
+POLICY_FAST: Policy
 ABORT_CAUSE_UNSPECIFIED: AbortCause
 ABORT_CAUSE_SOURCE_UNRESPONSIVE: AbortCause
 ABORT_CAUSE_GLOBAL_LEADER_UNRESPONSIVE: AbortCause
@@ -39,7 +41,7 @@ ABORT_CAUSE_NAMESPACE_IN_USE: AbortCause
 ABORT_CAUSE_DESTINATION_OUTDATED: AbortCause
 
 class Directory(_message.Message):
-    __slots__ = ("index", "generation", "voters", "groups", "namespaces", "duration_ms", "longest_duration_ms", "version", "log_id", "branch_id", "ancestors", "token_limit", "recovery", "voter_members", "may_replace_cluster")
+    __slots__ = ("index", "generation", "voters", "groups", "namespaces", "duration_ms", "longest_duration_ms", "fast_duration_ms", "longest_fast_duration_ms", "version", "log_id", "branch_id", "ancestors", "token_limit", "recovery", "voter_members", "may_replace_cluster")
     INDEX_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     VOTERS_FIELD_NUMBER: _ClassVar[int]
@@ -47,6 +49,8 @@ class Directory(_message.Message):
     NAMESPACES_FIELD_NUMBER: _ClassVar[int]
     DURATION_MS_FIELD_NUMBER: _ClassVar[int]
     LONGEST_DURATION_MS_FIELD_NUMBER: _ClassVar[int]
+    FAST_DURATION_MS_FIELD_NUMBER: _ClassVar[int]
+    LONGEST_FAST_DURATION_MS_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     LOG_ID_FIELD_NUMBER: _ClassVar[int]
     BRANCH_ID_FIELD_NUMBER: _ClassVar[int]
@@ -62,6 +66,8 @@ class Directory(_message.Message):
     namespaces: _containers.RepeatedCompositeFieldContainer[Namespace]
     duration_ms: int
     longest_duration_ms: int
+    fast_duration_ms: int
+    longest_fast_duration_ms: int
     version: int
     log_id: int
     branch_id: int
@@ -70,7 +76,7 @@ class Directory(_message.Message):
     recovery: Recovery
     voter_members: GroupMembers
     may_replace_cluster: bool
-    def __init__(self, index: _Optional[int] = ..., generation: _Optional[int] = ..., voters: _Optional[_Iterable[_Union[Voter, _Mapping]]] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[Namespace, _Mapping]]] = ..., duration_ms: _Optional[int] = ..., longest_duration_ms: _Optional[int] = ..., version: _Optional[int] = ..., log_id: _Optional[int] = ..., branch_id: _Optional[int] = ..., ancestors: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., token_limit: _Optional[int] = ..., recovery: _Optional[_Union[Recovery, _Mapping]] = ..., voter_members: _Optional[_Union[GroupMembers, _Mapping]] = ..., may_replace_cluster: bool = ...) -> None: ...
+    def __init__(self, index: _Optional[int] = ..., generation: _Optional[int] = ..., voters: _Optional[_Iterable[_Union[Voter, _Mapping]]] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[Namespace, _Mapping]]] = ..., duration_ms: _Optional[int] = ..., longest_duration_ms: _Optional[int] = ..., fast_duration_ms: _Optional[int] = ..., longest_fast_duration_ms: _Optional[int] = ..., version: _Optional[int] = ..., log_id: _Optional[int] = ..., branch_id: _Optional[int] = ..., ancestors: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., token_limit: _Optional[int] = ..., recovery: _Optional[_Union[Recovery, _Mapping]] = ..., voter_members: _Optional[_Union[GroupMembers, _Mapping]] = ..., may_replace_cluster: bool = ...) -> None: ...
 
 class Branch(_message.Message):
     __slots__ = ("id", "last_index")

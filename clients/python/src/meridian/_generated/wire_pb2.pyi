@@ -20,6 +20,7 @@ class Operation(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     OPERATION_FORCE_RELEASE: _ClassVar[Operation]
     OPERATION_DISCONNECT: _ClassVar[Operation]
     OPERATION_RENEW: _ClassVar[Operation]
+    OPERATION_ABANDON_SESSION: _ClassVar[Operation]
     OPERATION_GET: _ClassVar[Operation]
     OPERATION_VALIDATE_TOKEN: _ClassVar[Operation]
     OPERATION_LIST: _ClassVar[Operation]
@@ -70,6 +71,7 @@ class Event(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     EVENT_UNSPECIFIED: _ClassVar[Event]
     EVENT_GRANTED: _ClassVar[Event]
     EVENT_RESYNC: _ClassVar[Event]
+    EVENT_AVAILABLE: _ClassVar[Event]
     EVENT_ASSIGNMENT_CHANGED: _ClassVar[Event]
     EVENT_REDIRECT: _ClassVar[Event]
 
@@ -89,6 +91,7 @@ OPERATION_CLOSE_SESSION: Operation
 OPERATION_FORCE_RELEASE: Operation
 OPERATION_DISCONNECT: Operation
 OPERATION_RENEW: Operation
+OPERATION_ABANDON_SESSION: Operation
 OPERATION_GET: Operation
 OPERATION_VALIDATE_TOKEN: Operation
 OPERATION_LIST: Operation
@@ -127,6 +130,7 @@ ERROR_REASON_MINIMUM_HOLD: ErrorReason
 EVENT_UNSPECIFIED: Event
 EVENT_GRANTED: Event
 EVENT_RESYNC: Event
+EVENT_AVAILABLE: Event
 EVENT_ASSIGNMENT_CHANGED: Event
 EVENT_REDIRECT: Event
 LIST_KIND_UNSPECIFIED: ListKind
@@ -251,7 +255,7 @@ class Attach(_message.Message):
     def __init__(self, nonce: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., label: _Optional[str] = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "status", "token", "incarnation", "validity_ms", "event", "session_id", "acquire_id", "notification_count", "renewals", "state", "message", "retry_after_ms", "page", "admin", "prefix_update", "stale", "last_request_id", "redundant", "sessions_lost", "reason", "directory_index", "directory_log_id", "capabilities", "election_set", "election_set_status", "stream_id", "stream_acknowledged", "stream_local_cost", "gateway_address", "gateway_degraded", "standby_spread_ms", "standby")
+    __slots__ = ("id", "status", "token", "incarnation", "validity_ms", "event", "session_id", "acquire_id", "notification_count", "renewals", "state", "message", "retry_after_ms", "page", "admin", "prefix_update", "stale", "last_request_id", "redundant", "sessions_lost", "reason", "namespace", "announces_availability", "directory_index", "directory_log_id", "capabilities", "election_set", "election_set_status", "stream_id", "stream_acknowledged", "stream_local_cost", "gateway_address", "gateway_degraded", "standby_spread_ms", "standby")
     ID_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -273,6 +277,8 @@ class Response(_message.Message):
     REDUNDANT_FIELD_NUMBER: _ClassVar[int]
     SESSIONS_LOST_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    NAMESPACE_FIELD_NUMBER: _ClassVar[int]
+    ANNOUNCES_AVAILABILITY_FIELD_NUMBER: _ClassVar[int]
     DIRECTORY_INDEX_FIELD_NUMBER: _ClassVar[int]
     DIRECTORY_LOG_ID_FIELD_NUMBER: _ClassVar[int]
     CAPABILITIES_FIELD_NUMBER: _ClassVar[int]
@@ -306,6 +312,8 @@ class Response(_message.Message):
     redundant: bool
     sessions_lost: bool
     reason: ErrorReason
+    namespace: str
+    announces_availability: bool
     directory_index: int
     directory_log_id: int
     capabilities: _containers.RepeatedScalarFieldContainer[str]
@@ -318,7 +326,7 @@ class Response(_message.Message):
     gateway_degraded: bool
     standby_spread_ms: int
     standby: bool
-    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., reason: _Optional[_Union[ErrorReason, str]] = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ..., standby_spread_ms: _Optional[int] = ..., standby: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., reason: _Optional[_Union[ErrorReason, str]] = ..., namespace: _Optional[str] = ..., announces_availability: bool = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ..., standby_spread_ms: _Optional[int] = ..., standby: bool = ...) -> None: ...
 
 class LockState(_message.Message):
     __slots__ = ("name", "held", "token", "value", "session_id", "label", "waiter_count", "region", "revision", "retained_token", "retained_ms", "stale", "sent_after_ms")
