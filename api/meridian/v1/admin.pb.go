@@ -499,7 +499,10 @@ type CreateNamespace struct {
 	FailoverRegions []string `protobuf:"bytes,5,rep,name=failover_regions,json=failoverRegions,proto3" json:"failover_regions,omitempty"`
 	// Random, and the same in every copy of one request. A copy of the request that last
 	// created the name succeeds without effect, even if the namespace was deleted since.
-	CreationId    uint64 `protobuf:"fixed64,20,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	CreationId uint64 `protobuf:"fixed64,20,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	// The longest TTL of a session, or 0 for the delegation duration. At most 20 s, or 5 min
+	// if name starts with "long.". Needs the capability "max-ttl".
+	MaxTtlMs      uint32 `protobuf:"varint,200,opt,name=max_ttl_ms,json=maxTtlMs,proto3" json:"max_ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +579,13 @@ func (x *CreateNamespace) GetCreationId() uint64 {
 	return 0
 }
 
+func (x *CreateNamespace) GetMaxTtlMs() uint32 {
+	if x != nil {
+		return x.MaxTtlMs
+	}
+	return 0
+}
+
 // DeleteNamespace starts a deletion, which ends once no holder can be left.
 type DeleteNamespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -636,11 +646,13 @@ func (x *DeleteNamespace) GetForce() bool {
 type MoveNamespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// With neither region nor group, only the policy changes.
+	// With neither region nor group, only the policy or the longest TTL changes.
 	Region string `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	Group  string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	// Unspecified keeps the policy.
-	Policy        Policy `protobuf:"varint,4,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
+	Policy Policy `protobuf:"varint,4,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
+	// As in CreateNamespace. Unset keeps the value.
+	MaxTtlMs      *uint32 `protobuf:"varint,200,opt,name=max_ttl_ms,json=maxTtlMs,proto3,oneof" json:"max_ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +713,13 @@ func (x *MoveNamespace) GetPolicy() Policy {
 		return x.Policy
 	}
 	return Policy_POLICY_UNSPECIFIED
+}
+
+func (x *MoveNamespace) GetMaxTtlMs() uint32 {
+	if x != nil && x.MaxTtlMs != nil {
+		return *x.MaxTtlMs
+	}
+	return 0
 }
 
 // SetFailoverRegions replaces Namespace.failover_regions. It moves nothing.
@@ -2336,7 +2355,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x06action\"B\n" +
 	"\fGetDirectory\x12\x16\n" +
 	"\x06cached\x18\x01 \x01(\bR\x06cached\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xcc\x01\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xeb\x01\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -2344,15 +2363,20 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x06policy\x18\x04 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12)\n" +
 	"\x10failover_regions\x18\x05 \x03(\tR\x0ffailoverRegions\x12\x1f\n" +
 	"\vcreation_id\x18\x14 \x01(\x06R\n" +
-	"creationId\";\n" +
+	"creationId\x12\x1d\n" +
+	"\n" +
+	"max_ttl_ms\x18\xc8\x01 \x01(\rR\bmaxTtlMs\";\n" +
 	"\x0fDeleteNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"~\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xb1\x01\n" +
 	"\rMoveNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12+\n" +
-	"\x06policy\x18\x04 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\"S\n" +
+	"\x06policy\x18\x04 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\"\n" +
+	"\n" +
+	"max_ttl_ms\x18\xc8\x01 \x01(\rH\x00R\bmaxTtlMs\x88\x01\x01B\r\n" +
+	"\v_max_ttl_ms\"S\n" +
 	"\x12SetFailoverRegions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10failover_regions\x18\x02 \x03(\tR\x0ffailoverRegions\"A\n" +
@@ -2607,6 +2631,7 @@ func file_api_meridian_v1_admin_proto_init() {
 		(*AdminRequest_AttestDiskCurrent)(nil),
 		(*AdminRequest_AttestStopped)(nil),
 	}
+	file_api_meridian_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -218,6 +218,7 @@ func (m *CreateNamespace) CloneVT() *CreateNamespace {
 	r.Group = m.Group
 	r.Policy = m.Policy
 	r.CreationId = m.CreationId
+	r.MaxTtlMs = m.MaxTtlMs
 	if rhs := m.FailoverRegions; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -261,6 +262,10 @@ func (m *MoveNamespace) CloneVT() *MoveNamespace {
 	r.Region = m.Region
 	r.Group = m.Group
 	r.Policy = m.Policy
+	if rhs := m.MaxTtlMs; rhs != nil {
+		tmpVal := *rhs
+		r.MaxTtlMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1305,6 +1310,9 @@ func (this *CreateNamespace) EqualVT(that *CreateNamespace) bool {
 	if this.CreationId != that.CreationId {
 		return false
 	}
+	if this.MaxTtlMs != that.MaxTtlMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1353,6 +1361,9 @@ func (this *MoveNamespace) EqualVT(that *MoveNamespace) bool {
 		return false
 	}
 	if this.Policy != that.Policy {
+		return false
+	}
+	if p, q := this.MaxTtlMs, that.MaxTtlMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2714,6 +2725,13 @@ func (m *CreateNamespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxTtlMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxTtlMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CreationId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationId))
@@ -2839,6 +2857,13 @@ func (m *MoveNamespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxTtlMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxTtlMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Policy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Policy))
@@ -4656,6 +4681,9 @@ func (m *CreateNamespace) SizeVT() (n int) {
 	if m.CreationId != 0 {
 		n += 10
 	}
+	if m.MaxTtlMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxTtlMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4697,6 +4725,9 @@ func (m *MoveNamespace) SizeVT() (n int) {
 	}
 	if m.Policy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Policy))
+	}
+	if m.MaxTtlMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MaxTtlMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6397,6 +6428,25 @@ func (m *CreateNamespace) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CreationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTtlMs", wireType)
+			}
+			m.MaxTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTtlMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6666,6 +6716,26 @@ func (m *MoveNamespace) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTtlMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxTtlMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11574,6 +11644,25 @@ func (m *CreateNamespace) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CreationId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTtlMs", wireType)
+			}
+			m.MaxTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTtlMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11859,6 +11948,26 @@ func (m *MoveNamespace) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTtlMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxTtlMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

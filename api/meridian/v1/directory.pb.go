@@ -191,8 +191,10 @@ type Directory struct {
 	VoterMembers *GroupMembers `protobuf:"bytes,60,opt,name=voter_members,json=voterMembers,proto3" json:"voter_members,omitempty"`
 	// The log may have replaced an earlier cluster, whose namespaces it need not know. From version 5.
 	MayReplaceCluster bool `protobuf:"varint,40,opt,name=may_replace_cluster,json=mayReplaceCluster,proto3" json:"may_replace_cluster,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Follows a recovery. Each new namespace with the prefix "long." starts with a copy of it. From version 5.
+	LongPrefixValidity *ResidualValidity `protobuf:"bytes,200,opt,name=long_prefix_validity,json=longPrefixValidity,proto3" json:"long_prefix_validity,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -342,6 +344,13 @@ func (x *Directory) GetMayReplaceCluster() bool {
 		return x.MayReplaceCluster
 	}
 	return false
+}
+
+func (x *Directory) GetLongPrefixValidity() *ResidualValidity {
+	if x != nil {
+		return x.LongPrefixValidity
+	}
+	return nil
 }
 
 type Branch struct {
@@ -1226,8 +1235,17 @@ type Namespace struct {
 	LastAbort *MoveAbort `protobuf:"bytes,150,opt,name=last_abort,json=lastAbort,proto3" json:"last_abort,omitempty"`
 	// No policy was ever chosen, so policy follows the number of regions. From version 3.
 	UsesDefaultPolicy bool `protobuf:"varint,151,opt,name=uses_default_policy,json=usesDefaultPolicy,proto3" json:"uses_default_policy,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The longest TTL of a session, and the longest validity in a response. With 0, the longest
+	// TTL is Directory.duration_ms. From version 5.
+	MaxTtlMs uint32 `protobuf:"varint,200,opt,name=max_ttl_ms,json=maxTtlMs,proto3" json:"max_ttl_ms,omitempty"`
+	// By how much a client's deadline may outlast the owner's lease. From version 5.
+	LeaseOverrunMs uint32 `protobuf:"varint,201,opt,name=lease_overrun_ms,json=leaseOverrunMs,proto3" json:"lease_overrun_ms,omitempty"`
+	// While it is set, the namespace gets no empty table. From version 5.
+	ResidualValidity *ResidualValidity `protobuf:"bytes,202,opt,name=residual_validity,json=residualValidity,proto3" json:"residual_validity,omitempty"`
+	// While the namespace has no owner: the last one, which keeps its table and may resume with it. From version 5.
+	SuspendedGroup string `protobuf:"bytes,203,opt,name=suspended_group,json=suspendedGroup,proto3" json:"suspended_group,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -1372,6 +1390,115 @@ func (x *Namespace) GetUsesDefaultPolicy() bool {
 	return false
 }
 
+func (x *Namespace) GetMaxTtlMs() uint32 {
+	if x != nil {
+		return x.MaxTtlMs
+	}
+	return 0
+}
+
+func (x *Namespace) GetLeaseOverrunMs() uint32 {
+	if x != nil {
+		return x.LeaseOverrunMs
+	}
+	return 0
+}
+
+func (x *Namespace) GetResidualValidity() *ResidualValidity {
+	if x != nil {
+		return x.ResidualValidity
+	}
+	return nil
+}
+
+func (x *Namespace) GetSuspendedGroup() string {
+	if x != nil {
+		return x.SuspendedGroup
+	}
+	return ""
+}
+
+// ResidualValidity bounds the deadlines that clients got before a change of owner, or before a recovery.
+type ResidualValidity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No such deadline is more than duration_ms after the commit of this global log index.
+	Index      uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	DurationMs uint32 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// How much of that has certainly passed, on every client's clock.
+	ElapsedMs uint32 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	// The lease of a move's source, while that may still renew sessions. Until it is unset, no time
+	// counts as elapsed, and the owner expires no session that it has inherited.
+	SourceGroup   string `protobuf:"bytes,4,opt,name=source_group,json=sourceGroup,proto3" json:"source_group,omitempty"`
+	SourcePolicy  Policy `protobuf:"varint,5,opt,name=source_policy,json=sourcePolicy,proto3,enum=meridian.v1.Policy" json:"source_policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResidualValidity) Reset() {
+	*x = ResidualValidity{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResidualValidity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResidualValidity) ProtoMessage() {}
+
+func (x *ResidualValidity) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResidualValidity.ProtoReflect.Descriptor instead.
+func (*ResidualValidity) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ResidualValidity) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ResidualValidity) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *ResidualValidity) GetElapsedMs() uint32 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *ResidualValidity) GetSourceGroup() string {
+	if x != nil {
+		return x.SourceGroup
+	}
+	return ""
+}
+
+func (x *ResidualValidity) GetSourcePolicy() Policy {
+	if x != nil {
+		return x.SourcePolicy
+	}
+	return Policy_POLICY_UNSPECIFIED
+}
+
 // MoveAbort describes the latest aborted move of a namespace.
 type MoveAbort struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1386,7 +1513,7 @@ type MoveAbort struct {
 
 func (x *MoveAbort) Reset() {
 	*x = MoveAbort{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1525,7 @@ func (x *MoveAbort) String() string {
 func (*MoveAbort) ProtoMessage() {}
 
 func (x *MoveAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1538,7 @@ func (x *MoveAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveAbort.ProtoReflect.Descriptor instead.
 func (*MoveAbort) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{13}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveAbort) GetMoveId() uint64 {
@@ -1455,13 +1582,17 @@ type Move struct {
 	SetsHomeGroup bool `protobuf:"varint,4,opt,name=sets_home_group,json=setsHomeGroup,proto3" json:"sets_home_group,omitempty"`
 	// The deletion is aborted if the table has a lock when the owner would freeze it. From version 4.
 	RequiresNoLocks bool `protobuf:"varint,5,opt,name=requires_no_locks,json=requiresNoLocks,proto3" json:"requires_no_locks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Namespace.max_ttl_ms after the transfer. From version 5.
+	MaxTtlMs uint32 `protobuf:"varint,200,opt,name=max_ttl_ms,json=maxTtlMs,proto3" json:"max_ttl_ms,omitempty"`
+	// The transfer sets ResidualValidity.source_group, so the source may renew sessions until it has the outcome. From version 5.
+	RecordsSource bool `protobuf:"varint,201,opt,name=records_source,json=recordsSource,proto3" json:"records_source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1604,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1617,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{14}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Move) GetId() uint64 {
@@ -1524,11 +1655,25 @@ func (x *Move) GetRequiresNoLocks() bool {
 	return false
 }
 
+func (x *Move) GetMaxTtlMs() uint32 {
+	if x != nil {
+		return x.MaxTtlMs
+	}
+	return 0
+}
+
+func (x *Move) GetRecordsSource() bool {
+	if x != nil {
+		return x.RecordsSource
+	}
+	return false
+}
+
 var File_api_meridian_v1_directory_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\xca\x05\n" +
+	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\x9c\x06\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -1553,7 +1698,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"tokenLimit\x121\n" +
 	"\brecovery\x18\r \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12>\n" +
 	"\rvoter_members\x18< \x01(\v2\x19.meridian.v1.GroupMembersR\fvoterMembers\x12.\n" +
-	"\x13may_replace_cluster\x18( \x01(\bR\x11mayReplaceCluster\"7\n" +
+	"\x13may_replace_cluster\x18( \x01(\bR\x11mayReplaceCluster\x12P\n" +
+	"\x14long_prefix_validity\x18\xc8\x01 \x01(\v2\x1d.meridian.v1.ResidualValidityR\x12longPrefixValidity\"7\n" +
 	"\x06Branch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1624,7 +1770,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
 	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\x12\x16\n" +
-	"\x06weight\x18x \x01(\rR\x06weight\"\xa9\x04\n" +
+	"\x06weight\x18x \x01(\rR\x06weight\"\xea\x05\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -1647,18 +1793,34 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"creationId\x126\n" +
 	"\n" +
 	"last_abort\x18\x96\x01 \x01(\v2\x16.meridian.v1.MoveAbortR\tlastAbort\x12/\n" +
-	"\x13uses_default_policy\x18\x97\x01 \x01(\bR\x11usesDefaultPolicy\"\x96\x01\n" +
+	"\x13uses_default_policy\x18\x97\x01 \x01(\bR\x11usesDefaultPolicy\x12\x1d\n" +
+	"\n" +
+	"max_ttl_ms\x18\xc8\x01 \x01(\rR\bmaxTtlMs\x12)\n" +
+	"\x10lease_overrun_ms\x18\xc9\x01 \x01(\rR\x0eleaseOverrunMs\x12K\n" +
+	"\x11residual_validity\x18\xca\x01 \x01(\v2\x1d.meridian.v1.ResidualValidityR\x10residualValidity\x12(\n" +
+	"\x0fsuspended_group\x18\xcb\x01 \x01(\tR\x0esuspendedGroup\"\xc5\x01\n" +
+	"\x10ResidualValidity\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\rR\n" +
+	"durationMs\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x03 \x01(\rR\telapsedMs\x12!\n" +
+	"\fsource_group\x18\x04 \x01(\tR\vsourceGroup\x128\n" +
+	"\rsource_policy\x18\x05 \x01(\x0e2\x13.meridian.v1.PolicyR\fsourcePolicy\"\x96\x01\n" +
 	"\tMoveAbort\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12-\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x17.meridian.v1.AbortCauseR\x05cause\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xc4\x01\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\x8b\x02\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12+\n" +
 	"\x06policy\x18\x03 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12&\n" +
 	"\x0fsets_home_group\x18\x04 \x01(\bR\rsetsHomeGroup\x12*\n" +
-	"\x11requires_no_locks\x18\x05 \x01(\bR\x0frequiresNoLocks*n\n" +
+	"\x11requires_no_locks\x18\x05 \x01(\bR\x0frequiresNoLocks\x12\x1d\n" +
+	"\n" +
+	"max_ttl_ms\x18\xc8\x01 \x01(\rR\bmaxTtlMs\x12&\n" +
+	"\x0erecords_source\x18\xc9\x01 \x01(\bR\rrecordsSource*n\n" +
 	"\x06Policy\x12\x16\n" +
 	"\x12POLICY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPOLICY_ANY_PEER\x10\x01\x12\x13\n" +
@@ -1690,25 +1852,26 @@ func file_api_meridian_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_meridian_v1_directory_proto_goTypes = []any{
-	(Policy)(0),             // 0: meridian.v1.Policy
-	(AbortCause)(0),         // 1: meridian.v1.AbortCause
-	(*Directory)(nil),       // 2: meridian.v1.Directory
-	(*Branch)(nil),          // 3: meridian.v1.Branch
-	(*Recovery)(nil),        // 4: meridian.v1.Recovery
-	(*RecoveryGroup)(nil),   // 5: meridian.v1.RecoveryGroup
-	(*Voter)(nil),           // 6: meridian.v1.Voter
-	(*Group)(nil),           // 7: meridian.v1.Group
-	(*GroupMembers)(nil),    // 8: meridian.v1.GroupMembers
-	(*RecordedMachine)(nil), // 9: meridian.v1.RecordedMachine
-	(*Lease)(nil),           // 10: meridian.v1.Lease
-	(*LeaseTerms)(nil),      // 11: meridian.v1.LeaseTerms
-	(*AcceptorSet)(nil),     // 12: meridian.v1.AcceptorSet
-	(*Acceptor)(nil),        // 13: meridian.v1.Acceptor
-	(*Namespace)(nil),       // 14: meridian.v1.Namespace
-	(*MoveAbort)(nil),       // 15: meridian.v1.MoveAbort
-	(*Move)(nil),            // 16: meridian.v1.Move
+	(Policy)(0),              // 0: meridian.v1.Policy
+	(AbortCause)(0),          // 1: meridian.v1.AbortCause
+	(*Directory)(nil),        // 2: meridian.v1.Directory
+	(*Branch)(nil),           // 3: meridian.v1.Branch
+	(*Recovery)(nil),         // 4: meridian.v1.Recovery
+	(*RecoveryGroup)(nil),    // 5: meridian.v1.RecoveryGroup
+	(*Voter)(nil),            // 6: meridian.v1.Voter
+	(*Group)(nil),            // 7: meridian.v1.Group
+	(*GroupMembers)(nil),     // 8: meridian.v1.GroupMembers
+	(*RecordedMachine)(nil),  // 9: meridian.v1.RecordedMachine
+	(*Lease)(nil),            // 10: meridian.v1.Lease
+	(*LeaseTerms)(nil),       // 11: meridian.v1.LeaseTerms
+	(*AcceptorSet)(nil),      // 12: meridian.v1.AcceptorSet
+	(*Acceptor)(nil),         // 13: meridian.v1.Acceptor
+	(*Namespace)(nil),        // 14: meridian.v1.Namespace
+	(*ResidualValidity)(nil), // 15: meridian.v1.ResidualValidity
+	(*MoveAbort)(nil),        // 16: meridian.v1.MoveAbort
+	(*Move)(nil),             // 17: meridian.v1.Move
 }
 var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	6,  // 0: meridian.v1.Directory.voters:type_name -> meridian.v1.Voter
@@ -1717,26 +1880,29 @@ var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	3,  // 3: meridian.v1.Directory.ancestors:type_name -> meridian.v1.Branch
 	4,  // 4: meridian.v1.Directory.recovery:type_name -> meridian.v1.Recovery
 	8,  // 5: meridian.v1.Directory.voter_members:type_name -> meridian.v1.GroupMembers
-	5,  // 6: meridian.v1.Recovery.groups:type_name -> meridian.v1.RecoveryGroup
-	0,  // 7: meridian.v1.RecoveryGroup.running_policies:type_name -> meridian.v1.Policy
-	10, // 8: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
-	8,  // 9: meridian.v1.Group.members:type_name -> meridian.v1.GroupMembers
-	9,  // 10: meridian.v1.GroupMembers.machines:type_name -> meridian.v1.RecordedMachine
-	0,  // 11: meridian.v1.Lease.policy:type_name -> meridian.v1.Policy
-	11, // 12: meridian.v1.Lease.terms:type_name -> meridian.v1.LeaseTerms
-	11, // 13: meridian.v1.Lease.previous_terms:type_name -> meridian.v1.LeaseTerms
-	12, // 14: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
-	13, // 15: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
-	0,  // 16: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
-	16, // 17: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
-	15, // 18: meridian.v1.Namespace.last_abort:type_name -> meridian.v1.MoveAbort
-	1,  // 19: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
-	0,  // 20: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 6: meridian.v1.Directory.long_prefix_validity:type_name -> meridian.v1.ResidualValidity
+	5,  // 7: meridian.v1.Recovery.groups:type_name -> meridian.v1.RecoveryGroup
+	0,  // 8: meridian.v1.RecoveryGroup.running_policies:type_name -> meridian.v1.Policy
+	10, // 9: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
+	8,  // 10: meridian.v1.Group.members:type_name -> meridian.v1.GroupMembers
+	9,  // 11: meridian.v1.GroupMembers.machines:type_name -> meridian.v1.RecordedMachine
+	0,  // 12: meridian.v1.Lease.policy:type_name -> meridian.v1.Policy
+	11, // 13: meridian.v1.Lease.terms:type_name -> meridian.v1.LeaseTerms
+	11, // 14: meridian.v1.Lease.previous_terms:type_name -> meridian.v1.LeaseTerms
+	12, // 15: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
+	13, // 16: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
+	0,  // 17: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
+	17, // 18: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
+	16, // 19: meridian.v1.Namespace.last_abort:type_name -> meridian.v1.MoveAbort
+	15, // 20: meridian.v1.Namespace.residual_validity:type_name -> meridian.v1.ResidualValidity
+	0,  // 21: meridian.v1.ResidualValidity.source_policy:type_name -> meridian.v1.Policy
+	1,  // 22: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
+	0,  // 23: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_directory_proto_init() }
@@ -1750,7 +1916,7 @@ func file_api_meridian_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_directory_proto_rawDesc), len(file_api_meridian_v1_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

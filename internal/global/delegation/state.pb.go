@@ -56,8 +56,11 @@ type State struct {
 	UnlistedNodes []*UnlistedNodeRecord `protobuf:"bytes,160,rep,name=unlisted_nodes,json=unlistedNodes,proto3" json:"unlisted_nodes,omitempty"`
 	// The wall clock of the latest command that had one, as a token. From version 5.
 	LastClockToken int64 `protobuf:"varint,80,opt,name=last_clock_token,json=lastClockToken,proto3" json:"last_clock_token,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Below version 5: a recovery has ended, and the log may not know every namespace with the prefix "long.".
+	// Release 0.6.0 does not set it, so only a leader's proposals depend on it.
+	MayLackLongNamespaces bool `protobuf:"varint,200,opt,name=may_lack_long_namespaces,json=mayLackLongNamespaces,proto3" json:"may_lack_long_namespaces,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -195,6 +198,13 @@ func (x *State) GetLastClockToken() int64 {
 	return 0
 }
 
+func (x *State) GetMayLackLongNamespaces() bool {
+	if x != nil {
+		return x.MayLackLongNamespaces
+	}
+	return false
+}
+
 type UnlistedNodeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *peerpb.UnlistedNode   `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -254,6 +264,8 @@ type Command struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The median of a majority's wall clocks in Unix nanoseconds, or 0. From version 2.
 	WallClock int64 `protobuf:"varint,15,opt,name=wall_clock,json=wallClock,proto3" json:"wall_clock,omitempty"`
+	// With finish_restore below version 5: sets State.may_lack_long_namespaces. With upgrade: the proposer's value of it.
+	MayLackLongNamespaces bool `protobuf:"varint,200,opt,name=may_lack_long_namespaces,json=mayLackLongNamespaces,proto3" json:"may_lack_long_namespaces,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//
 	//	*Command_Admin
@@ -280,6 +292,8 @@ type Command struct {
 	//	*Command_ReinstateLease
 	//	*Command_RecordUnlistedNode
 	//	*Command_AddFastLease
+	//	*Command_AdvanceResiduals
+	//	*Command_ConfirmSource
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -327,6 +341,13 @@ func (x *Command) GetWallClock() int64 {
 		return x.WallClock
 	}
 	return 0
+}
+
+func (x *Command) GetMayLackLongNamespaces() bool {
+	if x != nil {
+		return x.MayLackLongNamespaces
+	}
+	return false
 }
 
 func (x *Command) GetAction() isCommand_Action {
@@ -552,6 +573,24 @@ func (x *Command) GetAddFastLease() string {
 	return ""
 }
 
+func (x *Command) GetAdvanceResiduals() *ResidualProgress {
+	if x != nil {
+		if x, ok := x.Action.(*Command_AdvanceResiduals); ok {
+			return x.AdvanceResiduals
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetConfirmSource() *SourceProgress {
+	if x != nil {
+		if x, ok := x.Action.(*Command_ConfirmSource); ok {
+			return x.ConfirmSource
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -662,6 +701,16 @@ type Command_AddFastLease struct {
 	AddFastLease string `protobuf:"bytes,90,opt,name=add_fast_lease,json=addFastLease,proto3,oneof"`
 }
 
+type Command_AdvanceResiduals struct {
+	// From version 5.
+	AdvanceResiduals *ResidualProgress `protobuf:"bytes,201,opt,name=advance_residuals,json=advanceResiduals,proto3,oneof"`
+}
+
+type Command_ConfirmSource struct {
+	// From version 5.
+	ConfirmSource *SourceProgress `protobuf:"bytes,202,opt,name=confirm_source,json=confirmSource,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -710,6 +759,116 @@ func (*Command_RecordUnlistedNode) isCommand_Action() {}
 
 func (*Command_AddFastLease) isCommand_Action() {}
 
+func (*Command_AdvanceResiduals) isCommand_Action() {}
+
+func (*Command_ConfirmSource) isCommand_Action() {}
+
+// ResidualProgress sets elapsed_ms in each ResidualValidity with this index, and clears those that have ended.
+type ResidualProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	ElapsedMs     uint32                 `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResidualProgress) Reset() {
+	*x = ResidualProgress{}
+	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResidualProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResidualProgress) ProtoMessage() {}
+
+func (x *ResidualProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResidualProgress.ProtoReflect.Descriptor instead.
+func (*ResidualProgress) Descriptor() ([]byte, []int) {
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ResidualProgress) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ResidualProgress) GetElapsedMs() uint32 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
+// SourceProgress says that group has applied the directory at index, and so renews no table that it had transferred by then.
+type SourceProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceProgress) Reset() {
+	*x = SourceProgress{}
+	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceProgress) ProtoMessage() {}
+
+func (x *SourceProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceProgress.ProtoReflect.Descriptor instead.
+func (*SourceProgress) Descriptor() ([]byte, []int) {
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SourceProgress) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *SourceProgress) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type GroupRoundTrips struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -720,7 +879,7 @@ type GroupRoundTrips struct {
 
 func (x *GroupRoundTrips) Reset() {
 	*x = GroupRoundTrips{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +891,7 @@ func (x *GroupRoundTrips) String() string {
 func (*GroupRoundTrips) ProtoMessage() {}
 
 func (x *GroupRoundTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +904,7 @@ func (x *GroupRoundTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoundTrips.ProtoReflect.Descriptor instead.
 func (*GroupRoundTrips) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupRoundTrips) GetGroup() string {
@@ -773,7 +932,7 @@ type LeaseEpoch struct {
 
 func (x *LeaseEpoch) Reset() {
 	*x = LeaseEpoch{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +944,7 @@ func (x *LeaseEpoch) String() string {
 func (*LeaseEpoch) ProtoMessage() {}
 
 func (x *LeaseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +957,7 @@ func (x *LeaseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseEpoch.ProtoReflect.Descriptor instead.
 func (*LeaseEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseEpoch) GetGroup() string {
@@ -836,7 +995,7 @@ type RenewingLease struct {
 
 func (x *RenewingLease) Reset() {
 	*x = RenewingLease{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +1007,7 @@ func (x *RenewingLease) String() string {
 func (*RenewingLease) ProtoMessage() {}
 
 func (x *RenewingLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1020,7 @@ func (x *RenewingLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewingLease.ProtoReflect.Descriptor instead.
 func (*RenewingLease) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RenewingLease) GetGroup() string {
@@ -897,7 +1056,7 @@ type AdminCommand struct {
 
 func (x *AdminCommand) Reset() {
 	*x = AdminCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1068,7 @@ func (x *AdminCommand) String() string {
 func (*AdminCommand) ProtoMessage() {}
 
 func (x *AdminCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1081,7 @@ func (x *AdminCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCommand.ProtoReflect.Descriptor instead.
 func (*AdminCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdminCommand) GetCall() *peerpb.AdminCall {
@@ -959,7 +1118,7 @@ type ExpireCommand struct {
 
 func (x *ExpireCommand) Reset() {
 	*x = ExpireCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1130,7 @@ func (x *ExpireCommand) String() string {
 func (*ExpireCommand) ProtoMessage() {}
 
 func (x *ExpireCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1143,7 @@ func (x *ExpireCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireCommand.ProtoReflect.Descriptor instead.
 func (*ExpireCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpireCommand) GetLease() *LeaseEpoch {
@@ -1018,7 +1177,7 @@ type AssignCommand struct {
 
 func (x *AssignCommand) Reset() {
 	*x = AssignCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1189,7 @@ func (x *AssignCommand) String() string {
 func (*AssignCommand) ProtoMessage() {}
 
 func (x *AssignCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1202,7 @@ func (x *AssignCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignCommand.ProtoReflect.Descriptor instead.
 func (*AssignCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AssignCommand) GetRenewing() []*RenewingLease {
@@ -1067,7 +1226,7 @@ type StartMoveCommand struct {
 
 func (x *StartMoveCommand) Reset() {
 	*x = StartMoveCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1238,7 @@ func (x *StartMoveCommand) String() string {
 func (*StartMoveCommand) ProtoMessage() {}
 
 func (x *StartMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1251,7 @@ func (x *StartMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveCommand.ProtoReflect.Descriptor instead.
 func (*StartMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartMoveCommand) GetNamespace() string {
@@ -1134,7 +1293,7 @@ type AbortMoveCommand struct {
 
 func (x *AbortMoveCommand) Reset() {
 	*x = AbortMoveCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1305,7 @@ func (x *AbortMoveCommand) String() string {
 func (*AbortMoveCommand) ProtoMessage() {}
 
 func (x *AbortMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1318,7 @@ func (x *AbortMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMoveCommand.ProtoReflect.Descriptor instead.
 func (*AbortMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AbortMoveCommand) GetNamespace() string {
@@ -1194,7 +1353,7 @@ type SetVotersCommand struct {
 
 func (x *SetVotersCommand) Reset() {
 	*x = SetVotersCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1365,7 @@ func (x *SetVotersCommand) String() string {
 func (*SetVotersCommand) ProtoMessage() {}
 
 func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1378,7 @@ func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVotersCommand.ProtoReflect.Descriptor instead.
 func (*SetVotersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetVotersCommand) GetVoters() []*v1.Voter {
@@ -1241,7 +1400,7 @@ type FinishRestoreCommand struct {
 
 func (x *FinishRestoreCommand) Reset() {
 	*x = FinishRestoreCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1412,7 @@ func (x *FinishRestoreCommand) String() string {
 func (*FinishRestoreCommand) ProtoMessage() {}
 
 func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1425,7 @@ func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreCommand.ProtoReflect.Descriptor instead.
 func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishRestoreCommand) GetRecoveryId() uint64 {
@@ -1294,7 +1453,7 @@ type StartTermCommand struct {
 
 func (x *StartTermCommand) Reset() {
 	*x = StartTermCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1465,7 @@ func (x *StartTermCommand) String() string {
 func (*StartTermCommand) ProtoMessage() {}
 
 func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1478,7 @@ func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTermCommand.ProtoReflect.Descriptor instead.
 func (*StartTermCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StartTermCommand) GetTerm() uint64 {
@@ -1372,7 +1531,7 @@ type SetMembersCommand struct {
 
 func (x *SetMembersCommand) Reset() {
 	*x = SetMembersCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1543,7 @@ func (x *SetMembersCommand) String() string {
 func (*SetMembersCommand) ProtoMessage() {}
 
 func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1556,7 @@ func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMembersCommand.ProtoReflect.Descriptor instead.
 func (*SetMembersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetMembersCommand) GetGroups() []*v1.Group {
@@ -1433,7 +1592,7 @@ type MoveBatchCommand struct {
 
 func (x *MoveBatchCommand) Reset() {
 	*x = MoveBatchCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1604,7 @@ func (x *MoveBatchCommand) String() string {
 func (*MoveBatchCommand) ProtoMessage() {}
 
 func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1617,7 @@ func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveBatchCommand.ProtoReflect.Descriptor instead.
 func (*MoveBatchCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveBatchCommand) GetReports() []*peerpb.NamespaceReport {
@@ -1486,7 +1645,7 @@ var File_internal_global_delegation_state_proto protoreflect.FileDescriptor
 
 const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\n" +
-	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\xc8\x05\n" +
+	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\x82\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x122\n" +
@@ -1507,14 +1666,16 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"roundTrips\x12-\n" +
 	"\x12has_no_predecessor\x18\x96\x01 \x01(\bR\x10hasNoPredecessor\x12O\n" +
 	"\x0eunlisted_nodes\x18\xa0\x01 \x03(\v2'.meridian.delegation.UnlistedNodeRecordR\runlistedNodes\x12(\n" +
-	"\x10last_clock_token\x18P \x01(\x03R\x0elastClockToken\"_\n" +
+	"\x10last_clock_token\x18P \x01(\x03R\x0elastClockToken\x128\n" +
+	"\x18may_lack_long_namespaces\x18\xc8\x01 \x01(\bR\x15mayLackLongNamespaces\"_\n" +
 	"\x12UnlistedNodeRecord\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeR\x04node\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\bR\acovered\"\xd9\f\n" +
+	"\acovered\x18\x02 \x01(\bR\acovered\"\xb9\x0e\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
-	"wall_clock\x18\x0f \x01(\x03R\twallClock\x129\n" +
+	"wall_clock\x18\x0f \x01(\x03R\twallClock\x128\n" +
+	"\x18may_lack_long_namespaces\x18\xc8\x01 \x01(\bR\x15mayLackLongNamespaces\x129\n" +
 	"\x05admin\x18\x02 \x01(\v2!.meridian.delegation.AdminCommandH\x00R\x05admin\x129\n" +
 	"\x06revoke\x18\x03 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\x06revoke\x12<\n" +
 	"\x06expire\x18\x04 \x01(\v2\".meridian.delegation.ExpireCommandH\x00R\x06expire\x12D\n" +
@@ -1545,8 +1706,17 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x0fset_round_trips\x18< \x01(\v2$.meridian.delegation.GroupRoundTripsH\x00R\rsetRoundTrips\x12K\n" +
 	"\x0freinstate_lease\x18\x96\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\x0ereinstateLease\x12P\n" +
 	"\x14record_unlisted_node\x18\xa0\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeH\x00R\x12recordUnlistedNode\x12&\n" +
-	"\x0eadd_fast_lease\x18Z \x01(\tH\x00R\faddFastLeaseB\b\n" +
-	"\x06action\"b\n" +
+	"\x0eadd_fast_lease\x18Z \x01(\tH\x00R\faddFastLease\x12U\n" +
+	"\x11advance_residuals\x18\xc9\x01 \x01(\v2%.meridian.delegation.ResidualProgressH\x00R\x10advanceResiduals\x12M\n" +
+	"\x0econfirm_source\x18\xca\x01 \x01(\v2#.meridian.delegation.SourceProgressH\x00R\rconfirmSourceB\b\n" +
+	"\x06action\"G\n" +
+	"\x10ResidualProgress\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x02 \x01(\rR\telapsedMs\"<\n" +
+	"\x0eSourceProgress\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"b\n" +
 	"\x0fGroupRoundTrips\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x129\n" +
 	"\vround_trips\x18\x02 \x03(\v2\x18.meridian.peer.RoundTripR\n" +
@@ -1612,86 +1782,90 @@ func file_internal_global_delegation_state_proto_rawDescGZIP() []byte {
 	return file_internal_global_delegation_state_proto_rawDescData
 }
 
-var file_internal_global_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_global_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_global_delegation_state_proto_goTypes = []any{
 	(*State)(nil),                  // 0: meridian.delegation.State
 	(*UnlistedNodeRecord)(nil),     // 1: meridian.delegation.UnlistedNodeRecord
 	(*Command)(nil),                // 2: meridian.delegation.Command
-	(*GroupRoundTrips)(nil),        // 3: meridian.delegation.GroupRoundTrips
-	(*LeaseEpoch)(nil),             // 4: meridian.delegation.LeaseEpoch
-	(*RenewingLease)(nil),          // 5: meridian.delegation.RenewingLease
-	(*AdminCommand)(nil),           // 6: meridian.delegation.AdminCommand
-	(*ExpireCommand)(nil),          // 7: meridian.delegation.ExpireCommand
-	(*AssignCommand)(nil),          // 8: meridian.delegation.AssignCommand
-	(*StartMoveCommand)(nil),       // 9: meridian.delegation.StartMoveCommand
-	(*AbortMoveCommand)(nil),       // 10: meridian.delegation.AbortMoveCommand
-	(*SetVotersCommand)(nil),       // 11: meridian.delegation.SetVotersCommand
-	(*FinishRestoreCommand)(nil),   // 12: meridian.delegation.FinishRestoreCommand
-	(*StartTermCommand)(nil),       // 13: meridian.delegation.StartTermCommand
-	(*SetMembersCommand)(nil),      // 14: meridian.delegation.SetMembersCommand
-	(*MoveBatchCommand)(nil),       // 15: meridian.delegation.MoveBatchCommand
-	(*v1.Directory)(nil),           // 16: meridian.v1.Directory
-	(*v1.Voter)(nil),               // 17: meridian.v1.Voter
-	(*v1.RecoveryGroup)(nil),       // 18: meridian.v1.RecoveryGroup
-	(*peerpb.UnlistedNode)(nil),    // 19: meridian.peer.UnlistedNode
-	(*peerpb.NamespaceReport)(nil), // 20: meridian.peer.NamespaceReport
-	(*peerpb.LogRegistration)(nil), // 21: meridian.peer.LogRegistration
-	(*peerpb.RecoveryReport)(nil),  // 22: meridian.peer.RecoveryReport
-	(*peerpb.RoundTrip)(nil),       // 23: meridian.peer.RoundTrip
-	(v1.Policy)(0),                 // 24: meridian.v1.Policy
-	(*peerpb.AdminCall)(nil),       // 25: meridian.peer.AdminCall
-	(v1.AbortCause)(0),             // 26: meridian.v1.AbortCause
-	(*v1.Group)(nil),               // 27: meridian.v1.Group
-	(*v1.GroupMembers)(nil),        // 28: meridian.v1.GroupMembers
+	(*ResidualProgress)(nil),       // 3: meridian.delegation.ResidualProgress
+	(*SourceProgress)(nil),         // 4: meridian.delegation.SourceProgress
+	(*GroupRoundTrips)(nil),        // 5: meridian.delegation.GroupRoundTrips
+	(*LeaseEpoch)(nil),             // 6: meridian.delegation.LeaseEpoch
+	(*RenewingLease)(nil),          // 7: meridian.delegation.RenewingLease
+	(*AdminCommand)(nil),           // 8: meridian.delegation.AdminCommand
+	(*ExpireCommand)(nil),          // 9: meridian.delegation.ExpireCommand
+	(*AssignCommand)(nil),          // 10: meridian.delegation.AssignCommand
+	(*StartMoveCommand)(nil),       // 11: meridian.delegation.StartMoveCommand
+	(*AbortMoveCommand)(nil),       // 12: meridian.delegation.AbortMoveCommand
+	(*SetVotersCommand)(nil),       // 13: meridian.delegation.SetVotersCommand
+	(*FinishRestoreCommand)(nil),   // 14: meridian.delegation.FinishRestoreCommand
+	(*StartTermCommand)(nil),       // 15: meridian.delegation.StartTermCommand
+	(*SetMembersCommand)(nil),      // 16: meridian.delegation.SetMembersCommand
+	(*MoveBatchCommand)(nil),       // 17: meridian.delegation.MoveBatchCommand
+	(*v1.Directory)(nil),           // 18: meridian.v1.Directory
+	(*v1.Voter)(nil),               // 19: meridian.v1.Voter
+	(*v1.RecoveryGroup)(nil),       // 20: meridian.v1.RecoveryGroup
+	(*peerpb.UnlistedNode)(nil),    // 21: meridian.peer.UnlistedNode
+	(*peerpb.NamespaceReport)(nil), // 22: meridian.peer.NamespaceReport
+	(*peerpb.LogRegistration)(nil), // 23: meridian.peer.LogRegistration
+	(*peerpb.RecoveryReport)(nil),  // 24: meridian.peer.RecoveryReport
+	(*peerpb.RoundTrip)(nil),       // 25: meridian.peer.RoundTrip
+	(v1.Policy)(0),                 // 26: meridian.v1.Policy
+	(*peerpb.AdminCall)(nil),       // 27: meridian.peer.AdminCall
+	(v1.AbortCause)(0),             // 28: meridian.v1.AbortCause
+	(*v1.Group)(nil),               // 29: meridian.v1.Group
+	(*v1.GroupMembers)(nil),        // 30: meridian.v1.GroupMembers
 }
 var file_internal_global_delegation_state_proto_depIdxs = []int32{
-	16, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
-	17, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
-	18, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	3,  // 3: meridian.delegation.State.round_trips:type_name -> meridian.delegation.GroupRoundTrips
+	18, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
+	19, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
+	20, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	5,  // 3: meridian.delegation.State.round_trips:type_name -> meridian.delegation.GroupRoundTrips
 	1,  // 4: meridian.delegation.State.unlisted_nodes:type_name -> meridian.delegation.UnlistedNodeRecord
-	19, // 5: meridian.delegation.UnlistedNodeRecord.node:type_name -> meridian.peer.UnlistedNode
-	6,  // 6: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
-	4,  // 7: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
-	7,  // 8: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
-	4,  // 9: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
-	8,  // 10: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
-	9,  // 11: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
-	10, // 12: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
-	20, // 13: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
-	11, // 14: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
-	12, // 15: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
-	21, // 16: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
-	13, // 17: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
-	22, // 18: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
-	14, // 19: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
-	15, // 20: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
-	3,  // 21: meridian.delegation.Command.set_round_trips:type_name -> meridian.delegation.GroupRoundTrips
-	4,  // 22: meridian.delegation.Command.reinstate_lease:type_name -> meridian.delegation.LeaseEpoch
-	19, // 23: meridian.delegation.Command.record_unlisted_node:type_name -> meridian.peer.UnlistedNode
-	23, // 24: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
-	24, // 25: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	24, // 26: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	25, // 27: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	5,  // 28: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	4,  // 29: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	5,  // 30: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	5,  // 31: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	26, // 32: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
-	17, // 33: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	18, // 34: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	19, // 35: meridian.delegation.StartTermCommand.listed_nodes:type_name -> meridian.peer.UnlistedNode
-	27, // 36: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	28, // 37: meridian.delegation.SetMembersCommand.voter_members:type_name -> meridian.v1.GroupMembers
-	27, // 38: meridian.delegation.SetMembersCommand.attested_groups:type_name -> meridian.v1.Group
-	20, // 39: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	10, // 40: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	9,  // 41: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	21, // 5: meridian.delegation.UnlistedNodeRecord.node:type_name -> meridian.peer.UnlistedNode
+	8,  // 6: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
+	6,  // 7: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
+	9,  // 8: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
+	6,  // 9: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
+	10, // 10: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
+	11, // 11: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
+	12, // 12: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
+	22, // 13: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
+	13, // 14: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
+	14, // 15: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
+	23, // 16: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
+	15, // 17: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
+	24, // 18: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
+	16, // 19: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
+	17, // 20: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
+	5,  // 21: meridian.delegation.Command.set_round_trips:type_name -> meridian.delegation.GroupRoundTrips
+	6,  // 22: meridian.delegation.Command.reinstate_lease:type_name -> meridian.delegation.LeaseEpoch
+	21, // 23: meridian.delegation.Command.record_unlisted_node:type_name -> meridian.peer.UnlistedNode
+	3,  // 24: meridian.delegation.Command.advance_residuals:type_name -> meridian.delegation.ResidualProgress
+	4,  // 25: meridian.delegation.Command.confirm_source:type_name -> meridian.delegation.SourceProgress
+	25, // 26: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
+	26, // 27: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	26, // 28: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	27, // 29: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	7,  // 30: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	6,  // 31: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	7,  // 32: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	7,  // 33: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	28, // 34: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
+	19, // 35: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	20, // 36: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	21, // 37: meridian.delegation.StartTermCommand.listed_nodes:type_name -> meridian.peer.UnlistedNode
+	29, // 38: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	30, // 39: meridian.delegation.SetMembersCommand.voter_members:type_name -> meridian.v1.GroupMembers
+	29, // 40: meridian.delegation.SetMembersCommand.attested_groups:type_name -> meridian.v1.Group
+	22, // 41: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	12, // 42: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	11, // 43: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_global_delegation_state_proto_init() }
@@ -1724,6 +1898,8 @@ func file_internal_global_delegation_state_proto_init() {
 		(*Command_ReinstateLease)(nil),
 		(*Command_RecordUnlistedNode)(nil),
 		(*Command_AddFastLease)(nil),
+		(*Command_AdvanceResiduals)(nil),
+		(*Command_ConfirmSource)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1731,7 +1907,7 @@ func file_internal_global_delegation_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_global_delegation_state_proto_rawDesc), len(file_internal_global_delegation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

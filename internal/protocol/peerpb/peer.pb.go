@@ -198,6 +198,8 @@ const (
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_STALLED NamespaceReportKind = 150
 	// The owner found a lock at the freeze of a deletion with Move.requires_no_locks, and serves on.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_IN_USE NamespaceReportKind = 170
+	// The group is Namespace.suspended_group at epoch. It has the table, and its lease runs.
+	NamespaceReportKind_NAMESPACE_REPORT_KIND_RESUMABLE NamespaceReportKind = 200
 )
 
 // Enum value maps for NamespaceReportKind.
@@ -209,6 +211,7 @@ var (
 		3:   "NAMESPACE_REPORT_KIND_COPYING",
 		150: "NAMESPACE_REPORT_KIND_STALLED",
 		170: "NAMESPACE_REPORT_KIND_IN_USE",
+		200: "NAMESPACE_REPORT_KIND_RESUMABLE",
 	}
 	NamespaceReportKind_value = map[string]int32{
 		"NAMESPACE_REPORT_KIND_UNSPECIFIED":  0,
@@ -217,6 +220,7 @@ var (
 		"NAMESPACE_REPORT_KIND_COPYING":      3,
 		"NAMESPACE_REPORT_KIND_STALLED":      150,
 		"NAMESPACE_REPORT_KIND_IN_USE":       170,
+		"NAMESPACE_REPORT_KIND_RESUMABLE":    200,
 	}
 )
 
@@ -3061,14 +3065,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fBatchOutcome\x12\x1a\n" +
 	"\x16BATCH_OUTCOME_ANSWERED\x10\x00\x12\x1c\n" +
 	"\x18BATCH_OUTCOME_NOT_LEADER\x10\x01\x12\x1c\n" +
-	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\xf2\x01\n" +
+	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\x98\x02\n" +
 	"\x13NamespaceReportKind\x12%\n" +
 	"!NAMESPACE_REPORT_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eNAMESPACE_REPORT_KIND_RELEASED\x10\x01\x12&\n" +
 	"\"NAMESPACE_REPORT_KIND_EPOCH_NEEDED\x10\x02\x12!\n" +
 	"\x1dNAMESPACE_REPORT_KIND_COPYING\x10\x03\x12\"\n" +
 	"\x1dNAMESPACE_REPORT_KIND_STALLED\x10\x96\x01\x12!\n" +
-	"\x1cNAMESPACE_REPORT_KIND_IN_USE\x10\xaa\x01B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\x1cNAMESPACE_REPORT_KIND_IN_USE\x10\xaa\x01\x12$\n" +
+	"\x1fNAMESPACE_REPORT_KIND_RESUMABLE\x10\xc8\x01B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_peer_proto_rawDescOnce sync.Once

@@ -74,20 +74,22 @@ class GetDirectory(_message.Message):
     def __init__(self, cached: bool = ..., complete: bool = ...) -> None: ...
 
 class CreateNamespace(_message.Message):
-    __slots__ = ("name", "region", "group", "policy", "failover_regions", "creation_id")
+    __slots__ = ("name", "region", "group", "policy", "failover_regions", "creation_id", "max_ttl_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     POLICY_FIELD_NUMBER: _ClassVar[int]
     FAILOVER_REGIONS_FIELD_NUMBER: _ClassVar[int]
     CREATION_ID_FIELD_NUMBER: _ClassVar[int]
+    MAX_TTL_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     group: str
     policy: _directory_pb2.Policy
     failover_regions: _containers.RepeatedScalarFieldContainer[str]
     creation_id: int
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., failover_regions: _Optional[_Iterable[str]] = ..., creation_id: _Optional[int] = ...) -> None: ...
+    max_ttl_ms: int
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., failover_regions: _Optional[_Iterable[str]] = ..., creation_id: _Optional[int] = ..., max_ttl_ms: _Optional[int] = ...) -> None: ...
 
 class DeleteNamespace(_message.Message):
     __slots__ = ("name", "force")
@@ -98,16 +100,18 @@ class DeleteNamespace(_message.Message):
     def __init__(self, name: _Optional[str] = ..., force: bool = ...) -> None: ...
 
 class MoveNamespace(_message.Message):
-    __slots__ = ("name", "region", "group", "policy")
+    __slots__ = ("name", "region", "group", "policy", "max_ttl_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     POLICY_FIELD_NUMBER: _ClassVar[int]
+    MAX_TTL_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     group: str
     policy: _directory_pb2.Policy
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ...) -> None: ...
+    max_ttl_ms: int
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., max_ttl_ms: _Optional[int] = ...) -> None: ...
 
 class SetFailoverRegions(_message.Message):
     __slots__ = ("name", "failover_regions")

@@ -41,7 +41,7 @@ ABORT_CAUSE_NAMESPACE_IN_USE: AbortCause
 ABORT_CAUSE_DESTINATION_OUTDATED: AbortCause
 
 class Directory(_message.Message):
-    __slots__ = ("index", "generation", "voters", "groups", "namespaces", "duration_ms", "longest_duration_ms", "fast_duration_ms", "longest_fast_duration_ms", "version", "log_id", "branch_id", "ancestors", "token_limit", "recovery", "voter_members", "may_replace_cluster")
+    __slots__ = ("index", "generation", "voters", "groups", "namespaces", "duration_ms", "longest_duration_ms", "fast_duration_ms", "longest_fast_duration_ms", "version", "log_id", "branch_id", "ancestors", "token_limit", "recovery", "voter_members", "may_replace_cluster", "long_prefix_validity")
     INDEX_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     VOTERS_FIELD_NUMBER: _ClassVar[int]
@@ -59,6 +59,7 @@ class Directory(_message.Message):
     RECOVERY_FIELD_NUMBER: _ClassVar[int]
     VOTER_MEMBERS_FIELD_NUMBER: _ClassVar[int]
     MAY_REPLACE_CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    LONG_PREFIX_VALIDITY_FIELD_NUMBER: _ClassVar[int]
     index: int
     generation: int
     voters: _containers.RepeatedCompositeFieldContainer[Voter]
@@ -76,7 +77,8 @@ class Directory(_message.Message):
     recovery: Recovery
     voter_members: GroupMembers
     may_replace_cluster: bool
-    def __init__(self, index: _Optional[int] = ..., generation: _Optional[int] = ..., voters: _Optional[_Iterable[_Union[Voter, _Mapping]]] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[Namespace, _Mapping]]] = ..., duration_ms: _Optional[int] = ..., longest_duration_ms: _Optional[int] = ..., fast_duration_ms: _Optional[int] = ..., longest_fast_duration_ms: _Optional[int] = ..., version: _Optional[int] = ..., log_id: _Optional[int] = ..., branch_id: _Optional[int] = ..., ancestors: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., token_limit: _Optional[int] = ..., recovery: _Optional[_Union[Recovery, _Mapping]] = ..., voter_members: _Optional[_Union[GroupMembers, _Mapping]] = ..., may_replace_cluster: bool = ...) -> None: ...
+    long_prefix_validity: ResidualValidity
+    def __init__(self, index: _Optional[int] = ..., generation: _Optional[int] = ..., voters: _Optional[_Iterable[_Union[Voter, _Mapping]]] = ..., groups: _Optional[_Iterable[_Union[Group, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[Namespace, _Mapping]]] = ..., duration_ms: _Optional[int] = ..., longest_duration_ms: _Optional[int] = ..., fast_duration_ms: _Optional[int] = ..., longest_fast_duration_ms: _Optional[int] = ..., version: _Optional[int] = ..., log_id: _Optional[int] = ..., branch_id: _Optional[int] = ..., ancestors: _Optional[_Iterable[_Union[Branch, _Mapping]]] = ..., token_limit: _Optional[int] = ..., recovery: _Optional[_Union[Recovery, _Mapping]] = ..., voter_members: _Optional[_Union[GroupMembers, _Mapping]] = ..., may_replace_cluster: bool = ..., long_prefix_validity: _Optional[_Union[ResidualValidity, _Mapping]] = ...) -> None: ...
 
 class Branch(_message.Message):
     __slots__ = ("id", "last_index")
@@ -225,7 +227,7 @@ class Acceptor(_message.Message):
     def __init__(self, node: _Optional[str] = ..., group: _Optional[str] = ..., group_start_index: _Optional[int] = ..., weight: _Optional[int] = ...) -> None: ...
 
 class Namespace(_message.Message):
-    __slots__ = ("name", "group", "policy", "epoch", "table_id", "imported", "home_group", "failover_regions", "move", "deleted", "token_floor", "token_limit", "token_weight", "creation_id", "last_abort", "uses_default_policy")
+    __slots__ = ("name", "group", "policy", "epoch", "table_id", "imported", "home_group", "failover_regions", "move", "deleted", "token_floor", "token_limit", "token_weight", "creation_id", "last_abort", "uses_default_policy", "max_ttl_ms", "lease_overrun_ms", "residual_validity", "suspended_group")
     NAME_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     POLICY_FIELD_NUMBER: _ClassVar[int]
@@ -242,6 +244,10 @@ class Namespace(_message.Message):
     CREATION_ID_FIELD_NUMBER: _ClassVar[int]
     LAST_ABORT_FIELD_NUMBER: _ClassVar[int]
     USES_DEFAULT_POLICY_FIELD_NUMBER: _ClassVar[int]
+    MAX_TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    LEASE_OVERRUN_MS_FIELD_NUMBER: _ClassVar[int]
+    RESIDUAL_VALIDITY_FIELD_NUMBER: _ClassVar[int]
+    SUSPENDED_GROUP_FIELD_NUMBER: _ClassVar[int]
     name: str
     group: str
     policy: Policy
@@ -258,7 +264,25 @@ class Namespace(_message.Message):
     creation_id: int
     last_abort: MoveAbort
     uses_default_policy: bool
-    def __init__(self, name: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., epoch: _Optional[int] = ..., table_id: _Optional[int] = ..., imported: bool = ..., home_group: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ..., move: _Optional[_Union[Move, _Mapping]] = ..., deleted: bool = ..., token_floor: _Optional[int] = ..., token_limit: _Optional[int] = ..., token_weight: _Optional[int] = ..., creation_id: _Optional[int] = ..., last_abort: _Optional[_Union[MoveAbort, _Mapping]] = ..., uses_default_policy: bool = ...) -> None: ...
+    max_ttl_ms: int
+    lease_overrun_ms: int
+    residual_validity: ResidualValidity
+    suspended_group: str
+    def __init__(self, name: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., epoch: _Optional[int] = ..., table_id: _Optional[int] = ..., imported: bool = ..., home_group: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ..., move: _Optional[_Union[Move, _Mapping]] = ..., deleted: bool = ..., token_floor: _Optional[int] = ..., token_limit: _Optional[int] = ..., token_weight: _Optional[int] = ..., creation_id: _Optional[int] = ..., last_abort: _Optional[_Union[MoveAbort, _Mapping]] = ..., uses_default_policy: bool = ..., max_ttl_ms: _Optional[int] = ..., lease_overrun_ms: _Optional[int] = ..., residual_validity: _Optional[_Union[ResidualValidity, _Mapping]] = ..., suspended_group: _Optional[str] = ...) -> None: ...
+
+class ResidualValidity(_message.Message):
+    __slots__ = ("index", "duration_ms", "elapsed_ms", "source_group", "source_policy")
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    DURATION_MS_FIELD_NUMBER: _ClassVar[int]
+    ELAPSED_MS_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_GROUP_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_POLICY_FIELD_NUMBER: _ClassVar[int]
+    index: int
+    duration_ms: int
+    elapsed_ms: int
+    source_group: str
+    source_policy: Policy
+    def __init__(self, index: _Optional[int] = ..., duration_ms: _Optional[int] = ..., elapsed_ms: _Optional[int] = ..., source_group: _Optional[str] = ..., source_policy: _Optional[_Union[Policy, str]] = ...) -> None: ...
 
 class MoveAbort(_message.Message):
     __slots__ = ("move_id", "destination_group", "cause", "count")
@@ -273,15 +297,19 @@ class MoveAbort(_message.Message):
     def __init__(self, move_id: _Optional[int] = ..., destination_group: _Optional[str] = ..., cause: _Optional[_Union[AbortCause, str]] = ..., count: _Optional[int] = ...) -> None: ...
 
 class Move(_message.Message):
-    __slots__ = ("id", "destination_group", "policy", "sets_home_group", "requires_no_locks")
+    __slots__ = ("id", "destination_group", "policy", "sets_home_group", "requires_no_locks", "max_ttl_ms", "records_source")
     ID_FIELD_NUMBER: _ClassVar[int]
     DESTINATION_GROUP_FIELD_NUMBER: _ClassVar[int]
     POLICY_FIELD_NUMBER: _ClassVar[int]
     SETS_HOME_GROUP_FIELD_NUMBER: _ClassVar[int]
     REQUIRES_NO_LOCKS_FIELD_NUMBER: _ClassVar[int]
+    MAX_TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    RECORDS_SOURCE_FIELD_NUMBER: _ClassVar[int]
     id: int
     destination_group: str
     policy: Policy
     sets_home_group: bool
     requires_no_locks: bool
-    def __init__(self, id: _Optional[int] = ..., destination_group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., sets_home_group: bool = ..., requires_no_locks: bool = ...) -> None: ...
+    max_ttl_ms: int
+    records_source: bool
+    def __init__(self, id: _Optional[int] = ..., destination_group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., sets_home_group: bool = ..., requires_no_locks: bool = ..., max_ttl_ms: _Optional[int] = ..., records_source: bool = ...) -> None: ...

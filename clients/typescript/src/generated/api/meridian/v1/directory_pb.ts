@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/directory.proto.
  */
 export const file_api_meridian_v1_directory: GenFile = /*@__PURE__*/
-  fileDesc("Ch9hcGkvbWVyaWRpYW4vdjEvZGlyZWN0b3J5LnByb3RvEgttZXJpZGlhbi52MSL5AwoJRGlyZWN0b3J5Eg0KBWluZGV4GAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SIgoGdm90ZXJzGAMgAygLMhIubWVyaWRpYW4udjEuVm90ZXISIgoGZ3JvdXBzGAQgAygLMhIubWVyaWRpYW4udjEuR3JvdXASKgoKbmFtZXNwYWNlcxgFIAMoCzIWLm1lcmlkaWFuLnYxLk5hbWVzcGFjZRITCgtkdXJhdGlvbl9tcxgGIAEoDRIbChNsb25nZXN0X2R1cmF0aW9uX21zGAcgASgNEhgKEGZhc3RfZHVyYXRpb25fbXMYWiABKA0SIAoYbG9uZ2VzdF9mYXN0X2R1cmF0aW9uX21zGFsgASgNEg8KB3ZlcnNpb24YCCABKA0SDgoGbG9nX2lkGAkgASgGEhEKCWJyYW5jaF9pZBgKIAEoBhImCglhbmNlc3RvcnMYCyADKAsyEy5tZXJpZGlhbi52MS5CcmFuY2gSEwoLdG9rZW5fbGltaXQYDCABKAMSJwoIcmVjb3ZlcnkYDSABKAsyFS5tZXJpZGlhbi52MS5SZWNvdmVyeRIwCg12b3Rlcl9tZW1iZXJzGDwgASgLMhkubWVyaWRpYW4udjEuR3JvdXBNZW1iZXJzEhsKE21heV9yZXBsYWNlX2NsdXN0ZXIYKCABKAgiKAoGQnJhbmNoEgoKAmlkGAEgASgGEhIKCmxhc3RfaW5kZXgYAiABKAQiewoIUmVjb3ZlcnkSCgoCaWQYASABKAYSEQoJdmVyaWZ5aW5nGAIgASgIEioKBmdyb3VwcxgDIAMoCzIaLm1lcmlkaWFuLnYxLlJlY292ZXJ5R3JvdXASDwoHd2FpdF9tcxgEIAEoDRITCgt0b2tlbl9mbG9vchgFIAEoAyJ+Cg1SZWNvdmVyeUdyb3VwEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEhAKCHJlcG9ydGVkGAMgASgIEg4KBmludGFjdBgEIAEoCBItChBydW5uaW5nX3BvbGljaWVzGAUgAygOMhMubWVyaWRpYW4udjEuUG9saWN5IkkKBVZvdGVyEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEg8KB3dpdG5lc3MYAyABKAgSEQoJZGVzdHJveWVkGAQgASgIIo0CCgVHcm91cBIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIiCgZsZWFzZXMYAyADKAsyEi5tZXJpZGlhbi52MS5MZWFzZRIQCghkcmFpbmluZxgEIAEoCBIRCglkZXN0cm95ZWQYBSABKAgSEwoLbGFwc2VfY291bnQYBiABKA0SDgoGbG9nX2lkGAcgASgGEhIKCmhpc3RvcnlfaWQYCCABKAYSKgoHbWVtYmVycxgeIAEoCzIZLm1lcmlkaWFuLnYxLkdyb3VwTWVtYmVycxITCgtzdGFydF9pbmRleBgfIAEoBBIQCghmb3VuZGVycxhuIAMoCRIRCghyZW1vdmluZxi0ASABKAgibAoMR3JvdXBNZW1iZXJzEg0KBW5vZGVzGAEgAygJEg4KBmxvZ19pZBgCIAEoBhINCgVpbmRleBgDIAEoBBIuCghtYWNoaW5lcxg8IAMoCzIcLm1lcmlkaWFuLnYxLlJlY29yZGVkTWFjaGluZSJUCg9SZWNvcmRlZE1hY2hpbmUSDAoEbm9kZRgBIAEoCRIKCgJpZBgCIAEoBhISCgppc19wZW5kaW5nGAMgASgIEhMKC3ByZXZpb3VzX2lkGAQgASgGIqUBCgVMZWFzZRIjCgZwb2xpY3kYASABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYAiABKAQSDwoHcmV2b2tlZBgDIAEoCBImCgV0ZXJtcxgEIAEoCzIXLm1lcmlkaWFuLnYxLkxlYXNlVGVybXMSLwoOcHJldmlvdXNfdGVybXMYBSABKAsyFy5tZXJpZGlhbi52MS5MZWFzZVRlcm1zInQKCkxlYXNlVGVybXMSDgoGdm90ZXJzGAEgAygJEhYKDnJlbmV3YWxfcXVvcnVtGAIgASgNEhMKC2R1cmF0aW9uX21zGAMgASgNEikKB3JlZ2lvbnMYFCADKAsyGC5tZXJpZGlhbi52MS5BY2NlcHRvclNldCJHCgtBY2NlcHRvclNldBIOCgZyZWdpb24YASABKAkSKAoJYWNjZXB0b3JzGAIgAygLMhUubWVyaWRpYW4udjEuQWNjZXB0b3IiUgoIQWNjZXB0b3ISDAoEbm9kZRgBIAEoCRINCgVncm91cBgCIAEoCRIZChFncm91cF9zdGFydF9pbmRleBgDIAEoBBIOCgZ3ZWlnaHQYeCABKA0igAMKCU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJEg0KBWdyb3VwGAIgASgJEiMKBnBvbGljeRgDIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgEIAEoBBIQCgh0YWJsZV9pZBgFIAEoBBIQCghpbXBvcnRlZBgGIAEoCBISCgpob21lX2dyb3VwGAcgASgJEhgKEGZhaWxvdmVyX3JlZ2lvbnMYCCADKAkSHwoEbW92ZRgJIAEoCzIRLm1lcmlkaWFuLnYxLk1vdmUSDwoHZGVsZXRlZBgKIAEoCBITCgt0b2tlbl9mbG9vchgLIAEoAxITCgt0b2tlbl9saW1pdBgMIAEoAxIUCgx0b2tlbl93ZWlnaHQYUCABKA0SEwoLY3JlYXRpb25faWQYFCABKAYSKwoKbGFzdF9hYm9ydBiWASABKAsyFi5tZXJpZGlhbi52MS5Nb3ZlQWJvcnQSHAoTdXNlc19kZWZhdWx0X3BvbGljeRiXASABKAgibgoJTW92ZUFib3J0Eg8KB21vdmVfaWQYASABKAQSGQoRZGVzdGluYXRpb25fZ3JvdXAYAiABKAkSJgoFY2F1c2UYAyABKA4yFy5tZXJpZGlhbi52MS5BYm9ydENhdXNlEg0KBWNvdW50GAQgASgNIoYBCgRNb3ZlEgoKAmlkGAEgASgEEhkKEWRlc3RpbmF0aW9uX2dyb3VwGAIgASgJEiMKBnBvbGljeRgDIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRIXCg9zZXRzX2hvbWVfZ3JvdXAYBCABKAgSGQoRcmVxdWlyZXNfbm9fbG9ja3MYBSABKAgqbgoGUG9saWN5EhYKElBPTElDWV9VTlNQRUNJRklFRBAAEhMKD1BPTElDWV9BTllfUEVFUhABEhMKD1BPTElDWV9NQUpPUklUWRACEhEKDVBPTElDWV9QSU5ORUQQAxIPCgtQT0xJQ1lfRkFTVBAEKtoCCgpBYm9ydENhdXNlEhsKF0FCT1JUX0NBVVNFX1VOU1BFQ0lGSUVEEAASIwofQUJPUlRfQ0FVU0VfU09VUkNFX1VOUkVTUE9OU0lWRRABEioKJkFCT1JUX0NBVVNFX0dMT0JBTF9MRUFERVJfVU5SRVNQT05TSVZFEAISKAokQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fVU5SRVNQT05TSVZFEAMSIAocQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fRlVMTBAEEigKJEFCT1JUX0NBVVNFX0RFU1RJTkFUSU9OX05PVF9SRU5FV0lORxAFEiAKHEFCT1JUX0NBVVNFX0hJU1RPUllfUkVQTEFDRUQQBhIgChxBQk9SVF9DQVVTRV9OQU1FU1BBQ0VfSU5fVVNFEAcSJAogQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fT1VUREFURUQQCEI7WjlnaXRodWIuY29tL2NpbmRlcmhvbHQvbWVyaWRpYW4vYXBpL21lcmlkaWFuL3YxO21lcmlkaWFudjFiBnByb3RvMw");
+  fileDesc("Ch9hcGkvbWVyaWRpYW4vdjEvZGlyZWN0b3J5LnByb3RvEgttZXJpZGlhbi52MSK3BAoJRGlyZWN0b3J5Eg0KBWluZGV4GAEgASgEEhIKCmdlbmVyYXRpb24YAiABKA0SIgoGdm90ZXJzGAMgAygLMhIubWVyaWRpYW4udjEuVm90ZXISIgoGZ3JvdXBzGAQgAygLMhIubWVyaWRpYW4udjEuR3JvdXASKgoKbmFtZXNwYWNlcxgFIAMoCzIWLm1lcmlkaWFuLnYxLk5hbWVzcGFjZRITCgtkdXJhdGlvbl9tcxgGIAEoDRIbChNsb25nZXN0X2R1cmF0aW9uX21zGAcgASgNEhgKEGZhc3RfZHVyYXRpb25fbXMYWiABKA0SIAoYbG9uZ2VzdF9mYXN0X2R1cmF0aW9uX21zGFsgASgNEg8KB3ZlcnNpb24YCCABKA0SDgoGbG9nX2lkGAkgASgGEhEKCWJyYW5jaF9pZBgKIAEoBhImCglhbmNlc3RvcnMYCyADKAsyEy5tZXJpZGlhbi52MS5CcmFuY2gSEwoLdG9rZW5fbGltaXQYDCABKAMSJwoIcmVjb3ZlcnkYDSABKAsyFS5tZXJpZGlhbi52MS5SZWNvdmVyeRIwCg12b3Rlcl9tZW1iZXJzGDwgASgLMhkubWVyaWRpYW4udjEuR3JvdXBNZW1iZXJzEhsKE21heV9yZXBsYWNlX2NsdXN0ZXIYKCABKAgSPAoUbG9uZ19wcmVmaXhfdmFsaWRpdHkYyAEgASgLMh0ubWVyaWRpYW4udjEuUmVzaWR1YWxWYWxpZGl0eSIoCgZCcmFuY2gSCgoCaWQYASABKAYSEgoKbGFzdF9pbmRleBgCIAEoBCJ7CghSZWNvdmVyeRIKCgJpZBgBIAEoBhIRCgl2ZXJpZnlpbmcYAiABKAgSKgoGZ3JvdXBzGAMgAygLMhoubWVyaWRpYW4udjEuUmVjb3ZlcnlHcm91cBIPCgd3YWl0X21zGAQgASgNEhMKC3Rva2VuX2Zsb29yGAUgASgDIn4KDVJlY292ZXJ5R3JvdXASDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSEAoIcmVwb3J0ZWQYAyABKAgSDgoGaW50YWN0GAQgASgIEi0KEHJ1bm5pbmdfcG9saWNpZXMYBSADKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kiSQoFVm90ZXISDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDwoHd2l0bmVzcxgDIAEoCBIRCglkZXN0cm95ZWQYBCABKAgijQIKBUdyb3VwEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEiIKBmxlYXNlcxgDIAMoCzISLm1lcmlkaWFuLnYxLkxlYXNlEhAKCGRyYWluaW5nGAQgASgIEhEKCWRlc3Ryb3llZBgFIAEoCBITCgtsYXBzZV9jb3VudBgGIAEoDRIOCgZsb2dfaWQYByABKAYSEgoKaGlzdG9yeV9pZBgIIAEoBhIqCgdtZW1iZXJzGB4gASgLMhkubWVyaWRpYW4udjEuR3JvdXBNZW1iZXJzEhMKC3N0YXJ0X2luZGV4GB8gASgEEhAKCGZvdW5kZXJzGG4gAygJEhEKCHJlbW92aW5nGLQBIAEoCCJsCgxHcm91cE1lbWJlcnMSDQoFbm9kZXMYASADKAkSDgoGbG9nX2lkGAIgASgGEg0KBWluZGV4GAMgASgEEi4KCG1hY2hpbmVzGDwgAygLMhwubWVyaWRpYW4udjEuUmVjb3JkZWRNYWNoaW5lIlQKD1JlY29yZGVkTWFjaGluZRIMCgRub2RlGAEgASgJEgoKAmlkGAIgASgGEhIKCmlzX3BlbmRpbmcYAyABKAgSEwoLcHJldmlvdXNfaWQYBCABKAYipQEKBUxlYXNlEiMKBnBvbGljeRgBIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgCIAEoBBIPCgdyZXZva2VkGAMgASgIEiYKBXRlcm1zGAQgASgLMhcubWVyaWRpYW4udjEuTGVhc2VUZXJtcxIvCg5wcmV2aW91c190ZXJtcxgFIAEoCzIXLm1lcmlkaWFuLnYxLkxlYXNlVGVybXMidAoKTGVhc2VUZXJtcxIOCgZ2b3RlcnMYASADKAkSFgoOcmVuZXdhbF9xdW9ydW0YAiABKA0SEwoLZHVyYXRpb25fbXMYAyABKA0SKQoHcmVnaW9ucxgUIAMoCzIYLm1lcmlkaWFuLnYxLkFjY2VwdG9yU2V0IkcKC0FjY2VwdG9yU2V0Eg4KBnJlZ2lvbhgBIAEoCRIoCglhY2NlcHRvcnMYAiADKAsyFS5tZXJpZGlhbi52MS5BY2NlcHRvciJSCghBY2NlcHRvchIMCgRub2RlGAEgASgJEg0KBWdyb3VwGAIgASgJEhkKEWdyb3VwX3N0YXJ0X2luZGV4GAMgASgEEg4KBndlaWdodBh4IAEoDSKFBAoJTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDQoFZ3JvdXAYAiABKAkSIwoGcG9saWN5GAMgASgOMhMubWVyaWRpYW4udjEuUG9saWN5Eg0KBWVwb2NoGAQgASgEEhAKCHRhYmxlX2lkGAUgASgEEhAKCGltcG9ydGVkGAYgASgIEhIKCmhvbWVfZ3JvdXAYByABKAkSGAoQZmFpbG92ZXJfcmVnaW9ucxgIIAMoCRIfCgRtb3ZlGAkgASgLMhEubWVyaWRpYW4udjEuTW92ZRIPCgdkZWxldGVkGAogASgIEhMKC3Rva2VuX2Zsb29yGAsgASgDEhMKC3Rva2VuX2xpbWl0GAwgASgDEhQKDHRva2VuX3dlaWdodBhQIAEoDRITCgtjcmVhdGlvbl9pZBgUIAEoBhIrCgpsYXN0X2Fib3J0GJYBIAEoCzIWLm1lcmlkaWFuLnYxLk1vdmVBYm9ydBIcChN1c2VzX2RlZmF1bHRfcG9saWN5GJcBIAEoCBITCgptYXhfdHRsX21zGMgBIAEoDRIZChBsZWFzZV9vdmVycnVuX21zGMkBIAEoDRI5ChFyZXNpZHVhbF92YWxpZGl0eRjKASABKAsyHS5tZXJpZGlhbi52MS5SZXNpZHVhbFZhbGlkaXR5EhgKD3N1c3BlbmRlZF9ncm91cBjLASABKAkijAEKEFJlc2lkdWFsVmFsaWRpdHkSDQoFaW5kZXgYASABKAQSEwoLZHVyYXRpb25fbXMYAiABKA0SEgoKZWxhcHNlZF9tcxgDIAEoDRIUCgxzb3VyY2VfZ3JvdXAYBCABKAkSKgoNc291cmNlX3BvbGljeRgFIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeSJuCglNb3ZlQWJvcnQSDwoHbW92ZV9pZBgBIAEoBBIZChFkZXN0aW5hdGlvbl9ncm91cBgCIAEoCRImCgVjYXVzZRgDIAEoDjIXLm1lcmlkaWFuLnYxLkFib3J0Q2F1c2USDQoFY291bnQYBCABKA0itAEKBE1vdmUSCgoCaWQYASABKAQSGQoRZGVzdGluYXRpb25fZ3JvdXAYAiABKAkSIwoGcG9saWN5GAMgASgOMhMubWVyaWRpYW4udjEuUG9saWN5EhcKD3NldHNfaG9tZV9ncm91cBgEIAEoCBIZChFyZXF1aXJlc19ub19sb2NrcxgFIAEoCBITCgptYXhfdHRsX21zGMgBIAEoDRIXCg5yZWNvcmRzX3NvdXJjZRjJASABKAgqbgoGUG9saWN5EhYKElBPTElDWV9VTlNQRUNJRklFRBAAEhMKD1BPTElDWV9BTllfUEVFUhABEhMKD1BPTElDWV9NQUpPUklUWRACEhEKDVBPTElDWV9QSU5ORUQQAxIPCgtQT0xJQ1lfRkFTVBAEKtoCCgpBYm9ydENhdXNlEhsKF0FCT1JUX0NBVVNFX1VOU1BFQ0lGSUVEEAASIwofQUJPUlRfQ0FVU0VfU09VUkNFX1VOUkVTUE9OU0lWRRABEioKJkFCT1JUX0NBVVNFX0dMT0JBTF9MRUFERVJfVU5SRVNQT05TSVZFEAISKAokQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fVU5SRVNQT05TSVZFEAMSIAocQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fRlVMTBAEEigKJEFCT1JUX0NBVVNFX0RFU1RJTkFUSU9OX05PVF9SRU5FV0lORxAFEiAKHEFCT1JUX0NBVVNFX0hJU1RPUllfUkVQTEFDRUQQBhIgChxBQk9SVF9DQVVTRV9OQU1FU1BBQ0VfSU5fVVNFEAcSJAogQUJPUlRfQ0FVU0VfREVTVElOQVRJT05fT1VUREFURUQQCEI7WjlnaXRodWIuY29tL2NpbmRlcmhvbHQvbWVyaWRpYW4vYXBpL21lcmlkaWFuL3YxO21lcmlkaWFudjFiBnByb3RvMw");
 
 /**
  * Directory is the whole state of the global group. A published Directory is
@@ -137,6 +137,13 @@ export type Directory = Message<"meridian.v1.Directory"> & {
    * @generated from field: bool may_replace_cluster = 40;
    */
   mayReplaceCluster: boolean;
+
+  /**
+   * Follows a recovery. Each new namespace with the prefix "long." starts with a copy of it. From version 5.
+   *
+   * @generated from field: meridian.v1.ResidualValidity long_prefix_validity = 200;
+   */
+  longPrefixValidity?: ResidualValidity | undefined;
 };
 
 /**
@@ -727,6 +734,35 @@ export type Namespace = Message<"meridian.v1.Namespace"> & {
    * @generated from field: bool uses_default_policy = 151;
    */
   usesDefaultPolicy: boolean;
+
+  /**
+   * The longest TTL of a session, and the longest validity in a response. With 0, the longest
+   * TTL is Directory.duration_ms. From version 5.
+   *
+   * @generated from field: uint32 max_ttl_ms = 200;
+   */
+  maxTtlMs: number;
+
+  /**
+   * By how much a client's deadline may outlast the owner's lease. From version 5.
+   *
+   * @generated from field: uint32 lease_overrun_ms = 201;
+   */
+  leaseOverrunMs: number;
+
+  /**
+   * While it is set, the namespace gets no empty table. From version 5.
+   *
+   * @generated from field: meridian.v1.ResidualValidity residual_validity = 202;
+   */
+  residualValidity?: ResidualValidity | undefined;
+
+  /**
+   * While the namespace has no owner: the last one, which keeps its table and may resume with it. From version 5.
+   *
+   * @generated from field: string suspended_group = 203;
+   */
+  suspendedGroup: string;
 };
 
 /**
@@ -735,6 +771,52 @@ export type Namespace = Message<"meridian.v1.Namespace"> & {
  */
 export const NamespaceSchema: GenMessage<Namespace> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_directory, 12);
+
+/**
+ * ResidualValidity bounds the deadlines that clients got before a change of owner, or before a recovery.
+ *
+ * @generated from message meridian.v1.ResidualValidity
+ */
+export type ResidualValidity = Message<"meridian.v1.ResidualValidity"> & {
+  /**
+   * No such deadline is more than duration_ms after the commit of this global log index.
+   *
+   * @generated from field: uint64 index = 1;
+   */
+  index: bigint;
+
+  /**
+   * @generated from field: uint32 duration_ms = 2;
+   */
+  durationMs: number;
+
+  /**
+   * How much of that has certainly passed, on every client's clock.
+   *
+   * @generated from field: uint32 elapsed_ms = 3;
+   */
+  elapsedMs: number;
+
+  /**
+   * The lease of a move's source, while that may still renew sessions. Until it is unset, no time
+   * counts as elapsed, and the owner expires no session that it has inherited.
+   *
+   * @generated from field: string source_group = 4;
+   */
+  sourceGroup: string;
+
+  /**
+   * @generated from field: meridian.v1.Policy source_policy = 5;
+   */
+  sourcePolicy: Policy;
+};
+
+/**
+ * Describes the message meridian.v1.ResidualValidity.
+ * Use `create(ResidualValiditySchema)` to create a new message.
+ */
+export const ResidualValiditySchema: GenMessage<ResidualValidity> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_directory, 13);
 
 /**
  * MoveAbort describes the latest aborted move of a namespace.
@@ -770,7 +852,7 @@ export type MoveAbort = Message<"meridian.v1.MoveAbort"> & {
  * Use `create(MoveAbortSchema)` to create a new message.
  */
 export const MoveAbortSchema: GenMessage<MoveAbort> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 13);
+  messageDesc(file_api_meridian_v1_directory, 14);
 
 /**
  * Move asks the owner to freeze a namespace and release ownership of it.
@@ -811,6 +893,20 @@ export type Move = Message<"meridian.v1.Move"> & {
    * @generated from field: bool requires_no_locks = 5;
    */
   requiresNoLocks: boolean;
+
+  /**
+   * Namespace.max_ttl_ms after the transfer. From version 5.
+   *
+   * @generated from field: uint32 max_ttl_ms = 200;
+   */
+  maxTtlMs: number;
+
+  /**
+   * The transfer sets ResidualValidity.source_group, so the source may renew sessions until it has the outcome. From version 5.
+   *
+   * @generated from field: bool records_source = 201;
+   */
+  recordsSource: boolean;
 };
 
 /**
@@ -818,7 +914,7 @@ export type Move = Message<"meridian.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_directory, 14);
+  messageDesc(file_api_meridian_v1_directory, 15);
 
 /**
  * @generated from enum meridian.v1.Policy
