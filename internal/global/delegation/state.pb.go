@@ -294,6 +294,7 @@ type Command struct {
 	//	*Command_AddFastLease
 	//	*Command_AdvanceResiduals
 	//	*Command_ConfirmSource
+	//	*Command_ReopenLease
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -591,6 +592,15 @@ func (x *Command) GetConfirmSource() *SourceProgress {
 	return nil
 }
 
+func (x *Command) GetReopenLease() *LeaseEpoch {
+	if x != nil {
+		if x, ok := x.Action.(*Command_ReopenLease); ok {
+			return x.ReopenLease
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -711,6 +721,11 @@ type Command_ConfirmSource struct {
 	ConfirmSource *SourceProgress `protobuf:"bytes,202,opt,name=confirm_source,json=confirmSource,proto3,oneof"`
 }
 
+type Command_ReopenLease struct {
+	// Opens the next epoch of a lease with the same terms. From version 5.
+	ReopenLease *LeaseEpoch `protobuf:"bytes,220,opt,name=reopen_lease,json=reopenLease,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -762,6 +777,8 @@ func (*Command_AddFastLease) isCommand_Action() {}
 func (*Command_AdvanceResiduals) isCommand_Action() {}
 
 func (*Command_ConfirmSource) isCommand_Action() {}
+
+func (*Command_ReopenLease) isCommand_Action() {}
 
 // ResidualProgress sets elapsed_ms in each ResidualValidity with this index, and clears those that have ended.
 type ResidualProgress struct {
@@ -1670,7 +1687,7 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x18may_lack_long_namespaces\x18\xc8\x01 \x01(\bR\x15mayLackLongNamespaces\"_\n" +
 	"\x12UnlistedNodeRecord\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeR\x04node\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\bR\acovered\"\xb9\x0e\n" +
+	"\acovered\x18\x02 \x01(\bR\acovered\"\x80\x0f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1708,7 +1725,8 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x14record_unlisted_node\x18\xa0\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeH\x00R\x12recordUnlistedNode\x12&\n" +
 	"\x0eadd_fast_lease\x18Z \x01(\tH\x00R\faddFastLease\x12U\n" +
 	"\x11advance_residuals\x18\xc9\x01 \x01(\v2%.meridian.delegation.ResidualProgressH\x00R\x10advanceResiduals\x12M\n" +
-	"\x0econfirm_source\x18\xca\x01 \x01(\v2#.meridian.delegation.SourceProgressH\x00R\rconfirmSourceB\b\n" +
+	"\x0econfirm_source\x18\xca\x01 \x01(\v2#.meridian.delegation.SourceProgressH\x00R\rconfirmSource\x12E\n" +
+	"\freopen_lease\x18\xdc\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\vreopenLeaseB\b\n" +
 	"\x06action\"G\n" +
 	"\x10ResidualProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
@@ -1843,29 +1861,30 @@ var file_internal_global_delegation_state_proto_depIdxs = []int32{
 	21, // 23: meridian.delegation.Command.record_unlisted_node:type_name -> meridian.peer.UnlistedNode
 	3,  // 24: meridian.delegation.Command.advance_residuals:type_name -> meridian.delegation.ResidualProgress
 	4,  // 25: meridian.delegation.Command.confirm_source:type_name -> meridian.delegation.SourceProgress
-	25, // 26: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
-	26, // 27: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	26, // 28: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	27, // 29: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	7,  // 30: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	6,  // 31: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	7,  // 32: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	7,  // 33: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	28, // 34: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
-	19, // 35: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	20, // 36: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	21, // 37: meridian.delegation.StartTermCommand.listed_nodes:type_name -> meridian.peer.UnlistedNode
-	29, // 38: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	30, // 39: meridian.delegation.SetMembersCommand.voter_members:type_name -> meridian.v1.GroupMembers
-	29, // 40: meridian.delegation.SetMembersCommand.attested_groups:type_name -> meridian.v1.Group
-	22, // 41: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	12, // 42: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	11, // 43: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	6,  // 26: meridian.delegation.Command.reopen_lease:type_name -> meridian.delegation.LeaseEpoch
+	25, // 27: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
+	26, // 28: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	26, // 29: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	27, // 30: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	7,  // 31: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	6,  // 32: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	7,  // 33: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	7,  // 34: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	28, // 35: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
+	19, // 36: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	20, // 37: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	21, // 38: meridian.delegation.StartTermCommand.listed_nodes:type_name -> meridian.peer.UnlistedNode
+	29, // 39: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	30, // 40: meridian.delegation.SetMembersCommand.voter_members:type_name -> meridian.v1.GroupMembers
+	29, // 41: meridian.delegation.SetMembersCommand.attested_groups:type_name -> meridian.v1.Group
+	22, // 42: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	12, // 43: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	11, // 44: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_global_delegation_state_proto_init() }
@@ -1900,6 +1919,7 @@ func file_internal_global_delegation_state_proto_init() {
 		(*Command_AddFastLease)(nil),
 		(*Command_AdvanceResiduals)(nil),
 		(*Command_ConfirmSource)(nil),
+		(*Command_ReopenLease)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

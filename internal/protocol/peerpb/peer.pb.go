@@ -300,6 +300,9 @@ type Envelope struct {
 	//	*Envelope_LoadReport
 	//	*Envelope_SessionAgeQuery
 	//	*Envelope_SessionAgeReply
+	//	*Envelope_PromiseQuery
+	//	*Envelope_PromiseAnswer
+	//	*Envelope_RenewalSuspension
 	//	*Envelope_RevocationList
 	//	*Envelope_DriftQuery
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -675,6 +678,33 @@ func (x *Envelope) GetSessionAgeReply() *SessionAgeReply {
 	return nil
 }
 
+func (x *Envelope) GetPromiseQuery() *PromiseQuery {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_PromiseQuery); ok {
+			return x.PromiseQuery
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetPromiseAnswer() *PromiseAnswer {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_PromiseAnswer); ok {
+			return x.PromiseAnswer
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetRenewalSuspension() *RenewalSuspension {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_RenewalSuspension); ok {
+			return x.RenewalSuspension
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -814,6 +844,18 @@ type Envelope_SessionAgeReply struct {
 	SessionAgeReply *SessionAgeReply `protobuf:"bytes,131,opt,name=session_age_reply,json=sessionAgeReply,proto3,oneof"`
 }
 
+type Envelope_PromiseQuery struct {
+	PromiseQuery *PromiseQuery `protobuf:"bytes,220,opt,name=promise_query,json=promiseQuery,proto3,oneof"`
+}
+
+type Envelope_PromiseAnswer struct {
+	PromiseAnswer *PromiseAnswer `protobuf:"bytes,221,opt,name=promise_answer,json=promiseAnswer,proto3,oneof"`
+}
+
+type Envelope_RenewalSuspension struct {
+	RenewalSuspension *RenewalSuspension `protobuf:"bytes,222,opt,name=renewal_suspension,json=renewalSuspension,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -880,6 +922,12 @@ func (*Envelope_LoadReport) isEnvelope_Body() {}
 func (*Envelope_SessionAgeQuery) isEnvelope_Body() {}
 
 func (*Envelope_SessionAgeReply) isEnvelope_Body() {}
+
+func (*Envelope_PromiseQuery) isEnvelope_Body() {}
+
+func (*Envelope_PromiseAnswer) isEnvelope_Body() {}
+
+func (*Envelope_RenewalSuspension) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -1768,9 +1816,12 @@ type LeaseReply struct {
 	DirectoryIndex uint64                 `protobuf:"varint,5,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
 	GlobalLogId    uint64                 `protobuf:"fixed64,20,opt,name=global_log_id,json=globalLogId,proto3" json:"global_log_id,omitempty"`
 	// Distinguishes the answer of a replica's acceptor from a leader's deadlines.
-	FromAcceptor  bool `protobuf:"varint,21,opt,name=from_acceptor,json=fromAcceptor,proto3" json:"from_acceptor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromAcceptor bool `protobuf:"varint,21,opt,name=from_acceptor,json=fromAcceptor,proto3" json:"from_acceptor,omitempty"`
+	// Acknowledgements that count only together with those of requests that were sent within
+	// max_request_age_ms before this reply arrived. Release 0.6.0 ignores them.
+	RestrictedLeases []*LeaseGrant `protobuf:"bytes,220,rep,name=restricted_leases,json=restrictedLeases,proto3" json:"restricted_leases,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LeaseReply) Reset() {
@@ -1845,14 +1896,23 @@ func (x *LeaseReply) GetFromAcceptor() bool {
 	return false
 }
 
+func (x *LeaseReply) GetRestrictedLeases() []*LeaseGrant {
+	if x != nil {
+		return x.RestrictedLeases
+	}
+	return nil
+}
+
 type LeaseGrant struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Policy v1.Policy              `protobuf:"varint,1,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
 	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In a reply: how long the lease runs from sent_at. 0 for a probe.
-	DurationMs    uint32 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DurationMs uint32 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// Only in LeaseReply.restricted_leases.
+	MaxRequestAgeMs uint32 `protobuf:"varint,220,opt,name=max_request_age_ms,json=maxRequestAgeMs,proto3" json:"max_request_age_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
@@ -1906,6 +1966,13 @@ func (x *LeaseGrant) GetDurationMs() uint32 {
 	return 0
 }
 
+func (x *LeaseGrant) GetMaxRequestAgeMs() uint32 {
+	if x != nil {
+		return x.MaxRequestAgeMs
+	}
+	return 0
+}
+
 // AcceptorReport tells the global leader the state of an acceptor's promises.
 type AcceptorReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1920,8 +1987,10 @@ type AcceptorReport struct {
 	RecoveryFence *RecoveryFence `protobuf:"bytes,120,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// Set with members: the group's format version lets it have a lease with POLICY_FAST.
 	SupportsFastLease bool `protobuf:"varint,90,opt,name=supports_fast_lease,json=supportsFastLease,proto3" json:"supports_fast_lease,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set with members: the epochs of the group's own leases that a renewal quorum has promised.
+	RenewedLeases []*LeaseGrant `protobuf:"bytes,220,rep,name=renewed_leases,json=renewedLeases,proto3" json:"renewed_leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcceptorReport) Reset() {
@@ -2003,6 +2072,13 @@ func (x *AcceptorReport) GetSupportsFastLease() bool {
 	return false
 }
 
+func (x *AcceptorReport) GetRenewedLeases() []*LeaseGrant {
+	if x != nil {
+		return x.RenewedLeases
+	}
+	return nil
+}
+
 // RoundTrip is the usual time until a region answers a lease renewal.
 type RoundTrip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2072,8 +2148,12 @@ type PromiseReport struct {
 	Renewing bool `protobuf:"varint,7,opt,name=renewing,proto3" json:"renewing,omitempty"`
 	// A renewal that this process has acknowledged may still be valid.
 	HasValidRenewal bool `protobuf:"varint,120,opt,name=has_valid_renewal,json=hasValidRenewal,proto3" json:"has_valid_renewal,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The acceptor has acknowledged no renewal for the lease's duration.
+	Lapsed bool `protobuf:"varint,220,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	// Another process may acknowledge epoch under this acceptor's name, but no later epoch.
+	NeedsNewEpoch bool `protobuf:"varint,221,opt,name=needs_new_epoch,json=needsNewEpoch,proto3" json:"needs_new_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PromiseReport) Reset() {
@@ -2158,6 +2238,20 @@ func (x *PromiseReport) GetRenewing() bool {
 func (x *PromiseReport) GetHasValidRenewal() bool {
 	if x != nil {
 		return x.HasValidRenewal
+	}
+	return false
+}
+
+func (x *PromiseReport) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
+}
+
+func (x *PromiseReport) GetNeedsNewEpoch() bool {
+	if x != nil {
+		return x.NeedsNewEpoch
 	}
 	return false
 }
@@ -2832,7 +2926,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xab\x13\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\x8c\x15\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -2882,7 +2976,10 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vload_report\x18p \x01(\v2\x19.meridian.peer.LoadReportH\x00R\n" +
 	"loadReport\x12M\n" +
 	"\x11session_age_query\x18\x82\x01 \x01(\v2\x1e.meridian.peer.SessionAgeQueryH\x00R\x0fsessionAgeQuery\x12M\n" +
-	"\x11session_age_reply\x18\x83\x01 \x01(\v2\x1e.meridian.peer.SessionAgeReplyH\x00R\x0fsessionAgeReply\x12H\n" +
+	"\x11session_age_reply\x18\x83\x01 \x01(\v2\x1e.meridian.peer.SessionAgeReplyH\x00R\x0fsessionAgeReply\x12C\n" +
+	"\rpromise_query\x18\xdc\x01 \x01(\v2\x1b.meridian.peer.PromiseQueryH\x00R\fpromiseQuery\x12F\n" +
+	"\x0epromise_answer\x18\xdd\x01 \x01(\v2\x1c.meridian.peer.PromiseAnswerH\x00R\rpromiseAnswer\x12R\n" +
+	"\x12renewal_suspension\x18\xde\x01 \x01(\v2 .meridian.peer.RenewalSuspensionH\x00R\x11renewalSuspension\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationList\x12<\n" +
 	"\vdrift_query\x18] \x01(\v2\x19.meridian.peer.DriftQueryH\x00R\n" +
 	"driftQueryB\x06\n" +
@@ -2958,7 +3055,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\bR\x05probe\x121\n" +
 	"\x06leases\x18\x05 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12!\n" +
-	"\ffor_acceptor\x18\x15 \x01(\bR\vforAcceptor\"\xf1\x01\n" +
+	"\ffor_acceptor\x18\x15 \x01(\bR\vforAcceptor\"\xba\x02\n" +
 	"\n" +
 	"LeaseReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
@@ -2966,13 +3063,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x06leases\x18\x04 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\x12'\n" +
 	"\x0fdirectory_index\x18\x05 \x01(\x04R\x0edirectoryIndex\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12#\n" +
-	"\rfrom_acceptor\x18\x15 \x01(\bR\ffromAcceptorJ\x04\b\x03\x10\x04J\x06\b\xb4\x01\x10\xb5\x01\"p\n" +
+	"\rfrom_acceptor\x18\x15 \x01(\bR\ffromAcceptor\x12G\n" +
+	"\x11restricted_leases\x18\xdc\x01 \x03(\v2\x19.meridian.peer.LeaseGrantR\x10restrictedLeasesJ\x04\b\x03\x10\x04J\x06\b\xb4\x01\x10\xb5\x01\"\x9e\x01\n" +
 	"\n" +
 	"LeaseGrant\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +
-	"durationMs\"\xfc\x02\n" +
+	"durationMs\x12,\n" +
+	"\x12max_request_age_ms\x18\xdc\x01 \x01(\rR\x0fmaxRequestAgeMs\"\xbf\x03\n" +
 	"\x0eAcceptorReport\x128\n" +
 	"\bpromises\x18\x01 \x03(\v2\x1c.meridian.peer.PromiseReportR\bpromises\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12'\n" +
@@ -2981,11 +3080,12 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vround_trips\x18< \x03(\v2\x18.meridian.peer.RoundTripR\n" +
 	"roundTrips\x12C\n" +
 	"\x0erecovery_fence\x18x \x01(\v2\x1c.meridian.peer.RecoveryFenceR\rrecoveryFence\x12.\n" +
-	"\x13supports_fast_lease\x18Z \x01(\bR\x11supportsFastLease\"D\n" +
+	"\x13supports_fast_lease\x18Z \x01(\bR\x11supportsFastLease\x12A\n" +
+	"\x0erenewed_leases\x18\xdc\x01 \x03(\v2\x19.meridian.peer.LeaseGrantR\rrenewedLeases\"D\n" +
 	"\tRoundTrip\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\"\x8f\x02\n" +
+	"durationMs\"\xd1\x02\n" +
 	"\rPromiseReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
@@ -2994,7 +3094,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\aexpired\x18\x05 \x01(\bR\aexpired\x12)\n" +
 	"\x10previous_expired\x18\x06 \x01(\bR\x0fpreviousExpired\x12\x1a\n" +
 	"\brenewing\x18\a \x01(\bR\brenewing\x12*\n" +
-	"\x11has_valid_renewal\x18x \x01(\bR\x0fhasValidRenewal\"z\n" +
+	"\x11has_valid_renewal\x18x \x01(\bR\x0fhasValidRenewal\x12\x17\n" +
+	"\x06lapsed\x18\xdc\x01 \x01(\bR\x06lapsed\x12'\n" +
+	"\x0fneeds_new_epoch\x18\xdd\x01 \x01(\bR\rneedsNewEpoch\"z\n" +
 	"\n" +
 	"LoadReport\x12.\n" +
 	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecond\x12<\n" +
@@ -3132,15 +3234,18 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*PlacementReport)(nil),       // 39: meridian.peer.PlacementReport
 	(*SessionAgeQuery)(nil),       // 40: meridian.peer.SessionAgeQuery
 	(*SessionAgeReply)(nil),       // 41: meridian.peer.SessionAgeReply
-	(*v1.LockState)(nil),          // 42: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 43: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 44: meridian.peer.Challenge
-	(v1.Policy)(0),                // 45: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 46: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 47: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 48: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 49: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 50: meridian.v1.Response
+	(*PromiseQuery)(nil),          // 42: meridian.peer.PromiseQuery
+	(*PromiseAnswer)(nil),         // 43: meridian.peer.PromiseAnswer
+	(*RenewalSuspension)(nil),     // 44: meridian.peer.RenewalSuspension
+	(*v1.LockState)(nil),          // 45: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 46: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 47: meridian.peer.Challenge
+	(v1.Policy)(0),                // 48: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 49: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 50: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 51: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 52: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 53: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	29, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -3175,34 +3280,39 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	21, // 29: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
 	40, // 30: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
 	41, // 31: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
-	6,  // 32: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	5,  // 33: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
-	1,  // 34: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 35: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	11, // 36: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	10, // 37: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	42, // 38: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	42, // 39: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	43, // 40: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	44, // 41: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	17, // 42: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	17, // 43: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	45, // 44: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	20, // 45: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	46, // 46: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	19, // 47: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	47, // 48: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	45, // 49: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	22, // 50: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 51: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	48, // 52: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	49, // 53: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	50, // 54: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	42, // 32: meridian.peer.Envelope.promise_query:type_name -> meridian.peer.PromiseQuery
+	43, // 33: meridian.peer.Envelope.promise_answer:type_name -> meridian.peer.PromiseAnswer
+	44, // 34: meridian.peer.Envelope.renewal_suspension:type_name -> meridian.peer.RenewalSuspension
+	6,  // 35: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 36: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 37: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 38: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	11, // 39: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	10, // 40: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	45, // 41: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	45, // 42: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	46, // 43: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	47, // 44: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	17, // 45: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	17, // 46: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	17, // 47: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
+	48, // 48: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	20, // 49: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	49, // 50: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	19, // 51: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	50, // 52: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	17, // 53: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
+	48, // 54: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	22, // 55: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 56: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	51, // 57: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	52, // 58: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	53, // 59: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3211,6 +3321,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		return
 	}
 	file_internal_protocol_peerpb_global_recovery_proto_init()
+	file_internal_protocol_peerpb_promises_proto_init()
 	file_internal_protocol_peerpb_replication_proto_init()
 	file_internal_protocol_peerpb_session_ages_proto_init()
 	file_internal_protocol_peerpb_steering_proto_init()
@@ -3244,6 +3355,9 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_LoadReport)(nil),
 		(*Envelope_SessionAgeQuery)(nil),
 		(*Envelope_SessionAgeReply)(nil),
+		(*Envelope_PromiseQuery)(nil),
+		(*Envelope_PromiseAnswer)(nil),
+		(*Envelope_RenewalSuspension)(nil),
 		(*Envelope_RevocationList)(nil),
 		(*Envelope_DriftQuery)(nil),
 	}

@@ -325,6 +325,33 @@ func (m *Envelope_SessionAgeReply) CloneVT() isEnvelope_Body {
 	return r
 }
 
+func (m *Envelope_PromiseQuery) CloneVT() isEnvelope_Body {
+	if m == nil {
+		return (*Envelope_PromiseQuery)(nil)
+	}
+	r := new(Envelope_PromiseQuery)
+	r.PromiseQuery = m.PromiseQuery.CloneVT()
+	return r
+}
+
+func (m *Envelope_PromiseAnswer) CloneVT() isEnvelope_Body {
+	if m == nil {
+		return (*Envelope_PromiseAnswer)(nil)
+	}
+	r := new(Envelope_PromiseAnswer)
+	r.PromiseAnswer = m.PromiseAnswer.CloneVT()
+	return r
+}
+
+func (m *Envelope_RenewalSuspension) CloneVT() isEnvelope_Body {
+	if m == nil {
+		return (*Envelope_RenewalSuspension)(nil)
+	}
+	r := new(Envelope_RenewalSuspension)
+	r.RenewalSuspension = m.RenewalSuspension.CloneVT()
+	return r
+}
+
 func (m *Envelope_RevocationList) CloneVT() isEnvelope_Body {
 	if m == nil {
 		return (*Envelope_RevocationList)(nil)
@@ -638,6 +665,13 @@ func (m *LeaseReply) CloneVT() *LeaseReply {
 		}
 		r.Leases = tmpContainer
 	}
+	if rhs := m.RestrictedLeases; rhs != nil {
+		tmpContainer := make([]*LeaseGrant, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RestrictedLeases = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -657,6 +691,7 @@ func (m *LeaseGrant) CloneVT() *LeaseGrant {
 	r.Policy = m.Policy
 	r.Epoch = m.Epoch
 	r.DurationMs = m.DurationMs
+	r.MaxRequestAgeMs = m.MaxRequestAgeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -697,6 +732,13 @@ func (m *AcceptorReport) CloneVT() *AcceptorReport {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.RoundTrips = tmpContainer
+	}
+	if rhs := m.RenewedLeases; rhs != nil {
+		tmpContainer := make([]*LeaseGrant, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RenewedLeases = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -740,6 +782,8 @@ func (m *PromiseReport) CloneVT() *PromiseReport {
 	r.PreviousExpired = m.PreviousExpired
 	r.Renewing = m.Renewing
 	r.HasValidRenewal = m.HasValidRenewal
+	r.Lapsed = m.Lapsed
+	r.NeedsNewEpoch = m.NeedsNewEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1788,6 +1832,81 @@ func (this *Envelope_SessionAgeReply) EqualVT(thatIface isEnvelope_Body) bool {
 	return true
 }
 
+func (this *Envelope_PromiseQuery) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_PromiseQuery)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PromiseQuery, that.PromiseQuery; p != q {
+		if p == nil {
+			p = &PromiseQuery{}
+		}
+		if q == nil {
+			q = &PromiseQuery{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Envelope_PromiseAnswer) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_PromiseAnswer)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PromiseAnswer, that.PromiseAnswer; p != q {
+		if p == nil {
+			p = &PromiseAnswer{}
+		}
+		if q == nil {
+			q = &PromiseAnswer{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Envelope_RenewalSuspension) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_RenewalSuspension)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RenewalSuspension, that.RenewalSuspension; p != q {
+		if p == nil {
+			p = &RenewalSuspension{}
+		}
+		if q == nil {
+			q = &RenewalSuspension{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *DriftQuery) EqualVT(that *DriftQuery) bool {
 	if this == that {
 		return true
@@ -2234,6 +2353,23 @@ func (this *LeaseReply) EqualVT(that *LeaseReply) bool {
 	if this.FromAcceptor != that.FromAcceptor {
 		return false
 	}
+	if len(this.RestrictedLeases) != len(that.RestrictedLeases) {
+		return false
+	}
+	for i, vx := range this.RestrictedLeases {
+		vy := that.RestrictedLeases[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LeaseGrant{}
+			}
+			if q == nil {
+				q = &LeaseGrant{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2257,6 +2393,9 @@ func (this *LeaseGrant) EqualVT(that *LeaseGrant) bool {
 		return false
 	}
 	if this.DurationMs != that.DurationMs {
+		return false
+	}
+	if this.MaxRequestAgeMs != that.MaxRequestAgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2328,6 +2467,23 @@ func (this *AcceptorReport) EqualVT(that *AcceptorReport) bool {
 	if !this.RecoveryFence.EqualVT(that.RecoveryFence) {
 		return false
 	}
+	if len(this.RenewedLeases) != len(that.RenewedLeases) {
+		return false
+	}
+	for i, vx := range this.RenewedLeases {
+		vy := that.RenewedLeases[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LeaseGrant{}
+			}
+			if q == nil {
+				q = &LeaseGrant{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2388,6 +2544,12 @@ func (this *PromiseReport) EqualVT(that *PromiseReport) bool {
 		return false
 	}
 	if this.HasValidRenewal != that.HasValidRenewal {
+		return false
+	}
+	if this.Lapsed != that.Lapsed {
+		return false
+	}
+	if this.NeedsNewEpoch != that.NeedsNewEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3622,6 +3784,87 @@ func (m *Envelope_SessionAgeReply) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Envelope_PromiseQuery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_PromiseQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PromiseQuery != nil {
+		size, err := m.PromiseQuery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Envelope_PromiseAnswer) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_PromiseAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PromiseAnswer != nil {
+		size, err := m.PromiseAnswer.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xea
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Envelope_RenewalSuspension) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_RenewalSuspension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RenewalSuspension != nil {
+		size, err := m.RenewalSuspension.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xf2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *DriftQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4468,6 +4711,20 @@ func (m *LeaseReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RestrictedLeases) > 0 {
+		for iNdEx := len(m.RestrictedLeases) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RestrictedLeases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.FromAcceptor {
 		i--
 		if m.FromAcceptor {
@@ -4549,6 +4806,13 @@ func (m *LeaseGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxRequestAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRequestAgeMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DurationMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurationMs))
 		i--
@@ -4596,6 +4860,20 @@ func (m *AcceptorReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RenewedLeases) > 0 {
+		for iNdEx := len(m.RenewedLeases) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RenewedLeases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.RecoveryFence != nil {
 		size, err := m.RecoveryFence.MarshalToSizedBufferVT(dAtA[:i])
@@ -4763,6 +5041,30 @@ func (m *PromiseReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsNewEpoch {
+		i--
+		if m.NeedsNewEpoch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Lapsed {
+		i--
+		if m.Lapsed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HasValidRenewal {
 		i--
@@ -5928,6 +6230,48 @@ func (m *Envelope_SessionAgeReply) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Envelope_PromiseQuery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PromiseQuery != nil {
+		l = m.PromiseQuery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Envelope_PromiseAnswer) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PromiseAnswer != nil {
+		l = m.PromiseAnswer.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Envelope_RenewalSuspension) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RenewalSuspension != nil {
+		l = m.RenewalSuspension.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *DriftQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6262,6 +6606,12 @@ func (m *LeaseReply) SizeVT() (n int) {
 	if m.FromAcceptor {
 		n += 3
 	}
+	if len(m.RestrictedLeases) > 0 {
+		for _, e := range m.RestrictedLeases {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6280,6 +6630,9 @@ func (m *LeaseGrant) SizeVT() (n int) {
 	}
 	if m.DurationMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DurationMs))
+	}
+	if m.MaxRequestAgeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRequestAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6325,6 +6678,12 @@ func (m *AcceptorReport) SizeVT() (n int) {
 	if m.RecoveryFence != nil {
 		l = m.RecoveryFence.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RenewedLeases) > 0 {
+		for _, e := range m.RenewedLeases {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6376,6 +6735,12 @@ func (m *PromiseReport) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasValidRenewal {
+		n += 3
+	}
+	if m.Lapsed {
+		n += 3
+	}
+	if m.NeedsNewEpoch {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8170,6 +8535,129 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Envelope_SessionAgeReply{SessionAgeReply: v}
+			}
+			iNdEx = postIndex
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromiseQuery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_PromiseQuery); ok {
+				if err := oneof.PromiseQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PromiseQuery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_PromiseQuery{PromiseQuery: v}
+			}
+			iNdEx = postIndex
+		case 221:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromiseAnswer", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_PromiseAnswer); ok {
+				if err := oneof.PromiseAnswer.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PromiseAnswer{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_PromiseAnswer{PromiseAnswer: v}
+			}
+			iNdEx = postIndex
+		case 222:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewalSuspension", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_RenewalSuspension); ok {
+				if err := oneof.RenewalSuspension.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RenewalSuspension{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_RenewalSuspension{RenewalSuspension: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -10097,6 +10585,40 @@ func (m *LeaseReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FromAcceptor = bool(v != 0)
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestrictedLeases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestrictedLeases = append(m.RestrictedLeases, &LeaseGrant{})
+			if err := m.RestrictedLeases[len(m.RestrictedLeases)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10201,6 +10723,25 @@ func (m *LeaseGrant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DurationMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRequestAgeMs", wireType)
+			}
+			m.MaxRequestAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRequestAgeMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10450,6 +10991,40 @@ func (m *AcceptorReport) UnmarshalVT(dAtA []byte) error {
 				m.RecoveryFence = &RecoveryFence{}
 			}
 			if err := m.RecoveryFence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewedLeases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RenewedLeases = append(m.RenewedLeases, &LeaseGrant{})
+			if err := m.RenewedLeases[len(m.RenewedLeases)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10776,6 +11351,46 @@ func (m *PromiseReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasValidRenewal = bool(v != 0)
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lapsed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lapsed = bool(v != 0)
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsNewEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsNewEpoch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13768,6 +14383,129 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Envelope_SessionAgeReply{SessionAgeReply: v}
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromiseQuery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_PromiseQuery); ok {
+				if err := oneof.PromiseQuery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PromiseQuery{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_PromiseQuery{PromiseQuery: v}
+			}
+			iNdEx = postIndex
+		case 221:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PromiseAnswer", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_PromiseAnswer); ok {
+				if err := oneof.PromiseAnswer.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PromiseAnswer{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_PromiseAnswer{PromiseAnswer: v}
+			}
+			iNdEx = postIndex
+		case 222:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewalSuspension", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_RenewalSuspension); ok {
+				if err := oneof.RenewalSuspension.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RenewalSuspension{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_RenewalSuspension{RenewalSuspension: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15711,6 +16449,40 @@ func (m *LeaseReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FromAcceptor = bool(v != 0)
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestrictedLeases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestrictedLeases = append(m.RestrictedLeases, &LeaseGrant{})
+			if err := m.RestrictedLeases[len(m.RestrictedLeases)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15815,6 +16587,25 @@ func (m *LeaseGrant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DurationMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRequestAgeMs", wireType)
+			}
+			m.MaxRequestAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRequestAgeMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16064,6 +16855,40 @@ func (m *AcceptorReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.RecoveryFence = &RecoveryFence{}
 			}
 			if err := m.RecoveryFence.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 220:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewedLeases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RenewedLeases = append(m.RenewedLeases, &LeaseGrant{})
+			if err := m.RenewedLeases[len(m.RenewedLeases)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -16398,6 +17223,46 @@ func (m *PromiseReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasValidRenewal = bool(v != 0)
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lapsed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lapsed = bool(v != 0)
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsNewEpoch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsNewEpoch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
