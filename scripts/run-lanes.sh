@@ -8,17 +8,25 @@
 # Every target runs once, even after a failure of another.
 set -euo pipefail
 
-readonly min_cpu_count=24
+readonly min_cpu_count=24 max_failure_line_count=10
 
 # run_lane runs each of its arguments as a make target, and fails if any of them did.
 run_lane() {
 	local target start_seconds outcome status=0
 	for target in "$@"; do
 		start_seconds=$SECONDS outcome=passed
-		make --no-print-directory --old-file=build "$target" 2>&1 | sed -u "s/^/[$target] /" || outcome=FAILED status=1
+		make --no-print-directory --old-file=build "$target" 2>&1 | tee "$log_directory/$target" | sed -u "s/^/[$target] /" ||
+			outcome=FAILED status=1
 		echo "$target $outcome in $((SECONDS - start_seconds)) s" | tee -a "$summary_path"
+		[[ $outcome == passed ]] || list_failures "$log_directory/$target" >>"$failures_path"
 	done
 	return "$status"
+}
+
+# list_failures prints the first lines of a target's log that name a failed test or its cause.
+list_failures() {
+	grep --extended-regexp --max-count "$max_failure_line_count" -- '--- FAIL|^FAILED|not ok|panic:|Error( Trace)?:|Messages:|\[ERROR\]' "$1" |
+		tr -s ' \t' ' ' | cut -c 1-200 || true
 }
 
 list_cpus() {
@@ -28,8 +36,10 @@ list_cpus() {
 	done
 }
 
-summary_path=$(mktemp)
-trap 'rm -f "$summary_path"' EXIT
+log_directory=$(mktemp -d)
+trap 'rm -rf "$log_directory"' EXIT
+summary_path=$log_directory/summary failures_path=$log_directory/failures
+touch "$failures_path"
 mapfile -t cpus < <(list_cpus)
 total_weight=0
 for lane in "$@"; do
@@ -57,5 +67,5 @@ for lane_pid in "${lane_pids[@]}"; do
 done
 
 echo "Summary:"
-cat "$summary_path"
+cat "$summary_path" "$failures_path"
 exit "$status"
