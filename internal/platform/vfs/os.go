@@ -25,11 +25,15 @@ func (f osFile) Sync() error {
 	if err := f.syncData(); err != nil {
 		return err
 	}
-	var status unix.Stat_t
-	if unix.Fstat(int(f.Fd()), &status) == nil && status.Nlink == 0 {
+	if f.isDeleted() {
 		return fmt.Errorf("a file in %s %w", filepath.Dir(f.Name()), ErrDeleted)
 	}
 	return nil
+}
+
+func (f osFile) hasNoLinks() bool {
+	var status unix.Stat_t
+	return unix.Fstat(int(f.Fd()), &status) == nil && status.Nlink == 0
 }
 
 func openOSFile(path string, flags int) (File, error) {

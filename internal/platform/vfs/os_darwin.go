@@ -14,3 +14,5 @@ func readBootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
 func readClockOffset() (time.Duration, error) { return 0, nil }
 
 func (f osFile) syncData() error { return f.File.Sync() }
+
+func (f osFile) isDeleted() bool { return f.hasNoLinks() }

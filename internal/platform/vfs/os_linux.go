@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +23,18 @@ func (f osFile) syncData() error {
 			return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
 		}
 	}
+}
+
+// isDeleted asks for the link count alone. Since Linux 6.13, reading a file's times makes its next write
+// update them, and the sync of that write may then have to store the inode too (journal/direct-log-writes.md).
+func (f osFile) isDeleted() bool {
+	var status unix.Statx_t
+	var emptyPath byte // unix.Statx would allocate it.
+	_, _, errno := unix.Syscall6(unix.SYS_STATX, f.Fd(), uintptr(unsafe.Pointer(&emptyPath)), unix.AT_EMPTY_PATH, unix.STATX_NLINK, uintptr(unsafe.Pointer(&status)), 0)
+	if errno != 0 || status.Mask&unix.STATX_NLINK == 0 {
+		return f.hasNoLinks()
+	}
+	return status.Nlink == 0
 }
 
 const defaultMarkerParent = "/dev/shm"
