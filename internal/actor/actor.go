@@ -48,6 +48,9 @@ type Environment interface {
 	// RunInBackground calls work, which may block on the disk, on another
 	// thread, and then calls done with its result on the actor's thread.
 	RunInBackground(work func() error, done func(error))
+	// ScheduleFlush makes a Flush follow within about delay. One that was scheduled
+	// for an earlier time replaces it, so each Flush that defers work calls it again.
+	ScheduleFlush(delay time.Duration)
 	// Fail stops the node. The actor gets no further calls after the current one,
 	// in which Send and RunInBackground then do nothing.
 	Fail(err error)

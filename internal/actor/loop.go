@@ -57,6 +57,9 @@ type Loop struct {
 	failed bool
 	// tickCount is Ticker.countTicks at the last tick.
 	tickCount int64
+	// flushTimer expires at flushAt.
+	flushTimer *time.Timer
+	flushAt    time.Time
 
 	mutex           sync.Mutex
 	mailbox         []input
@@ -216,6 +219,18 @@ func (l *Loop) RunInBackground(work func() error, done func(error)) {
 		err := work()
 		l.Post(func() { done(err) })
 	})
+}
+
+// ScheduleFlush implements Environment.
+func (l *Loop) ScheduleFlush(delay time.Duration) {
+	if remainder := time.Until(l.flushAt); remainder > 0 && remainder <= delay {
+		return
+	}
+	if l.flushAt = time.Now().Add(delay); l.flushTimer == nil {
+		l.flushTimer = time.AfterFunc(delay, l.requestPass)
+	} else {
+		l.flushTimer.Reset(delay)
+	}
 }
 
 // Fail implements Environment.

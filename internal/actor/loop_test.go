@@ -17,11 +17,11 @@ import (
 )
 
 // countingActor has no synchronization, so the race detector reports overlapping passes.
-type countingActor struct{ receivedCount, flushedCount, tickCount int }
+type countingActor struct{ receivedCount, flushedCount, flushCount, tickCount int }
 
 func (a *countingActor) Receive(*peerpb.Envelope) { a.receivedCount++ }
 func (a *countingActor) Tick()                    { a.tickCount++ }
-func (a *countingActor) Flush()                   { a.flushedCount = a.receivedCount }
+func (a *countingActor) Flush()                   { a.flushedCount, a.flushCount = a.receivedCount, a.flushCount+1 }
 
 // newTestLoop returns a loop whose ticker never wakes it.
 func newTestLoop() *Loop {
@@ -167,5 +167,24 @@ func TestFailedActorStartsNoBackgroundWork(t *testing.T) {
 		})
 		synctest.Wait()
 		require.False(t, wasCalled)
+	})
+}
+
+func TestEarliestScheduledFlushRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := newTestLoop()
+		counter, _ := startLoop(t, loop)
+		for _, delays := range [][]time.Duration{{2, 5}, {5, 2}, {2}} {
+			loop.Post(func() {
+				for _, delay := range delays {
+					loop.ScheduleFlush(delay * time.Millisecond)
+				}
+			})
+			var previousCount int
+			loop.Post(func() { previousCount = counter.flushCount + 1 })
+			time.Sleep(2 * time.Millisecond)
+			synctest.Wait()
+			require.Equal(t, previousCount+1, counter.flushCount, delays)
+		}
 	})
 }

@@ -39,6 +39,8 @@ type leadership struct {
 
 	pendingCommands []*statepb.Command
 	pendingSize     int
+	// deferredUntil is 0 unless deferWaiters has delayed pendingCommands.
+	deferredUntil   clock.Instant
 	proposals       []proposal
 	pacer           flowcontrol.Pacer
 	reclaims        reclaimPacer
@@ -164,7 +166,7 @@ func (r *Replica) isEntryDue() bool {
 	case leader.pendingSize >= fullEntrySize:
 		return len(leader.proposals) < maxUnappliedEntries
 	case len(leader.pendingCommands) > 0:
-		return !r.isAwaitingSync() && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now())
+		return !r.isAwaitingSync() && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now()) && !r.deferWaiters()
 	default:
 		return len(leader.proposals) == 0 && (r.state.MayNeedReclaim() || r.state.NeedsClockEntry(r.refreshClock()))
 	}
@@ -179,7 +181,7 @@ func (r *Replica) isAwaitingSync() bool {
 }
 
 func (l *leadership) recordProposal(commandCount int, now clock.Instant) {
-	l.proposals = append(l.proposals, proposal{commandCount, now})
+	l.proposals, l.deferredUntil = append(l.proposals, proposal{commandCount, now}), 0
 	l.pacer.AddBatch(commandCount, now)
 }
 

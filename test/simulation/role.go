@@ -31,6 +31,8 @@ type role struct {
 	random    *rand.Rand
 	// hasReadWallTime is false until a voter has taken its baseline.
 	hasReadWallTime bool
+	// flushAt is the time of the last scheduled flush, on the node's clock.
+	flushAt clock.Instant
 
 	// actor is the one of router, replica and voter that is set.
 	actor   actor.Actor
@@ -134,6 +136,14 @@ func (r *role) Send(envelope *peerpb.Envelope) {
 func (r *role) RunInBackground(work func() error, done func(error)) {
 	if !r.isStopped {
 		r.node.startJob(&job{role: r, work: work, done: done})
+	}
+}
+
+func (r *role) ScheduleFlush(delay time.Duration) {
+	if now := r.Now(); now >= r.flushAt || now.Add(delay) < r.flushAt {
+		r.flushAt = now.Add(delay)
+		// The margin covers the rounding of the node's clock.
+		r.postAfter(r.stepWork+time.Duration(float64(delay)/r.node.clock.rate)+time.Microsecond, func() {})
 	}
 }
 

@@ -4,6 +4,7 @@ package actortest
 import (
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -18,6 +19,8 @@ type Environment struct {
 	OnSend func(*peerpb.Envelope)
 	// OnFail must be set if the actor may fail. Otherwise Fail panics.
 	OnFail func(error)
+	// FlushAt is the time that the last ScheduleFlush asked for.
+	FlushAt clock.Instant
 
 	node       string
 	config     *config.Config
@@ -76,6 +79,9 @@ func (e *Environment) Fail(err error) {
 	}
 	e.OnFail(err)
 }
+
+// ScheduleFlush implements actor.Environment. It only sets FlushAt.
+func (e *Environment) ScheduleFlush(delay time.Duration) { e.FlushAt = e.now.Add(delay) }
 
 // RunInBackground implements actor.Environment. It queues work for RunBackgroundWork.
 func (e *Environment) RunInBackground(work func() error, done func(error)) {
