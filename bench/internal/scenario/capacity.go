@@ -63,7 +63,7 @@ func runSaturation(ctx context.Context, t *trial) error {
 	return nil
 }
 
-// runOverload measures the capacity, and then offers a multiple of it beside the
+// runOverload measures the capacity, and then another identity offers a multiple of it beside the
 // peak population, which sends a tenth of its usual traffic.
 func runOverload(ctx context.Context, t *trial) error {
 	const (
@@ -76,15 +76,16 @@ func runOverload(ctx context.Context, t *trial) error {
 		return err
 	}
 	capacity := max(saturated.SummarizeRun().OperationsPerSecond, 1)
-	measured, usage, err := t.runMeasuredLoad(ctx, overloadEnd+5*time.Second, []string{
-		"--rate=30000", fmt.Sprintf("--overload-rate=%.0f", overloadFactor*capacity),
+	t.floodFlags = []string{
+		"--connections=5", "--sessions=5", "--held-locks=5", "--elections=0", "--rate=0", fmt.Sprintf("--overload-rate=%.0f", overloadFactor*capacity),
 		fmt.Sprint("--pollers=", t.scaleCount(1000)), fmt.Sprint("--stalled-watchers=", t.scaleCount(100)),
 		fmt.Sprint("--cohort-start=", baseline), fmt.Sprint("--cohort-duration=", overloadDuration),
-	}, nil)
+	}
+	measured, usage, err := t.runMeasuredLoad(ctx, overloadEnd+5*time.Second, []string{"--rate=30000"}, nil)
 	if err != nil {
 		return err
 	}
-	o, report := t.outcome, t.outcome.Load
+	o, report, normalP99 := t.outcome, t.floodReport, getLocalP99(measured, 0, baseline, hotRegion)
 	backgroundRate := measured.SummarizePhase(baseline, overloadEnd, hotRegion).OperationsPerSecond
 	getCapacityShare := func(counter string) float64 {
 		return (float64(report.CohortCounts[counter])/overloadDuration.Seconds() + backgroundRate) / capacity
@@ -95,9 +96,12 @@ func runOverload(ctx context.Context, t *trial) error {
 	o.RecordValue("rejections", float64(report.CohortLatencies[cohort.OverloadRejectionLatency].Count))
 	o.RecordValue("rejection p50, ms", report.CohortLatencies[cohort.OverloadRejectionLatency].P50)
 	o.ExpectAtMost("rejection p99, ms", report.CohortLatencies[cohort.OverloadRejectionLatency].P99, 100)
-	o.RecordValue("other traffic's p99 during the overload, ms", getLocalP99(measured, baseline, overloadEnd, hotRegion))
+	o.ExpectZero("grants that the overloading identity lost", report.Total.UnexpectedLosses)
+	o.RecordValue("other traffic's p99 before the overload, ms", normalP99)
+	o.RecordValue("other traffic's p50 during the overload, ms", measured.SummarizePhase(baseline, overloadEnd, hotRegion).GetLatency(result.LocalAcquire).P50)
+	o.ExpectAtMost("other traffic's p99 during the overload, ms", getLocalP99(measured, baseline, overloadEnd, hotRegion), 2*normalP99)
 	o.ExpectAtMost("its p99 from 1 to 2 s afterwards, ms",
-		getLocalP99(measured, overloadEnd+time.Second, overloadEnd+2*time.Second, hotRegion), 2*getLocalP99(measured, 0, baseline, hotRegion))
+		getLocalP99(measured, overloadEnd+time.Second, overloadEnd+2*time.Second, hotRegion), 2*normalP99)
 	o.RecordValue("greatest replica RSS at capacity, MiB", saturatedUsage.after.getPeakRSS())
 	o.ExpectAtMost("greatest replica RSS / that before the overload", usage.after.getPeakRSS()/usage.before.getPeakRSS(), maxRSSGrowth)
 	t.recordHealthyUsage(usage)

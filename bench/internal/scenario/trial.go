@@ -34,6 +34,9 @@ type trial struct {
 	pools   []*cohort.Pool
 	// finishSetup, if set, is called once the workers of a load run are ready.
 	finishSetup func() error
+	// floodFlags, if set, are those of a further worker in the hot region, which has floodIdentity. floodReport is its result.
+	floodFlags  []string
+	floodReport *result.Report
 	// startTime is when the measurement of the current load run starts.
 	startTime time.Time
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/bench/internal/result"
+	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
 // warmup precedes the measurement of each load run.
@@ -34,9 +35,8 @@ type worker struct {
 // at the start of the measurement, and records the outcome of the history check.
 func (t *trial) runLoad(ctx context.Context, duration time.Duration, flags []string, script func() error) (*result.Result, error) {
 	regions := t.cluster.ListRegions()
-	flags = slices.Concat([]string{
-		"--regions=" + strings.Join(regions, ","), fmt.Sprint("--scale=", t.Scale), fmt.Sprint("--warmup=", warmup), fmt.Sprint("--duration=", duration),
-	}, flags, t.LoadFlags)
+	commonFlags := []string{"--regions=" + strings.Join(regions, ","), fmt.Sprint("--warmup=", warmup), fmt.Sprint("--duration=", duration)}
+	flags = slices.Concat(commonFlags, []string{fmt.Sprint("--scale=", t.Scale)}, flags, t.LoadFlags)
 	if !t.LoadsAllRegions {
 		regions = []string{hotRegion}
 	}
@@ -51,7 +51,14 @@ func (t *trial) runLoad(ctx context.Context, duration time.Duration, flags []str
 		}
 	}()
 	for _, region := range regions {
-		started, err := t.startWorker(workerContext, region, flags)
+		started, err := t.startWorker(workerContext, region, region, t.cluster.Credentials.CertFiles, t.cluster.Credentials.KeyFiles, flags)
+		if err != nil {
+			return nil, err
+		}
+		workers = append(workers, started)
+	}
+	if t.floodFlags != nil {
+		started, err := t.startFloodWorker(workerContext, slices.Concat(commonFlags, t.floodFlags))
 		if err != nil {
 			return nil, err
 		}
@@ -68,19 +75,37 @@ func (t *trial) runLoad(ctx context.Context, duration time.Duration, flags []str
 	if err := t.cluster.ToggleProfiles(hotRegion); err != nil {
 		return nil, err
 	}
-	return t.collectResults(workers)
+	measured, report, err := t.collectResults(workers[:len(regions)])
+	if t.outcome.Load = report; err == nil && t.floodFlags != nil {
+		_, t.floodReport, err = t.collectResults(workers[len(regions):])
+	}
+	return measured, err
 }
 
-func (t *trial) startWorker(ctx context.Context, region string, flags []string) (*worker, error) {
+// startFloodWorker starts a worker of floodIdentity, at the lowest priority. In a process or on CPUs
+// that it shared equally with the other load, its own scheduling would delay the measured requests.
+func (t *trial) startFloodWorker(ctx context.Context, flags []string) (*worker, error) {
+	const lowestPriority = 19
+	directory := t.cluster.CertificateDirectory()
+	if err := pki.IssueClientCertificate(directory, floodIdentity, time.Hour); err != nil {
+		return nil, err
+	}
+	certificateFiles, keyFiles := []string{pki.GetCertificatePath(directory, floodIdentity)}, []string{pki.GetKeyPath(directory, floodIdentity)}
+	return t.startWorker(ctx, floodIdentity, hotRegion, certificateFiles, keyFiles, flags, "nice", fmt.Sprint("-n", lowestPriority))
+}
+
+// startWorker runs the worker through the command launcher, if there is one.
+func (t *trial) startWorker(ctx context.Context, name, region string, certificateFiles, keyFiles, flags []string, launcher ...string) (*worker, error) {
 	settings, err := t.cluster.GetClientSettings(region)
 	if err != nil {
 		return nil, err
 	}
-	w := &worker{resultPath: filepath.Join(t.cluster.Directory, region+".result")}
-	w.command = exec.CommandContext(ctx, t.BenchBinary, slices.Concat([]string{
-		"load", "--read-start-at", "--output=" + w.resultPath, "--endpoints=" + region + "=" + strings.Join(settings.Endpoints, ","),
-		"--cert-file=" + strings.Join(t.cluster.Credentials.CertFiles, ","), "--key-file=" + strings.Join(t.cluster.Credentials.KeyFiles, ","),
-	}, flags)...)
+	w := &worker{resultPath: filepath.Join(t.cluster.Directory, name+".result")}
+	arguments := slices.Concat(launcher, []string{
+		t.BenchBinary, "load", "--read-start-at", "--output=" + w.resultPath, "--endpoints=" + region + "=" + strings.Join(settings.Endpoints, ","),
+		"--cert-file=" + strings.Join(certificateFiles, ","), "--key-file=" + strings.Join(keyFiles, ","),
+	}, flags)
+	w.command = exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	w.command.Env, w.command.Stderr = append(os.Environ(), settings.FormatEnvironment()...), &w.diagnostics
 	input, inputErr := w.command.StdinPipe()
 	output, outputErr := w.command.StdoutPipe()
@@ -125,22 +150,22 @@ func (w *worker) waitForResult() error {
 	return nil
 }
 
-func (t *trial) collectResults(workers []*worker) (*result.Result, error) {
+func (t *trial) collectResults(workers []*worker) (*result.Result, *result.Report, error) {
 	var paths []string
 	for _, w := range workers {
 		if err := w.waitForResult(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		paths = append(paths, w.resultPath)
 	}
 	measured, err := result.MergeFiles(paths)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// The workers share a clock, but each converts it to offsets on its own.
-	t.outcome.Load = measured.BuildReport(result.ReportOptions{ClockTolerance: 100 * time.Microsecond, IncludeTimelines: true, AllowPartial: !t.LoadsAllRegions})
-	t.outcome.Failures = append(t.outcome.Failures, t.outcome.Load.Failures...)
-	return measured, nil
+	report := measured.BuildReport(result.ReportOptions{ClockTolerance: 100 * time.Microsecond, IncludeTimelines: true, AllowPartial: !t.LoadsAllRegions})
+	t.outcome.Failures = append(t.outcome.Failures, report.Failures...)
+	return measured, report, nil
 }
 
 // recordChecks adds the measurements that every scenario has, for its last load run.
