@@ -33,6 +33,8 @@ type client struct {
 type outputOwner interface {
 	// requestWriter runs on the router's thread when the output queue needs a writer.
 	requestWriter()
+	// abort closes the output queue. Any goroutine may call it, repeatedly.
+	abort()
 }
 
 // requester has the operator actions of one client connection, or of one stream of a host agent's connection.
@@ -61,6 +63,7 @@ func (c *client) open(identity string, owner outputOwner) error {
 	}
 	c.gateway.counters.openedCount.Add(1)
 	c.ownRequester.client = c
+	c.output.budget, c.output.identity, c.output.abort = &c.gateway.outputBudget, c.identity.ID, owner.abort
 	deliver := func(items []byte) {
 		items = c.ownRequester.inspectResponses(items)
 		c.watchWindow.pendingSize += len(items)

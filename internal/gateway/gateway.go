@@ -68,6 +68,7 @@ type Gateway struct {
 	auditLog        *access.AuditLog
 	inbox           *inbox
 	writers         *writerPool
+	outputBudget    outputBudget
 	readers         []*reader
 	startedAt       time.Time
 	lastReaderIndex atomic.Uint64

@@ -101,6 +101,9 @@ func (c *LocalConnection) Close() {
 // requestWriter never blocks, because the output queue has at most one writer.
 func (c *LocalConnection) requestWriter() { c.hasOutput <- struct{}{} }
 
+// abort makes Receive close the connection.
+func (c *LocalConnection) abort() { c.client.output.close() }
+
 func (c *LocalConnection) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	select {
 	case <-signal:

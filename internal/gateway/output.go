@@ -45,20 +45,41 @@ type outputQueue struct {
 	isClosed  bool
 	// drained is created by getCongestion, and closed when the congestion ends.
 	drained chan struct{}
+	// isCharged is set while budget has the queue's size.
+	isCharged bool
+
+	budget   *outputBudget
+	identity protocol.IdentityID
+	// abort closes the queue, and ends a write that is in progress.
+	abort func()
 }
 
 // add appends response items. An overflow closes the queue.
 func (q *outputQueue) add(items []byte) (needsWriter bool) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	if q.isClosed {
+		q.mutex.Unlock()
 		return false
 	}
 	if q.getSize()+len(items) > maxOutputSize || q.appendItems(items) != nil {
 		q.closeLocked()
 	}
 	needsWriter, q.hasWriter = !q.hasWriter, true
+	exceedsBudget := q.updateBudget()
+	q.mutex.Unlock()
+	if exceedsBudget {
+		q.budget.enforceLimit()
+	}
 	return needsWriter
+}
+
+// updateBudget must follow each change of the size, under the mutex.
+func (q *outputQueue) updateBudget() (isExceeded bool) {
+	size, wasCharged := q.getSize(), q.isCharged
+	if q.isCharged = size > outputAllowance && !q.isClosed; !q.isCharged {
+		size = 0
+	}
+	return (wasCharged || q.isCharged) && q.budget.setSize(q, size)
 }
 
 // appendItems divides items among frames of at most protocol.MaxFrameSize.
@@ -132,6 +153,7 @@ func (q *outputQueue) finish() (needsWriter bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.takenSize = 0
+	q.updateBudget()
 	if q.getSize() < congestedOutputSize {
 		q.endCongestion()
 	}
@@ -173,6 +195,7 @@ func (q *outputQueue) close() {
 
 func (q *outputQueue) closeLocked() {
 	q.isClosed, q.frames = true, nil
+	q.updateBudget()
 	q.endCongestion()
 }
 

@@ -16,6 +16,7 @@ func init() {
 		{"delayed-unwatch", "regional/lockstate/feed.go", " && s.requestID < c.request.Id", ""},
 		{"throttle-interactive", "flowcontrol/demand.go", "IsUncontended: !isContended", "IsUncontended: true || isContended"},
 		{"throttle-decrease", "flowcontrol/throttle.go", "t.rate*rateDecrease", "t.rate*rateIncrease"},
+		{"output-budget", "gateway/output_budget.go", "return b.totalSize > maxTotalOutputSize", "return false"},
 		{"group-share-version", "regional/legacytable/capacity.go", "c.Version >= groupShareVersion", "true"},
 		{"link-epoch", "regional/gateways.go", "now.Sub(link.heardAt) >= ", "0 >= "},
 	}...)
