@@ -54,6 +54,7 @@ var entryPoints = map[string]limitKind{
 	`POLL_ELECTION_SET election_set{member_id:1 label:"a" weight:1 elections_digest:"` + strings.Repeat("0", 32) + `"}` + lockText: limitedByRequestBudget,
 
 	`RENEW namespace:"orders" session_ids:1 incarnations:1`: limitedByFlowControl,
+	`ABANDON_SESSION namespace:"orders"` + sessionText:      limitedByFlowControl,
 	`RELEASE` + lockText + sessionText:                      limitedByFlowControl,
 	`CANCEL acquire_id:1` + lockText + sessionText:          limitedByFlowControl,
 	`CLOSE_SESSION namespace:"orders"` + sessionText:        limitedByFlowControl,
@@ -155,7 +156,7 @@ func TestEveryEntryPointIsBounded(t *testing.T) {
 	t.Parallel()
 	const floodSize = 9000
 	f := startFixture(t, testTimeout)
-	f.setClusterVersion(3) // It has the capabilities of every entry point.
+	f.setClusterVersion(5) // It has the capabilities of every entry point.
 	for text, kind := range entryPoints {
 		t.Run(text, func(t *testing.T) {
 			request, authorized, unauthorized := parseRequest(t, text), "authorized "+text, "unauthorized "+text

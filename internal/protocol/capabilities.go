@@ -42,6 +42,9 @@ var capabilities = []capability{
 	{name: "election-operations", minClusterVersion: 3, isUsedBy: func(request *meridianv1.Request) bool {
 		return request.ElectionMove != nil || request.Operation == meridianv1.Operation_OPERATION_GET_ELECTION_SET
 	}},
+	{name: "abandon-session", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool {
+		return request.Operation == meridianv1.Operation_OPERATION_ABANDON_SESSION
+	}},
 	{name: "min-hold", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool {
 		return request.MinHoldMs != 0
 	}},

@@ -77,6 +77,9 @@ var operations = [...]OperationInfo{
 	// A query needs only RightRead.
 	meridianv1.Operation_OPERATION_ADMIN: {Right: RightAdmin, fields: fieldAdmin},
 
+	// It takes the path of the renewals, so that it follows those that it discounts.
+	meridianv1.Operation_OPERATION_ABANDON_SESSION: {Path: PathRenewal, Right: RightLock, hasPriority: true, fields: fieldNamespace},
+
 	meridianv1.Operation_OPERATION_POLL_ELECTION_SET: {Path: PathRead, Right: RightLock, fields: lockFields | fieldElectionSet},
 	meridianv1.Operation_OPERATION_GET_ELECTION_SET:  {Path: PathRead, Right: RightRead, fields: lockFields},
 	meridianv1.Operation_OPERATION_MOVE_ELECTION:     {Path: PathRead, Right: RightAdmin, fields: lockFields | fieldElectionMove},

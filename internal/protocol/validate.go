@@ -175,6 +175,10 @@ func validateOperands(request *meridianv1.Request) error {
 		return fmt.Errorf("%s is reserved for gateways", request.Operation)
 	case meridianv1.Operation_OPERATION_RENEW:
 		return validateRenewal(len(request.SessionIds), len(request.Incarnations))
+	case meridianv1.Operation_OPERATION_ABANDON_SESSION:
+		if request.SessionId == 0 || request.Incarnation == 0 {
+			return fmt.Errorf("%s must set session_id and incarnation", request.Operation)
+		}
 	case meridianv1.Operation_OPERATION_LIST:
 		return validateListQuery(request.List)
 	case meridianv1.Operation_OPERATION_POLL_PREFIX:
