@@ -24,6 +24,8 @@ type client struct {
 	watchWindow  watchWindow
 	// ownRequester is that of the connection itself.
 	ownRequester requester
+	// isStandby belongs to the caller of addFrame.
+	isStandby bool
 
 	// requestBuffer is that of the current call of addFrame.
 	requestBuffer *requestBuffer
@@ -84,7 +86,7 @@ func (c *client) open(identity string, owner outputOwner) error {
 		FinishAdmin:   c.finishAdmin,
 	}
 	if socketOwner, hasSocket := owner.(*connection); hasSocket {
-		options.Abort, options.IsCongested = socketOwner.abort, socketOwner.isBehind
+		options.Abort, options.IsCongested, options.FinishPing = socketOwner.abort, socketOwner.isBehind, socketOwner.finishPing
 	}
 	c.route = c.gateway.router.NewConnection(options)
 	return nil
@@ -93,7 +95,12 @@ func (c *client) open(identity string, owner outputOwner) error {
 // close must be called once after a successful open.
 func (c *client) close() {
 	c.gateway.inbox.disconnect(c.route)
-	c.identity.RemoveConnection()
+	if c.isStandby {
+		c.identity.RemoveStandby()
+		c.gateway.counters.closedStandbyCount.Add(1)
+	} else {
+		c.identity.RemoveConnection()
+	}
 	c.gateway.counters.closedCount.Add(1)
 }
 
@@ -109,6 +116,9 @@ func (c *client) addFrame(destination *requestBuffer, frame []byte, now time.Tim
 
 func (r *requester) admitRequest(route *routing.Connection, request *meridianv1.Request) *meridianv1.Response {
 	r.requestBuffer.requestCount++
+	if r.isStandby {
+		return newFailure(meridianv1.Status_STATUS_FAILED_PRECONDITION, errStandby)
+	}
 	if err := r.identity.Rights().Authorize(request); err != nil {
 		r.gateway.counters.deniedCount.Add(1)
 		denial := newFailure(meridianv1.Status_STATUS_PERMISSION_DENIED, err)

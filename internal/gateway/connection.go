@@ -77,7 +77,7 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 			return
 		}
 	}
-	c.recordFootprints()
+	c.footprints = c.recordFootprints()
 
 	// TLS may have read frames along with the preface, and no poller reports those.
 	c.readRemainingFrames(nil, g.readers[g.lastReaderIndex.Add(1)%uint64(len(g.readers))])

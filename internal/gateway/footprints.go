@@ -4,22 +4,24 @@ import (
 	"crypto/tls"
 
 	"github.com/cinderholt/meridian/internal/platform/cpucache"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
-// recordFootprints must precede the connection's first request (journal/sparse-path.md).
-func (c *connection) recordFootprints() {
-	c.footprints.AddShared(&c.socket)
-	c.footprints.AddShared(&c.client)
+// recordFootprints must precede the first request of c.route (journal/sparse-path.md).
+func (c *connection) recordFootprints() (footprints netio.Footprints) {
+	footprints.AddShared(&c.socket)
+	footprints.AddShared(&c.client)
 	if stream, usesTLS := c.stream.(*tls.Conn); usesTLS {
-		c.footprints.AddTLS(stream)
+		footprints.AddTLS(stream)
 	}
-	read, delivery := &c.footprints.Read, &c.route.DeliveryFootprint
+	read, delivery := &footprints.Read, &c.route.DeliveryFootprint
 	read.AddObject(c.frames)
 	read.AddObject(c.frames, "buffer")
 	read.AddObject(c.route)
 	read.AddObject(c.route, "options", "Admit")
 	delivery.AddObject(&c.client)
 	delivery.AddObject(c.route, "options", "Deliver")
+	return footprints
 }
 
 // prefetchReadStart covers what a reader uses before its first system call for c.

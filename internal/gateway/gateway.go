@@ -85,6 +85,9 @@ type Gateway struct {
 type counters struct {
 	openedCount           atomic.Uint64
 	closedCount           atomic.Uint64
+	openedStandbyCount    atomic.Uint64
+	activatedStandbyCount atomic.Uint64
+	closedStandbyCount    atomic.Uint64
 	handshakeFailureCount atomic.Uint64
 	requestCount          atomic.Uint64
 	deniedCount           atomic.Uint64
@@ -198,6 +201,9 @@ func (g *Gateway) addCounters(counters map[string]uint64) {
 	counters["gateway_requests"] = g.counters.requestCount.Load()
 	counters["gateway_requests_denied"] = g.counters.deniedCount.Load()
 	counters["gateway_requests_rate_limited"] = g.counters.rateLimitedCount.Load()
+	counters["gateway_standbys_activated"] = g.counters.activatedStandbyCount.Load()
+	counters["gateway_standbys_closed"] = g.counters.closedStandbyCount.Load()
+	counters["gateway_standbys_opened"] = g.counters.openedStandbyCount.Load()
 	if g.options.GetCounters != nil {
 		maps.Copy(counters, g.options.GetCounters())
 	}

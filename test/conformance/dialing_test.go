@@ -41,9 +41,18 @@ func checkEveryAddressIsDialed(f *fixture) {
 	}
 	b.startDriver([]string{"gateways.test:" + port}, command.HostAddressesVariable+"="+strings.Join(ips, ","))
 	for _, ip := range ips {
+		var relayed []*balancedConnection // One of them may be a standby.
 		b.relayUntilDone(f.sendQuery(command.Get, f.path), func(c *balancedConnection) bool {
-			return c.client.LocalAddr().String() == net.JoinHostPort(ip, port)
-		}).isStalled.Store(true)
+			isHealthy := c.client.LocalAddr().String() == net.JoinHostPort(ip, port)
+			if isHealthy {
+				relayed = append(relayed, c)
+			}
+			return isHealthy
+		})
+		require.NotEmpty(f.t, relayed)
+		for _, c := range relayed {
+			c.isStalled.Store(true)
+		}
 	}
 }
 
@@ -80,10 +89,10 @@ func checkUnresponsiveAttemptIsAbandoned(f *fixture) {
 }
 
 // The gateways answer each request after twice the time that makes them suspect.
-// Only the first of those requests may cause a dial.
+// Only the first of those requests may cause a dial. With one endpoint, none is for a standby.
 func checkSlowGatewayIsKept(f *fixture) {
 	const requestCount = 5
-	b := f.startBalancer(3)
+	b := f.startBalancer(1)
 	slow := b.relayUntilDone(f.sendQuery(command.Get, f.path), nil)
 	for range requestCount {
 		slow.writeMutex.Lock()

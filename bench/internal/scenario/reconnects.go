@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxConnectionsPerDisplacedClient = 1.2
+	maxConnectionsPerLostConnection = 1.2
 	// A gateway that returns gets its share again. A new leader also passes on a tenth of the
 	// region's clients, which with five gateways is half of a share.
 	maxRedirectsPerDisplacedClient = 1.5
@@ -26,10 +26,10 @@ var oneCoreLoadFlags = []string{"--rate=30000"}
 func runMassReconnect(ctx context.Context, t *trial) error {
 	// A session that cannot be renewed after the fault ends within this run.
 	const duration = baseline + 12*time.Second
-	var displacedCount int64
+	var lost connectionCounts
 	flags := []string{"--drop-connections", fmt.Sprint("--cohort-start=", baseline)}
 	measured, usage, err := t.runMeasuredLoad(ctx, duration, flags, func() (err error) {
-		displacedCount, err = t.countConnections(ctx, t.cluster.ListRunningReplicas(hotRegion)...)
+		lost, err = t.sampleConnections(ctx, t.cluster.ListRunningReplicas(hotRegion)...)
 		return err
 	})
 	if err != nil {
@@ -38,7 +38,7 @@ func runMassReconnect(ctx context.Context, t *trial) error {
 	t.outcome.RecordValue("slowest local acquire, ms", measured.SummarizeRun(hotRegion).GetLatency(result.LocalAcquire).Max)
 	t.outcome.ExpectZero("Raft elections", usage.countElections())
 	t.outcome.ExpectZero("failed requests during the fault", t.outcome.Load.Total.CountErrors())
-	t.recordReconnects(displacedCount, 0)
+	t.recordReconnects(lost, 0)
 	return nil
 }
 
@@ -75,12 +75,36 @@ func (c *redirectCounter) sumRedirects() (sum int64) {
 	return sum
 }
 
-// recordReconnects describes a load run in which displacedCount clients lost their gateway. Each of
-// redirectCount redirects, such as those that refill a gateway after its return, allows one more connection.
-func (t *trial) recordReconnects(displacedCount, redirectCount int64) {
+// connectionCounts divides the open connections of some gateways.
+type connectionCounts struct{ clientCount, standbyCount int64 }
+
+func (c *connectionCounts) addCounts(other connectionCounts) {
+	c.clientCount, c.standbyCount = c.clientCount+other.clientCount, c.standbyCount+other.standbyCount
+}
+
+// sampleConnections excludes the connections through which it asks.
+func (t *trial) sampleConnections(ctx context.Context, gateways ...devcluster.NodeInfo) (counts connectionCounts, err error) {
+	for _, gateway := range gateways {
+		status, err := t.cluster.GetNodeStatus(ctx, gateway.Name, meridianv1.Role_ROLE_GATEWAY)
+		if err != nil {
+			return counts, err
+		}
+		totals := status.Counters
+		standbyCount := int64(totals["gateway_standbys_opened"] - totals["gateway_standbys_activated"] - totals["gateway_standbys_closed"])
+		counts.addCounts(connectionCounts{int64(totals["gateway_connections_opened"]-totals["gateway_connections_closed"]) - standbyCount - 1, standbyCount})
+	}
+	return counts, nil
+}
+
+// recordReconnects describes a load run in which faults hit the lost connections. Each of redirectCount
+// redirects, such as those that refill a gateway after its return, allows one more connection.
+func (t *trial) recordReconnects(lost connectionCounts, redirectCount int64) {
 	report := t.outcome.Load
-	t.outcome.RecordValue("displaced clients", float64(displacedCount))
-	t.outcome.ExpectAtMost("new connections allowed for redirects", float64(redirectCount), maxRedirectsPerDisplacedClient*float64(displacedCount))
-	t.outcome.ExpectAtMost("other new connections", float64(report.CohortCounts[cohort.NewConnections]-redirectCount), maxConnectionsPerDisplacedClient*float64(displacedCount))
+	newCount := report.CohortCounts[cohort.NewConnections]
+	t.outcome.RecordValue("displaced clients", float64(lost.clientCount))
+	t.outcome.RecordValue("lost standbys", float64(lost.standbyCount))
+	t.outcome.RecordValue("new connections", float64(newCount))
+	t.outcome.ExpectAtMost("redirects", float64(redirectCount), maxRedirectsPerDisplacedClient*float64(lost.clientCount))
+	t.outcome.ExpectAtMost("new connections less redirects", float64(newCount-redirectCount), maxConnectionsPerLostConnection*float64(lost.clientCount+lost.standbyCount))
 	t.outcome.ExpectZero("lost sessions", report.Total.LostSessions)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/bench/internal/harness"
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/internal/devcluster"
@@ -107,14 +106,8 @@ func (t *trial) killGateway(ctx context.Context) error {
 	return err
 }
 
-// countConnections excludes the connections through which it asks.
-func (t *trial) countConnections(ctx context.Context, gateways ...devcluster.NodeInfo) (count int64, err error) {
-	for _, gateway := range gateways {
-		status, err := t.cluster.GetNodeStatus(ctx, gateway.Name, meridianv1.Role_ROLE_GATEWAY)
-		if err != nil {
-			return 0, err
-		}
-		count += int64(status.Counters["gateway_connections_opened"]-status.Counters["gateway_connections_closed"]) - 1
-	}
-	return count, nil
+// countConnections excludes standbys, and the connections through which it asks.
+func (t *trial) countConnections(ctx context.Context, gateways ...devcluster.NodeInfo) (int64, error) {
+	counts, err := t.sampleConnections(ctx, gateways...)
+	return counts.clientCount, err
 }

@@ -19,7 +19,9 @@ type faultTargets struct{ maxGap, maxLatency time.Duration }
 
 var (
 	failoverTargets = faultTargets{500 * time.Millisecond, 500 * time.Millisecond}
-	handoverTargets = faultTargets{50 * time.Millisecond, 100 * time.Millisecond}
+	killTargets     = faultTargets{250 * time.Millisecond, 250 * time.Millisecond}
+	freezeTargets   = faultTargets{400 * time.Millisecond, 400 * time.Millisecond}
+	handoverTargets = faultTargets{50 * time.Millisecond, 50 * time.Millisecond}
 )
 
 const (
@@ -32,11 +34,11 @@ const (
 type serverFault func(ctx context.Context, node string) error
 
 func runLeaderKill(ctx context.Context, t *trial) error {
-	return t.runServerFaults(ctx, t.findLeader, failoverTargets, t.killNode)
+	return t.runServerFaults(ctx, t.findLeader, killTargets, t.killNode)
 }
 
 func runFollowerKill(ctx context.Context, t *trial) error {
-	return t.runServerFaults(ctx, t.findBusiestFollower, failoverTargets, t.killNode)
+	return t.runServerFaults(ctx, t.findBusiestFollower, killTargets, t.killNode)
 }
 
 func runPlannedRestart(ctx context.Context, t *trial) error {
@@ -44,11 +46,11 @@ func runPlannedRestart(ctx context.Context, t *trial) error {
 }
 
 func runLeaderFreeze(ctx context.Context, t *trial) error {
-	return t.runServerFaults(ctx, t.findLeader, failoverTargets, t.freezeNode)
+	return t.runServerFaults(ctx, t.findLeader, freezeTargets, t.freezeNode)
 }
 
 func runFollowerFreeze(ctx context.Context, t *trial) error {
-	return t.runServerFaults(ctx, t.findBusiestFollower, failoverTargets, t.freezeNode)
+	return t.runServerFaults(ctx, t.findBusiestFollower, freezeTargets, t.freezeNode)
 }
 
 func runCatchUp(ctx context.Context, t *trial) error {
@@ -130,7 +132,7 @@ func runSlowDisk(ctx context.Context, t *trial) error {
 
 // runServerFaults applies fault to each of several successive replicas of the hot region.
 func (t *trial) runServerFaults(ctx context.Context, selectReplica replicaSelector, targets faultTargets, fault serverFault) error {
-	var displacedCount int64
+	var lost connectionCounts
 	var redirects redirectCounter
 	getOffset := func(index int) time.Duration { return baseline + time.Duration(index)*serverFaultPeriod }
 	measured, err := t.runLoad(ctx, getOffset(serverFaultCount), nil, func() error {
@@ -139,12 +141,12 @@ func (t *trial) runServerFaults(ctx context.Context, selectReplica replicaSelect
 			if err := redirects.sampleGateways(ctx, t); err != nil {
 				return err
 			}
-			clientCount, err := t.injectServerFault(ctx, selectReplica, fault)
+			counts, err := t.injectServerFault(ctx, selectReplica, fault)
 			if err != nil {
 				return err
 			}
-			displacedCount += clientCount
-			t.outcome.RecordValue(fmt.Sprintf("fault %d: displaced clients", index+1), float64(clientCount))
+			lost.addCounts(counts)
+			t.outcome.RecordValue(fmt.Sprintf("fault %d: displaced clients", index+1), float64(counts.clientCount))
 			if elapsed := time.Since(t.startTime) - getOffset(index); elapsed > 2*serverFaultPeriod-serverFaultDuration {
 				return fmt.Errorf("fault %d and its recovery took %v, which leaves no time for the next", index+1, elapsed)
 			}
@@ -161,29 +163,29 @@ func (t *trial) runServerFaults(ctx context.Context, selectReplica replicaSelect
 		t.outcome.ExpectAtMost(fmt.Sprintf("fault %d: slowest local acquire, ms", index+1), summary.GetLatency(result.LocalAcquire).Max, toMilliseconds(targets.maxLatency))
 	}
 	t.outcome.ExpectZero("failed requests during the faults", t.outcome.Load.Total.CountErrors())
-	t.recordReconnects(displacedCount, redirects.sumRedirects())
+	t.recordReconnects(lost, redirects.sumRedirects())
 	return nil
 }
 
-// injectServerFault returns the number of clients that the node had, once it votes again.
-func (t *trial) injectServerFault(ctx context.Context, selectReplica replicaSelector, fault serverFault) (clientCount int64, err error) {
+// injectServerFault returns the connections that the node had, once it votes again.
+func (t *trial) injectServerFault(ctx context.Context, selectReplica replicaSelector, fault serverFault) (counts connectionCounts, err error) {
 	node, err := selectReplica(ctx)
 	if err == nil && t.cluster.Config().FindNode(node.Name).IsGateway() {
-		clientCount, err = t.countConnections(ctx, node)
+		counts, err = t.sampleConnections(ctx, node)
 	}
 	if err != nil {
-		return 0, err
+		return counts, err
 	}
 	faultContext, cancel := context.WithTimeout(ctx, serverFaultDuration)
 	defer cancel()
 	if err := fault(faultContext, node.Name); err != nil {
-		return 0, err
+		return counts, err
 	}
 	<-faultContext.Done()
 	if err := t.cluster.StartNodes(ctx, node.Name); err != nil {
-		return 0, err
+		return counts, err
 	}
-	return clientCount, harness.WaitUntil(ctx, "node "+node.Name+" votes", func(ctx context.Context) (bool, error) {
+	return counts, harness.WaitUntil(ctx, "node "+node.Name+" votes", func(ctx context.Context) (bool, error) {
 		status, err := t.cluster.GetNodeStatus(ctx, node.Name, meridianv1.Role_ROLE_REPLICA)
 		state := status.GetConsensus().GetState()
 		return state == "follower" || state == "leader", err

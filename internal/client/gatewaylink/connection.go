@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/netio"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -30,21 +31,27 @@ const (
 type connection struct {
 	region  string
 	address gatewayAddress
-	// isDegraded and directoryPosition are what the gateway said of itself in the handshake.
+	// isDegraded, directoryPosition and standbySpread are what the gateway last said of itself before the connection's use.
 	isDegraded        bool
 	directoryPosition protocol.DirectoryPosition
+	standbySpread     time.Duration
 	// socket is what is closed: closing a TLS stream can block.
 	socket net.Conn
 	// direct is the layer beneath TLS, or nil if socket is not a plain TCP or Unix socket.
 	direct *netio.Conn
 	stream net.Conn
 	frames *protocol.FrameReader
-	// footprints is constant once the goroutines run.
+	// footprints is constant once the reader runs.
 	footprints netio.Footprints
+	// activations is nil until the reader runs. It gets the response to a standby's activation, and closes when the reader ends.
+	activations chan *meridianv1.Response
+	// pingMutex orders a standby's writes.
+	pingMutex sync.Mutex
 
 	// Link.mutex guards the fields below.
-	liveness    liveness
-	outputReady sync.Cond
+	hasWriter, hasFailed, isActivating bool
+	liveness                           liveness
+	outputReady                        sync.Cond
 	// While isWriting, the writer goroutine owns stream's output and the fields after it.
 	isWriting               bool
 	itemBuffer, frameBuffer []byte
@@ -59,17 +66,32 @@ func (l *Link) adoptConnection(next *connection) {
 		ctx, cancel := context.WithTimeout(l.lifetime, overlapDuration)
 		context.AfterFunc(ctx, func() {
 			cancel()
-			previous.closeSocket()
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.retireConnection(previous)
 		})
 	}
-	l.connection, l.dialer.resolver.lastConnected = next, next.address
+	l.connection, l.lastConnected = next, next.address.resolved
 	l.hooks.PrepareConnection(next.address.isLocal(), next.directoryPosition)
 	l.core.SetConnected(clock.Now())
-	next.outputReady.L, next.liveness.lastSentAt = l.mutex, l.core.Now()
+	next.outputReady.L, next.liveness, next.hasWriter = l.mutex, liveness{lastSentAt: l.core.Now()}, true
 	next.firstFrame = l.dialer.encodeHostDescription(next)
-	l.recordFootprints(next)
-	go l.readResponses(next)
+	l.recordStateFootprint(next)
+	l.startReader(next)
 	go l.writeRequests(next)
+	l.reviewStandby(next)
+	if next.hasFailed { // It has closed since its activation.
+		l.dropConnection(net.ErrClosed)
+	}
+}
+
+// startReader does nothing if c has had one. The caller holds the mutex.
+func (l *Link) startReader(c *connection) {
+	if c.activations == nil {
+		c.activations = make(chan *meridianv1.Response, 1)
+		l.recordFootprints(c)
+		go l.readResponses(c)
+	}
 }
 
 // dropConnection closes the connection and dials a new one, unless the client is
@@ -95,13 +117,19 @@ func (c *connection) closeSocket() {
 	}
 }
 
+// readResponses runs until the socket closes, whether connection is in use, replaced or a standby.
 func (l *Link) readResponses(connection *connection) {
+	defer close(connection.activations)
 	for {
 		payload, err := connection.frames.ReadFrame()
 		l.mutex.Lock()
 		if l.connection != connection {
+			isOpen := l.handleStandbyInput(connection, payload, err)
 			l.mutex.Unlock()
-			return
+			if !isOpen {
+				return
+			}
+			continue
 		}
 		if err == nil {
 			err = l.core.Receive(clock.Now(), payload)
@@ -169,6 +197,7 @@ func (l *Link) writeRequests(connection *connection) {
 			l.dropConnection(err)
 		}
 	}
+	connection.hasWriter = false
 }
 
 // delayAcknowledgements precedes each write. A release then carries the acknowledgement of its grant.

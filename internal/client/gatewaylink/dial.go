@@ -13,13 +13,10 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/netio"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
-
-// initialInactivityTimeout is how long an address may take to accept a connection,
-// and then to send its first byte, before the next address is tried.
-const initialInactivityTimeout = 500 * time.Millisecond
 
 const fullBacklogRetryDelay = 5 * time.Millisecond
 
@@ -35,27 +32,25 @@ var (
 	ErrCertificateRejected = fmt.Errorf("%w", errRejectedPass)
 )
 
-// dialer opens a client's connections, one attempt at a time. Concurrent attempts
-// would multiply the handshakes of gateways that are slow because of handshakes.
-// It is not safe for concurrent use.
+// dialer opens a client's connections.
 type dialer struct {
 	config   Config
-	resolver addressResolver
+	resolver *addressResolver
 	// requiredCapability, unless it is empty, excludes the gateways that lack it.
 	requiredCapability string
 	// failedPassCount counts from the first rejected pass since the last successful one.
+	// It belongs to the goroutine that has set Link.isDialing.
 	failedPassCount int
 }
 
-// dialAnyAddress makes one pass over the configured addresses.
-func (d *dialer) dialAnyAddress(ctx context.Context) (*connection, error) {
-	addresses, lookupErr := d.resolver.listAddresses(ctx)
-	connection, errs := d.dialAddresses(ctx, addresses)
+// dialAnyAddress runs p over the configured addresses.
+func (d *dialer) dialAnyAddress(ctx context.Context, p pass) (*connection, error) {
+	connection, errs := p.run(ctx, d, d.resolver)
 	if connection != nil {
 		d.failedPassCount = 0
 		return connection, nil
 	}
-	isRejected := lookupErr == nil && !slices.ContainsFunc(errs, func(err error) bool { return !isAuthenticationFailure(err) })
+	isRejected := !slices.ContainsFunc(errs, func(err error) bool { return !isAuthenticationFailure(err) })
 	if isRejected || d.failedPassCount > 0 {
 		d.failedPassCount++
 	}
@@ -66,38 +61,7 @@ func (d *dialer) dialAnyAddress(ctx context.Context) (*connection, error) {
 		}
 		errs = append(errs, cause)
 	}
-	return nil, errors.Join(append(errs, lookupErr)...)
-}
-
-// dialAddresses returns the first connection to a gateway that is not degraded, or else to
-// one that is, or else the error of each address. It tries every address once. While none has
-// answered and DialTimeout has not passed, it then repeats the unresponsive ones, with twice the
-// timeout in each round, in case the network is slow.
-func (d *dialer) dialAddresses(ctx context.Context, addresses []gatewayAddress) (degraded *connection, errs []error) {
-	errs = make([]error, len(addresses))
-	repeatUntil := time.Now().Add(d.config.DialTimeout)
-	needsAttempt := func(err error) bool {
-		return err == nil || errors.Is(err, errUnresponsiveAddress) && ctx.Err() == nil && time.Now().Before(repeatUntil)
-	}
-	for inactivityTimeout := initialInactivityTimeout; degraded == nil && slices.ContainsFunc(errs, needsAttempt); inactivityTimeout *= 2 {
-		for index, address := range addresses {
-			if !needsAttempt(errs[index]) {
-				continue
-			}
-			switch connection, err := d.dialAddress(ctx, address, inactivityTimeout); {
-			case err != nil:
-				errs[index] = fmt.Errorf("%s: %w", address, err)
-			case !connection.isDegraded:
-				degraded.closeSocket()
-				return connection, nil
-			case degraded == nil:
-				degraded = connection
-			default:
-				connection.closeSocket()
-			}
-		}
-	}
-	return degraded, errs
+	return nil, errors.Join(errs...)
 }
 
 // isAuthenticationFailure reports that one side has rejected the other's certificate.
@@ -231,10 +195,15 @@ func (c *connection) performHandshake(requiredCapability string) error {
 				if ping.ListCapabilities && !slices.Contains(response.Capabilities, requiredCapability) {
 					return fmt.Errorf("the gateway has no capability %q and must be upgraded", requiredCapability)
 				}
-				c.region, c.isDegraded = response.Message, response.GatewayDegraded && !c.address.isLocal()
-				c.directoryPosition = protocol.GetDirectoryPosition(response)
+				c.recordPong(response)
 				return nil
 			}
 		}
 	}
+}
+
+// recordPong takes the response to a PING that precedes the connection's use.
+func (c *connection) recordPong(pong *meridianv1.Response) {
+	c.region, c.isDegraded = pong.Message, pong.GatewayDegraded && !c.address.isLocal()
+	c.directoryPosition, c.standbySpread = protocol.GetDirectoryPosition(pong), clock.FromMilliseconds(pong.StandbySpreadMs)
 }

@@ -35,7 +35,7 @@ func sleepUntil(ctx context.Context, deadline time.Time) bool {
 // error is joined to that of the last complete pass.
 func (d *dialer) redialUntilConnected(ctx context.Context, cause error) (*connection, error) {
 	for backoff := redialBackoff(0); !errors.Is(cause, ErrCertificateRejected) && sleepUntil(ctx, backoff.getNextDialTime()); {
-		connection, err := d.dialAnyAddress(ctx)
+		connection, err := d.dialAnyAddress(ctx, pass{})
 		if err == nil {
 			return connection, nil
 		}
@@ -83,19 +83,25 @@ func (l *Link) replaceConnection() {
 	l.isDialing = false
 }
 
-// dialWhileNeeded makes one pass over the addresses at nextDialAt, and cancels it
-// if the suspect connection answers. It releases the mutex meanwhile.
+// dialWhileNeeded activates the standby, or else makes one pass over the addresses at nextDialAt. It
+// cancels both if the suspect connection answers. It releases the mutex meanwhile.
 func (l *Link) dialWhileNeeded() (*connection, error) {
 	ctx, cancel := context.WithCancel(l.lifetime)
 	defer cancel()
 	if l.connection != nil {
 		l.connection.liveness.cancelDial = cancel
 	}
-	dialAt := l.nextDialAt
+	dialAt, standby, failed := l.nextDialAt, l.takeStandby(""), []string{l.lastConnected}
 	l.endUpdate() // The previous failure may have ended calls.
 	defer l.mutex.Lock()
+	if standby != nil {
+		if l.dialer.activateStandby(ctx, standby) {
+			return standby, nil
+		}
+		failed = []string{standby.address.resolved, failed[0]}
+	}
 	if !sleepUntil(ctx, dialAt) {
 		return nil, ctx.Err()
 	}
-	return l.dialer.dialAnyAddress(ctx)
+	return l.dialer.dialAnyAddress(ctx, pass{lastAddresses: failed})
 }

@@ -6,11 +6,18 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/cpucache"
 )
 
+func (l *Link) listState(c *connection) []any { return []any{l.mutex, l, l.core, c} }
+
+func (l *Link) recordStateFootprint(c *connection) {
+	l.stateFootprint = cpucache.Footprint{}
+	for _, state := range l.listState(c) {
+		l.stateFootprint.AddObject(state)
+	}
+}
+
 // recordFootprints must precede the start of the goroutines of c (journal/sparse-path.md).
 func (l *Link) recordFootprints(c *connection) {
-	l.stateFootprint = cpucache.Footprint{}
-	for _, state := range []any{l.mutex, l, l.core, c} {
-		l.stateFootprint.AddObject(state)
+	for _, state := range l.listState(c) {
 		c.footprints.Read.AddObject(state)
 	}
 	if c.direct != nil {

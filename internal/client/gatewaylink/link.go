@@ -1,5 +1,5 @@
 // Package gatewaylink keeps one working connection to a gateway, for the Go client and
-// for the host agent. It dials, detects a frozen gateway and fails over, by the rules
+// for the host agent. It dials, keeps a standby, detects a frozen gateway and fails over, by the rules
 // under "Connection" in docs/design/protocol.md.
 package gatewaylink
 
@@ -41,8 +41,7 @@ type Hooks struct {
 
 // Link is a connection that replaces itself. Except for Connect and Lifetime, its methods require the mutex.
 type Link struct {
-	hooks Hooks
-	// dialer belongs to the goroutine that has set isDialing.
+	hooks  Hooks
 	dialer *dialer
 	// lifetime ends with Close.
 	lifetime    context.Context
@@ -53,8 +52,11 @@ type Link struct {
 	core  Core
 	// connection is nil while no gateway is connected.
 	connection *connection
-	isDialing  bool
-	nextDialAt time.Time
+	// lastConnected is the resolved address of the latest connection.
+	lastConnected string
+	standby       standbyState
+	isDialing     bool
+	nextDialAt    time.Time
 	// cancelRedirect is nil unless the dial in progress follows a redirect.
 	cancelRedirect context.CancelFunc
 	stateFootprint cpucache.Footprint
@@ -77,7 +79,7 @@ func New(config Config, mutex *sync.Mutex, core Core, hooks Hooks) (*Link, error
 // Connect makes the first connection: in one pass over the addresses, or with
 // shouldRetry in as many as ctx allows. After an error, the link has no resources.
 func (l *Link) Connect(ctx context.Context, shouldRetry bool) error {
-	connection, err := l.dialer.dialAnyAddress(ctx)
+	connection, err := l.dialer.dialAnyAddress(ctx, pass{waitsForLookups: !shouldRetry})
 	if err != nil && shouldRetry {
 		connection, err = l.dialer.redialUntilConnected(ctx, err)
 	}
@@ -128,6 +130,7 @@ func (l *Link) Region() string {
 func (l *Link) Close(cause error) {
 	l.endLifetime()
 	l.dropConnection(cause)
+	l.closeStandby()
 }
 
 // Lifetime returns a context that ends with Close.

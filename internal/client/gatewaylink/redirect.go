@@ -15,16 +15,19 @@ func (l *Link) startRedirect(endpoint string) {
 		l.isDialing = true
 		ctx, cancel := context.WithCancel(l.lifetime)
 		l.cancelRedirect = cancel
-		go l.followRedirect(ctx, endpoint, l.connection.region)
+		go l.followRedirect(ctx, endpoint, l.connection.region, l.lastConnected, l.takeStandby(endpoint))
 	}
 }
 
 // followRedirect keeps the current connection in use until it has a better one.
-func (l *Link) followRedirect(ctx context.Context, endpoint, region string) {
-	next := l.dialer.dialRedirect(ctx, endpoint, region)
+func (l *Link) followRedirect(ctx context.Context, endpoint, region, lastConnected string, next *connection) {
+	if next == nil || !l.dialer.activateStandby(ctx, next) {
+		next = l.dialer.dialRedirect(ctx, endpoint, lastConnected)
+	}
 	l.mutex.Lock()
 	defer l.endUpdate()
-	if next != nil && !next.isDegraded && l.lifetime.Err() == nil {
+	// In the client's network, endpoint may name a server of another region.
+	if next != nil && !next.isDegraded && (endpoint == "" || next.region == region) && l.lifetime.Err() == nil {
 		l.adoptConnection(next)
 	} else {
 		next.closeSocket()
@@ -37,19 +40,15 @@ func (l *Link) followRedirect(ctx context.Context, endpoint, region string) {
 
 // dialRedirect makes one pass over endpoint, or over all addresses if that is empty. It returns nil
 // after a failure, which needs no report: the gateway repeats its advice while that holds.
-func (d *dialer) dialRedirect(ctx context.Context, endpoint, region string) (next *connection) {
+func (d *dialer) dialRedirect(ctx context.Context, endpoint, lastConnected string) (next *connection) {
 	if endpoint == "" {
-		next, _ = d.dialAnyAddress(ctx)
-		return next
-	}
-	ctx, cancel := context.WithTimeout(ctx, redirectTimeout)
-	defer cancel()
-	if addresses, err := d.resolver.resolveEndpoint(ctx, endpoint); err == nil {
-		next, _ = d.dialAddresses(ctx, addresses)
-	}
-	if next != nil && next.region != region { // In the client's network, endpoint names another server.
-		next.closeSocket()
-		return nil
+		next, _ = d.dialAnyAddress(ctx, pass{lastAddresses: []string{lastConnected}})
+	} else if _, isLocal := CutSocketPath(endpoint); !isLocal {
+		ctx, cancel := context.WithTimeout(ctx, redirectTimeout)
+		defer cancel()
+		config := d.config
+		config.Endpoints = []string{endpoint}
+		next, _ = pass{}.run(ctx, d, newAddressResolver(config))
 	}
 	return next
 }

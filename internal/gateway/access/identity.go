@@ -49,6 +49,7 @@ type Identity struct {
 	rights          atomic.Pointer[Rights]
 	limits          atomic.Pointer[config.IdentityLimits]
 	connectionCount atomic.Int64
+	standbyCount    atomic.Int64
 	createdAt       time.Time
 	requestBucket   tokenBucket
 	localBucket     tokenBucket
@@ -126,13 +127,22 @@ func (i *Identity) MaxWatches() int { return i.limits.Load().MaxWatches }
 
 // AddConnection counts a connection until RemoveConnection, or returns
 // ErrTooManyConnections.
-func (i *Identity) AddConnection() error {
+func (i *Identity) AddConnection() error { return i.addToCount(&i.connectionCount) }
+
+// AddStandby is AddConnection for a standby, until RemoveStandby. Standbys have a count of
+// their own under the same limit, so they exclude no client.
+func (i *Identity) AddStandby() error { return i.addToCount(&i.standbyCount) }
+
+// RemoveStandby reverses a successful AddStandby.
+func (i *Identity) RemoveStandby() { i.standbyCount.Add(-1) }
+
+func (i *Identity) addToCount(count *atomic.Int64) error {
 	limit, limitName := i.limits.Load().MaxConnections, "max_connections"
 	if limit > MaxConnectionsWithoutRights && i.Rights().IsEmpty() {
 		limit, limitName = MaxConnectionsWithoutRights, "the limit for an identity without rights"
 	}
-	if i.connectionCount.Add(1) > int64(limit) {
-		i.RemoveConnection()
+	if count.Add(1) > int64(limit) {
+		count.Add(-1)
 		return fmt.Errorf("%w: identity %q has reached %s (%d) on this gateway", ErrTooManyConnections, i.Name, limitName, limit)
 	}
 	return nil

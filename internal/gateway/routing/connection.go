@@ -38,6 +38,8 @@ type ConnectionOptions struct {
 	// inside Submission.AddFrame, and must not retain any part of request. connection
 	// is this one, or one of its streams.
 	Admit func(connection *Connection, request *meridianv1.Request) *meridianv1.Response
+	// FinishPing may modify the response to a PING that is not in a stream. It runs inside Submission.AddFrame.
+	FinishPing func(request *meridianv1.Request, response *meridianv1.Response)
 	// AddStream may reject a new stream or change its options, and RemoveStream reverses its success. Any goroutine may call them.
 	AddStream    func(options *ConnectionOptions) error
 	RemoveStream func()
@@ -103,6 +105,14 @@ type namespaceSession struct {
 // NewConnection returns an open connection. Any goroutine may call it.
 func (r *Router) NewConnection(options ConnectionOptions) *Connection {
 	return &Connection{options: options, router: r, longPauseCount: r.longPauseCount.Load()}
+}
+
+// NewSuccessor returns an open connection for the client of c, which the caller must disconnect. Any goroutine may call it.
+func (c *Connection) NewSuccessor() *Connection {
+	successor := c.router.NewConnection(c.options)
+	// Like a new stream, it has a new allowance of sparse requests, which must not be free.
+	successor.addLocalCost(int(c.localCost.Load()) + flowcontrol.Quantum)
+	return successor
 }
 
 // Deliver passes response items to the client. It must run on the router's thread.
@@ -179,6 +189,9 @@ func (c *Connection) checkRequest(request *meridianv1.Request, itemSize int) *me
 		response.DirectoryLogId, response.DirectoryIndex = position.LogID, position.Index
 		if request.ListCapabilities {
 			response.Capabilities = protocol.ListCapabilities(version)
+		}
+		if c.options.FinishPing != nil && c.carrier == nil {
+			c.options.FinishPing(request, response)
 		}
 		return response
 	case request.Operation == meridianv1.Operation_OPERATION_DESCRIBE_HOST:

@@ -37,6 +37,9 @@ func CheckReserve(descriptor int) error {
 	return err
 }
 
+// IsInLowerHalf reports whether descriptor is among the first half of those that clients may use.
+func IsInLowerHalf(descriptor int) bool { return checkDescriptor(2*descriptor) == nil }
+
 // checkDescriptor returns EMFILE if descriptor is in the reserve.
 func checkDescriptor(descriptor int) error {
 	firstReserved, _, err := getReserve()

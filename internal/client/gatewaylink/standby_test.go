@@ -1,0 +1,145 @@
+package gatewaylink
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/platform/pki"
+)
+
+func TestFailoverTakesNoHandshake(t *testing.T) {
+	for name, fail := range map[string]func(*fixture, *Link){
+		"killed": func(f *fixture, _ *Link) { f.setState(0, gatewayKilled) },
+		"frozen": func(f *fixture, l *Link) {
+			f.setState(0, gatewayFrozen)
+			updateLink(l, func() {
+				l.connection.liveness.state = livenessPinging
+				l.CheckLiveness()
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				l := f.connectWithStandby()
+				fail(f, l)
+				f.requireGateways(l, "1 -1")
+				require.Len(f.t, f.listHandshakes(), 2)
+				time.Sleep(time.Minute)
+				f.requireGateways(l, "1 2")
+			})
+		})
+	}
+}
+
+func TestRedirectExchangesTheConnectionAndTheStandby(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		l := f.connectWithStandby()
+		for _, index := range []int{1, 0, 1} {
+			updateLink(l, func() { l.startRedirect(f.addresses[index]) })
+			time.Sleep(time.Minute)
+			f.requireGateways(l, fmt.Sprint(index, 1-index))
+		}
+		require.Len(f.t, f.listHandshakes(), 2)
+		updateLink(l, func() { l.startRedirect(f.addresses[2]) })
+		time.Sleep(time.Minute)
+		f.requireGateways(l, "2 0")
+		require.Len(f.t, f.listHandshakes(), 3)
+	})
+}
+
+func TestUnusableStandbyIsReplaced(t *testing.T) {
+	for state, timeout := range map[gatewayState]time.Duration{
+		gatewayKilled: 0, gatewayDegraded: standbyPingInterval, gatewayFrozen: 2*standbyPingInterval + initialInactivityTimeout,
+	} {
+		runWithFixture(t, func(f *fixture) {
+			l := f.connectWithStandby()
+			f.setState(1, state)
+			time.Sleep(timeout + replacementTimeout)
+			f.requireGateways(l, "0 2")
+		})
+	}
+}
+
+func TestFailoverSkipsAnUnusableStandby(t *testing.T) {
+	for state, timeout := range map[gatewayState]time.Duration{gatewayDegraded: 0, gatewayFrozen: initialInactivityTimeout} {
+		runWithFixture(t, func(f *fixture) {
+			l := f.connectWithStandby()
+			f.setState(1, state)
+			f.setState(0, gatewayKilled)
+			time.Sleep(timeout)
+			f.requireGateways(l, "2 -1")
+		})
+	}
+}
+
+func TestStandbyWithARevokedCertificateIsNotActivated(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		directory := f.t.TempDir()
+		require.NoError(f.t, pki.CreateAuthority(directory))
+		for _, name := range []string{"gateway", "client"} {
+			require.NoError(f.t, pki.IssueNodeCertificate(directory, name, nil, time.Hour))
+		}
+		gateway, err := pki.LoadNodeCredentials(directory, "gateway")
+		require.NoError(f.t, err)
+		client, err := pki.LoadNodeCredentials(directory, "client")
+		require.NoError(f.t, err)
+		f.serverTLS, f.config.TLS = gateway.ServerConfig(), client.DialConfig("")
+		l := f.connectWithStandby()
+
+		serial, err := pki.ReadSerial(directory, "gateway")
+		require.NoError(f.t, err)
+		require.NoError(f.t, pki.RevokeCertificate(directory, serial, ""))
+		f.setState(0, gatewayKilled)
+		f.requireGateways(l, "-1 -1")
+	})
+}
+
+func TestNoStandbyIsKeptWithoutSupportOrBesideAnAgent(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare           func(*fixture)
+		maxHandshakeCount int
+	}{
+		"first gateway":  {func(f *fixture) { f.setState(0, gatewayWithoutStandbys) }, 1},
+		"second gateway": {func(f *fixture) { f.setState(1, gatewayWithoutStandbys) }, 25},
+		"one address":    {func(f *fixture) { f.config.Endpoints = f.addresses[:1] }, 1},
+		"agent":          {func(f *fixture) { f.config.Endpoints = append(f.config.Endpoints, "unix:/stopped") }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				test.prepare(f)
+				l := f.connect()
+				time.Sleep(10 * time.Minute)
+				f.requireGateways(l, "0 -1")
+				require.LessOrEqual(f.t, len(f.listHandshakes()), test.maxHandshakeCount)
+			})
+		})
+	}
+}
+
+func TestLostConnectionsAreReplacedOnceAndGradually(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		const linkCount = 600
+		for index := range linkCount {
+			f.config.HostID = fmt.Sprint("host-", index)
+			f.connect()
+		}
+		time.Sleep(replacementTimeout)
+		require.Len(f.t, f.listHandshakes(), 2*linkCount)
+		f.setState(0, gatewayKilled)
+		killedAt := time.Now()
+		time.Sleep(time.Minute)
+
+		handshakes, countsBySecond := f.listHandshakes()[2*linkCount:], map[time.Duration]int{}
+		require.Len(f.t, handshakes, len(f.sockets[0]))
+		for _, at := range handshakes {
+			countsBySecond[at.Sub(killedAt)/time.Second]++
+		}
+		require.Zero(f.t, countsBySecond[0])
+		for _, count := range countsBySecond {
+			require.Less(f.t, count, len(handshakes)*2/5)
+		}
+	})
+}
