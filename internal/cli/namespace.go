@@ -28,7 +28,7 @@ func newNamespaceCreateCommand() *cobra.Command {
 	flags.StringVar(&request.Region, "region", "", "region that owns the namespace (default: the gateway's)")
 	flags.StringVar(&request.Group, "group", "", "group that owns the namespace")
 	flags.StringSliceVar(&request.FailoverRegions, "failover", nil, "regions that may take it over, in order of preference (default: all, nearest first)")
-	policy := flags.String("policy", "", "any-peer, majority or pinned (default: any-peer with three or more regions, else majority)")
+	policy := flags.String("policy", "", "any-peer, majority, fast or pinned (default: any-peer with three or more regions, else majority)")
 	command.MarkFlagsMutuallyExclusive("region", "group")
 	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) (err error) {
 		request.Name = call.args[0]

@@ -34,14 +34,14 @@ func newNamespaceMoveCommand() *cobra.Command {
 
 func newNamespaceSetPolicyCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "set-policy NAMESPACE any-peer|majority|pinned",
+		Use:   "set-policy NAMESPACE any-peer|majority|fast|pinned",
 		Short: "Change the lease policy of a namespace, keeping its locks",
 		Args:  cobra.ExactArgs(2),
 	}
 	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) error {
 		policy, err := protocol.ParsePolicy(call.args[1])
 		if err != nil || policy == meridianv1.Policy_POLICY_UNSPECIFIED {
-			return newUsageError("policy (%q) must be any-peer, majority or pinned", call.args[1])
+			return newUsageError("policy (%q) must be any-peer, majority, fast or pinned", call.args[1])
 		}
 		return moveNamespace(ctx, call, &meridianv1.MoveNamespace{Name: call.args[0], Policy: policy})
 	})

@@ -144,7 +144,7 @@ type Namespace struct {
 	Group string `toml:"group,omitempty"`
 	// Region is empty once Parse has resolved it to Group.
 	Region string `toml:"region,omitempty"`
-	// Policy is "any-peer", "majority", "pinned", or empty for the default.
+	// Policy is "any-peer", "majority", "fast", "pinned", or empty for the default.
 	Policy          string   `toml:"policy,omitempty"`
 	FailoverRegions []string `toml:"failover_regions,omitempty"`
 }

@@ -32,8 +32,8 @@ func IterateLeases(directory *meridianv1.Directory) iter.Seq2[LeaseID, *meridian
 	}
 }
 
-// GetLongestWait returns how long a grantor waits to outlast every lease and
+// GetLongestWait returns how long a grantor waits to outlast the leases of every policy, and
 // every client deadline that has already been granted.
 func GetLongestWait(directory *meridianv1.Directory, drift clock.Drift) time.Duration {
-	return drift.Stretch(clock.FromMilliseconds(directory.GetLongestDurationMs()))
+	return GetLeaseTiming(directory, meridianv1.Policy_POLICY_UNSPECIFIED).GetLongestWait(drift)
 }

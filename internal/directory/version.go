@@ -18,3 +18,6 @@ const MachinesVersion = 5
 
 // MinimumHoldVersion is the first format version with minimum holds, and with Directory.may_replace_cluster.
 const MinimumHoldVersion = 5
+
+// FastPolicyVersion is the first format version with POLICY_FAST.
+const FastPolicyVersion = 5

@@ -48,6 +48,13 @@ var capabilities = []capability{
 	{name: "min-hold", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool {
 		return request.MinHoldMs != 0
 	}},
+	{name: "fast-policy", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool { return UsesFastPolicy(request.Admin) }},
+}
+
+// UsesFastPolicy reports whether request, which may be nil, names POLICY_FAST.
+func UsesFastPolicy(request *meridianv1.AdminRequest) bool {
+	return request != nil &&
+		cmp.Or(request.GetCreateNamespace().GetPolicy(), request.GetMoveNamespace().GetPolicy(), request.GetSetDuration().GetPolicy()) == meridianv1.Policy_POLICY_FAST
 }
 
 // ListCapabilities returns the names of the capabilities of a cluster at version.

@@ -57,12 +57,6 @@ const FeedWindow = 2 << 20
 // before it reports the watch as stale.
 const MaxWatchLag = 3 * time.Second
 
-// GetLeaseRenewalInterval returns how often a group renews a delegation lease
-// of the given duration.
-func GetLeaseRenewalInterval(duration time.Duration) time.Duration {
-	return min(time.Second, duration/8)
-}
-
 // ResponseTimeout is how long a client waits for a response before it sends the request again.
 const ResponseTimeout = 12 * time.Second
 

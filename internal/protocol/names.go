@@ -62,6 +62,7 @@ var policyNames = [...]string{
 	meridianv1.Policy_POLICY_ANY_PEER:    "any-peer",
 	meridianv1.Policy_POLICY_MAJORITY:    "majority",
 	meridianv1.Policy_POLICY_PINNED:      "pinned",
+	meridianv1.Policy_POLICY_FAST:        "fast",
 }
 
 // ParsePolicy converts a policy's name, in any letter case. The empty string is
@@ -72,7 +73,7 @@ func ParsePolicy(text string) (meridianv1.Policy, error) {
 			return meridianv1.Policy(policy), nil
 		}
 	}
-	return 0, fmt.Errorf(`policy %.80q must be "any-peer", "majority" or "pinned"`, text)
+	return 0, fmt.Errorf(`policy %.80q must be "any-peer", "majority", "fast" or "pinned"`, text)
 }
 
 // FormatPolicy is the inverse of ParsePolicy. An unknown policy gives its number.

@@ -55,6 +55,7 @@ func (r *Replica) tickAcceptor(now clock.Instant) {
 	case r.leadership != nil && r.isRegistered(): // Guard RECORD_REGISTERED
 		host.SendReport(host.globalLeader, &peerpb.AcceptorReport{
 			Members: r.describeMembers(), RoundTrips: r.leases.roundTrips.listRoundTrips(), RecoveryFence: r.describeRecoveryFence(now),
+			SupportsFastLease: r.supportsFastLease(),
 		}, now)
 	case host.IsNamed():
 		host.SendReport(host.globalLeader, &peerpb.AcceptorReport{RecoveryFence: r.describeRecoveryFence(now)}, now)

@@ -3,11 +3,15 @@ package regional
 // This file is the owner's side of delegation. The leader renews each of the
 // group's leases at the acceptors, and counts every acknowledgement from when it
 // sent the request. Followers copy the leader's deadlines, a new leader copies theirs,
-// and clients get shares of them, each shrunk by the drift bound. So the deadlines nest:
+// and clients get shares of them. Each counts its share from when it asked for it.
 //
-//	client <= follower or leader <= promises of a renewal quorum < takeover
+// Only the acceptors allow for drift: they promise a renewal of length L for as long as the slowest clock
+// needs to count L. A share that passes through any number of clocks is counted no slower than that, so
+//
+//	client, follower and leader <= promises of a renewal quorum < takeover
 
 import (
+	"math"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -41,6 +45,9 @@ type leaseTracker struct {
 	directoryQueriedAt clock.Instant
 	byPolicy           [lockstate.PolicyCount]leaseState
 	roundTrips         roundTripTable
+	// hasNamespaces is by policy, and computed from inspectedView.
+	hasNamespaces [lockstate.PolicyCount]bool
+	inspectedView *meridianv1.Directory
 }
 
 type leaseState struct {
@@ -90,11 +97,23 @@ func (r *Replica) getLeaseRemainder(policy meridianv1.Policy, now clock.Instant)
 		return 0
 	case policy == meridianv1.Policy_POLICY_PINNED:
 		// A pinned lease never expires, but no client deadline may exceed the duration,
-		// also for a session from before it was lowered. The microsecond offsets rounding.
-		return r.environment.Config().Timing.MaxClockDrift.Stretch(clock.FromMilliseconds(r.state.View().DurationMs)) + time.Microsecond
+		// also for a session from before it was lowered.
+		return directory.GetLeaseTiming(r.state.View(), policy).Duration
 	default:
 		return max(r.getLeaseState(lease).deadline.Sub(now), 0)
 	}
+}
+
+// hasNamespaces reports whether the group owns or is receiving a namespace with policy.
+func (r *Replica) hasNamespaces(policy meridianv1.Policy) bool {
+	if view := r.state.View(); r.leases.inspectedView != view {
+		r.leases.inspectedView, r.leases.hasNamespaces = view, [lockstate.PolicyCount]bool{}
+		for _, namespace := range view.Namespaces {
+			r.leases.hasNamespaces[namespace.Policy] = true
+			r.leases.hasNamespaces[namespace.Move.GetPolicy()] = true
+		}
+	}
+	return r.leases.hasNamespaces[policy]
 }
 
 func (r *Replica) tickLeases(now clock.Instant) {
@@ -102,14 +121,14 @@ func (r *Replica) tickLeases(now clock.Instant) {
 	if !r.isRegistered() || r.member.IsCommitDelayed() {
 		return
 	}
-	interval := protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(r.state.View().DurationMs))
-	isRetrying := false
+	interval, isRetrying := time.Duration(math.MaxInt64), false
 	for _, lease := range r.state.Group().Leases {
 		if lease.Terms == nil {
 			continue
 		}
 		// The terms in force can be shorter than a duration that was raised since.
-		interval = min(interval, protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(lease.Terms.DurationMs)))
+		timing, hasNamespaces := directory.GetLeaseTiming(r.state.View(), lease.Policy), r.hasNamespaces(lease.Policy)
+		interval = min(interval, timing.GetRenewalInterval(hasNamespaces), timing.WithTerms(lease.Terms).GetRenewalInterval(hasNamespaces))
 		if now < r.getLeaseState(lease).retryUntil {
 			interval, isRetrying = min(interval, leaseRetryInterval), true
 		}
@@ -207,7 +226,7 @@ func (r *Replica) findAppliedLease(grant *peerpb.LeaseGrant) *meridianv1.Lease {
 	return nil
 }
 
-// shareLeases gives another replica of the group deadlines nested in this one's,
+// shareLeases gives another replica of the group copies of this one's deadlines,
 // so that it can serve as soon as it is elected.
 func (r *Replica) shareLeases(from string, request *peerpb.LeaseRequest) {
 	if request.Group != r.group {
@@ -244,7 +263,7 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 		state, expiry := r.getLeaseState(lease), sentAt.Add(clock.FromMilliseconds(grant.DurationMs))
 		if sender.Group == r.group && !reply.FromAcceptor {
 			state.deadline = max(state.deadline, expiry)
-			age := clock.FromMilliseconds(lease.Terms.DurationMs) - r.environment.Config().Timing.MaxClockDrift.Stretch(expiry.Sub(sentAt))
+			age := clock.FromMilliseconds(lease.Terms.DurationMs) - expiry.Sub(sentAt)
 			if grant.DurationMs > 0 {
 				state.answeredAt = max(state.answeredAt, sentAt.Add(-max(age, 0)))
 			}

@@ -31,6 +31,9 @@ func (r *Replica) isEveryMemberUpgraded(now clock.Instant) bool {
 		r.leadership.versionReports.IncludesAll(r.member.ListOtherNodes(), now)
 }
 
+// supportsFastLease reports whether the group's format version has stopped every replica that does not know POLICY_FAST.
+func (r *Replica) supportsFastLease() bool { return r.state.Version() >= lockstate.FastPolicyVersion }
+
 func (r *Replica) receiveVersionReport(from string, report *peerpb.VersionReport) {
 	if r.leadership != nil && report.GetLatestVersion() >= lockstate.LatestVersion {
 		r.leadership.versionReports.RecordReport(from, r.environment.Now())

@@ -95,7 +95,7 @@ func (r *Replica) sendRecoveryReport(report *peerpb.RecoveryReport) {
 	}
 	view.reportedAt, report.FencedNodes, report.Challenge = now, r.listFencedNodes(now), r.acceptor.reportChallenge
 	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered() && (report.Contradicted != nil || r.mayReportRecovery())}
-	report.FencedMachines = r.describeFencedMachines(now)
+	report.FencedMachines, report.SupportsFastLease = r.describeFencedMachines(now), r.supportsFastLease()
 	for _, lease := range r.state.Group().GetLeases() {
 		if r.getLeaseRemainder(lease.Policy, now) > 0 {
 			report.Group.RunningPolicies = append(report.Group.RunningPolicies, lease.Policy)

@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -40,20 +42,30 @@ func runCutOffOwner(s *simulation) {
 	s.finishScript()
 }
 
-// runHolderOfExpiringOwner lets a lease time out on a fast clock while a holder with a
-// slow clock renews.
+// runHolderOfExpiringOwner lets a lease time out while a holder with a slow clock renews. The acceptors
+// have fast clocks, and the owner's are slow or fast. In half of the runs, the deadline passes through a follower.
 //
-// Expected: the grant ends no later than the lease.
+// Expected: the grant ends no later than the first promise of another region.
 func runHolderOfExpiringOwner(s *simulation) {
-	s.configureScript(1, 1)
-	s.clockMode = clocksFastServers
+	s.configureScript(3, 1, 1)
+	s.clockMode, s.policies = drawItem(s.random, clocksFastAcceptors, clocksFastServers), []string{drawItem(s.random, "any-peer", "majority", "fast")}
 	s.startScript()
 	held := s.holdLock("a", scriptDuration)
-	s.dropMessages(s.selectRegion("a"), allNodes, kindLeaseRequest)
-	s.waitForCondition("the owner stops", func() bool { return !s.findTableStatus(s.getScriptNamespace()).GetServing() })
-	s.runFor(2 * time.Millisecond) // A replica rounds its shrunk remainder down to milliseconds.
+	leader, _ := s.splitMembers(s.groups[0])
+	s.dropMessages(s.selectRegion("a"), allNodes.without(s.selectRegion("a")), kindLeaseRequest)
+	if s.random.drawBool(0.5) {
+		s.runFor(time.Second / 2)
+		leader.kill(s.faultsEndAt)
+	}
+	hasExpired := func(promise *meridianv1.LeaseStatus) bool {
+		return promise.Group == "a" && promise.Policy == s.getScriptNamespace().Policy && promise.RemainingMs == 0
+	}
+	s.waitForInstant("a promise expires", func() bool {
+		return slices.ContainsFunc(s.groups[1:3], func(g *group) bool { return slices.ContainsFunc(g.findLeader().replica.GetStatus().Promises, hasExpired) })
+	})
+	s.runFor(2 * time.Millisecond) // The status rounds the remainder down to milliseconds.
 	if held.isProtected() {
-		s.failCheck(checkLossNotice, "%s is valid after its owner has stopped", held)
+		s.failCheck(checkLossNotice, "%s is valid after a promise to its owner has expired", held)
 	}
 	s.finishScript()
 }

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -31,6 +32,9 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 	}
 	if call.Request.GetSetFailoverRegions() != nil && state.Version < failoverVersion {
 		return nil, rejectPrecondition("failover regions can be changed only once every node is upgraded")
+	}
+	if protocol.UsesFastPolicy(call.Request) && state.Version < directory.FastPolicyVersion {
+		return nil, rejectPrecondition(`the policy "fast" can be used only once every node is upgraded`)
 	}
 	if deletion := call.Request.GetDeleteNamespace(); deletion != nil && !deletion.Force && state.Version < conditionalDeletionVersion {
 		return nil, rejectPrecondition("nothing was deleted: until every node is upgraded, a deletion could end a lock that is granted meanwhile")
@@ -67,6 +71,9 @@ func validateAdminRequest(request *meridianv1.AdminRequest) error {
 			return errors.New("attest_destroyed must set exactly one of voter, group and region")
 		}
 	case *meridianv1.AdminRequest_SetDuration:
+		if policy := action.SetDuration.GetPolicy(); policy != meridianv1.Policy_POLICY_UNSPECIFIED && policy != policyFast {
+			return fmt.Errorf(`policy %q has the delegation duration: only "fast" has a duration of its own`, protocol.FormatPolicy(policy))
+		}
 		return validateDuration(action.SetDuration.GetDurationMs())
 	}
 	return nil
@@ -125,9 +132,7 @@ func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
 	case *meridianv1.AdminRequest_AttestDestroyed:
 		return t.attestDestroyed(action.AttestDestroyed)
 	case *meridianv1.AdminRequest_SetDuration:
-		t.Directory.DurationMs = action.SetDuration.DurationMs
-		t.Directory.LongestDurationMs = max(t.Directory.LongestDurationMs, t.Directory.DurationMs)
-		return nil
+		return t.applySetDuration(action.SetDuration)
 	default:
 		return newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "admin action %T does not change the directory", action)
 	}

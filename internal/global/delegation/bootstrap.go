@@ -39,6 +39,12 @@ func NewState(cfg *config.Config, previous *meridianv1.Directory) (*State, error
 			MayReplaceCluster: previous != nil,
 		},
 	}}
+	if fastDuration := previous.GetFastDurationMs(); fastDuration != 0 {
+		if err := validateDuration(fastDuration); err != nil {
+			return nil, err
+		}
+		t.setDuration(policyFast, fastDuration)
+	}
 	if rejection := t.addTopology(cfg); rejection != nil {
 		return nil, errors.New(rejection.Message)
 	}

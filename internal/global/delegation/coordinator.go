@@ -85,6 +85,7 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 		p.planReinstatements()
 		p.planLongestDuration()
 	}
+	p.planFastLeases()
 	p.planTakeovers()
 	if state.Restoring {
 		p.planRestore(cfg)

@@ -3,22 +3,56 @@ package delegation
 // Directory.longest_duration_ms bounds every lease and client deadline that may
 // still be valid. Waits for grants of unknown length use it, so it rises with the
 // duration at once. This file lowers it again when the longer grants have expired.
+// Directory.longest_fast_duration_ms does the same for the fast leases alone.
 
 import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// durationChange is the leader's knowledge of the current duration.
+func getDurationMs(current *meridianv1.Directory, policy meridianv1.Policy) uint32 {
+	return clock.ToMilliseconds(directory.GetLeaseTiming(current, policy).Duration)
+}
+
+func getLongestDurationMs(current *meridianv1.Directory, policy meridianv1.Policy) uint32 {
+	return clock.ToMilliseconds(directory.GetLeaseTiming(current, policy).LongestDuration)
+}
+
+// getFastDurationMs returns 0 until the directory records a fast duration.
+func getFastDurationMs(current *meridianv1.Directory) uint32 {
+	return min(current.FastDurationMs, current.DurationMs)
+}
+
+func (t *transition) applySetDuration(request *meridianv1.SetDuration) *Rejection {
+	if request.Policy == policyFast && request.DurationMs > t.Directory.DurationMs {
+		return rejectPrecondition("the duration of the fast policy (%s) must not exceed the delegation duration (%s)",
+			clock.FromMilliseconds(request.DurationMs), clock.FromMilliseconds(t.Directory.DurationMs))
+	}
+	t.setDuration(request.Policy, request.DurationMs)
+	return nil
+}
+
+func (t *transition) setDuration(policy meridianv1.Policy, milliseconds uint32) {
+	if policy == policyFast {
+		t.Directory.FastDurationMs = milliseconds
+	} else {
+		t.Directory.DurationMs = milliseconds
+	}
+	t.Directory.LongestDurationMs = max(t.Directory.LongestDurationMs, t.Directory.DurationMs)
+	t.Directory.LongestFastDurationMs = max(t.Directory.LongestFastDurationMs, getFastDurationMs(t.Directory))
+}
+
+// durationChange is the leader's knowledge of the current durations.
 type durationChange struct {
-	milliseconds uint32
+	milliseconds, fastMilliseconds uint32
 	// A change of groupCount restarts the wait. The terms of a removed group are gone,
 	// but the holders that it has transferred may still have deadlines from them.
 	groupCount int
-	// Every directory from index on has this duration.
+	// Every directory from index on has these durations.
 	index protocol.DirectoryIndex
 	// appliedAt is when every owner of a pinned namespace was first known to
 	// have applied such a directory, or clock.Never.
@@ -26,8 +60,11 @@ type durationChange struct {
 }
 
 func (d *durationChange) observeDirectory(current *meridianv1.Directory) {
-	if d.milliseconds != current.DurationMs || d.groupCount != len(current.Groups) {
-		*d = durationChange{milliseconds: current.DurationMs, groupCount: len(current.Groups), index: protocol.DirectoryIndex(current.Index), appliedAt: clock.Never}
+	if d.milliseconds != current.DurationMs || d.fastMilliseconds != current.FastDurationMs || d.groupCount != len(current.Groups) {
+		*d = durationChange{
+			milliseconds: current.DurationMs, fastMilliseconds: current.FastDurationMs, groupCount: len(current.Groups),
+			index: protocol.DirectoryIndex(current.Index), appliedAt: clock.Never,
+		}
 	}
 }
 
@@ -36,7 +73,7 @@ func (d *durationChange) observeDirectory(current *meridianv1.Directory) {
 // terms, so its owner must apply the duration, and its last grants must run out.
 func (p *planner) planLongestDuration() {
 	current := p.state.Directory
-	if current.LongestDurationMs == current.DurationMs {
+	if current.LongestDurationMs == current.DurationMs && current.LongestFastDurationMs == getFastDurationMs(current) {
 		return
 	}
 	if !slices.ContainsFunc(current.Groups, func(group *meridianv1.Group) bool {
@@ -51,7 +88,7 @@ func (p *planner) planLongestDuration() {
 
 func (s *State) hasLongerTerms() bool {
 	for _, lease := range s.iterateLeases() {
-		if max(lease.Terms.GetDurationMs(), lease.PreviousTerms.GetDurationMs()) > s.Directory.DurationMs {
+		if max(lease.Terms.GetDurationMs(), lease.PreviousTerms.GetDurationMs()) > getDurationMs(s.Directory, lease.Policy) {
 			return true
 		}
 	}
@@ -65,6 +102,6 @@ func (t *transition) lowerLongestDuration(index protocol.DirectoryIndex) *Reject
 	if t.hasLongerTerms() {
 		return rejectPrecondition("the terms of a lease exceed the duration (%d ms)", t.Directory.DurationMs)
 	}
-	t.Directory.LongestDurationMs = t.Directory.DurationMs
+	t.Directory.LongestDurationMs, t.Directory.LongestFastDurationMs = t.Directory.DurationMs, getFastDurationMs(t.Directory)
 	return nil
 }

@@ -69,8 +69,8 @@ func (t *transition) addGroup(name, region string, founders ...string) *Rejectio
 	group := &meridianv1.Group{Name: name, Region: region, Founders: slices.Clone(founders)}
 	t.startAcceptors(group)
 	group.Draining = slices.ContainsFunc(t.listGroups(region), (*meridianv1.Group).GetDraining)
-	for _, policy := range policies {
-		group.Leases = append(group.Leases, &meridianv1.Lease{Policy: policy, Epoch: t.LeaseEpochFloor + 1, Terms: computeTerms(t.Directory, policy)})
+	for _, policy := range initialPolicies {
+		t.addLease(group, policy)
 	}
 	t.Directory.Groups = append(t.Directory.Groups, group)
 	slices.SortFunc(t.Directory.Groups, func(a, b *meridianv1.Group) int { return strings.Compare(a.Name, b.Name) })

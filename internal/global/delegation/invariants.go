@@ -37,7 +37,7 @@ func (t *transition) assertLeaseChange(id LeaseID, before, after *meridianv1.Lea
 	switch terms := after.Terms; {
 	case terms != nil && (terms.RenewalQuorum == 0 || int(terms.RenewalQuorum) > len(quorum.ListSets(terms))):
 		violation = "has no renewal quorum"
-	case max(terms.GetDurationMs(), after.PreviousTerms.GetDurationMs()) > t.Directory.LongestDurationMs:
+	case max(terms.GetDurationMs(), after.PreviousTerms.GetDurationMs()) > min(t.Directory.LongestDurationMs, getLongestDurationMs(t.Directory, id.Policy)):
 		violation = "exceeds the longest duration"
 	case before == nil, namesRevokedLease(command.GetExpire().GetLease(), id, before) && after.Epoch > before.Epoch:
 	case namesRevokedLease(command.GetReinstateLease(), id, before) && after.Epoch > before.Epoch && terms.EqualVT(before.Terms):

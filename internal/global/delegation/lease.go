@@ -15,10 +15,15 @@ const (
 	policyAnyPeer  = meridianv1.Policy_POLICY_ANY_PEER
 	policyMajority = meridianv1.Policy_POLICY_MAJORITY
 	policyPinned   = meridianv1.Policy_POLICY_PINNED
+	policyFast     = meridianv1.Policy_POLICY_FAST
 )
 
-// policies lists the policy of each of a group's leases.
-var policies = []meridianv1.Policy{policyAnyPeer, policyMajority, policyPinned}
+var (
+	// initialPolicies lists the leases that a group has from its addition.
+	initialPolicies = []meridianv1.Policy{policyAnyPeer, policyMajority, policyPinned}
+	// policies lists every lease that a group can have.
+	policies = append(slices.Clone(initialPolicies), policyFast)
+)
 
 // LeaseID identifies a lease across its epochs.
 type LeaseID directory.LeaseID
@@ -36,6 +41,10 @@ func (s *State) iterateLeases() iter.Seq2[LeaseID, *meridianv1.Lease] {
 
 func (s *State) getLongestWait(drift clock.Drift) time.Duration {
 	return directory.GetLongestWait(s.Directory, drift)
+}
+
+func (t *transition) addLease(group *meridianv1.Group, policy meridianv1.Policy) {
+	group.Leases = append(group.Leases, &meridianv1.Lease{Policy: policy, Epoch: t.LeaseEpochFloor + 1, Terms: computeTerms(t.Directory, policy)})
 }
 
 // isLeaseUsed reports whether the lease has a namespace or an incoming move.

@@ -26,6 +26,9 @@ func checkNoMovePending(namespace *meridianv1.Namespace) *Rejection {
 
 func (s *State) checkUnrevoked(leases ...LeaseID) *Rejection {
 	for _, id := range leases {
+		if rejection := s.checkLeaseExists(id); rejection != nil {
+			return rejection
+		}
 		if s.findLease(id).Revoked {
 			return rejectPrecondition("the %s lease of group %q is revoked", protocol.FormatPolicy(id.Policy), id.Group)
 		}

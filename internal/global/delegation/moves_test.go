@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/lease/acceptor"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/stretchr/testify/require"
 )
 
@@ -96,7 +96,7 @@ func TestLeaderAbortsMoves(t *testing.T) {
 
 	f.requireAdminSuccess(`move_namespace {name: "a" region: "b"}`)
 	f.stoppedGroups = []string{"b"}
-	f.requireTransitionAfter(acceptor.RenewingIntervalCount*time.Second, isAborted)
+	f.requireTransitionAfter(directory.GetLeaseTiming(f.state.Directory, policyMajority).GetRenewingPeriod(), isAborted)
 	require.EqualValues(t, 1, f.findNamespace("a").Epoch)
 	require.Equal(t, "a", f.findNamespace("a").HomeGroup)
 }

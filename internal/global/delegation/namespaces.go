@@ -40,6 +40,9 @@ func (s *State) resolveNamespace(name string) (*meridianv1.Namespace, *Rejection
 
 // assignEmptyTable gives a namespace that has no owner to group.
 func (t *transition) assignEmptyTable(namespace *meridianv1.Namespace, group string) *Rejection {
+	if rejection := t.checkLeaseExists(LeaseID{group, namespace.Policy}); rejection != nil {
+		return rejection
+	}
 	if rejection := t.startTokenRange(namespace); rejection != nil {
 		return rejection
 	}

@@ -101,7 +101,7 @@ func (p *planner) listGroupLoads() map[string][]*groupLoad {
 	for _, group := range p.state.Directory.Groups {
 		report := p.findLoadReport(p.state, group.Name, p.now)
 		isUnavailable := func(policy meridianv1.Policy) bool { return !owners.isAvailable(group, policy) }
-		if report == nil || p.balance.regionHolds[group.Region] != 0 || slices.ContainsFunc(policies, isUnavailable) {
+		if report == nil || p.balance.regionHolds[group.Region] != 0 || slices.ContainsFunc(initialPolicies, isUnavailable) {
 			continue
 		}
 		load := &groupLoad{name: group.Name, initialRate: int(report.RequestsPerSecond), rate: int(report.RequestsPerSecond)}

@@ -156,7 +156,7 @@ func (p *planner) computeHoldDown(group *meridianv1.Group) time.Duration {
 // isStable reports whether the past expiries of group no longer count.
 func (p *planner) isStable(group *meridianv1.Group) bool {
 	duration := p.computeHoldDown(group) + stableHoldDownCount*p.timing.FailbackHoldDown
-	return !slices.ContainsFunc(policies, func(policy meridianv1.Policy) bool {
+	return !slices.ContainsFunc(initialPolicies, func(policy meridianv1.Policy) bool {
 		return !p.renewingLeases.hasHeld(LeaseID{group.Name, policy}, duration, p.now)
 	})
 }

@@ -151,6 +151,9 @@ func (t *transition) applyRecoveryReport(report *peerpb.RecoveryReport) *Rejecti
 	group.Reported, group.Intact, group.RunningPolicies = true, report.Group.Intact, slices.Clone(report.Group.RunningPolicies)
 	t.HasNoPredecessor = t.HasNoPredecessor && report.Recovery.TokenFloor <= t.Directory.Recovery.TokenFloor // A higher one is a predecessor's.
 	directory.MergeRecovery(t.Directory.Recovery, report.Recovery)
+	if report.SupportsFastLease && !t.Directory.Recovery.Verifying { // The end of the round assigns fast namespaces to their home groups.
+		t.addFastLease(report.Group.Name)
+	}
 	return nil
 }
 
@@ -206,7 +209,8 @@ func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 		t.getTokenSupply().coverFirstRanges()
 	}
 	for _, namespace := range t.Directory.Namespaces {
-		if !needsOwner(namespace) || !acceptsNamespaces(directory.FindGroup(t.Directory, namespace.HomeGroup)) {
+		if !needsOwner(namespace) || !acceptsNamespaces(directory.FindGroup(t.Directory, namespace.HomeGroup)) ||
+			t.checkLeaseExists(LeaseID{namespace.HomeGroup, namespace.Policy}) != nil {
 			continue
 		}
 		if rejection := t.assignEmptyTable(namespace, namespace.HomeGroup); rejection != nil {

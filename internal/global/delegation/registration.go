@@ -5,7 +5,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/lease/acceptor"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -71,7 +70,7 @@ func (c *Coordinator) IsReplacedHistoryRunning(state *State, registration *peerp
 		return false
 	}
 	reportedAt, isReported := c.reports.renewingAt[registration.Group]
-	reportDuration := acceptor.RenewingIntervalCount * protocol.GetLeaseRenewalInterval(clock.FromMilliseconds(state.Directory.DurationMs))
+	reportDuration := directory.GetLeaseTiming(state.Directory, policyMajority).GetRenewingPeriod()
 	return !c.HasCollectedReports(now) || c.reports.hasValidRenewal(registration.Group, now) ||
 		isReported && now.Sub(reportedAt)+reportDuration < state.getLongestWait(drift)
 }

@@ -182,6 +182,8 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		return t.registerLog(action.RegisterLog)
 	case *Command_ResetLapseCount:
 		return t.resetLapseCount(action.ResetLapseCount)
+	case *Command_AddFastLease:
+		t.addFastLease(action.AddFastLease)
 	case *Command_Upgrade:
 		return t.upgradeFormat(action.Upgrade)
 	}

@@ -15,12 +15,12 @@ const twoSetQuorumVersion = 3
 
 // computeTerms returns the terms that follow from the directory's groups, voters
 // and duration, or nil for a pinned lease. Each region is one acceptor set. For the
-// majority policy, so is each witness.
+// majority and fast policies, so is each witness.
 func computeTerms(current *meridianv1.Directory, policy meridianv1.Policy) *meridianv1.LeaseTerms {
 	if policy == policyPinned {
 		return nil
 	}
-	terms := &meridianv1.LeaseTerms{DurationMs: current.DurationMs, Regions: selectAcceptorSets(current)}
+	terms := &meridianv1.LeaseTerms{DurationMs: getDurationMs(current, policy), Regions: selectAcceptorSets(current)}
 	hasSet := map[string]bool{}
 	for _, set := range terms.Regions {
 		hasSet[set.Region] = true

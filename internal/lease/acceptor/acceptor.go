@@ -140,6 +140,7 @@ func (a *Acceptor) SendReport(globalLeader string, ofHost *peerpb.AcceptorReport
 	a.coverPredecessors(now)
 	report := a.BuildReport(now)
 	report.Members, report.RoundTrips, report.RecoveryFence = ofHost.GetMembers(), ofHost.GetRoundTrips(), ofHost.GetRecoveryFence()
+	report.SupportsFastLease = ofHost.GetSupportsFastLease()
 	a.reportedTo, a.reportedAt = globalLeader, now
 	a.environment.Send(&peerpb.Envelope{To: globalLeader, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_AcceptorReport{AcceptorReport: report}})
 }

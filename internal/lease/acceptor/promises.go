@@ -2,7 +2,6 @@ package acceptor
 
 import (
 	"maps"
-	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -12,10 +11,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
-
-// RenewingIntervalCount is how many renewal intervals after an acknowledgement
-// an acceptor still reports the lease as renewing.
-const RenewingIntervalCount = 4
 
 // Promises is an acceptor's directory and its in-memory promises. A promise is the
 // acceptor's guarantee not to confirm the expiry of a lease before a deadline.
@@ -73,14 +68,10 @@ func (p *Promises) MarkCaughtUp() { p.isCaughtUp = true }
 // RequireCatchUp stops acknowledgements until the next MarkCaughtUp.
 func (p *Promises) RequireCatchUp() { p.isCaughtUp = false }
 
-func (p *Promises) getLongestWait() time.Duration {
-	return directory.GetLongestWait(p.directory, p.getDrift())
-}
-
 // PromiseLease makes a promise to one lease that outlasts every existing grant.
 func (p *Promises) PromiseLease(id directory.LeaseID, now clock.Instant) {
 	entry := p.byLease[id]
-	entry.deadline = max(entry.deadline, now.Add(p.getLongestWait()))
+	entry.deadline = max(entry.deadline, now.Add(directory.GetLongestWait(p.directory, p.getDrift())))
 	p.byLease[id], p.reportChangesAt = entry, 0
 }
 
@@ -111,7 +102,14 @@ func (p *Promises) knowsPromises(lease *meridianv1.Lease) bool {
 	return !quorum.NamesPredecessor(p.group, lease.Terms, lease.PreviousTerms)
 }
 
-func (p *Promises) getDeadlineFloor() clock.Instant { return p.allPromisedAt.Add(p.getLongestWait()) }
+// getDeadlineFloor returns the end of the promise that started at allPromisedAt. A replica has promised only
+// renewals, so it assumes the lease's own longest. A voter also covers deadlines from other leases.
+func (p *Promises) getDeadlineFloor(policy meridianv1.Policy) clock.Instant {
+	if p.id.Group == "" { // Guard VOTER_LONGEST.
+		policy = meridianv1.Policy_POLICY_UNSPECIFIED
+	}
+	return p.allPromisedAt.Add(directory.GetLeaseTiming(p.directory, policy).GetLongestWait(p.getDrift()))
+}
 
 // SetDirectory applies next, which may skip any number of directories. Guard
 // CONFIRM_STORED: next must be committed in the log from which the acceptor
@@ -169,7 +167,7 @@ func (p *Promises) Acknowledge(request *peerpb.LeaseRequest, now clock.Instant) 
 		grant := &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: requested.Epoch}
 		if !request.Probe {
 			grant.DurationMs = lease.Terms.DurationMs
-			p.promiseGrant(id, grant, now)
+			p.promiseGrant(id, lease, now)
 		}
 		grants = append(grants, grant)
 	}
@@ -185,18 +183,18 @@ func (p *Promises) mayExtendRevokedLease(id directory.LeaseID, now clock.Instant
 		now < p.byLease[id].acknowledgedUntil // Guard ACK_UNBROKEN.
 }
 
-func (p *Promises) promiseGrant(id directory.LeaseID, grant *peerpb.LeaseGrant, now clock.Instant) {
-	entry, duration := p.byLease[id], clock.FromMilliseconds(grant.DurationMs)
-	if protocol.LeaseEpoch(grant.Epoch) <= entry.confirmedEpoch {
-		invariant.Failf("acceptor %v acknowledges epoch %d of lease %v after it confirmed the revocation of epoch %d", p.id, grant.Epoch, id, entry.confirmedEpoch)
+func (p *Promises) promiseGrant(id directory.LeaseID, lease *meridianv1.Lease, now clock.Instant) {
+	entry, timing := p.byLease[id], directory.GetLeaseTiming(p.directory, id.Policy).WithTerms(lease.Terms)
+	if protocol.LeaseEpoch(lease.Epoch) <= entry.confirmedEpoch {
+		invariant.Failf("acceptor %v acknowledges epoch %d of lease %v after it confirmed the revocation of epoch %d", p.id, lease.Epoch, id, entry.confirmedEpoch)
 	}
 	if now >= entry.renewingUntil {
 		p.reportChangesAt = 0
 	}
-	entry.acknowledgedUntil = max(entry.acknowledgedUntil, now.Add(p.getDrift().Stretch(duration)))
+	entry.acknowledgedUntil = max(entry.acknowledgedUntil, now.Add(p.getDrift().Stretch(timing.Duration)))
 	entry.deadline = max(entry.deadline, entry.acknowledgedUntil)
 	entry.isInterrupted = false
-	entry.renewingUntil = now.Add(RenewingIntervalCount * protocol.GetLeaseRenewalInterval(duration))
+	entry.renewingUntil = now.Add(timing.GetRenewingPeriod())
 	p.byLease[id] = entry
 }
 
@@ -210,9 +208,9 @@ func (p *Promises) BuildReport(now clock.Instant) *peerpb.AcceptorReport {
 		}
 		return now >= deadline
 	}
-	report, floor := &peerpb.AcceptorReport{GlobalLogId: p.directory.GetLogId(), DirectoryIndex: p.directory.GetIndex()}, p.getDeadlineFloor()
+	report := &peerpb.AcceptorReport{GlobalLogId: p.directory.GetLogId(), DirectoryIndex: p.directory.GetIndex()}
 	for id, lease := range directory.IterateLeases(p.directory) {
-		entry, knowsPromises := p.byLease[id], p.knowsPromises(lease)
+		entry, knowsPromises, floor := p.byLease[id], p.knowsPromises(lease), p.getDeadlineFloor(id.Policy)
 		reported := &peerpb.PromiseReport{
 			Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch, Revoked: lease.Revoked,
 			Expired:         knowsPromises && hasPassed(max(entry.deadline, floor)),
@@ -235,7 +233,7 @@ func (p *Promises) ListPromises(now clock.Instant) []*meridianv1.LeaseStatus {
 	var statuses []*meridianv1.LeaseStatus
 	for id, lease := range directory.IterateLeases(p.directory) {
 		if lease.Terms != nil {
-			remaining := clock.ToMilliseconds(max(p.byLease[id].deadline, p.getDeadlineFloor()).Sub(now))
+			remaining := clock.ToMilliseconds(max(p.byLease[id].deadline, p.getDeadlineFloor(id.Policy)).Sub(now))
 			statuses = append(statuses, &meridianv1.LeaseStatus{Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch, RemainingMs: remaining})
 		}
 	}

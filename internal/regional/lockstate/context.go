@@ -27,7 +27,7 @@ type Output interface {
 }
 
 // PolicyCount is the length of an array that is indexed by policy.
-const PolicyCount = meridianv1.Policy_POLICY_PINNED + 1
+const PolicyCount = meridianv1.Policy_POLICY_FAST + 1
 
 // Context is a replica's local knowledge while it applies an entry or answers
 // reads. It shapes responses and session timeouts, never the replicated state.

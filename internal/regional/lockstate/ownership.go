@@ -32,6 +32,7 @@ func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directo
 		Version: full.Version, LogId: full.LogId, BranchId: full.BranchId, Index: full.Index,
 		DurationMs: full.DurationMs, LongestDurationMs: full.LongestDurationMs, TokenLimit: full.TokenLimit, Recovery: full.Recovery,
 		MayReplaceCluster: full.MayReplaceCluster, VoterMembers: full.VoterMembers,
+		FastDurationMs: full.FastDurationMs, LongestFastDurationMs: full.LongestFastDurationMs,
 	}
 	if group := directory.FindGroup(full, groupName); group != nil {
 		// The group's own entry comes first. Its replicas are acceptors for the others.

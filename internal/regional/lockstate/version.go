@@ -17,6 +17,8 @@ const (
 	LatestVersion = 6
 	// CurrentRulesVersion is the first version that package locktable applies.
 	CurrentRulesVersion = 6
+	// FastPolicyVersion is the first version whose replicas know POLICY_FAST.
+	FastPolicyVersion = 6
 	// HistoryIDVersion adds Command.start_history.
 	HistoryIDVersion = 3
 	// GlobalLogIDVersion is the first version whose replicas obey the log ID and the
