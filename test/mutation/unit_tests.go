@@ -24,6 +24,9 @@ func listTestPackages(file string) []string {
 	if directory == "./internal/global/delegation" { // The voter's tests cover the rules that it calls.
 		return []string{directory, "./internal/global"}
 	}
+	if file == "lease/acceptor/promises.go" { // The coordinator's tests run the promises of voters and replicas.
+		return []string{directory, "./internal/global/delegation"}
+	}
 	tablePackages := []string{"./internal/regional/lockstore", "./internal/regional/locktable", "./internal/regional/legacytable"}
 	if slices.Contains(tablePackages, directory) { // The state machine's tests drive them.
 		return []string{directory, "./internal/regional/lockstate", "./test/formats"}
