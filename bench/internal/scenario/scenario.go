@@ -86,7 +86,7 @@ func ListScenarios() []Scenario {
 		{Name: "catch-up", Description: "T12: a follower returns with an empty disk", run: runCatchUp},
 		{Name: "mass-reconnect", Description: "all clients of a region lose their connections at once", run: runMassReconnect},
 		{Name: "mass-reconnect-one-core", Description: "with one core per server and a tenth of the rate", hasOneCore: true, run: runMassReconnect},
-		{Name: "slow-disk", Description: "T9: each fdatasync of the regional leader takes 2 s; needs strace", separateGateways: 3, run: runSlowDisk},
+		{Name: "slow-disk", Description: "T9: each sync of the regional leader takes 2 s; needs strace", separateGateways: 3, run: runSlowDisk},
 		{Name: "planned-restart", Description: "T9: SIGTERM of the regional leader", run: runPlannedRestart},
 		{Name: "region-loss", Description: "T10: the hot region is cut off, with one machine down in every other region", loadsAllRegions: true, votersPerRegion: 3, run: runRegionLoss},
 		{

@@ -110,7 +110,7 @@ func (t *trial) findBusiestFollower(ctx context.Context) (busiest devcluster.Nod
 	return busiest, err
 }
 
-// runSlowDisk delays fdatasync with strace, so the server needs no test switch.
+// runSlowDisk delays syncs and direct writes with strace, so the server needs no test switch.
 // Tracing also slows the node's other system calls, so the gateways are separate.
 func runSlowDisk(ctx context.Context, t *trial) error {
 	if _, err := exec.LookPath("strace"); err != nil {
@@ -122,7 +122,7 @@ func runSlowDisk(ctx context.Context, t *trial) error {
 			return err
 		}
 		tracer := exec.CommandContext(ctx, "strace", "--follow-forks", fmt.Sprint("--attach=", node.PID),
-			"--trace=fdatasync", "--inject=fdatasync:delay_enter=2s", "--output="+os.DevNull)
+			"--trace=fdatasync,pwritev2", "--inject=fdatasync,pwritev2:delay_enter=2s", "--output="+os.DevNull)
 		if output, err := tracer.CombinedOutput(); ctx.Err() == nil {
 			return fmt.Errorf("strace of node %s ended early: %w\n%s", name, err, output)
 		}

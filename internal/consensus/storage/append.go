@@ -8,27 +8,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// maxRetainedBufferSize bounds the encoding buffer that is kept between appends.
-const maxRetainedBufferSize = 16 << 20
-
-// activeSegment is the segment that receives records.
-type activeSegment struct {
-	file      vfs.File
-	header    segmentHeader
-	endOffset int64
-	// preallocatedSize is the size of the spare that the segment was made from, or
-	// 0. A write beyond it grows the file, so its sync needs a journal commit.
-	preallocatedSize int64
-}
-
-// writeRecord fills in the header of record and writes it, without a sync.
-func (a *activeSegment) writeRecord(record []byte) error {
-	fillRecordHeader(record, a.header.Salt, a.endOffset)
-	_, err := a.file.WriteAt(record, a.endOffset)
-	a.endOffset += int64(len(record))
-	return err
-}
-
 // Append atomically and durably replaces the whole hard state and adds entries,
 // which it does not retain. An entry replaces those at or after its index, also
 // within one call. Its index must be above the snapshot's and leave no gap.
@@ -57,11 +36,7 @@ func (s *Store) Append(state HardState, entries []*peerpb.RaftEntry) error {
 		return fmt.Errorf("append: record of %d bytes exceeds the limit of %d", recordSize, maxRecordSize)
 	}
 
-	record := encodeRecord(s.buffer, state, snapshotIndex, entries)
-	if cap(record) <= maxRetainedBufferSize {
-		s.buffer = record
-	}
-	if err := s.persistRecord(record); err != nil {
+	if err := s.persistRecord(recordSize, func(record []byte) { encodeRecord(record, state, snapshotIndex, entries) }); err != nil {
 		return s.recordFailure(fmt.Errorf("append: %w", err))
 	}
 
@@ -75,36 +50,34 @@ func (s *Store) Append(state HardState, entries []*peerpb.RaftEntry) error {
 	return nil
 }
 
-// persistRecord writes and syncs record. Records never span segments: one that
+// persistRecord writes and syncs a record of size bytes. Records never span segments: one that
 // is larger than its segment grows the file.
-func (s *Store) persistRecord(record []byte) error {
-	if s.active.endOffset+int64(len(record)) > s.active.preallocatedSize {
+func (s *Store) persistRecord(size int, encode func(record []byte)) error {
+	if s.active.endOffset+int64(size) > s.active.preallocatedSize {
 		if spare := s.takeSpare(); spare.name != "" || s.active.endOffset >= s.options.SegmentSize {
-			return s.rotateSegment(spare, record)
+			return s.rotateSegment(spare, size, encode)
 		}
 	}
-	if err := s.active.writeRecord(record); err != nil {
-		return err
-	}
-	return s.active.file.Sync()
+	s.active.addRecord(size, encode)
+	return s.active.writeBlocks(vfs.File.WriteBlocks)
 }
 
-func (s *Store) rotateSegment(spare spareSegment, firstRecord []byte) error {
+func (s *Store) rotateSegment(spare spareSegment, recordSize int, encode func(record []byte)) error {
 	previous := s.active
 	s.active.file = nil
 	defer previous.file.Close()
-	if err := s.startSegment(spare, firstRecord); err != nil {
+	if err := s.startSegment(spare, func() { s.active.addRecord(recordSize, encode) }); err != nil {
 		return err
 	}
 	// The seal, an empty record, lets Open detect that the new segment was deleted.
 	// Crash recovery does not depend on it, so it is not worth a sync.
-	return previous.writeRecord(make([]byte, recordHeaderSize))
+	previous.addRecord(recordHeaderSize, func([]byte) {})
+	return previous.writeBlocks(writeWithoutSync)
 }
 
-// startSegment durably creates the next segment and makes it active. spare may
-// be zero and firstRecord nil. The file gets its name last, so a segment never
-// has a torn header.
-func (s *Store) startSegment(spare spareSegment, firstRecord []byte) error {
+// startSegment durably creates the next segment and makes it active, with the records that
+// addRecords adds. spare may be zero. The file gets its name last, so a segment never has a torn header.
+func (s *Store) startSegment(spare spareSegment, addRecords func()) error {
 	openFile := s.options.FS.Open
 	if spare.name == "" {
 		openFile, spare.name = s.options.FS.Create, s.allocateSpareName()
@@ -115,14 +88,12 @@ func (s *Store) startSegment(spare spareSegment, firstRecord []byte) error {
 	}
 	header := segmentHeader{Sequence: s.active.header.Sequence + 1, Salt: s.options.FS.GenerateSalt(), PreviousEnd: s.active.endOffset}
 	encoded := encodeHeader(segmentMagic, s.options.Identity, header)
-	s.active = activeSegment{file: file, header: header, endOffset: int64(len(encoded)), preallocatedSize: spare.size}
-	if _, err := file.WriteAt(encoded, 0); err != nil {
+	s.active = activeSegment{file: file, header: header, preallocatedSize: spare.size}
+	copy(s.active.extendBlocks(len(encoded)), encoded)
+	addRecords()
+	// Not WriteBlocks, because a recycled file may have an unsynced seal.
+	if err := s.active.writeBlocks(writeWithoutSync); err != nil {
 		return err
-	}
-	if firstRecord != nil {
-		if err := s.active.writeRecord(firstRecord); err != nil {
-			return err
-		}
 	}
 	if err := file.Sync(); err != nil {
 		return err

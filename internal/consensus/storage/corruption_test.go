@@ -67,9 +67,10 @@ func requireCorrupt(t *testing.T, image directoryImage, message ...any) {
 	require.ErrorIs(t, err, ErrCorrupt, message...)
 }
 
-func TestGoldenDirectory(t *testing.T) {
-	_, options := newMemoryOptions()
-	options.SegmentSize = 200
+// writeGoldenHistory returns the directory that the calls behind goldenDirectory leave.
+func writeGoldenHistory(t *testing.T, blockSize int) directoryImage {
+	memory, options := newMemoryOptions()
+	memory.BlockSize, options.SegmentSize = blockSize, 200
 	store, _ := openStore(t, options)
 	require.NoError(t, store.InstallSnapshot(HardState{MemberID: 7}, raftlog.NewPosition(1, 10), nil))
 	require.NoError(t, store.Append(HardState{7, 1, 7, 11}, makeEntries(1, 20, 11, 12)))
@@ -78,12 +79,24 @@ func TestGoldenDirectory(t *testing.T) {
 	require.NoError(t, store.Append(goldenState.HardState, makeEntries(2, 20, 14)))
 	_, err := store.SaveSnapshot(goldenState.Snapshot, writeBytes(goldenState.SnapshotData))
 	require.NoError(t, err)
-	if *shouldCreateGolden {
-		writeImage(t, Options{FS: vfs.OS, Directory: goldenDirectory}, readImage(t, options))
-	}
-	require.Equal(t, readGoldenImage(t), readImage(t, options), "the format changed without a new version")
+	return readImage(t, options)
+}
 
-	options = newDiskOptions(t, 0)
+func TestGoldenDirectory(t *testing.T) {
+	if *shouldCreateGolden {
+		writeImage(t, Options{FS: vfs.OS, Directory: goldenDirectory}, writeGoldenHistory(t, 1))
+	}
+	require.Equal(t, readGoldenImage(t), writeGoldenHistory(t, 1), "the format changed without a new version")
+
+	padded := readGoldenImage(t)
+	for name, contents := range padded {
+		if name != snapshotName {
+			padded[name] = append(contents, make([]byte, vfs.MaxBlockSize-len(contents))...)
+		}
+	}
+	require.Equal(t, padded, writeGoldenHistory(t, vfs.MaxBlockSize), "whole blocks must add only zeros")
+
+	options := newDiskOptions(t, 0)
 	require.NoError(t, os.CopyFS(options.Directory, os.DirFS(goldenDirectory)))
 	_, recovered := openStore(t, options)
 	require.Equal(t, goldenState, recovered)

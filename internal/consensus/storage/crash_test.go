@@ -42,6 +42,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			t.Parallel()
 			test := &crashTest{T: t, random: rand.New(rand.NewPCG(seed, 0)), allowed: []Recovered{{}}}
 			test.memory, test.options = newMemoryOptions()
+			test.memory.BlockSize = []int{1, 512, vfs.MaxBlockSize}[seed%3]
 			test.memory.SetFaultInjector(test.interceptOperation)
 			test.restartStore()
 			for range 150 {

@@ -62,7 +62,7 @@ func (s *Store) recoverState(recovered *Recovered) error {
 		if err := s.removeObsoleteFiles(obsoleteNames); err != nil {
 			return err
 		}
-		return s.startSegment(spareSegment{}, nil)
+		return s.startSegment(spareSegment{}, func() {})
 	}
 	last, err := s.replayLog(recovered, snapshot, max(lastSequence, snapshot.StartSequence))
 	if err != nil {
@@ -151,7 +151,9 @@ func (s *Store) resumeSegment(last replayedSegment) error {
 	if err != nil {
 		return err
 	}
-	s.active = activeSegment{file: file, header: last.header, endOffset: last.endOffset}
+	blockOffset := last.endOffset - last.endOffset%int64(file.BlockSize())
+	s.active = activeSegment{file: file, header: last.header, endOffset: blockOffset}
+	copy(s.active.extendBlocks(int(last.endOffset-blockOffset)), last.contents[blockOffset:]) // Guard LOAD_PARTIAL_BLOCK
 	s.segments[len(s.segments)-1].fileSize = last.endOffset
 	// Without truncation, a second torn write could complete the first one.
 	if err := file.Truncate(last.endOffset); err != nil {

@@ -34,6 +34,8 @@ func parseSegmentName(name string) (sequence uint64, isSegment bool) {
 type replayedSegment struct {
 	header   segmentHeader
 	maxIndex raftlog.Index
+	// contents is the whole file.
+	contents []byte
 	// lastRecord ends at endOffset. It is nil if no record was replayed.
 	lastRecord []byte
 	endOffset  int64
@@ -47,7 +49,7 @@ func (r *Recovered) replaySegment(file []byte, identity Identity, startOffset in
 	if err != nil {
 		return replayedSegment{}, err
 	}
-	segment := replayedSegment{header: header, endOffset: max(headerSize, startOffset)}
+	segment := replayedSegment{header: header, contents: file, endOffset: max(headerSize, startOffset)}
 	if startOffset > int64(len(file)) {
 		return segment, fmt.Errorf("%w: file has %d bytes, expected at least %d", ErrCorrupt, len(file), startOffset)
 	}

@@ -81,9 +81,8 @@ type Store struct {
 	directoryLock io.Closer
 	operations    sync.WaitGroup
 
-	// Only Append and InstallSnapshot use these.
+	// Only Append and InstallSnapshot use active.
 	active activeSegment
-	buffer []byte
 	// incomingDigest covers the chunks that WriteIncomingChunk has written.
 	incomingDigest dataDigest
 

@@ -19,6 +19,8 @@ import (
 type Memory struct {
 	// HardwareIDs is the result of ListHardwareIDs. A clone keeps it.
 	HardwareIDs []string
+	// BlockSize is that of every file, and must not change while one is open. A clone keeps it.
+	BlockSize int
 
 	mutex    sync.Mutex
 	root     *inode
@@ -66,7 +68,7 @@ func newDirectory() *inode {
 
 // NewMemory returns an empty file system.
 func NewMemory() *Memory {
-	return &Memory{root: newDirectory(), locked: map[*inode]bool{}, markers: MemoryMarkers{}, HardwareIDs: []string{"memory"}}
+	return &Memory{root: newDirectory(), locked: map[*inode]bool{}, markers: MemoryMarkers{}, HardwareIDs: []string{"memory"}, BlockSize: sectorSize}
 }
 
 func splitPath(path string) []string {

@@ -117,7 +117,7 @@ func (f *fileState) crashFile(chooseProgress func(before, after int) int) {
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return &Memory{root: m.root.cloneTree(map[*inode]*inode{}), salts: m.salts, locked: map[*inode]bool{}, markers: m.markers, HardwareIDs: m.HardwareIDs}
+	return &Memory{root: m.root.cloneTree(map[*inode]*inode{}), salts: m.salts, locked: map[*inode]bool{}, markers: m.markers, HardwareIDs: m.HardwareIDs, BlockSize: m.BlockSize}
 }
 
 func (n *inode) cloneTree(clones map[*inode]*inode) *inode {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 )
 
 const sectorSize = 512
@@ -149,6 +150,15 @@ func (h *memoryHandle) Sync() error {
 		}
 		file.dirtySectors = file.dirtySectors[:0]
 	})
+}
+
+func (h *memoryHandle) BlockSize() int { return h.memory.BlockSize }
+
+func (h *memoryHandle) WriteBlocks(data []byte, offset int64) error {
+	if (uintptr(offset)|uintptr(len(data))|getAddress(data))%uintptr(h.BlockSize()) != 0 {
+		return &fs.PathError{Op: string(OperationWrite), Path: h.path, Err: syscall.EINVAL}
+	}
+	return writeAndSync(h, data, offset)
 }
 
 func (h *memoryHandle) Close() error {

@@ -19,12 +19,21 @@ var OS FS = osFS{}
 
 type osFS struct{}
 
+// osFile is a File that uses the page cache.
 type osFile struct{ *os.File }
 
 func (f osFile) Sync() error {
 	if err := f.syncData(); err != nil {
 		return err
 	}
+	return f.checkLinks()
+}
+
+func (osFile) BlockSize() int { return 1 }
+
+func (f osFile) WriteBlocks(data []byte, offset int64) error { return writeAndSync(f, data, offset) }
+
+func (f osFile) checkLinks() error {
 	if f.isDeleted() {
 		return fmt.Errorf("a file in %s %w", filepath.Dir(f.Name()), ErrDeleted)
 	}
@@ -41,7 +50,7 @@ func openOSFile(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return enableDirectWrites(osFile{file}), nil
 }
 
 func (osFS) Create(path string) (File, error)     { return openOSFile(path, os.O_CREATE|os.O_EXCL) }

@@ -16,3 +16,6 @@ func readClockOffset() (time.Duration, error) { return 0, nil }
 func (f osFile) syncData() error { return f.File.Sync() }
 
 func (f osFile) isDeleted() bool { return f.hasNoLinks() }
+
+// enableDirectWrites does nothing, because only F_FULLFSYNC flushes the disk's cache on macOS.
+func enableDirectWrites(file osFile) File { return file }

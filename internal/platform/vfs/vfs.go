@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"time"
+	"unsafe"
 )
 
 // ErrLocked reports a directory that is already locked.
@@ -65,6 +66,31 @@ type File interface {
 	// Sync makes the contents and the size durable. After a failure, earlier writes
 	// may be readable although no later Sync will make them durable. On OS it fails if the file was deleted.
 	Sync() error
+	// BlockSize returns the alignment that WriteBlocks requires: a power of two up to MaxBlockSize.
+	BlockSize() int
+	// WriteBlocks is WriteAt and Sync for a file that has no unsynced change, past the page cache
+	// where that is possible. offset and the length and address of data must be multiples of BlockSize.
+	// After a power loss during the call, each byte has its old or its new value.
+	WriteBlocks(data []byte, offset int64) error
+}
+
+// MaxBlockSize is the largest result of File.BlockSize.
+const MaxBlockSize = 4096
+
+// AllocateBlocks returns an empty buffer whose address suits File.WriteBlocks, with at least that capacity.
+func AllocateBlocks(capacity int) []byte {
+	buffer := make([]byte, capacity+MaxBlockSize) // The collector does not move it.
+	return buffer[-getAddress(buffer)%MaxBlockSize:][:0]
+}
+
+func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
+
+// writeAndSync implements WriteBlocks through the page cache.
+func writeAndSync(file File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.Sync()
 }
 
 // MaxMarkerSize is the capacity of a Marker in bytes.
