@@ -10,7 +10,7 @@ type mutation struct {
 // A name in upper case is that of the same guard in spec/delegation.pml.
 var safetyMutations = []mutation{
 	// Durability and recovery.
-	{"fsync", "consensus/storage/append.go", "writeBlocks(vfs.File.WriteBlocks)", "writeBlocks(writeWithoutSync)"},
+	{"fsync", "consensus/storage/append.go", "writeBlocks(vfs.File.WriteBlocks)", "writeBlocks(func(f vfs.File, b []byte, o int64) error { return writeWithoutSync(f, b, o) })"},
 	{"reply-after-write", "consensus/replication/writer.go", "m.counters.logSyncs++", "m.node.CompleteWrite(write)"},
 	{"vote-floor", "consensus/recovery/rounds.go", "local.MemberID, term, floor)", "local.MemberID, term, raftlog.Position{})"},
 	{"all-recovery-replies", "consensus/recovery/machine.go", "m.adoptCommitIndex(local)", `m.adoptCommitIndex(local)
