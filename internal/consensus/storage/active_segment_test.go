@@ -22,7 +22,7 @@ func TestTornBlocksKeepEarlierRecords(t *testing.T) {
 	require.NoError(t, store.Append(HardState{}, acknowledged[:1]))
 	require.NoError(t, store.Append(HardState{}, acknowledged[1:]))
 	name := formatSegmentName(firstSequence)
-	before := append(readImage(t, options)[name], bytes.Repeat([]byte{0xa5}, vfs.MaxBlockSize)...) // As in a recycled file.
+	before := slices.Concat(readImage(t, options)[name], bytes.Repeat([]byte{0xa5}, vfs.MaxBlockSize)) // As in a recycled file.
 	last := makeEntries(1, 1500, 3)
 	require.NoError(t, store.Append(HardState{}, last))
 	after, sectorCount := readImage(t, options)[name], int(store.active.endOffset/sectorSize+1)
