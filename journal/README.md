@@ -24,6 +24,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Delayed calls and floods](delayed-calls-and-floods.md)
 - [Checking the delegation rules](delegation-checks.md)
 - [The dev cluster and its WAN emulator](dev-cluster.md)
+- [Direct log writes, and a check that cost a disk write](direct-log-writes.md)
 - [Disjoint token ranges](disjoint-token-ranges.md)
 - [Proving that a disk is current](disk-marker.md)
 - [Election sets](election-sets.md)
