@@ -98,7 +98,7 @@ func (r *Replica) sendLeaderInfo(gateway string, sentAt int64) {
 		link.reportedDemand, link.reportedEpoch = demand, link.epoch
 		info.LinkEpoch, info.IsShared, info.BulkGatewayCount = int64(link.epoch), demand.IsShared, uint32(demand.BulkGatewayCount)
 		info.IsUncontended, info.LeaderTime = demand.IsUncontended, int64(r.environment.Now())
-		info.IsUnregistered = !r.isRegistered() || !r.hasRecordedVoters
+		info.IsUnregistered, info.LapsedPolicies = !r.isRegistered() || !r.hasRecordedVoters, leader.lapsedPolicies
 	}
 	r.environment.Send(&peerpb.Envelope{To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_LeaderInfo{LeaderInfo: info}})
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
@@ -50,6 +49,8 @@ type leadership struct {
 	voterAges      voterAges
 	links          map[string]*gatewayLink
 	demand         flowcontrol.DemandTracker
+	// lapsedPolicies is what the gateways were last told.
+	lapsedPolicies uint32
 
 	// isReplacingHistory is set once a StartHistory command is queued.
 	isReplacingHistory bool
@@ -82,9 +83,7 @@ func (r *Replica) SetLeadership(isLeader bool) {
 	if r.state.LogID() == 0 {
 		r.queueCommand(&statepb.Command{Kind: &statepb.Command_SetLogId{SetLogId: r.environment.Random().Uint64() | 1}})
 	}
-	for _, gateway := range r.environment.Config().SelectNodes((*config.Node).IsGateway) {
-		r.sendLeaderInfo(gateway, 0)
-	}
+	r.announceLeadership(r.getLapsedPolicies(now))
 }
 
 func (r *Replica) queueCommand(command *statepb.Command) {
@@ -121,6 +120,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	r.registerLog(now)
 	r.reportGlobalVersion(now)
 	r.reportRecovery()
+	r.reportLapsedPolicies(now)
 	r.reportLoad(now)
 	r.spreadLeaders(now)
 }

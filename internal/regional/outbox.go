@@ -28,12 +28,13 @@ type outbox struct {
 }
 
 type pendingReply struct {
-	gateway  string
-	isUnsent bool
-	batchIDs []uint64
-	changes  []*peerpb.LockChange
-	costs    []*peerpb.BatchCost
-	segments []byte
+	gateway            string
+	isUnsent           bool
+	hasLeaseRejections bool
+	batchIDs           []uint64
+	changes            []*peerpb.LockChange
+	costs              []*peerpb.BatchCost
+	segments           []byte
 	// lastSegmentOffset and lastConnection describe the open segment, if any.
 	lastSegmentOffset int
 	lastConnection    protocol.ConnectionID
@@ -72,6 +73,7 @@ func (o *outbox) SendResponse(route lockstate.Route, response *meridianv1.Respon
 		reply.lastSegmentOffset, reply.lastConnection = len(reply.segments), route.Connection
 		reply.segments = protocol.AppendSegment(reply.segments, protocol.Segment{Connection: route.Connection})
 	}
+	reply.hasLeaseRejections = reply.hasLeaseRejections || response.Namespace != ""
 	previousSize := len(reply.segments)
 	reply.segments = protocol.AppendItem(reply.segments, response)
 	o.responseSize += len(reply.segments) - previousSize
@@ -104,6 +106,7 @@ func (o *outbox) flush(lane peerpb.Lane) {
 
 func (o *outbox) sendReply(reply *pendingReply, lane peerpb.Lane) {
 	message := &peerpb.BatchReply{BatchIds: reply.batchIDs, Segments: slices.Clone(reply.segments), Changes: reply.changes, Costs: reply.costs}
+	message.HasLeaseRejections, reply.hasLeaseRejections = reply.hasLeaseRejections, false
 	reply.batchIDs, reply.segments, reply.changes, reply.costs = nil, reply.segments[:0], nil, nil
 	o.environment.Send(&peerpb.Envelope{
 		To: reply.gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Lane: lane, Body: &peerpb.Envelope_BatchReply{BatchReply: message},

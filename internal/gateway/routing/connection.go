@@ -142,6 +142,7 @@ func (r *Router) Disconnect(connection *Connection) {
 	connection.isClosed = true
 	connection.steeringClient.Close()
 	delete(r.connections, connection.id)
+	r.outages.removeConnection(connection.id)
 	r.removeWatches(listByKey(connection.watches))
 	namespaceSessions := slices.AppendSeq(slices.Collect(maps.Keys(connection.waiting[0])), maps.Keys(connection.waiting[1]))
 	clear(connection.waiting[:])
@@ -185,8 +186,7 @@ func (c *Connection) checkRequest(request *meridianv1.Request, itemSize int) *me
 	case request.Operation == meridianv1.Operation_OPERATION_PING:
 		// Without a version, the gateway has no directory, and may have started cut off.
 		response := &meridianv1.Response{Message: c.router.region, GatewayDegraded: version == 0 || c.router.balancer.IsAvoided()}
-		position := c.router.GetDirectoryPosition()
-		response.DirectoryLogId, response.DirectoryIndex = position.LogID, position.Index
+		c.router.addDirectoryPosition(response)
 		if request.ListCapabilities {
 			response.Capabilities = protocol.ListCapabilities(version)
 		}

@@ -275,7 +275,7 @@ func (g *group) rejectPendingRequests() {
 func (g *group) ownsNamespace(namespace string) bool { return g.router.routes[namespace].group == g }
 
 func (g *group) describeUnreachable(namespace string) *meridianv1.Response {
-	return newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
+	return newOutageFailure(namespace,
 		"namespace %q is owned by region %q, whose group %q is unreachable or has no leader", namespace, g.region, g.name)
 }
 

@@ -31,6 +31,8 @@ type leaderState struct {
 	isUnreachable bool
 	// isUnregistered is the last LeaderInfo.is_unregistered of term. All replicas are queried while it is set.
 	isUnregistered bool
+	// lapsedPolicies is the last LeaderInfo.lapsed_policies.
+	lapsedPolicies uint32
 	// unresponsiveLeader is the last leader of an unreachable group, until it has been
 	// unresponsive for the request timeout. It still gets renewals: two losses of one packet can
 	// cause such a period of inactivity, and a rejection would discard the response that follows.
@@ -80,7 +82,7 @@ func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
 	if info.IsUnregistered && from != g.leader && !g.isUnregistered && g.leader != "" {
 		return // It would fail the batches, which the registered leader may still answer after a delay spike.
 	}
-	g.heardAt, g.isUnregistered = g.router.environment.Now(), info.IsUnregistered
+	g.heardAt, g.isUnregistered, g.lapsedPolicies = g.router.environment.Now(), info.IsUnregistered, info.LapsedPolicies
 	if sentAt != 0 && sentAt <= g.heardAt {
 		g.flow.AddRoundTrip(g.heardAt.Sub(sentAt))
 	}

@@ -44,6 +44,7 @@ func (r *Router) admitOrReject(
 			namespace, failure = request.Namespace, describeFailure(request.Namespace)
 		}
 		failure.Id = request.Id
+		r.promiseAvailabilityEvent(segment.Connection, failure)
 		r.rejections = protocol.AppendItem(r.rejections, failure)
 		r.counters.countRejection(failure.Status)
 	})

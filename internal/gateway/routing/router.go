@@ -49,6 +49,7 @@ type Router struct {
 	groups       []*group
 	unrouted     []unroutedRun
 	unroutedSize int
+	outages      outageTable
 	connections  map[protocol.ConnectionID]*Connection
 	// localGatewayCount is derived from windowConfig.
 	localGatewayCount int
@@ -82,6 +83,7 @@ func NewRouter(environment actor.Environment) *Router {
 		balancer:    steering.NewBalancer(environment),
 		connections: map[protocol.ConnectionID]*Connection{},
 		batches:     map[uint64]*batch{},
+		outages:     outageTable{byNamespace: map[string]*outage{}},
 	}
 	r.watches = newWatchTable(r)
 	r.admin = newAdminRelay(r)
@@ -218,6 +220,7 @@ func (r *Router) Tick() {
 		group.checkBacklogs()
 		group.sealDueBatches()
 	}
+	r.tickOutages()
 	r.watches.tick()
 	r.admin.tick()
 	r.balancer.Tick(r.now, r.describeRoutes())
@@ -256,7 +259,11 @@ func (r *Router) handleBatchReply(from string, reply *peerpb.BatchReply) {
 	for _, change := range reply.GetChanges() {
 		r.watches.handleChange(change)
 	}
-	if err := r.deliverSegments(reply.GetSegments()); err != nil {
+	deliver := (*Router).deliverSegments
+	if reply.GetHasLeaseRejections() {
+		deliver = (*Router).deliverLeaseRejections
+	}
+	if err := deliver(r, reply.GetSegments()); err != nil {
 		r.environment.Logger().Error("discarding the rest of a batch reply", "from", from, "error", err)
 	}
 }

@@ -240,6 +240,9 @@ func TestResyncGoesOnlyToAffectedWaiters(t *testing.T) {
 	waiter, other := f.connect(), f.connect()
 	waiter.send(newWaitingAcquire("east", 1))
 	other.send(newAcquire("east"), newWaitingAcquire("west", 2))
+	f.answerBatches(f.takeBatches(), nil)
+	waiter.takeResponses()
+	other.takeResponses()
 
 	f.declareLeader("east-2", 2, 0)
 	require.Equal(t, meridianv1.Event_EVENT_RESYNC, waiter.requireResponse(meridianv1.Status_STATUS_OK, "").Event)

@@ -153,16 +153,20 @@ func (r *Router) updateRoutes() {
 		return isResolved
 	})
 
-	reassigned := map[string]bool{}
+	reassigned, previousOwners := map[string]bool{}, map[*group]bool{}
 	for name, previous := range previousRoutes {
 		if current := r.routes[name]; current.group != previous.group || current.namespace.GetTableId() != previous.namespace.TableId {
-			reassigned[name] = true
+			reassigned[name], previousOwners[previous.group] = true, true
 		}
 	}
 	if len(reassigned) > 0 {
 		r.recoverEvents(func(namespace string) bool { return reassigned[namespace] })
 		for _, group := range r.groups {
-			group.retryMovedRenewals(func(namespace string) bool { return reassigned[namespace] && !group.ownsNamespace(namespace) })
+			if previousOwners[group] {
+				group.redirectRequests(func(namespace string) bool {
+					return previousRoutes[namespace].group == group && !group.ownsNamespace(namespace)
+				})
+			}
 		}
 	}
 }
@@ -200,7 +204,9 @@ func (r *Router) findGroup(name string) *group {
 
 func (r *Router) describeUnconfirmedNamespace(namespace string) *meridianv1.Response {
 	if _, isKnown := r.routes[namespace]; isKnown {
-		return r.describeMissingOwner(namespace)
+		failure := r.describeMissingOwner(namespace)
+		failure.Namespace = "" // No event tells the client when a retry would learn that its sessions are lost.
+		return failure
 	}
 	if r.follower.Current() == nil {
 		return r.describeMissingDirectory()
@@ -227,10 +233,10 @@ func (r *Router) describeMissingDirectory() *meridianv1.Response {
 
 func (r *Router) describeMissingOwner(namespace string) *meridianv1.Response {
 	if recovery := r.follower.Current().GetRecovery(); recovery != nil {
-		return newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
+		return newOutageFailure(namespace,
 			"namespace %q has lost its sessions and has no owner yet: %s", namespace, directory.DescribeRecovery(recovery))
 	}
-	return newFailure(meridianv1.Status_STATUS_UNAVAILABLE,
+	return newOutageFailure(namespace,
 		"namespace %q has no owner, because no group in its failover regions is available", namespace)
 }
 

@@ -135,6 +135,7 @@ func TestUnresponsiveLeaderStillGetsRenewals(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, listIDs(client.takeResponses()), "each renewal is sent once")
 
 	f.advanceClock(flowcontrol.RequestTimeout / 2)
+	require.Equal(t, meridianv1.Event_EVENT_AVAILABLE, client.requireResponse(meridianv1.Status_STATUS_OK, "").Event)
 	client.send(newRenewal("west"))
 	f.advanceClock(flowcontrol.RequestTimeout / 2)
 	client.requireResponse(meridianv1.Status_STATUS_UNAVAILABLE, "unreachable")

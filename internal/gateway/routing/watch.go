@@ -137,6 +137,7 @@ func (t *watchTable) removeWatch(removed *watch) {
 
 func (t *watchTable) endWatch(watch *watch, failure *meridianv1.Response) {
 	t.removeWatch(watch)
+	t.router.promiseAvailabilityEvent(watch.connection.id, failure)
 	watch.connection.sendResponse(watch.requestID, failure)
 }
 

@@ -31,6 +31,8 @@ type connection struct {
 
 	mailboxMutex sync.Mutex
 	mailboxes    map[uint64]mailbox
+	// outageEnded is closed, and set to nil, by the next EVENT_AVAILABLE. mailboxMutex guards it.
+	outageEnded chan struct{}
 }
 
 // mailbox holds the latest unread response to one request.
@@ -58,12 +60,33 @@ func (c *connection) receiveResponses(ctx context.Context, acquisitions *acquisi
 			switch key := (acquisitionKey{response.SessionId, response.AcquireId}); {
 			case response.Event == meridianv1.Event_EVENT_UNSPECIFIED:
 				c.deliverResponse(protocol.DecompressResponse(response))
+			case response.Event == meridianv1.Event_EVENT_AVAILABLE:
+				c.signalOutageEnd()
 			case key.acquireID == 0:
 				acquisitions.requestPoll(key.sessionID)
 			default:
 				acquisitions.notifyChange(key, response.NotificationCount)
 			}
 		}
+	}
+}
+
+// getOutageEndSignal returns a channel that the next EVENT_AVAILABLE of any namespace closes.
+func (c *connection) getOutageEndSignal() <-chan struct{} {
+	c.mailboxMutex.Lock()
+	defer c.mailboxMutex.Unlock()
+	if c.outageEnded == nil {
+		c.outageEnded = make(chan struct{})
+	}
+	return c.outageEnded
+}
+
+func (c *connection) signalOutageEnd() {
+	c.mailboxMutex.Lock()
+	defer c.mailboxMutex.Unlock()
+	if c.outageEnded != nil {
+		close(c.outageEnded)
+		c.outageEnded = nil
 	}
 }
 

@@ -38,6 +38,8 @@ type watchStream struct {
 	sentAt    clock.Instant
 	// rejectionCount counts the rejections since the last OK.
 	rejectionCount int
+	// outageEnded is from before the latest request, so it misses no event that the response promises.
+	outageEnded <-chan struct{}
 }
 
 // runWatch returns the error that ends the watch.
@@ -45,6 +47,7 @@ func runWatch(ctx context.Context, view watchView, hasHeartbeats bool) error {
 	s := watchStream{connection: getCaller(ctx).queries, view: view, hasHeartbeats: hasHeartbeats, heartbeat: time.NewTimer(heartbeatInterval)}
 	s.heartbeat.Stop()
 	for {
+		s.outageEnded = s.connection.getOutageEndSignal()
 		response, err := s.followRequest(ctx, view.buildRequest())
 		if err == nil && response.Status != meridianv1.Status_STATUS_OK {
 			err = s.waitAfterRejection(ctx, response)
@@ -88,18 +91,24 @@ func (s *watchStream) waitAfterRejection(ctx context.Context, rejection *meridia
 	if err := s.updateView(&meridianv1.Response{Stale: true}); err != nil {
 		return err
 	}
-	delay := max(minResumeDelay<<min(attemptIndex, maxResumeDoublings), clock.FromMilliseconds(rejection.RetryAfterMs))
-	_, err := s.awaitResponse(ctx, nil, time.After(delay))
+	resumed := s.outageEnded
+	if !rejection.AnnouncesAvailability {
+		delay := max(minResumeDelay<<min(attemptIndex, maxResumeDoublings), clock.FromMilliseconds(rejection.RetryAfterMs))
+		backoff, cancel := context.WithTimeout(context.Background(), delay)
+		defer cancel()
+		resumed = backoff.Done()
+	}
+	_, err := s.awaitResponse(ctx, nil, resumed)
 	return err
 }
 
-// awaitResponse sends the heartbeats that are due meanwhile. The response is nil after timeout. Either channel may be nil.
-func (s *watchStream) awaitResponse(ctx context.Context, responses mailbox, timeout <-chan time.Time) (response *meridianv1.Response, err error) {
+// awaitResponse sends the heartbeats that are due meanwhile. The response is nil once resumed is closed. Either channel may be nil.
+func (s *watchStream) awaitResponse(ctx context.Context, responses mailbox, resumed <-chan struct{}) (response *meridianv1.Response, err error) {
 	for err == nil {
 		select {
 		case response = <-responses:
 			return response, nil
-		case <-timeout:
+		case <-resumed:
 			return response, nil
 		case <-s.heartbeat.C:
 			inactivity := clock.Now().Sub(s.sentAt)

@@ -1,0 +1,31 @@
+package regional
+
+import (
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
+)
+
+// getLapsedPolicies returns LeaderInfo.lapsed_policies.
+func (r *Replica) getLapsedPolicies(now clock.Instant) (policies uint32) {
+	for policy := range lockstate.PolicyCount {
+		if r.getLeaseRemainder(policy, now) == 0 {
+			policies |= 1 << policy
+		}
+	}
+	return policies
+}
+
+// reportLapsedPolicies tells the gateways at once when a lease ends or resumes, because their clients' calls wait for that.
+func (r *Replica) reportLapsedPolicies(now clock.Instant) {
+	if policies := r.getLapsedPolicies(now); policies != r.leadership.lapsedPolicies {
+		r.announceLeadership(policies)
+	}
+}
+
+func (r *Replica) announceLeadership(lapsedPolicies uint32) {
+	r.leadership.lapsedPolicies = lapsedPolicies
+	for _, gateway := range r.environment.Config().SelectNodes((*config.Node).IsGateway) {
+		r.sendLeaderInfo(gateway, 0)
+	}
+}
