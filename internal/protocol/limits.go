@@ -60,6 +60,9 @@ const MaxWatchLag = 3 * time.Second
 // ResponseTimeout is how long a client waits for a response before it sends the request again.
 const ResponseTimeout = 12 * time.Second
 
+// MaxAbandonmentLead is how long before its deadline a client may send ABANDON_SESSION.
+const MaxAbandonmentLead = 50 * time.Millisecond
+
 // MaxGatewayPause is the longest pause of a gateway after which it still forwards the writes of its old connections.
 const MaxGatewayPause = 20 * time.Second
 

@@ -11,6 +11,8 @@ func (t *Table) answerRead(c *call) {
 	switch request := c.request; request.Operation {
 	case meridianv1.Operation_OPERATION_RENEW:
 		t.renewSessions(c)
+	case meridianv1.Operation_OPERATION_ABANDON_SESSION:
+		t.abandonSession(c)
 	case meridianv1.Operation_OPERATION_GET:
 		if index := t.FindLock(request.Name); t.isTentative(index) {
 			c.reject(meridianv1.Status_STATUS_RETRY, "the lock is being granted to a waiter")
