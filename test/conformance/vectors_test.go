@@ -23,7 +23,7 @@ import (
 )
 
 // backgroundOperations may arrive at any time, so only a step that expects one sees it.
-var backgroundOperations = []string{"OPERATION_RENEW", "OPERATION_UNWATCH", "OPERATION_DESCRIBE_HOST", "OPERATION_POLL_ELECTION_SET"}
+var backgroundOperations = []string{"OPERATION_RENEW", "OPERATION_ABANDON_SESSION", "OPERATION_UNWATCH", "OPERATION_DESCRIBE_HOST", "OPERATION_POLL_ELECTION_SET"}
 
 // vectorFile and vectorStep have the format that vectors/README.md defines.
 type vectorFile struct {

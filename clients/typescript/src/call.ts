@@ -12,6 +12,8 @@ const RESPONSE_TIMEOUT_MS = 12_000;
 export const UNAVAILABLE_TIMEOUT_MS = 3000;
 /** Bounds the delay that a response can request. */
 const MAX_RETRY_AFTER_MS = 3000;
+/** Bounds the wait for Event.AVAILABLE, so that a call also learns of other changes, such as a lost right. */
+const MAX_SUSPENSION_MS = 30_000;
 const MIN_RETRY_DELAY_MS = 3;
 const MAX_RETRY_DELAY_MS = 100;
 
@@ -46,6 +48,8 @@ export class Call {
   #timer: NodeJS.Timeout | undefined;
   /** Set while the call waits for a response or a connection. */
   #timeoutAt: number | undefined;
+  /** The element of Channel.suspendedCalls that has this call, if any. */
+  #suspension: Set<{ transmit(): void }> | undefined;
 
   constructor(
     private readonly channel: Channel,
@@ -96,6 +100,15 @@ export class Call {
     else this.#timer = setTimeout(() => this.transmit(), delayMs);
   }
 
+  /** Postpones the retry until the gateway announces that namespace is available. */
+  #suspend(namespace: string): void {
+    this.#stopTimer();
+    this.#timer = setTimeout(() => this.transmit(), addJitter(MAX_SUSPENSION_MS));
+    this.#backoffMs = 0;
+    this.#suspension = (this.channel.suspendedCalls.get(namespace) ?? new Set()).add(this);
+    this.channel.suspendedCalls.set(namespace, this.#suspension);
+  }
+
   #startTimeout(timeoutMs: number): void {
     this.#stopTimer();
     this.#timeoutAt = readClock() + timeoutMs;
@@ -107,7 +120,8 @@ export class Call {
 
   #stopTimer(): void {
     clearTimeout(this.#timer);
-    this.#timeoutAt = undefined;
+    this.#suspension?.delete(this);
+    this.#timeoutAt = this.#suspension = undefined;
   }
 
   #handleResponse(response: Response, sentAt: number): void {
@@ -118,6 +132,7 @@ export class Call {
       case Status.UNAVAILABLE:
       case Status.RESOURCE_EXHAUSTED:
         this.scheduleRetry(Math.max(response.retryAfterMs, MIN_RETRY_DELAY_MS));
+        if (response.announcesAvailability) this.#suspend(response.namespace);
         this.handlers.handleUnavailable(createResponseError(response), response.sessionsLost);
         break;
       default:

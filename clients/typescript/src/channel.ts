@@ -25,6 +25,8 @@ type ResponseHandler = (response: Response, sentAt: number) => void;
 export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   /** The unfinished calls, which are sent again on each new connection. */
   readonly calls = new Set<{ transmit(): void; handleDisconnect(): void; cancel(error: MeridianError): void }>();
+  /** Those of them that Event.AVAILABLE resumes, by namespace. */
+  readonly suspendedCalls = new Map<string, Set<{ transmit(): void }>>();
   /** Names this process while the connection is to a host agent. */
   processName: RequestFields["process"];
   /** Counts the responses and events of all connections. */

@@ -36,6 +36,11 @@ export function readClock(): number {
   return performance.now() + offsetMs + allowanceMs;
 }
 
+/** Returns whether readClock has counted time that may not have passed. */
+export function mayClockBeAhead(): boolean {
+  return allowanceMs > 0;
+}
+
 /** Reads the wall clock between two readings of performance.now(), so that preemption is not taken for a jump. */
 function detectWallClockJump(): boolean {
   const before = performance.now();

@@ -1,7 +1,7 @@
 import { randomBytes } from "node:crypto";
 import { Call, type CallHandlers } from "./call.js";
 import type { Channel } from "./channel.js";
-import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
+import { CLOCK_RESOLUTION_MS, mayClockBeAhead, readClock } from "./clock.js";
 import { getErrorReason, MeridianError } from "./errors.js";
 import { ErrorReason, Operation, type RequestFields, type Response, Status } from "./wire.js";
 
@@ -169,12 +169,17 @@ export class NamespaceSession {
     this.channel.sendRequest({ operation: Operation.BIND_SESSION, namespace, sessionId: this.id, ...binding });
   }
 
-  /** Ends the namespace session without telling the server: the application may rely on the deadline while it stops. */
+  /** Ends the namespace session without closing it: the application may rely on the deadline while it stops. */
   end(cause: MeridianError): void {
     if (this.endCause) return;
     this.endCause = cause;
     this.hasLostLocks = this.incarnation !== 0n && this.dependents.size > this.waiters.size;
     this.sendBinding();
+    if (this.incarnation !== 0n && this.dependents.size > 0 && this.isPastDeadline && !mayClockBeAhead()) {
+      // Renewals whose responses have not arrived must not prolong the locks.
+      const address = { namespace: this.options.namespace, sessionId: this.id, incarnation: this.incarnation };
+      this.channel.sendRequest({ operation: Operation.ABANDON_SESSION, ...address });
+    }
     clearTimeout(this.#timer);
     this.options.onEnd();
     for (const dependent of this.dependents) dependent.handleNamespaceSessionEnd(cause);

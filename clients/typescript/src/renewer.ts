@@ -10,7 +10,7 @@ const BATCH_WINDOW_MS = 2;
 /** Sets the delay after a rejected renewal. */
 const RETRIES_PER_TTL = 20;
 
-/** Renews a client's namespace sessions in batches, and routes events to them. */
+/** Renews a client's namespace sessions in batches, and routes events to them and to suspended calls. */
 export class Renewer {
   /** The namespace sessions that have not ended, by ID. */
   readonly namespaceSessions = new Map<bigint, NamespaceSession>();
@@ -63,6 +63,9 @@ export class Renewer {
   #handleEvent(event: Response): void {
     if (event.event === Event.GRANTED || (event.event === Event.RESYNC && event.acquireId !== 0n)) {
       this.namespaceSessions.get(event.sessionId)?.handleWaiterEvent(event);
+    } else if (event.event === Event.AVAILABLE) {
+      for (const call of this.channel.suspendedCalls.get(event.namespace) ?? []) call.transmit();
+      this.channel.suspendedCalls.delete(event.namespace);
     } else if (event.event === Event.RESYNC) {
       for (const namespaceSession of this.namespaceSessions.values()) {
         if (namespaceSession.waiters.size > 0) namespaceSession.scheduleRenewal(0);

@@ -120,9 +120,7 @@ func (c *Core) transmit(call *call) {
 // retryCall transmits call again, no earlier than minDelay from now. The first
 // retry needs no delay; later ones back off.
 func (c *Core) retryCall(call *call, minDelay time.Duration) {
-	if watch, ok := call.operation.(watchOperation); ok {
-		watch.getWatchCall().recordInterruption()
-	}
+	call.recordInterruption()
 	step := call.backoffStep
 	call.backoffStep = min(step+1, maxBackoffSteps)
 	if step == 0 && minDelay == 0 {
@@ -132,6 +130,12 @@ func (c *Core) retryCall(call *call, minDelay time.Duration) {
 	call.unschedule()
 	call.dueAt = c.now.Add(min(minDelay, maxRetryAfter) + c.addJitter(minRetryDelay<<step))
 	heap.Push(&c.delayed, call)
+}
+
+func (c *call) recordInterruption() {
+	if watch, ok := c.operation.(watchOperation); ok {
+		watch.getWatchCall().recordInterruption()
+	}
 }
 
 func (c *Core) retryDueCalls() {
@@ -192,7 +196,11 @@ func (c *Core) handleCallResponse(call *call, response *meridianv1.Response) {
 		if handler, ok := call.operation.(sessionLossHandler); ok && response.SessionsLost && !handler.handleSessionLoss(err) {
 			return
 		}
-		if call.operation.handleUnavailable(err) {
+		switch {
+		case !call.operation.handleUnavailable(err):
+		case response.AnnouncesAvailability:
+			c.suspendCall(call, response.Namespace)
+		default:
 			c.retryCall(call, max(retryAfter, minRetryDelay))
 		}
 	default:

@@ -62,6 +62,8 @@ type Core struct {
 	parked callList
 	// delayed has the calls that wait for a retry.
 	delayed callHeap
+	// suspended has those of them that EVENT_AVAILABLE resumes, by namespace.
+	suspended map[string]*callList
 	// waiters has the unfinished acquisitions that may be queued, by acquire ID.
 	waiters map[uint64]*Acquisition
 	watches watchMonitor
@@ -90,6 +92,7 @@ func New(now clock.Instant, random *rand.Rand) *Core {
 		disconnectCause:       errNotConnected,
 		lastRequestID:         HandshakeID,
 		callsByID:             map[uint64]*call{},
+		suspended:             map[string]*callList{},
 		waiters:               map[uint64]*Acquisition{},
 		watches:               watchMonitor{calls: callList{linkIndex: namespaceSessionLink}},
 		namespaceSessionsByID: map[uint64]*namespaceSession{},
@@ -169,6 +172,7 @@ func (c *Core) SetDisconnected(cause error) {
 	for call := c.awaiting.head; call != nil; call = call.links[coreLink].next {
 		call.dueAt = min(call.dueAt, c.now.Add(unavailableTimeout))
 	}
+	c.resumeAllCalls()
 	c.interruptWatches()
 	clear(c.callsByID)
 	clear(c.renewals)

@@ -28,6 +28,8 @@ func (c *Core) handleEvent(event *meridianv1.Response) {
 				elector.poll.sendWithin(0)
 			}
 		}
+	case meridianv1.Event_EVENT_AVAILABLE:
+		c.resumeCalls(event.Namespace)
 	case meridianv1.Event_EVENT_REDIRECT:
 		c.redirectAddress, c.isRedirected = event.GatewayAddress, !c.hasOperatorCall()
 	default: // Events of later protocol revisions are ignored.

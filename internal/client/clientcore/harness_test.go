@@ -49,9 +49,9 @@ type harness struct {
 	core    *Core
 	session *Session
 	lastID  uint64
-	// renewals and requests hold the output that the test has not examined.
-	renewals, requests []*meridianv1.Request
-	sendTimes          map[uint64]clock.Instant
+	// renewals, abandonments and requests hold the output that the test has not examined.
+	renewals, abandonments, requests []*meridianv1.Request
+	sendTimes                        map[uint64]clock.Instant
 }
 
 func newHarness(t testing.TB) *harness {
@@ -82,9 +82,12 @@ func (h *harness) drainCore() {
 		h.NoError(protocol.ValidateRequest(request))
 		h.Greater(request.Id, h.lastID)
 		h.lastID, h.sendTimes[request.Id] = request.Id, h.core.Now()
-		if request.Operation == meridianv1.Operation_OPERATION_RENEW {
+		switch request.Operation {
+		case meridianv1.Operation_OPERATION_RENEW:
 			h.renewals = append(h.renewals, request)
-		} else {
+		case meridianv1.Operation_OPERATION_ABANDON_SESSION:
+			h.abandonments = append(h.abandonments, request)
+		default:
 			h.requests = append(h.requests, request)
 		}
 	}

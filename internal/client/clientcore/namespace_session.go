@@ -171,7 +171,7 @@ func (a *namespaceSession) isNearlyExpired(validityMs uint32) bool {
 }
 
 // endNamespaceSession ends a's grants with cause, and restarts its acquisitions on a
-// new namespace session. The server is not told: the application may rely on the old
+// new namespace session. It does not close a: the application may rely on the old
 // deadline while it stops.
 func (c *Core) endNamespaceSession(a *namespaceSession, cause error) {
 	a.isEnded = true
@@ -180,6 +180,11 @@ func (c *Core) endNamespaceSession(a *namespaceSession, cause error) {
 		return acquisition == nil || !acquisition.Wait || acquisition.phase != phaseAcquiring
 	}))
 	c.sendBinding(a)
+	if a.isConfirmed() && !a.isIdle() && a.deadline <= c.now.Add(protocol.MaxAbandonmentLead) {
+		// Renewals whose responses have not arrived must not prolong its locks. Without this request, they only expire later.
+		c.request = meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ABANDON_SESSION, Namespace: a.namespace, SessionId: a.id, Incarnation: a.incarnation}
+		c.sendRequest(&c.request)
+	}
 	delete(c.namespaceSessionsByID, a.id)
 	a.session.removeNamespaceSession(a.namespace)
 	for _, list := range []*callList{&a.grants, &a.commands} {

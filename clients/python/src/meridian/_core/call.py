@@ -16,6 +16,8 @@ RESPONSE_TIMEOUT = 12.0
 UNAVAILABLE_TIMEOUT = 3.0
 """How long a call waits for a connection, or restarts on expiring namespace sessions, before UnavailableError."""
 MAX_RETRY_AFTER = 3.0
+MAX_SUSPENSION = 30.0
+"""Bounds the wait for EVENT_AVAILABLE, so that a call also learns of other changes, such as a lost right."""
 MIN_RETRY_DELAY = 0.003
 MAX_RETRY_DELAY = 0.1
 
@@ -42,6 +44,7 @@ class Call(ABC):
         self._backoff = 0.0
         self._timer: asyncio.TimerHandle | None = None
         self._awaits_response = False
+        self._awaited_namespace = ""
 
     @abstractmethod
     def build_request(self) -> wire.Request: ...
@@ -100,6 +103,13 @@ class Call(ABC):
             self.park()
             self._timer = self.channel.loop.call_later(delay, self.transmit)
 
+    def _suspend(self, namespace: str) -> None:
+        """Postpones the retry until the gateway announces that namespace is available."""
+        self._stop_timer()
+        self._timer = self.channel.loop.call_later(add_jitter(MAX_SUSPENSION), self.transmit)
+        self._awaited_namespace, self._backoff = namespace, 0.0
+        self.channel.suspended_calls.setdefault(namespace, {})[self] = None
+
     def _start_timeout(self) -> None:
         self._stop_timer()
         self._awaits_response = self.channel.is_connected
@@ -109,7 +119,9 @@ class Call(ABC):
     def _stop_timer(self) -> None:
         if self._timer:
             self._timer.cancel()
-        self._timer, self._awaits_response = None, False
+        if self._awaited_namespace:
+            self.channel.suspended_calls.get(self._awaited_namespace, {}).pop(self, None)
+        self._timer, self._awaits_response, self._awaited_namespace = None, False, ""
 
     def _handle_timeout(self) -> None:
         self.transmit()
@@ -122,6 +134,8 @@ class Call(ABC):
             self.schedule_retry(response.retry_after_ms / 1000)
         elif status in (wire.STATUS_UNAVAILABLE, wire.STATUS_RESOURCE_EXHAUSTED):
             self.schedule_retry(max(response.retry_after_ms / 1000, MIN_RETRY_DELAY))
+            if response.announces_availability:
+                self._suspend(response.namespace)
             self.handle_unavailable(create_response_error(response), response.sessions_lost)
         else:
             self._stop_timer()

@@ -38,6 +38,8 @@ class Channel:
         self.fork_detector = ForkDetector()
         self.calls: dict[UnfinishedCall, None] = {}
         """An ordered set of the calls to send again on each new connection."""
+        self.suspended_calls: dict[str, dict[UnfinishedCall, None]] = {}
+        """Those of them that EVENT_AVAILABLE resumes, by namespace."""
         self.listeners: list[ChannelListener] = []
         self.process_name: wire.ProcessName | None = None
         """Names this process while the connection is to a host agent."""
@@ -114,6 +116,9 @@ class Channel:
         if transmission := self._transmissions.get(response.id):
             handler, sent_at = transmission
             handler(response, sent_at)
+        elif response.event == wire.EVENT_AVAILABLE:
+            for call in self.suspended_calls.pop(response.namespace, {}):
+                call.transmit()
         elif response.id == 0:
             for listener in list(self.listeners):
                 listener.handle_event(response)

@@ -126,12 +126,13 @@ class NamespaceSession:
         return self.deadline.get_remaining() < min(validity_ms / 1000, self.ttl) / RENEWALS_PER_TTL
 
     def end(self, cause: MeridianError) -> None:
-        """Ends the namespace session only locally: the application may rely on the deadline while it stops."""
+        """Does not close the namespace session: the application may rely on the deadline while it stops."""
         if self.end_cause:
             return
         self.end_cause = cause
         self.has_lost_locks = self.incarnation != 0 and len(self.dependents) > len(self.waiters)
         self.send_binding()
+        self._send_abandonment()
         self._timer.cancel()
         self._owner.remove_namespace_session(self)
         for dependent in list(self.dependents):
@@ -230,6 +231,14 @@ class NamespaceSession:
             if self.dependents:
                 self._owner.handle_renewal_due(self)
         self._schedule_maintenance()
+
+    def _send_abandonment(self) -> None:
+        """Keeps the renewals whose responses did not arrive before the deadline from prolonging the locks."""
+        is_past_deadline = self.deadline.get_remaining() == 0 and not self.channel.fork_detector.is_in_child
+        if self.incarnation and self.dependents and is_past_deadline:
+            request = wire.Request(operation=wire.OPERATION_ABANDON_SESSION, namespace=self.namespace)
+            request.session_id, request.incarnation = self.session_id, self.incarnation
+            self.channel.send_request(request)
 
     def _schedule_maintenance(self) -> None:
         delay = self._renew_at - read_clock() if self.incarnation else self.ttl / RENEWALS_PER_TTL

@@ -27,6 +27,7 @@ public final class BootClock {
   private final LongSupplier wallClock;
   private final LongSupplier uptimeClock;
   private volatile long offsetMs;
+  private volatile boolean hasAssumedSuspend;
   private volatile long lastWallTime = Long.MIN_VALUE;
   // Bounds on the wall clock less the monotonic clock, which only a suspend or a step changes.
   private long minWallOffsetMs = Long.MIN_VALUE;
@@ -42,6 +43,11 @@ public final class BootClock {
 
   public static long now() {
     return SYSTEM.readMillis();
+  }
+
+  /** Returns whether a step of the wall clock may have been counted as a suspend. */
+  static boolean mayBeAhead() {
+    return SYSTEM.hasAssumedSuspend;
   }
 
   long readMillis() {
@@ -69,6 +75,7 @@ public final class BootClock {
 
   private void recordWallOffset(long minMs, long maxMs) {
     if (minMs > maxWallOffsetMs) {
+      hasAssumedSuspend = true;
       offsetMs += maxMs - minWallOffsetMs;
     }
     boolean hasJumped = minMs > maxWallOffsetMs || maxMs < minWallOffsetMs;

@@ -3,6 +3,8 @@ package io.github.cinderholt.meridian.internal.core;
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import meridian.v1.Wire.ErrorReason;
 import meridian.v1.Wire.Request;
@@ -25,6 +27,12 @@ public abstract class Call {
    */
   private static final long RESPONSE_TIMEOUT_MS = 12_000;
 
+  /**
+   * Bounds the wait for EVENT_AVAILABLE, so that a call also learns of other changes, such as a
+   * lost right.
+   */
+  private static final long MAX_SUSPENSION_MS = 30_000;
+
   private static final long MAX_RETRY_AFTER_MS = 3000;
   private static final long MAX_RETRY_DELAY_MS = 100;
 
@@ -36,6 +44,9 @@ public abstract class Call {
   private Scheduler.Timer timer;
   private boolean awaitsResponse;
   private boolean isFinished;
+
+  /** The element of {@link Channel#suspendedCalls} that has this call, or null. */
+  private Set<Call> suspension;
 
   protected Call(Channel channel) {
     this.channel = channel;
@@ -150,6 +161,15 @@ public abstract class Call {
     }
   }
 
+  /** Postpones the retry until the gateway announces that {@code namespace} is available. */
+  private void suspend(String namespace) {
+    stopTimer();
+    timer = scheduler.schedule(Scheduler.addJitter(MAX_SUSPENSION_MS), this::transmit);
+    backoffMs = 0;
+    suspension = channel.suspendedCalls.computeIfAbsent(namespace, key -> new LinkedHashSet<>());
+    suspension.add(this);
+  }
+
   private void startTimeout() {
     stopTimer();
     awaitsResponse = channel.isConnected();
@@ -162,6 +182,10 @@ public abstract class Call {
     Scheduler.Timer.cancel(timer);
     timer = null;
     awaitsResponse = false;
+    if (suspension != null) {
+      suspension.remove(this);
+      suspension = null;
+    }
   }
 
   private void handleTimeout() {
@@ -176,6 +200,9 @@ public abstract class Call {
       case STATUS_RETRY -> scheduleRetry(getRetryAfterMs(response));
       case STATUS_UNAVAILABLE, STATUS_RESOURCE_EXHAUSTED -> {
         scheduleRetry(Math.max(getRetryAfterMs(response), MIN_RETRY_DELAY_MS));
+        if (response.getAnnouncesAvailability()) {
+          suspend(response.getNamespace());
+        }
         handleUnavailable(createResponseError(response), response.getSessionsLost());
       }
       default -> {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import meridian.v1.Wire.Attach;
+import meridian.v1.Wire.Event;
 import meridian.v1.Wire.ProcessName;
 import meridian.v1.Wire.Request;
 import meridian.v1.Wire.Response;
@@ -40,6 +41,9 @@ public final class Channel {
 
   /** The unfinished calls, which are sent again on each new connection. */
   final Set<Call> calls = new LinkedHashSet<>();
+
+  /** Those of them that EVENT_AVAILABLE resumes, by namespace. */
+  final Map<String, Set<Call>> suspendedCalls = new HashMap<>();
 
   private final Scheduler scheduler = new Scheduler();
   private final List<Listener> listeners = new ArrayList<>();
@@ -113,6 +117,10 @@ public final class Channel {
     Transmission transmission = transmissions.get(response.getId());
     if (transmission != null) {
       transmission.handler.handleResponse(response, transmission.sentAt);
+    } else if (response.getEvent() == Event.EVENT_AVAILABLE) {
+      List.copyOf(suspendedCalls.getOrDefault(response.getNamespace(), Set.of()))
+          .forEach(Call::transmit);
+      suspendedCalls.remove(response.getNamespace());
     } else if (response.getId() == 0) {
       List.copyOf(listeners).forEach(listener -> listener.handleEvent(response));
     }

@@ -145,8 +145,8 @@ final class NamespaceSession {
   }
 
   /**
-   * Ends the namespace session without telling the server: the application may rely on the deadline
-   * while it stops.
+   * Ends the namespace session without closing it: the application may rely on the deadline while
+   * it stops.
    */
   void end(MeridianException cause) {
     if (endCause != null) {
@@ -160,6 +160,14 @@ final class NamespaceSession {
   /** It is idempotent, and the renewer keeps the namespace session until it has succeeded. */
   void finishEnd() {
     sendBinding();
+    boolean isPastDeadline = getRemainingMs() == 0 && !BootClock.mayBeAhead();
+    if (incarnation != 0 && !dependents.isEmpty() && isPastDeadline) {
+      // Renewals whose responses have not arrived must not prolong the locks.
+      Request.Builder request =
+          Request.newBuilder().setOperation(Operation.OPERATION_ABANDON_SESSION);
+      request.setNamespace(namespace).setSessionId(sessionId).setIncarnation(incarnation);
+      channel.sendRequest(request, null);
+    }
     Scheduler.Timer.cancel(timer);
     session.removeNamespaceSession(this);
     notifyDependents(dependent -> dependent.handleNamespaceSessionEnd(endCause));

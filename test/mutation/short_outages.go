@@ -1,0 +1,20 @@
+package main
+
+// Without these, an abandoned session would expire too early or too late, and calls would poll or hang during an outage.
+func init() {
+	const abandonment, routing = "regional/lockstate/abandonment.go", "gateway/routing/"
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"ABANDONMENT_LEAD", abandonment, "c.Drift.Stretch(protocol.MaxAbandonmentLead)", "0"},
+		{"ABANDONMENT_KEEPS_VALIDATIONS", abandonment, "max(countedAt, known.validatedAt)", "countedAt"},
+		{"abandonment-of-own-identity", abandonment, " || t.Sessions.Get(index).Identity != c.identity", ""},
+		{"abandonment-ends-validations", "regional/lockstate/liveness.go", "known.isExpiring || known.isAbandoned || ", "known.isExpiring || "},
+		{"abandonment-at-deadline", "client/clientcore/namespace_session.go", " && a.deadline <= c.now.Add(protocol.MaxAbandonmentLead)", ""},
+		{"late-renewal", "regional/lockstate/renewals.go", "isLate := t.isRenewalLate(index, c)", "isLate := false"},
+		{"pending-requests-follow-owner", routing + "routes.go", "if previousOwners[group] {", "if false {"},
+		{"event-only-in-outage", routing + "outages.go", " && r.isUnavailable(failure.Namespace)", ""},
+	}...)
+	livenessMutations = append(livenessMutations, []mutation{
+		{"abandonment-shortens-session", "regional/lockstate/reads.go", "t.abandonSession(c)", ""},
+		{"owner-reports-lapsed-lease", "regional/leadership.go", "r.reportLapsedPolicies(now)", ""},
+	}...)
+}
