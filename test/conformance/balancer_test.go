@@ -32,8 +32,17 @@ type balancedConnection struct {
 	fixture             *fixture
 	client, gateway     net.Conn
 	isStalled, hasEnded atomic.Bool
+	// requestSize counts the client's bytes.
+	requestSize byteCounter
 	// writeMutex delays the responses while a scenario holds it.
 	writeMutex sync.Mutex
+}
+
+type byteCounter struct{ atomic.Int64 }
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	c.Add(int64(len(data)))
+	return len(data), nil
 }
 
 func (f *fixture) newBalancer() *balancer {
@@ -81,7 +90,7 @@ func (b *balancer) openConnection(clientSocket net.Conn, gatewayAddress string) 
 	}
 	c := &balancedConnection{fixture: b.fixture, client: clientSocket, gateway: gatewaySocket}
 	go func() {
-		_, _ = io.Copy(gatewaySocket, clientSocket)
+		_, _ = io.Copy(gatewaySocket, io.TeeReader(clientSocket, &c.requestSize))
 		gatewaySocket.Close()
 		clientSocket.Close()
 		c.hasEnded.Store(true)

@@ -13,15 +13,20 @@ import (
 
 // connectWithCopiedFiles gives the client one gateway, and a certificate directory that no server reads.
 func (f *fixture) connectWithCopiedFiles(variables ...string) (directory string, settings devcluster.ClientSettings) {
+	directory, settings = f.startDriverWithCopiedFiles(f.proxies[0].Endpoints, variables...)
+	f.completeRoundTrip()
+	return directory, settings
+}
+
+func (f *fixture) startDriverWithCopiedFiles(endpoints []string, variables ...string) (directory string, settings devcluster.ClientSettings) {
 	settings, err := f.cluster.GetClientSettings(region)
 	require.NoError(f.t, err)
-	directory, settings.Endpoints = f.t.TempDir(), f.proxies[0].Endpoints
+	directory, settings.Endpoints = f.t.TempDir(), endpoints
 	require.NoError(f.t, os.CopyFS(directory, os.DirFS(f.cluster.CertificateDirectory())))
 	for _, path := range []*string{&settings.CAFile, &settings.CertFile, &settings.KeyFile} {
 		*path = filepath.Join(directory, filepath.Base(*path))
 	}
 	f.driver = startDriver(f.t, f.driverArguments, append(settings.FormatEnvironment(), variables...))
-	f.completeRoundTrip()
 	return directory, settings
 }
 

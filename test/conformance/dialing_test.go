@@ -78,6 +78,25 @@ func (b *balancer) waitForBusyConnection() *balancedConnection {
 	return busy
 }
 
+func checkStalledAttemptIsOvertaken(f *fixture) {
+	b := f.startBalancer(2)
+	read := f.sendQuery(command.Get, f.path)
+	stalled, next := b.waitForBusyConnection(), b.waitForConnection()
+	require.False(f.t, stalled.hasEnded.Load(), "the next attempt must not wait for the end of the stalled one")
+	next.relayResponses()
+	b.relayUntilDone(read, nil)
+	stalled.waitForEnd()
+}
+
+func checkHangingLookupLosesNoLock(f *fixture) {
+	f.startDriverWithCopiedFiles([]string{command.HangingHost + ":1", f.proxies[0].Endpoints[0]})
+	grant := f.createSession(shortTTL+time.Second, "").callMethod(command.Acquire, f.path).requireSuccess()
+	time.Sleep(6 * time.Second) // The first lookup may time out, so that the reconnection starts another.
+	f.dropConnections()
+	f.completeRoundTrip()
+	require.Positive(f.t, grant.getRemaining())
+}
+
 func checkUnresponsiveAttemptIsAbandoned(f *fixture) {
 	b := f.startBalancer(3)
 	read := f.sendQuery(command.Get, f.path)

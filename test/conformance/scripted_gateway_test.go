@@ -25,9 +25,10 @@ const (
 type scriptedGateways struct {
 	// addresses is in the order of host affinity for vectorHostID.
 	addresses []string
-	// faults maps the index of a gateway to "degraded", "frozen" or "remote".
-	faults   atomic.Pointer[map[int]string]
-	requests chan scriptedRequest
+	// faults maps the index of a gateway to "degraded", "frozen", "silent", "remote" or "previous-release".
+	faults          atomic.Pointer[map[int]string]
+	requests        chan scriptedRequest
+	acceptsStandbys atomic.Bool
 }
 
 type scriptedRequest struct {
@@ -74,7 +75,7 @@ func (g *scriptedGateways) serveConnection(index int, socket net.Conn) {
 	closed := make(chan struct{})
 	defer close(closed)
 	defer socket.Close()
-	if g.getFault(index) == "frozen" {
+	if fault := g.getFault(index); fault == "frozen" || fault == "silent" {
 		_, _ = io.Copy(io.Discard, socket)
 		return
 	}
@@ -95,8 +96,14 @@ func (g *scriptedGateways) serveConnection(index int, socket net.Conn) {
 				if g.getFault(index) != "previous-release" {
 					pong.DirectoryLogId, pong.DirectoryIndex = math.MaxUint64, uint64(100+index)
 				}
-				writeFrame(socket, protocol.AppendItem(nil, pong))
-			} else {
+				if g.acceptsStandbys.Load() {
+					pong.Standby, pong.StandbySpreadMs = request.Standby, 1
+				}
+				if g.getFault(index) != "silent" {
+					writeFrame(socket, protocol.AppendItem(nil, pong))
+				}
+			}
+			if request.Operation != meridianv1.Operation_OPERATION_PING || request.Standby {
 				g.requests <- scriptedRequest{request, index, socket, closed}
 			}
 		}

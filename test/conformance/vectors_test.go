@@ -23,10 +23,11 @@ import (
 )
 
 // backgroundOperations may arrive at any time, so only a step that expects one sees it.
-var backgroundOperations = []string{"OPERATION_RENEW", "OPERATION_ABANDON_SESSION", "OPERATION_UNWATCH", "OPERATION_DESCRIBE_HOST", "OPERATION_POLL_ELECTION_SET"}
+var backgroundOperations = []string{"OPERATION_RENEW", "OPERATION_ABANDON_SESSION", "OPERATION_UNWATCH", "OPERATION_DESCRIBE_HOST", "OPERATION_POLL_ELECTION_SET", "OPERATION_PING"}
 
 // vectorFile and vectorStep have the format that vectors/README.md defines.
 type vectorFile struct {
+	Standbys bool
 	Prefixes map[string][]vectorStep
 	Vectors  []struct {
 		Name, Prefix string
@@ -82,6 +83,7 @@ type vectorRun struct {
 
 func runVectors(t *testing.T, driverPath string, file vectorFile) {
 	r := &vectorRun{driver: &driver{t: t}, gateways: startScriptedGateways(t), driverPath: driverPath}
+	r.gateways.acceptsStandbys.Store(file.Standbys)
 	r.restartDriver()
 	var position string
 	defer func() {
@@ -179,6 +181,9 @@ func (r *vectorRun) checkResult(step vectorStep) {
 
 func (r *vectorRun) checkRequest(step vectorStep) {
 	request, found := r.takeRequest(step.Request["operation"].(string), stepTimeout)
+	for deadline := time.Now().Add(stepTimeout); found && request.Standby && request.gatewayIndex != *step.Gateway; {
+		request, found = r.takeRequest(request.Operation.String(), time.Until(deadline))
+	}
 	require.True(r.t, found, "no request has arrived")
 	require.NoError(r.t, protocol.ValidateRequest(request.Request))
 	if !slices.Contains(backgroundOperations, request.Operation.String()) {

@@ -5,8 +5,7 @@ import sys
 import pytest
 
 from meridian import aio
-from meridian._link import link
-from meridian._link.dialer import dial_any_address, open_unix_socket
+from meridian._link.dialer import Pass, open_unix_socket
 from tests.polling import TIMEOUT
 
 
@@ -28,9 +27,9 @@ def test_full_backlog_is_retried(tmp_path, monkeypatch):
 
 
 def test_dialing_continues_after_a_connection_closes_before_its_adoption(server, path, monkeypatch):
-    async def dial_and_close(*arguments):
+    async def dial_and_close(search):
         monkeypatch.undo()
-        connection = await dial_any_address(*arguments)
+        connection = await search.run()
         monkeypatch.setattr(connection._liveness, "is_suspect", True)
         connection.close()
         return connection
@@ -39,5 +38,5 @@ def test_dialing_continues_after_a_connection_closes_before_its_adoption(server,
         async with await aio.Client.connect(server.config) as client:
             return await client.get(path, timeout=TIMEOUT, wait_for_availability=True)
 
-    monkeypatch.setattr(link, "dial_any_address", dial_and_close)
+    monkeypatch.setattr(Pass, "run", dial_and_close)
     assert not asyncio.run(read_lock()).held

@@ -6,6 +6,7 @@ import json
 import math
 import os
 import sys
+import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -138,9 +139,14 @@ class Driver:
         return self.outputs[command["id"]]
 
 
+def look_up_host(host: str) -> list[str]:
+    if host == "hanging.test":
+        threading.Event().wait()
+    return os.environ.get("CONFORMANCE_HOST_ADDRESSES", "").split(",")
+
+
 async def serve_commands() -> None:
-    addresses = os.environ.get("CONFORMANCE_HOST_ADDRESSES", "").split(",")
-    config = dataclasses.replace(Config.from_environment(), lookup_host=lambda _: addresses)
+    config = dataclasses.replace(Config.from_environment(), lookup_host=look_up_host)
     async with await aio.Client.connect(config, wait_for_availability=True) as client:
         driver = Driver(client)
         while line := await asyncio.to_thread(sys.stdin.buffer.readline):

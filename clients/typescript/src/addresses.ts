@@ -3,91 +3,113 @@ import { lookup } from "node:dns/promises";
 import net, { isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Config, parseEndpoint, type SocketAddress } from "./config.js";
+import type { PassOptions } from "./pass.js";
 
-const LOOKUP_TIMEOUT_MS = 5000;
-/** Bounds the lookup of a name whose previous addresses can be used instead. */
-const REFRESH_TIMEOUT_MS = 200;
+/** Exceeds the system resolver's timeouts, because each lookup that hangs occupies one of Node's few threads. */
+const LOOKUP_TIMEOUT_MS = 60_000;
+/** How long a pass waits for lookups before it starts with the addresses that are known. */
+const REFRESH_TIMEOUT_MS = 50;
 
-/** One address of a configured endpoint. */
-export type GatewayAddress = SocketAddress & { description: string };
+/** One address of an endpoint. */
+export type GatewayAddress = SocketAddress & { endpoint: string };
+
+interface EndpointState {
+  /** From the last successful lookup, so that an outage of DNS does not prevent a failover. */
+  addresses: GatewayAddress[];
+  /** Explains why addresses is empty. */
+  failure: string;
+  lookup?: Promise<void> | undefined;
+}
 
 /** Expands endpoints to addresses. Node alone would stop at a frozen gateway, whose kernel accepts connections. */
 export class AddressResolver {
-  /** The last successful lookups, so that an outage of DNS does not prevent a failover. */
-  readonly #addressesByEndpoint = new Map<string, GatewayAddress[]>();
-  /** A lookup outlasts its timeout, or a DNS server that is always slower could never change the addresses. */
-  readonly #pendingLookups = new Map<string, Promise<string[]>>();
+  readonly #statesByEndpoint = new Map<string, EndpointState>();
 
   constructor(private readonly config: Config) {}
 
   /**
-   * Returns all addresses by host affinity, and the causes of failed lookups. previous comes last, because its
-   * connection has just failed. It is still listed, because a load balancer may choose another gateway this time.
-   * Host agents precede all gateways, because only they release locks on exit.
+   * Starts a lookup for each name that has none in progress, and waits for those for up to REFRESH_TIMEOUT_MS. They
+   * continue, or a DNS server that is always slower could never change the addresses.
    */
-  async listAddresses(
-    previous?: GatewayAddress,
-    endpoints = this.config.endpoints,
-  ): Promise<{ addresses: GatewayAddress[]; lookupFailures: string[] }> {
-    const lookupFailures: string[] = [];
-    await Promise.all(
-      endpoints.map((endpoint) =>
-        this.#lookUpEndpoint(endpoint).catch((error: unknown) =>
-          lookupFailures.push(`${endpoint}: ${(error as Error).message}`),
-        ),
-      ),
-    );
-    const addresses = endpoints
-      .flatMap((endpoint) => this.#addressesByEndpoint.get(endpoint) ?? [])
-      .map((address) => ({ address, key: this.#getSortKey(address, previous) }))
+  async refreshAddresses(endpoints = this.config.endpoints): Promise<void> {
+    const lookups = [];
+    for (const endpoint of endpoints) {
+      const [state, parsed] = [this.#getState(endpoint), parseEndpoint(endpoint)];
+      if ("path" in parsed || isIP(parsed.host)) {
+        state.addresses = [{ ...parsed, endpoint }];
+      } else if (!state.lookup) {
+        state.lookup = this.#lookUpEndpoint(state, { ...parsed, endpoint }).finally(() => (state.lookup = undefined));
+        lookups.push(state.lookup);
+      }
+    }
+    if (lookups.length > 0) await Promise.race([Promise.all(lookups), sleep(REFRESH_TIMEOUT_MS)]);
+  }
+
+  /**
+   * Returns the known addresses by host affinity, the failures of the endpoints that have none, and the lookups in
+   * progress. Host agents precede all gateways, because only they release locks on exit.
+   */
+  listAddresses({ endpoints = this.config.endpoints, lastAddresses = [], excludedAddress }: PassOptions = {}): {
+    addresses: GatewayAddress[];
+    lookupFailures: string[];
+    lookups: Promise<void>[];
+  } {
+    const states = endpoints.map((endpoint) => ({ endpoint, ...this.#getState(endpoint) }));
+    const [excluded, ...last] = [excludedAddress, ...lastAddresses].map((each) => each && formatAddress(each));
+    const addresses = states
+      .flatMap((state) => state.addresses)
+      .filter((address) => formatAddress(address) !== excluded)
+      .map((address) => ({ address, key: this.#getSortKey(address, last) }))
       .sort((a, b) => Buffer.compare(a.key, b.key))
       .map(({ address }) => address);
-    return { addresses, lookupFailures };
+    const unresolved = states.filter((state) => state.addresses.length === 0);
+    const lookupFailures = unresolved.map(({ endpoint, failure }) => `${endpoint}: ${failure}`);
+    return { addresses, lookupFailures, lookups: states.flatMap((state) => state.lookup ?? []) };
   }
 
-  #getSortKey(address: GatewayAddress, previous: GatewayAddress | undefined): Buffer {
+  #getState(endpoint: string): EndpointState {
+    const state = this.#statesByEndpoint.get(endpoint) ?? { addresses: [], failure: "the lookup has not finished" };
+    this.#statesByEndpoint.set(endpoint, state);
+    return state;
+  }
+
+  #getSortKey(address: GatewayAddress, lastAddresses: (string | undefined)[]): Buffer {
     if ("path" in address) return Buffer.alloc(0);
+    const text = formatAddress(address);
     const digest = createHash("sha256")
-      .update(`${this.config.hostId ?? ""} ${formatAddress(address)}`)
+      .update(`${this.config.hostId ?? ""} ${text}`)
       .digest();
-    return Buffer.of(Number(address.description === previous?.description), ...digest);
+    return Buffer.of(lastAddresses.indexOf(text) + 1, ...digest);
   }
 
-  async #lookUpEndpoint(endpoint: string): Promise<void> {
-    const parsed = parseEndpoint(endpoint);
-    if ("path" in parsed) {
-      this.#addressesByEndpoint.set(endpoint, [{ ...parsed, description: endpoint }]);
-      return;
-    }
-    const { host, port } = parsed;
-    const timeoutMs = this.#addressesByEndpoint.has(endpoint) ? REFRESH_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
-    const ips = isIP(host) ? [host] : await this.#awaitLookup(endpoint, host, timeoutMs);
-    if (ips.length === 0) throw new Error(`no address was found within ${timeoutMs} ms`);
-    const addresses = ips.map((ip) => ({
-      description: ip === host ? endpoint : `${endpoint} (${ip})`,
-      host: ip,
-      port,
-    }));
-    this.#addressesByEndpoint.set(endpoint, addresses);
-  }
-
-  async #awaitLookup(endpoint: string, host: string, timeoutMs: number): Promise<string[]> {
+  async #lookUpEndpoint(state: EndpointState, name: GatewayAddress & { host: string }): Promise<void> {
     const { lookupHost = lookUpSystemHost } = this.config;
-    const lookup =
-      this.#pendingLookups.get(endpoint) ??
-      Promise.race([lookupHost(host), sleep(LOOKUP_TIMEOUT_MS, [], { ref: false })]);
-    this.#pendingLookups.delete(endpoint);
-    const ips = await Promise.race([lookup, sleep(timeoutMs, null, { ref: false })]);
-    if (ips === null) this.#pendingLookups.set(endpoint, lookup);
-    return ips ?? [];
+    const finished = new AbortController();
+    try {
+      const timeout = sleep(LOOKUP_TIMEOUT_MS, [], { ref: false, signal: finished.signal }).catch(() => []);
+      const ips = await Promise.race([lookupHost(name.host), timeout]);
+      if (ips.length === 0) throw new Error("no address was found");
+      state.addresses = ips.map((host) => ({ ...name, host }));
+    } catch (error) {
+      state.failure = (error as Error).message;
+    }
+    finished.abort();
   }
 }
 
-/** Returns IP:PORT, with IPv6 in brackets and as in RFC 5952. */
-export function formatAddress({ host, port }: { host: string; port: number }): string {
+/** Returns unix:PATH or IP:PORT, with IPv6 in brackets and as in RFC 5952. */
+export function formatAddress(address: SocketAddress): string {
+  if ("path" in address) return `unix:${address.path}`;
+  const { host, port } = address;
   return net.isIPv6(host)
     ? `[${new net.SocketAddress({ address: host, family: "ipv6" }).address}]:${port}`
     : `${host}:${port}`;
+}
+
+/** Names an address in an error message. */
+export function describeAddress(address: GatewayAddress): string {
+  const text = formatAddress(address);
+  return text === address.endpoint ? text : `${address.endpoint} (${text})`;
 }
 
 async function lookUpSystemHost(host: string): Promise<string[]> {

@@ -7,13 +7,15 @@ import type { Config } from "./config.js";
 import { type Connection, PING_ID } from "./connection.js";
 import { CertificateRejectedError, Dialer } from "./dial.js";
 import { MeridianError } from "./errors.js";
+import type { PassOptions } from "./pass.js";
 import { readHostId, readProcessName } from "./process.js";
+import { StandbyKeeper } from "./standby.js";
 import { Event, Operation, type RequestFields, type Response } from "./wire.js";
 
 const MIN_REDIAL_DELAY_MS = 20;
 const MAX_REDIAL_DELAY_MS = 500;
 /** Lets the waiters queue on the new connection before the old gateway reports them as disconnected. */
-const REDIRECT_CLOSE_DELAY_MS = 1000;
+const OVERLAP_MS = 1000;
 /** Ends the attempt before the gateway's next redirect, which names no address. */
 const NAMED_REDIRECT_TIMEOUT_MS = 1500;
 /** Releases, cancellations and closes are exempt from this bound. */
@@ -34,6 +36,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   readonly #lifetime = new AbortController();
   readonly #transmissions = new Map<bigint, { handler: ResponseHandler; sentAt: number }>();
   readonly #dialer: Dialer;
+  readonly #standby: StandbyKeeper;
   #connection: Connection | undefined;
   #lastId = PING_ID;
   readonly #hostId: string;
@@ -47,6 +50,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     super();
     this.#hostId = readHostId(config.hostId);
     this.#dialer = new Dialer({ ...config, hostId: this.#hostId });
+    this.#standby = new StandbyKeeper(this.#dialer, { ...config, hostId: this.#hostId });
   }
 
   get isConnected(): boolean {
@@ -59,7 +63,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
 
   /** Makes one pass over the addresses, or as many as it takes with waitForAvailability. */
   async connect({ signal = this.#lifetime.signal, waitForAvailability }: CallOptions): Promise<void> {
-    await (waitForAvailability ? this.#dialUntilConnected(signal) : this.#dialWhileNeeded(signal));
+    await (waitForAvailability ? this.#dialUntilConnected(signal) : this.#dialWhileNeeded(signal, true));
     if (this.isConnected) return;
     signal.throwIfAborted();
     throw this.createDisconnectedError();
@@ -68,6 +72,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   close(): void {
     this.#lifetime.abort();
     this.#redirect?.abort();
+    this.#standby.close();
     this.#dropConnection();
   }
 
@@ -111,8 +116,11 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   }
 
   #adoptConnection(connection: Connection): void {
-    this.#dropConnection();
+    const previous = this.#connection?.removeAllListeners();
+    if (previous) setTimeout(() => this.#standby.offer(previous), OVERLAP_MS);
+    this.#transmissions.clear();
     this.#connection = connection;
+    this.#standby.review(connection);
     const address = (this.#lastAddress = connection.address);
     this.processName = "path" in address ? readProcessName() : undefined;
     if ("host" in address) {
@@ -144,31 +152,38 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     const { signal } = (this.#redirect = new AbortController());
     const endpoints = gatewayAddress ? [gatewayAddress] : undefined;
     const timer = endpoints && setTimeout(() => this.#redirect?.abort(), NAMED_REDIRECT_TIMEOUT_MS);
-    const next = await this.#dialer.dialAnyAddress(signal, previous.address, endpoints).catch(() => undefined);
+    const next = await this.#openConnection(signal, { endpoints }).catch(() => undefined);
     clearTimeout(timer);
     this.#redirect = undefined;
     if (!next || next.isDegraded || signal.aborted || (endpoints && next.region !== previous.region)) {
       next?.close();
       return;
     }
-    previous.removeAllListeners();
-    this.#connection = undefined;
-    setTimeout(() => previous.close(), REDIRECT_CLOSE_DELAY_MS);
     this.#adoptConnection(next);
+  }
+
+  /** Activates the standby, or else makes one pass over the addresses. */
+  async #openConnection(signal: AbortSignal, options: PassOptions): Promise<Connection> {
+    const standby = this.#standby.take(options.endpoints?.[0]);
+    const activated = standby && (await this.#dialer.activateStandby(standby, signal));
+    return (
+      activated ??
+      this.#dialer.dialAnyAddress(signal, { ...options, lastAddresses: [standby?.address, this.#lastAddress] })
+    );
   }
 
   #needsConnection(signal: AbortSignal): boolean {
     return !signal.aborted && (this.#connection?.isSuspect ?? true);
   }
 
-  /** Makes one pass over the addresses. It replaces a suspect connection only if a new one answers before it does. */
-  async #dialWhileNeeded(signal: AbortSignal): Promise<void> {
+  /** Replaces a suspect connection only if another one answers before it does. */
+  async #dialWhileNeeded(signal: AbortSignal, waitsForLookups = false): Promise<void> {
     const pass = new AbortController();
     const cancelPass = () => pass.abort();
     const suspect = this.#connection?.on("recover", cancelPass);
     signal.addEventListener("abort", cancelPass);
     try {
-      const connection = await this.#dialer.dialAnyAddress(pass.signal, this.#lastAddress);
+      const connection = await this.#openConnection(pass.signal, { waitsForLookups });
       if (this.#needsConnection(signal)) this.#adoptConnection(connection);
       else connection.close();
     } catch (error) {

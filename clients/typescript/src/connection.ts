@@ -10,8 +10,10 @@ import { Operation, type RequestFields, type Response, Status } from "./wire.js"
 export const PING_ID = 1n;
 
 interface ConnectionEvents {
-  /** The first PING was answered. */
+  /** The first PING was answered, or that of an activation. */
   pong: [];
+  /** The gateway has answered that this is a standby. */
+  standby: [];
   response: [Response];
   /** A PING is overdue. */
   suspect: [];
@@ -27,13 +29,16 @@ export class Connection extends EventEmitter<ConnectionEvents> {
   /** The answer to the first PING had gateway_degraded. */
   isDegraded = false;
   region = "";
+  /** 0 if the gateway accepts no standbys. */
+  standbySpreadMs = 0;
+  #role: "active" | "standby" | "activating" = "active";
   /** The latest position that a response has reported. It dates each attach. */
   directoryPosition = { directoryLogId: 0n, directoryIndex: 0n };
   /** Set once the first PING is answered. */
   #liveness: LivenessMonitor | undefined;
 
   constructor(
-    private readonly socket: Socket,
+    readonly socket: Socket,
     readonly address: GatewayAddress,
   ) {
     super();
@@ -61,6 +66,18 @@ export class Connection extends EventEmitter<ConnectionEvents> {
     this.#writer.addRequest(request);
   }
 
+  /** Makes the connection a standby, or keeps it one. */
+  sendStandbyPing(): void {
+    this.#liveness?.stop();
+    [this.#liveness, this.#role] = [undefined, "standby"];
+    this.sendRequest({ id: PING_ID, operation: Operation.PING, standby: true });
+  }
+
+  sendActivation(): void {
+    this.#role = "activating";
+    this.#sendPing();
+  }
+
   close(): void {
     this.socket.destroy();
   }
@@ -81,7 +98,9 @@ export class Connection extends EventEmitter<ConnectionEvents> {
       const { directoryLogId, directoryIndex } = response;
       if (directoryIndex !== 0n) this.directoryPosition = { directoryLogId, directoryIndex };
       const isOk = response.status === Status.OK;
-      if (!isOk && (response.id === 0n || !this.#liveness)) {
+      if (this.#role !== "active") {
+        this.#handleStandbyResponse(response);
+      } else if (!isOk && (response.id === 0n || !this.#liveness)) {
         this.socket.destroy(createResponseError(response));
       } else if (this.#liveness) {
         if (response.id !== 0n) this.#liveness.recordResponse(isOk && response.id === PING_ID);
@@ -92,7 +111,22 @@ export class Connection extends EventEmitter<ConnectionEvents> {
     }
   }
 
+  /** Before the first response with standby set, the rest of the connection's earlier use may arrive. */
+  #handleStandbyResponse(response: Response): void {
+    if (response.id > PING_ID) return;
+    if (response.status !== Status.OK || response.gatewayDegraded) {
+      this.close();
+    } else if (response.standby) {
+      this.standbySpreadMs = response.standbySpreadMs;
+      this.emit("standby");
+    } else if (this.#role === "activating" && response.id === PING_ID) {
+      this.#finishHandshake(response);
+    }
+  }
+
   #finishHandshake(pong: Response): void {
+    this.#role = "active";
+    this.standbySpreadMs = pong.standbySpreadMs;
     this.isDegraded = pong.gatewayDegraded;
     this.region = pong.message;
     this.#liveness = new LivenessMonitor({

@@ -1,15 +1,18 @@
 import net from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
-import { AddressResolver, type GatewayAddress } from "./addresses.js";
+import { AddressResolver, describeAddress, type GatewayAddress } from "./addresses.js";
 import { readClock } from "./clock.js";
 import type { Config } from "./config.js";
 import { Connection } from "./connection.js";
+import {
+  DIAL_TIMEOUT_MS,
+  INITIAL_INACTIVITY_TIMEOUT_MS,
+  Pass,
+  type PassOptions,
+  UnresponsiveAddressError,
+} from "./pass.js";
 import { loadSocketWrapper, type SocketWrapper } from "./socket.js";
 
-/** Bounds one attempt, handshakes included. */
-const DIAL_TIMEOUT_MS = 5000;
-/** How long an address may take to accept a connection, and then to send its first byte, before the next is tried. */
-const INITIAL_INACTIVITY_TIMEOUT_MS = 500;
 const FULL_BACKLOG_RETRY_DELAY_MS = 5;
 /** Only then is a rejection final: a load balancer may choose another gateway next time. */
 const MIN_FAILED_PASS_COUNT = 8;
@@ -17,18 +20,13 @@ const MIN_FAILED_PASS_COUNT = 8;
 /** Matches the codes of OpenSSL's verification errors, of the alerts that it receives, and of a rejected host agent. */
 const AUTHENTICATION_FAILURE_CODE = /CERT|SIGNATURE|ALERT|^PERMISSION_DENIED$/;
 
-class UnresponsiveAddressError extends Error {}
-
 /** Authentication has failed repeatedly at every address. That probably needs an operator. */
 export class CertificateRejectedError extends Error {}
 
-/**
- * Opens a client's connections, one attempt at a time. Concurrent attempts would multiply the handshakes of gateways
- * that are slow because of handshakes.
- */
+/** Opens a client's connections. */
 export class Dialer {
   readonly #resolver: AddressResolver;
-  #wrapSocket: SocketWrapper | undefined;
+  #socketWrapper: SocketWrapper | undefined;
   /** Counts from the first rejection since the last connection. */
   #failedPassCount = 0;
 
@@ -36,60 +34,76 @@ export class Dialer {
     this.#resolver = new AddressResolver(config);
   }
 
-  /**
-   * Returns the first connection that answers a PING, preferring one that is not degraded. It tries every address
-   * once. Until DIAL_TIMEOUT_MS has passed it then repeats the unresponsive ones, with twice the timeout in each round.
-   */
-  async dialAnyAddress(
-    signal: AbortSignal,
-    previous?: GatewayAddress,
-    endpoints?: readonly string[],
-  ): Promise<Connection> {
-    const wrapSocket = this.#reloadSocketWrapper();
-    const { addresses, lookupFailures } = await this.#resolver.listAddresses(previous, endpoints);
-    const attempts = addresses.map((address) => ({ address, timeoutMs: INITIAL_INACTIVITY_TIMEOUT_MS }));
-    const failures = new Map<GatewayAddress, string>();
-    let rejectedCount = 0;
-    const repeatUntil = readClock() + DIAL_TIMEOUT_MS;
-    let degraded: Connection | undefined;
-    for (const { address, timeoutMs } of attempts) {
-      if (signal.aborted || (failures.has(address) && (degraded || readClock() >= repeatUntil))) break;
-      try {
-        const connection = await retryFullBacklog(timeoutMs, () => dialAddress(address, wrapSocket, timeoutMs, signal));
-        this.#failedPassCount = 0;
-        if (!connection.isDegraded) {
-          degraded?.close();
-          return connection;
-        }
-        if (degraded) connection.close();
-        else degraded = connection;
-      } catch (error) {
-        failures.set(address, `${address.description}: ${(error as Error).message}`);
-        if (AUTHENTICATION_FAILURE_CODE.test((error as NodeJS.ErrnoException).code ?? "")) rejectedCount++;
-        if (error instanceof UnresponsiveAddressError) attempts.push({ address, timeoutMs: 2 * timeoutMs });
-      }
+  /** Makes one pass over the addresses. */
+  async dialAnyAddress(signal: AbortSignal, options: PassOptions): Promise<Connection> {
+    const pass = this.#createPass(options);
+    const connection = await pass.run(signal);
+    if (connection) {
+      this.#failedPassCount = 0;
+      return connection;
     }
-    if (degraded && !degraded.isClosed) return degraded;
-    const isRejected = lookupFailures.length === 0 && rejectedCount >= addresses.length;
+    const histories = [...pass.histories.values()];
+    const isRejected =
+      !signal.aborted &&
+      pass.lookupFailures.length === 0 &&
+      histories.every(({ error }) => AUTHENTICATION_FAILURE_CODE.test(error?.code ?? ""));
     if (isRejected || this.#failedPassCount > 0) this.#failedPassCount++;
     const hint =
-      this.config.tls || addresses.every((address) => "path" in address)
+      this.config.tls || histories.every(({ address }) => "path" in address)
         ? ""
         : " (this client has no TLS configuration)";
-    const causes = [...failures.values(), ...lookupFailures].join("; ");
+    const failures = histories.map(
+      ({ address, error }) => `${describeAddress(address)}: ${error?.message ?? "the connection was closed"}`,
+    );
+    const causes = [...failures, ...pass.lookupFailures].join("; ");
     if (!isRejected) throw new Error(causes + hint);
     const message = `TLS authentication failed at every address: ${causes}`;
     throw this.#failedPassCount < MIN_FAILED_PASS_COUNT ? new Error(message) : new CertificateRejectedError(message);
   }
 
+  /** Makes one pass over the other addresses. Its failure says nothing about the client's certificate. */
+  dialStandby(signal: AbortSignal, excludedAddress: GatewayAddress | undefined): Promise<Connection | undefined> {
+    return this.#createPass({ excludedAddress }).run(signal);
+  }
+
+  /**
+   * Repeats the checks of a handshake, and closes standby unless it passes them. The gateway's certificate may have been
+   * revoked since standby was opened.
+   */
+  async activateStandby(standby: Connection, signal: AbortSignal): Promise<Connection | undefined> {
+    const closeStandby = () => standby.close();
+    const isActive = new Promise((resolve) =>
+      standby.on("pong", () => resolve(true)).on("close", () => resolve(false)),
+    );
+    standby.sendActivation();
+    if (signal.aborted || this.#reloadSocketWrapper().checkPeer(standby.socket)) closeStandby();
+    const timer = setTimeout(closeStandby, INITIAL_INACTIVITY_TIMEOUT_MS);
+    signal.addEventListener("abort", closeStandby);
+    const result = (await isActive) && !standby.isClosed ? standby : undefined;
+    clearTimeout(timer);
+    signal.removeEventListener("abort", closeStandby);
+    standby.removeAllListeners();
+    return result;
+  }
+
+  /** It reads the TLS files only if it makes an attempt, unless they have never been valid. */
+  #createPass(options: PassOptions): Pass {
+    let wrapper = this.#socketWrapper ? undefined : this.#reloadSocketWrapper();
+    const dial = (address: GatewayAddress, timeoutMs: number, signal: AbortSignal) =>
+      retryFullBacklog(timeoutMs, () =>
+        dialAddress(address, (wrapper ??= this.#reloadSocketWrapper()), timeoutMs, signal),
+      );
+    return new Pass(this.#resolver, dial, options);
+  }
+
   /** While the TLS files are partly written or do not match, the previous ones stay in use. */
   #reloadSocketWrapper(): SocketWrapper {
     try {
-      this.#wrapSocket = loadSocketWrapper(this.config.tls);
+      this.#socketWrapper = loadSocketWrapper(this.config.tls);
     } catch (error) {
-      if (!this.#wrapSocket) throw error;
+      if (!this.#socketWrapper) throw error;
     }
-    return this.#wrapSocket;
+    return this.#socketWrapper;
   }
 }
 
@@ -112,7 +126,7 @@ async function retryFullBacklog(timeoutMs: number, dial: () => Promise<Connectio
  */
 function dialAddress(
   address: GatewayAddress,
-  wrapSocket: SocketWrapper,
+  { wrapSocket }: SocketWrapper,
   inactivityTimeoutMs: number,
   signal: AbortSignal,
 ): Promise<Connection> {

@@ -9,8 +9,12 @@ import { CERTIFICATE_BLOCK, checkChain, listTrustedAuthorities, readRevocations 
 const NODE_ORGANIZATIONAL_UNIT = "meridian-node";
 const SERVER_AUTHENTICATION_OID = "1.3.6.1.5.5.7.3.1";
 
-/** Returns the stream to use on a TCP socket to host. */
-export type SocketWrapper = (socket: Socket, host: string) => Socket;
+export interface SocketWrapper {
+  /** Returns the stream to use on a TCP socket to host. */
+  wrapSocket: (socket: Socket, host: string) => Socket;
+  /** Returns why the gateway of a stream that any wrapper has returned is not trusted. */
+  checkPeer: (stream: Socket) => Error | undefined;
+}
 
 /** Like the errors of OpenSSL's own checks, it has a code. */
 class CertificateError extends Error {
@@ -18,11 +22,11 @@ class CertificateError extends Error {
 }
 
 /**
- * Reads files, and returns a function that adds TLS to a socket. The reads are synchronous, because the application may
+ * Reads files, and returns what adds TLS to a socket. The reads are synchronous, because the application may
  * have filled the thread pool.
  */
 export function loadSocketWrapper(files: TlsFiles | undefined): SocketWrapper {
-  if (!files) return (socket) => socket;
+  if (!files) return { wrapSocket: (socket) => socket, checkPeer: () => undefined };
   const revocations = readRevocations(path.resolve(path.dirname(files.caFile), "revoked.txt"));
   const [caText, cert, key] = [
     readCertificates(files.caFile),
@@ -45,8 +49,15 @@ export function loadSocketWrapper(files: TlsFiles | undefined): SocketWrapper {
     }
     return checkNodeCertificate(host, certificate);
   };
-  // The default of rejectUnauthorized depends on NODE_TLS_REJECT_UNAUTHORIZED.
-  return (socket, host) => tls.connect({ socket, host, secureContext, checkServerIdentity, rejectUnauthorized: true });
+  return {
+    // The default of rejectUnauthorized depends on NODE_TLS_REJECT_UNAUTHORIZED.
+    wrapSocket: (socket, host) =>
+      tls.connect({ socket, host, secureContext, checkServerIdentity, rejectUnauthorized: true }),
+    checkPeer: (stream) =>
+      stream instanceof tls.TLSSocket
+        ? checkServerIdentity(stream.remoteAddress ?? "", stream.getPeerCertificate(true))
+        : new CertificateError("the stream has no TLS"),
+  };
 }
 
 /** Rejects an empty, truncated or damaged file, which Node would accept. */

@@ -1,18 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { AddressResolver } from "../src/addresses.js";
+import { AddressResolver, formatAddress } from "../src/addresses.js";
 
 await test("a lookup that exceeds the refresh timeout updates the next list", async () => {
-  let ip = "127.0.0.1";
-  let lookup = Promise.resolve([ip]);
+  let ip = "";
   const resolver = new AddressResolver({
     endpoints: ["gateways.test:7401"],
-    lookupHost: () => (lookup = sleep(300, [ip])),
+    lookupHost: () => sleep(300, [ip]),
   });
-  await resolver.listAddresses();
-  ip = "127.0.0.2";
-  await resolver.listAddresses();
-  await lookup;
-  assert.equal((await resolver.listAddresses()).addresses[0]?.description, `gateways.test:7401 (${ip})`);
+  for (ip of ["127.0.0.1", "127.0.0.2"]) {
+    await resolver.refreshAddresses();
+    await Promise.all(resolver.listAddresses().lookups);
+    assert.deepEqual(resolver.listAddresses().addresses.map(formatAddress), [`${ip}:7401`]);
+  }
 });

@@ -27,7 +27,10 @@ interface Command {
 type StartedTerm = Term & { finish(): void };
 
 console.log("{}");
-const lookupHost = () => Promise.resolve(process.env.CONFORMANCE_HOST_ADDRESSES?.split(",") ?? []);
+const lookupHost = (host: string) =>
+  new Promise<string[]>((resolve) => {
+    if (host !== "hanging.test") resolve(process.env.CONFORMANCE_HOST_ADDRESSES?.split(",") ?? []);
+  });
 const client = await Client.connect({ ...readConfigFromEnvironment(), lookupHost }, { waitForAvailability: true });
 const controllers = new Map<number, AbortController>();
 /** What each command created, by command ID. */

@@ -9,8 +9,11 @@
 package command
 
 // HostAddressesVariable names the environment variable with the comma-separated IP
-// addresses to which a driver resolves every host name.
+// addresses to which a driver resolves every host name but HangingHost.
 const HostAddressesVariable = "CONFORMANCE_HOST_ADDRESSES"
+
+// HangingHost is a name whose lookup in a driver never finishes.
+const HangingHost = "hanging.test"
 
 // Operation selects a call of the client.
 type Operation string

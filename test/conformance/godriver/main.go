@@ -52,7 +52,11 @@ func serveCommands() error {
 	if err != nil {
 		return err
 	}
-	config.LookupHost = func(context.Context, string) ([]string, error) {
+	config.LookupHost = func(ctx context.Context, host string) ([]string, error) {
+		if host == command.HangingHost {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
 		return strings.Split(os.Getenv(command.HostAddressesVariable), ","), nil
 	}
 	fmt.Println("{}")

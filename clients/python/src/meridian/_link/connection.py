@@ -18,6 +18,7 @@ from meridian._link.tls import AgentAuthenticationError, Credentials, TlsSession
 FLUSH_SIZE = 4096
 """A frame is written once it has this size, so that the server works while later requests are encoded."""
 _PING = wire.Request(id=PING_ID, operation=wire.OPERATION_PING)
+_STANDBY_PING = wire.Request(id=PING_ID, operation=wire.OPERATION_PING, standby=True)
 
 
 class Connection(asyncio.Protocol):
@@ -28,11 +29,14 @@ class Connection(asyncio.Protocol):
         self.on_response: Callable[[wire.Response], None] | None = None
         self.on_state_change: Callable[[], None] | None = None
         """Runs after a change of is_suspect or close_cause."""
+        self.on_standby_pong: Callable[[int], None] | None = None
+        """Takes standby_spread_ms."""
         self.close_cause: OSError | None = None
         self.has_input = False
         self.handshake_ended = asyncio.Event()
         self.first_pong = wire.Response()
-        """The answer to the first PING, which ends the handshake."""
+        """The answer to the first PING, or to that of an activation, which ends the handshake."""
+        self._is_standby = False
         self._loop = asyncio.get_running_loop()
         self._tls = TlsSession(credentials) if credentials else None
         self._transport: asyncio.Transport | None = None
@@ -57,6 +61,24 @@ class Connection(asyncio.Protocol):
 
     def send_ping(self) -> None:
         self.send_request(_PING)
+
+    def stop_monitor(self) -> None:
+        """Starts the connection's time as a standby."""
+        if self._liveness:
+            self._liveness.stop()
+        self._liveness, self._is_standby = None, True
+
+    def send_standby_ping(self) -> None:
+        self._write_request(_STANDBY_PING)
+
+    def send_activation(self) -> None:
+        self.handshake_ended.clear()
+        self._write_request(_PING)
+
+    def check_certificate(self, credentials: Credentials) -> None:
+        """Raises OSError if credentials no longer trust the gateway."""
+        if self._tls:
+            self._tls.recheck_certificate(credentials)
 
     def close(self, cause: OSError | None = None) -> None:
         if self.close_cause:
@@ -110,13 +132,14 @@ class Connection(asyncio.Protocol):
 
     def _handle_response(self, response: wire.Response) -> None:
         request_id = response.id
-        if not self._liveness and response.status == wire.STATUS_PERMISSION_DENIED:
+        if self._is_standby:
+            self._handle_standby_response(response)
+        elif not self._liveness and response.status == wire.STATUS_PERMISSION_DENIED:
             self.close(AgentAuthenticationError(response.message))
         elif response.status != wire.STATUS_OK and (request_id == 0 or not self._liveness):
             self.close(ConnectionError(response.message))
         elif not self._liveness:
-            self.first_pong, self._liveness = response, LivenessMonitor(self)
-            self.handshake_ended.set()
+            self._finish_handshake(response)
         else:
             if request_id == PING_ID and response.status == wire.STATUS_OK:
                 self._liveness.unanswered_count = 0
@@ -124,6 +147,21 @@ class Connection(asyncio.Protocol):
                 self._liveness.unanswered_count -= 1
             if self.on_response:
                 self.on_response(response)
+
+    def _handle_standby_response(self, response: wire.Response) -> None:
+        """Before the first response with standby set, the rest of the connection's earlier use may arrive."""
+        if response.id > PING_ID:
+            return
+        if response.status != wire.STATUS_OK or response.gateway_degraded:
+            self.close()
+        elif response.standby and self.on_standby_pong:
+            self.on_standby_pong(response.standby_spread_ms)
+        elif not response.standby and response.id == PING_ID and not self.handshake_ended.is_set():
+            self._finish_handshake(response)
+
+    def _finish_handshake(self, pong: wire.Response) -> None:
+        self.first_pong, self._liveness, self._is_standby = pong, LivenessMonitor(self), False
+        self.handshake_ended.set()
 
     def _decrypt_input(self, tls: TlsSession, ciphertext: bytes) -> bytes:
         was_established = tls.is_established
@@ -137,6 +175,10 @@ class Connection(asyncio.Protocol):
 
     def _write_preface(self) -> None:
         self._write_plaintext(PREFACE + encode_frame(encode_request(_PING)))
+
+    def _write_request(self, request: wire.Request) -> None:
+        self._output += encode_request(request)
+        self._flush_frame()
 
     def _flush_frame(self) -> None:
         if self._output and not self.close_cause:

@@ -7,12 +7,13 @@ from meridian._clock import add_jitter
 from meridian._core.channel import PING_ID, Channel
 from meridian._fork import create_fork_error, fork_listeners
 from meridian._generated import wire_pb2 as wire
-from meridian._link.addresses import AddressResolver
+from meridian._link.addresses import Address, AddressResolver
 from meridian._link.connection import Connection
-from meridian._link.dialer import CertificateRejectedError, dial_any_address
+from meridian._link.dialer import CertificateRejectedError, Pass, activate_standby
 from meridian._link.host import read_host_id, read_process_name
+from meridian._link.standby import StandbyKeeper
 from meridian._link.tls import CredentialsLoader
-from meridian.config import Config
+from meridian.config import Config, parse_endpoint
 
 MIN_REDIAL_DELAY = 0.02
 MAX_REDIAL_DELAY = 0.5
@@ -20,7 +21,7 @@ MIN_FAILED_PASS_COUNT = 8
 """Only then is a rejection final: a load balancer may choose another gateway next time."""
 NAMED_REDIRECT_TIMEOUT = 1.5
 """Ends the attempt before the gateway's next redirect, which names no address."""
-REDIRECT_CLOSE_DELAY = 1.0
+OVERLAP_DURATION = 1.0
 """Lets the waiters queue on the new connection before the old gateway reports them as disconnected."""
 
 
@@ -35,7 +36,11 @@ class Link:
         self._resolver = AddressResolver(config, self._host_id)
         self._tls = CredentialsLoader(config.tls) if config.tls else None
         self._connection: Connection | None = None
-        self._redirected_connection: Connection | None = None
+        self._replaced_connections: set[Connection] = set()
+        self._last_address: Address | None = None
+        # With a host agent there is no standby, because every failover must first try the agent.
+        lists_only_gateways = all(parse_endpoint(endpoint)[1] for endpoint in config.endpoints)
+        self._standby = StandbyKeeper(self._dial_standby, self._host_id, lists_only_gateways)
         self._dial_task: asyncio.Task[None] | None = None
         self._failed_pass_count = 0
         """Counts from the first rejection since the last connection."""
@@ -44,14 +49,15 @@ class Link:
     async def connect(self, wait_for_availability: bool) -> None:
         """Makes one pass over the addresses, or as many as it takes with wait_for_availability."""
         delay = MIN_REDIAL_DELAY
-        while error := await self._dial_once():
+        while error := await self._dial_once(waits_for_lookups=not wait_for_availability):
             if not wait_for_availability or self._is_permanent_failure(error):
                 raise self._channel.create_disconnected_error()
             delay = await _back_off(delay)
 
     def close(self) -> None:
         self._cancel_dialing()
-        for connection in (self._detach_connection(), self._redirected_connection):
+        self._standby.close()
+        for connection in (self._detach_connection(), *self._replaced_connections):
             if connection:
                 connection.close()
 
@@ -89,34 +95,49 @@ class Link:
                 self._channel.handle_rejected_certificate()
             delay = await _back_off(delay)
 
-    async def _dial_once(self) -> OSError | None:
+    async def _open_connection(self, endpoint: str = "", waits_for_lookups: bool = False) -> Connection:
+        """Activates the standby, or else makes one pass over endpoint or, if that is empty, over all addresses."""
+        standby = self._standby.take(endpoint)
+        if standby and await activate_standby(standby, self._tls):
+            return standby
+        endpoints = [endpoint] if endpoint else self._config.endpoints
+        last_addresses = [standby.address if standby else None, self._last_address]
+        return await Pass(
+            self._resolver, self._tls, endpoints, last_addresses, waits_for_lookups=waits_for_lookups
+        ).run()
+
+    async def _dial_standby(self, excluded_address: Address | None) -> Connection:
+        return await Pass(self._resolver, self._tls, self._config.endpoints, excluded_address=excluded_address).run()
+
+    async def _dial_once(self, waits_for_lookups: bool = False) -> OSError | None:
         try:
-            connection = await dial_any_address(self._resolver, self._config.endpoints, self._tls)
+            connection = await self._open_connection(waits_for_lookups=waits_for_lookups)
         except OSError as error:
             self._channel.disconnect_cause = str(error)
             if self._failed_pass_count or isinstance(error, CertificateRejectedError):
                 self._failed_pass_count += 1
             return error
         self._failed_pass_count = 0
-        if previous := self._adopt_connection(connection):
-            previous.close()
+        self._adopt_connection(connection)
         return None
 
     def _is_permanent_failure(self, error: OSError) -> bool:
         return isinstance(error, CertificateRejectedError) and self._failed_pass_count >= MIN_FAILED_PASS_COUNT
 
     async def _follow_redirect(self, gateway_address: str) -> None:
-        endpoints = [gateway_address] if gateway_address else self._config.endpoints
         try:
             async with asyncio.timeout(NAMED_REDIRECT_TIMEOUT if gateway_address else None):
-                connection = await dial_any_address(self._resolver, endpoints, self._tls)
+                connection = await self._open_connection(gateway_address)
         except OSError:
             return  # The gateway repeats the event later.
         if connection.first_pong.gateway_degraded or (gateway_address and connection.first_pong.message != self.region):
             connection.close()
-        elif previous := self._adopt_connection(connection):
-            self._redirected_connection = previous
-            self._channel.loop.call_later(REDIRECT_CLOSE_DELAY, previous.close)
+        else:
+            self._adopt_connection(connection)
+
+    def _retire_connection(self, connection: Connection) -> None:
+        self._replaced_connections.remove(connection)
+        self._standby.offer(connection)
 
     def _detach_connection(self) -> Connection | None:
         connection, self._connection = self._connection, None
@@ -124,10 +145,13 @@ class Link:
             connection.on_response = connection.on_state_change = None
         return connection
 
-    def _adopt_connection(self, connection: Connection) -> Connection | None:
-        """Returns the previous connection, which the caller must close."""
-        previous, address = self._detach_connection(), connection.address
-        self._connection, self._resolver.last_connected = connection, address
+    def _adopt_connection(self, connection: Connection) -> None:
+        if previous := self._detach_connection():
+            self._replaced_connections.add(previous)
+            self._channel.loop.call_later(OVERLAP_DURATION, self._retire_connection, previous)
+        address = self._last_address = connection.address
+        self._connection = connection
+        self._standby.review(connection)
         self.region = connection.first_pong.message
         connection.on_response, connection.on_state_change = self._handle_response, self._handle_state_change
         if address.port:
@@ -139,7 +163,6 @@ class Link:
         self._channel.set_connected(connection.send_request, process, connection.first_pong)
         if connection.close_cause or connection.is_suspect:  # A degraded connection has waited for the pass to end.
             self._channel.loop.call_soon(connection.handle_liveness_change)
-        return previous
 
 
 async def _back_off(delay: float) -> float:

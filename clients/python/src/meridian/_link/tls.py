@@ -74,6 +74,12 @@ class Credentials:
         if cause := find_revocation(list_verified_chain(connection), self._authorities, self._revoked_serials):
             raise ssl.SSLCertVerificationError(1, cause)
 
+    def recheck_certificate(self, connection: ssl.SSLObject) -> None:
+        """Checks a gateway's certificate that was verified with earlier credentials."""
+        self.check_certificate(connection)
+        if list_verified_chain(connection)[-1] not in self._authorities:
+            raise ssl.SSLCertVerificationError(1, "the CA file no longer has the gateway's authority")
+
 
 def _create_context() -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -143,6 +149,9 @@ class TlsSession:
             while self._input.pending and (record := self._state.read(MAX_RECORD_SIZE)):
                 records.append(record)
         return b"".join(records)
+
+    def recheck_certificate(self, credentials: Credentials) -> None:
+        credentials.recheck_certificate(self._state)
 
     def encrypt(self, plaintext: bytes) -> None:
         self._state.write(plaintext)

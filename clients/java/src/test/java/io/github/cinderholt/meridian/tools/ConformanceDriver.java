@@ -31,6 +31,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Executes the commands of test/conformance/command, one JSON object per line of standard input.
@@ -79,6 +80,9 @@ public final class ConformanceDriver {
   }
 
   private static InetAddress[] lookUpHost(String host) throws UnknownHostException {
+    while (host.equals("hanging.test")) {
+      LockSupport.park();
+    }
     List<InetAddress> addresses = new ArrayList<>();
     for (String ip : System.getenv("CONFORMANCE_HOST_ADDRESSES").split(",")) {
       addresses.add(InetAddress.getByName(ip));

@@ -12,16 +12,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -30,22 +25,20 @@ import java.util.stream.Stream;
  * not prevent a failover.
  */
 final class AddressResolver {
-  private static final long LOOKUP_TIMEOUT_MS = 5000;
-
-  /** Bounds the lookup of a name whose previous addresses can be used instead. */
-  private static final long REFRESH_TIMEOUT_MS = 200;
+  /** How long a pass waits for lookups before it starts with the addresses that are known. */
+  private static final long REFRESH_TIMEOUT_MS = 50;
 
   private static final Pattern IP_LITERAL = Pattern.compile("[0-9.]+|\\[.+]");
+
+  /** {@code lookupFailures} are those of the endpoints that have no address. */
+  record Listing(
+      List<SocketAddress> addresses, List<String> lookupFailures, boolean hasPendingLookup) {}
 
   private final ClientConfig.HostResolver hostResolver;
   private final String hostId;
   private final Map<String, InetAddress[]> ipsByHost = new ConcurrentHashMap<>();
-
-  /**
-   * A lookup outlasts its timeout, or a DNS server that is always slower could never change the
-   * addresses.
-   */
-  private final Map<String, Future<InetAddress[]>> pendingLookups = new ConcurrentHashMap<>();
+  private final Map<String, String> failuresByHost = new ConcurrentHashMap<>();
+  private final Set<String> pendingHosts = ConcurrentHashMap.newKeySet();
 
   AddressResolver(ClientConfig.HostResolver hostResolver, String hostId) {
     this.hostResolver = hostResolver;
@@ -53,79 +46,84 @@ final class AddressResolver {
   }
 
   /**
-   * Returns the addresses in dialing order, with {@code previous} last, and adds the causes of
-   * failed lookups to {@code failures}.
+   * Starts a lookup for each name that has none in progress, and waits briefly for those. They
+   * continue, or a DNS server that is always slower could never change the addresses.
    */
-  List<SocketAddress> listAddresses(
-      List<String> endpoints, SocketAddress previous, List<String> failures)
-      throws InterruptedException {
-    // Host agents precede all gateways, because only they release locks on exit.
-    List<SocketAddress> agents = new ArrayList<>();
-    Map<InetSocketAddress, Future<InetAddress[]>> lookups = new LinkedHashMap<>();
+  void refreshAddresses(List<String> endpoints) throws InterruptedException {
+    List<Thread> lookups = new ArrayList<>();
     for (String endpoint : endpoints) {
-      SocketAddress parsed = Addresses.parseEndpoint(endpoint);
-      if (parsed instanceof InetSocketAddress gateway) {
-        lookups.put(
-            gateway, pendingLookups.computeIfAbsent(gateway.getHostString(), this::startLookup));
-      } else {
-        agents.add(parsed);
+      if (Addresses.parseEndpoint(endpoint) instanceof InetSocketAddress gateway) {
+        String host = gateway.getHostString();
+        if (IP_LITERAL.matcher(host).matches()) {
+          lookUpHost(host, InetAddress::getAllByName);
+        } else if (pendingHosts.add(host)) {
+          lookups.add(startLookup(host));
+        }
       }
     }
-    long startedAt = BootClock.now();
+    long deadline = BootClock.now() + REFRESH_TIMEOUT_MS;
+    for (Thread lookup : lookups) {
+      TimeUnit.MILLISECONDS.timedJoin(lookup, deadline - BootClock.now());
+    }
+  }
+
+  /** Lists the known addresses in dialing order, which ends with {@code lastAddresses}. */
+  Listing listAddresses(List<String> endpoints, List<SocketAddress> lastAddresses) {
+    // Host agents precede all gateways, because only they release locks on exit.
+    List<SocketAddress> agents = new ArrayList<>();
     Set<SocketAddress> gateways = new HashSet<>();
-    for (var lookup : lookups.entrySet()) {
-      String host = lookup.getKey().getHostString();
-      try {
-        for (InetAddress ip : awaitLookup(host, lookup.getValue(), startedAt)) {
-          gateways.add(new InetSocketAddress(ip, lookup.getKey().getPort()));
-        }
-      } catch (UnknownHostException error) {
-        failures.add(host + ": " + error.getMessage());
+    List<String> failures = new ArrayList<>();
+    boolean hasPendingLookup = false;
+    for (String endpoint : endpoints) {
+      SocketAddress parsed = Addresses.parseEndpoint(endpoint);
+      if (!(parsed instanceof InetSocketAddress gateway)) {
+        agents.add(parsed);
+        continue;
+      }
+      String host = gateway.getHostString();
+      hasPendingLookup |= pendingHosts.contains(host); // A lookup stores its result before it ends.
+      InetAddress[] ips = ipsByHost.getOrDefault(host, new InetAddress[0]);
+      Arrays.stream(ips).forEach(ip -> gateways.add(new InetSocketAddress(ip, gateway.getPort())));
+      if (ips.length == 0) {
+        failures.add(
+            host + ": " + failuresByHost.getOrDefault(host, "the lookup has not finished"));
       }
     }
     Comparator<SocketAddress> order =
-        Comparator.<SocketAddress, Boolean>comparing(address -> address.equals(previous))
+        Comparator.<SocketAddress>comparingInt(lastAddresses::indexOf)
             .thenComparing(this::computeAffinity, Arrays::compareUnsigned);
-    return Stream.concat(agents.stream(), gateways.stream().sorted(order)).toList();
+    return new Listing(
+        Stream.concat(agents.stream(), gateways.stream().sorted(order)).toList(),
+        failures,
+        hasPendingLookup);
   }
 
   private byte[] computeAffinity(SocketAddress address) {
     return Digests.computeSha256(hostId + " " + Addresses.formatAddress(address));
   }
 
-  private Future<InetAddress[]> startLookup(String host) {
-    boolean isLiteral = IP_LITERAL.matcher(host).matches();
-    FutureTask<InetAddress[]> lookup =
-        new FutureTask<>(
-            () -> isLiteral ? InetAddress.getAllByName(host) : hostResolver.lookUpHost(host));
-    if (isLiteral) {
-      lookup.run();
-    } else {
-      Scheduler.createThread("lookup", lookup).start();
+  private Thread startLookup(String host) {
+    try {
+      Thread lookup = Scheduler.createThread("lookup", () -> lookUpHost(host, hostResolver));
+      lookup.start();
+      return lookup;
+    } catch (OutOfMemoryError error) { // The process may have reached its limit of threads.
+      pendingHosts.remove(host);
+      throw error;
     }
-    return lookup;
   }
 
-  private InetAddress[] awaitLookup(String host, Future<InetAddress[]> lookup, long startedAt)
-      throws InterruptedException, UnknownHostException {
-    long timeoutMs = ipsByHost.containsKey(host) ? REFRESH_TIMEOUT_MS : LOOKUP_TIMEOUT_MS;
-    String cause = "no address was found";
+  private void lookUpHost(String host, ClientConfig.HostResolver resolver) {
     try {
-      InetAddress[] ips =
-          lookup.get(startedAt + timeoutMs - BootClock.now(), TimeUnit.MILLISECONDS);
-      pendingLookups.remove(host);
-      if (ips.length > 0) {
-        ipsByHost.put(host, ips);
+      InetAddress[] ips = resolver.lookUpHost(host);
+      if (ips.length == 0) {
+        throw new UnknownHostException("no address was found");
       }
-    } catch (ExecutionException error) {
-      pendingLookups.remove(host);
-      cause = error.getCause().toString();
-    } catch (TimeoutException error) {
-      cause += " within " + timeoutMs + " ms";
+      ipsByHost.put(host, ips);
+    } catch (UnknownHostException | RuntimeException error) {
+      failuresByHost.put(host, error.toString());
+    } finally {
+      pendingHosts.remove(host);
     }
-    if (!ipsByHost.containsKey(host)) {
-      throw new UnknownHostException(cause);
-    }
-    return ipsByHost.get(host);
   }
 }

@@ -43,6 +43,15 @@ public final class Addresses {
         + gateway.getPort();
   }
 
+  /**
+   * Returns whether {@code endpoint} is a gateway's resolved address, or the name that led to it.
+   */
+  static boolean isNamedBy(SocketAddress address, String endpoint) {
+    return address instanceof InetSocketAddress gateway
+        && (endpoint.equals(formatAddress(gateway))
+            || endpoint.equals(gateway.getHostString() + ":" + gateway.getPort()));
+  }
+
   private static String compressZeroGroups(String ip) {
     return ZERO_GROUPS
         .matcher(ip)

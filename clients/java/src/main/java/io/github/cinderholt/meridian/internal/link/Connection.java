@@ -37,6 +37,8 @@ final class Connection {
   private static final Request PING =
       Request.newBuilder().setId(Channel.PING_ID).setOperation(Operation.OPERATION_PING).build();
 
+  private static final Request STANDBY_PING = PING.toBuilder().setStandby(true).build();
+
   /** Its methods run under the mutex. */
   interface Listener {
     void handleResponse(Response response);
@@ -51,12 +53,13 @@ final class Connection {
   private final BlockingQueue<Request> unwritten = new LinkedBlockingQueue<>(List.of(PING));
   private final CountDownLatch connected = new CountDownLatch(1);
   private final CountDownLatch awaitsInput = new CountDownLatch(1);
-  private final CountDownLatch handshakeEnded = new CountDownLatch(1);
+  private volatile CountDownLatch handshakeEnded = new CountDownLatch(1);
   private volatile Response firstPong;
   private volatile IOException closeCause;
   private Thread writer;
   private LivenessMonitor liveness;
   private Listener listener;
+  private boolean isStandby;
 
   Connection(Scheduler scheduler, SocketAddress address, Credentials credentials)
       throws IOException {
@@ -66,11 +69,11 @@ final class Connection {
   }
 
   /**
-   * Waits, without the mutex, until the first PING is answered.
-   *
-   * @throws SocketTimeoutException if the address is unresponsive for {@code inactivityTimeoutMs}
+   * Waits, without the mutex, until the first PING is answered or the connection has closed. If the
+   * address is unresponsive for {@code inactivityTimeoutMs}, the cause is a {@link
+   * SocketTimeoutException}.
    */
-  void open(long inactivityTimeoutMs) throws IOException, InterruptedException {
+  void open(long inactivityTimeoutMs) {
     long deadline = BootClock.now() + DIAL_TIMEOUT_MS;
     try {
       Scheduler.createThread("reader", scheduler.recordFailures(this::readFrames)).start();
@@ -80,11 +83,33 @@ final class Connection {
         close(new IOException("the handshake took over " + DIAL_TIMEOUT_MS + " ms"));
       }
     } catch (InterruptedException | OutOfMemoryError error) {
-      close();
-      throw error;
+      close(new IOException(error));
     }
-    if (closeCause != null) {
-      throw closeCause;
+  }
+
+  /** Makes the connection a standby, or keeps it one. */
+  void sendStandbyPing() {
+    isStandby = true;
+    liveness.stop();
+    unwritten.add(STANDBY_PING);
+  }
+
+  void sendActivation() {
+    if (closeCause == null) {
+      handshakeEnded = new CountDownLatch(1);
+      unwritten.add(PING);
+    }
+  }
+
+  /** Waits without the mutex, and returns whether the connection is active. */
+  boolean awaitActivation(long timeoutMs) throws InterruptedException {
+    return handshakeEnded.await(timeoutMs, TimeUnit.MILLISECONDS) && closeCause == null;
+  }
+
+  /** Throws if {@code credentials} no longer trust the gateway. Needs no mutex. */
+  void checkCertificate(Credentials credentials) throws IOException {
+    if (transport instanceof TcpTransport socket) {
+      credentials.recheckChain(socket.getPeerChain());
     }
   }
 
@@ -201,7 +226,7 @@ final class Connection {
       public int read(byte[] buffer, int offset, int length) throws IOException {
         int count = super.read(buffer, offset, length);
         if (firstPong != null && count > 0) {
-          scheduler.runLocked(liveness::recordInput);
+          scheduler.runLocked(() -> liveness.recordInput());
         }
         return count;
       }
@@ -243,15 +268,15 @@ final class Connection {
 
   private void handleResponse(Response response) {
     boolean isOk = response.getStatus() == Status.STATUS_OK;
-    if (firstPong == null && response.getStatus() == Status.STATUS_PERMISSION_DENIED) {
+    if (isStandby) {
+      handleStandbyResponse(response);
+    } else if (firstPong == null && response.getStatus() == Status.STATUS_PERMISSION_DENIED) {
       // TLS authentication has failed between the host agent and every gateway.
       close(new SSLPeerUnverifiedException(response.getMessage()));
     } else if (closeCause != null || !isOk && (response.getId() == 0 || firstPong == null)) {
       close(new IOException(response.getMessage()));
     } else if (firstPong == null) {
-      liveness = new LivenessMonitor(this, scheduler);
-      firstPong = response;
-      handshakeEnded.countDown();
+      finishHandshake(response);
     } else {
       if (response.getId() != 0) {
         liveness.recordResponse(isOk && response.getId() == Channel.PING_ID);
@@ -260,5 +285,28 @@ final class Connection {
         listener.handleResponse(response);
       }
     }
+  }
+
+  /** Before the first response with standby set, the rest of the earlier use may arrive. */
+  private void handleStandbyResponse(Response response) {
+    if (response.getId() > Channel.PING_ID || closeCause != null) {
+      return;
+    }
+    if (response.getStatus() != Status.STATUS_OK || response.getGatewayDegraded()) {
+      close();
+    } else if (response.getStandby()) {
+      if (listener != null) {
+        listener.handleResponse(response);
+      }
+    } else if (response.getId() == Channel.PING_ID && handshakeEnded.getCount() > 0) {
+      finishHandshake(response);
+    }
+  }
+
+  private void finishHandshake(Response pong) {
+    liveness = new LivenessMonitor(this, scheduler);
+    isStandby = false;
+    firstPong = pong;
+    handshakeEnded.countDown();
   }
 }

@@ -38,6 +38,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.X509TrustManager;
 
 /** The content of the TLS files, and of the revocation list beside the CA file. */
 final class Credentials {
@@ -145,12 +146,29 @@ final class Credentials {
     if (!isNodeCertificate(certificate)) {
       throw new SSLPeerUnverifiedException(description + " is not a node certificate");
     }
+    checkAuthorities();
+    return secured;
+  }
+
+  /** Checks a gateway's certificate that was verified with earlier credentials. */
+  void recheckChain(Certificate[] chain) throws IOException {
+    try {
+      X509TrustManager manager = (X509TrustManager) trustSet.createTrustManagers()[0];
+      // That is the authentication type of every TLS 1.3 handshake.
+      manager.checkServerTrusted(
+          Arrays.copyOf(chain, chain.length, X509Certificate[].class), "UNKNOWN");
+    } catch (GeneralSecurityException error) {
+      throw new IOException(error);
+    }
+    checkAuthorities();
+  }
+
+  private void checkAuthorities() throws SSLPeerUnverifiedException {
     // These credentials outlast a revocation of their authority only if the reload has failed.
     String revocation = trustSet.findRevokedAuthority();
     if (revocation != null) {
       throw new SSLPeerUnverifiedException(revocation);
     }
-    return secured;
   }
 
   private static boolean isKeyPair(PrivateKey privateKey, PublicKey publicKey)

@@ -1,31 +1,18 @@
 package io.github.cinderholt.meridian.internal.link;
 
 import io.github.cinderholt.meridian.ClientConfig;
-import io.github.cinderholt.meridian.internal.core.BootClock;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.net.SocketTimeoutException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
-/**
- * Opens connections without the mutex, one attempt at a time. Concurrent attempts would multiply
- * the handshakes of gateways that are slow because of handshakes.
- */
+/** Opens connections, without the mutex. */
 final class Dialer {
-  /**
-   * How long an address may take to accept a connection, and then to send its first byte, before
-   * the next is tried.
-   */
-  private static final long INITIAL_INACTIVITY_TIMEOUT_MS = 500;
-
   /** Only then is a rejection final: a load balancer may choose another gateway next time. */
   private static final int MIN_FAILED_PASS_COUNT = 8;
 
@@ -37,8 +24,6 @@ final class Dialer {
       super(message);
     }
   }
-
-  private record Attempt(SocketAddress address, long inactivityTimeoutMs) {}
 
   private final Scheduler scheduler;
   private final ClientConfig.TlsFiles tlsFiles;
@@ -54,51 +39,61 @@ final class Dialer {
     resolver = new AddressResolver(config.hostResolver(), hostId);
   }
 
+  /** Makes one pass over the addresses. */
+  Connection dialAnyAddress(Pass.Options options) throws IOException, InterruptedException {
+    Pass pass = createPass(options);
+    Connection connection = pass.run();
+    if (connection == null) {
+      failedPassCount.updateAndGet(count -> count == 0 ? 0 : count + 1);
+      throw summarizeFailures(
+          pass.failures, resolver.listAddresses(options.endpoints(), List.of()).lookupFailures());
+    }
+    failedPassCount.set(0);
+    return connection;
+  }
+
+  /** Makes a pass whose failure says nothing about the client's certificate. */
+  Connection dialStandby(Pass.Options options) throws IOException, InterruptedException {
+    Connection connection = createPass(options).run();
+    if (connection == null) {
+      throw new IOException("no second gateway has answered");
+    }
+    return connection;
+  }
+
   /**
-   * Returns the first connection that answers a PING, preferring one that is not degraded. It tries
-   * every address once, and then for a limited time repeats the unresponsive ones with twice the
-   * timeout.
+   * Repeats the checks of a handshake, and closes {@code standby} unless it passes them. The
+   * gateway's certificate may have been revoked since it was opened.
    */
-  Connection dialAnyAddress(List<String> endpoints, SocketAddress previous)
-      throws IOException, InterruptedException {
-    Credentials credentials = tlsFiles == null ? null : reloadCredentials();
-    List<String> lookupFailures = new ArrayList<>();
-    Queue<Attempt> attempts = new ArrayDeque<>();
-    for (SocketAddress address : resolver.listAddresses(endpoints, previous, lookupFailures)) {
-      attempts.add(new Attempt(address, INITIAL_INACTIVITY_TIMEOUT_MS));
-    }
-    Map<SocketAddress, IOException> failures = new LinkedHashMap<>();
-    List<Connection> degraded = new ArrayList<>();
-    long repeatUntil = BootClock.now() + Connection.DIAL_TIMEOUT_MS;
+  boolean activateStandby(Connection standby) throws InterruptedException {
+    boolean isUsable = false;
     try {
-      for (Attempt attempt = attempts.poll(); attempt != null; attempt = attempts.poll()) {
-        if (failures.containsKey(attempt.address)
-            && (!degraded.isEmpty() || BootClock.now() >= repeatUntil)) {
-          break;
-        }
-        try {
-          Connection connection = new Connection(scheduler, attempt.address, credentials);
-          connection.open(attempt.inactivityTimeoutMs);
-          failedPassCount.set(0);
-          if (!connection.getFirstPong().getGatewayDegraded()) {
-            return connection;
-          }
-          degraded.add(connection);
-        } catch (IOException error) {
-          failures.put(attempt.address, error);
-          if (error instanceof SocketTimeoutException) {
-            attempts.add(new Attempt(attempt.address, 2 * attempt.inactivityTimeoutMs));
-          }
-        }
+      scheduler.runLocked(standby::sendActivation);
+      if (tlsFiles != null) {
+        standby.checkCertificate(reloadCredentials());
       }
-      if (degraded.isEmpty()) {
-        failedPassCount.updateAndGet(count -> count == 0 ? 0 : count + 1);
-        throw summarizeFailures(failures, lookupFailures);
-      }
-      return degraded.remove(0);
+      isUsable = standby.awaitActivation(Pass.INITIAL_INACTIVITY_TIMEOUT_MS);
+      return isUsable;
+    } catch (IOException error) {
+      return false; // The pass that follows reports the cause.
     } finally {
-      degraded.forEach(Connection::close);
+      if (!isUsable) {
+        standby.close();
+      }
     }
+  }
+
+  /** The pass reads the TLS files before its first attempt. */
+  private Pass createPass(Pass.Options options) {
+    AtomicReference<Credentials> credentials = new AtomicReference<>();
+    Pass.ConnectionFactory factory =
+        address -> {
+          if (tlsFiles != null && credentials.get() == null) {
+            credentials.set(reloadCredentials());
+          }
+          return new Connection(scheduler, address, credentials.get());
+        };
+    return new Pass(resolver, factory, options);
   }
 
   /** While the files are partly written or do not match, the previous ones stay in use. */

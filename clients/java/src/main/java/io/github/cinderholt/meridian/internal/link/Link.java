@@ -6,6 +6,7 @@ import io.github.cinderholt.meridian.internal.core.Channel;
 import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
 import java.net.SocketAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.v1.Wire.Event;
@@ -24,7 +25,7 @@ public final class Link implements Connection.Listener {
    * Lets the waiters queue on the new connection before the old gateway reports them as
    * disconnected.
    */
-  private static final long REDIRECT_CLOSE_DELAY_MS = 1000;
+  private static final long OVERLAP_MS = 1000;
 
   /** Ends the attempt before the gateway's next redirect, which names no address. */
   private static final long NAMED_REDIRECT_TIMEOUT_MS = 1500;
@@ -35,14 +36,13 @@ public final class Link implements Connection.Listener {
   private final String hostId;
   private final ProcessName processName = HostNames.readProcessName();
   private final Dialer dialer;
+  private final DialThread dialThread;
+  private final StandbyKeeper standby;
   private final Outcome<Void> firstConnection;
   private boolean waitsForFirstConnection;
   private Connection connection;
   private SocketAddress lastAddress;
   private String region = "";
-
-  /** The thread of the current pass over the addresses, or null. */
-  private Thread pass;
 
   private Scheduler.Timer redialTimer;
 
@@ -52,6 +52,8 @@ public final class Link implements Connection.Listener {
     this.config = config;
     hostId = HostNames.readHostId(config.hostId());
     dialer = new Dialer(scheduler, config, hostId);
+    dialThread = new DialThread(scheduler);
+    standby = new StandbyKeeper(scheduler, dialer, config.endpoints(), hostId);
     firstConnection = new Outcome<>(scheduler);
   }
 
@@ -76,6 +78,7 @@ public final class Link implements Connection.Listener {
 
   public void close() {
     cancelDialing();
+    standby.close();
     dropConnection(0);
   }
 
@@ -83,7 +86,7 @@ public final class Link implements Connection.Listener {
   public void handleResponse(Response response) {
     if (response.getEvent() != Event.EVENT_REDIRECT) {
       channel.handleResponse(response);
-    } else if (pass == null) {
+    } else if (!dialThread.isRunning()) {
       startRedirect(response.getGatewayAddress());
     }
   }
@@ -105,10 +108,7 @@ public final class Link implements Connection.Listener {
   }
 
   private void replaceConnection(long delayMs) {
-    startPass(
-        config.endpoints(),
-        next -> adoptConnection(next, 0),
-        error -> handleFailedPass(error, delayMs));
+    startSearch("", this::adoptConnection, error -> handleFailedPass(error, delayMs));
   }
 
   private void handleFailedPass(Throwable error, long delayMs) {
@@ -134,12 +134,9 @@ public final class Link implements Connection.Listener {
    */
   private void startRedirect(String address) {
     boolean isNamed = !address.isEmpty();
-    startPass(
-        isNamed ? List.of(address) : config.endpoints(),
-        next -> followRedirect(next, isNamed),
-        error -> {});
-    if (isNamed && pass != null) {
-      scheduler.schedule(NAMED_REDIRECT_TIMEOUT_MS, pass::interrupt);
+    startSearch(address, next -> followRedirect(next, isNamed), error -> {});
+    if (isNamed) {
+      dialThread.limitTime(NAMED_REDIRECT_TIMEOUT_MS);
     }
   }
 
@@ -148,65 +145,52 @@ public final class Link implements Connection.Listener {
     if (pong.getGatewayDegraded() || isNamed && !pong.getMessage().equals(region)) {
       next.close();
     } else {
-      adoptConnection(next, REDIRECT_CLOSE_DELAY_MS);
+      adoptConnection(next);
     }
   }
 
   /**
-   * Dials on a new thread, and then calls one of the handlers under the mutex, unless the pass was
-   * canceled.
+   * Activates the standby, or else makes one pass over {@code endpoint} or, if that is empty, over
+   * all addresses.
    */
-  private void startPass(
-      List<String> targets, Consumer<Connection> onSuccess, Consumer<Throwable> onFailure) {
-    SocketAddress previous = lastAddress;
-    Runnable runPass =
-        () -> {
-          try {
-            Connection next = dialer.dialAnyAddress(targets, previous);
-            finishPass(() -> onSuccess.accept(next), next::close);
-          } catch (Exception | OutOfMemoryError error) {
-            finishPass(() -> onFailure.accept(error), () -> {});
+  private void startSearch(
+      String endpoint, Consumer<Connection> onSuccess, Consumer<Throwable> onFailure) {
+    Connection taken = standby.take(endpoint);
+    Pass.Options options =
+        new Pass.Options(
+            endpoint.isEmpty() ? config.endpoints() : List.of(endpoint),
+            Arrays.asList(taken == null ? null : taken.address, lastAddress),
+            null,
+            lastAddress == null && !waitsForFirstConnection);
+    dialThread.start(
+        () ->
+            taken != null && dialer.activateStandby(taken) ? taken : dialer.dialAnyAddress(options),
+        onSuccess,
+        error -> {
+          if (taken != null) { // The thread may not have started.
+            taken.close();
           }
-        };
-    try {
-      pass = Scheduler.createThread("dialer", scheduler.recordFailures(runPass));
-      pass.start();
-    } catch (OutOfMemoryError error) { // The process may have reached its limit of threads.
-      pass = null;
-      onFailure.accept(error);
-    }
-  }
-
-  private void finishPass(Runnable ifCurrent, Runnable ifCanceled) {
-    scheduler.runLocked(
-        () -> {
-          if (pass == Thread.currentThread()) {
-            pass = null;
-            ifCurrent.run();
-          } else {
-            ifCanceled.run();
-          }
+          onFailure.accept(error);
         });
   }
 
   private void cancelDialing() {
     Scheduler.Timer.cancel(redialTimer);
-    if (pass != null) {
-      pass.interrupt();
-      pass = null;
-    }
+    dialThread.cancel();
   }
 
-  private void dropConnection(long closeDelayMs) {
+  /** After {@code delayMs}, the connection closes or becomes the standby. */
+  private void dropConnection(long delayMs) {
     if (connection != null) {
-      connection.setListener(null);
-      scheduler.schedule(closeDelayMs, connection::close);
+      Connection previous = connection;
       connection = null;
+      previous.setListener(null);
+      scheduler.schedule(delayMs, () -> standby.offer(previous));
     }
   }
 
-  private void adoptConnection(Connection next, long closeDelayMs) {
-    dropConnection(closeDelayMs);
+  private void adoptConnection(Connection next) {
+    dropConnection(OVERLAP_MS);
     if (next.getCloseCause() != null) {
       handleFailedPass(next.getCloseCause(), MIN_REDIAL_DELAY_MS);
       return;
@@ -215,6 +199,7 @@ public final class Link implements Connection.Listener {
     lastAddress = next.address;
     region = next.getFirstPong().getMessage();
     next.setListener(this);
+    standby.review(next);
     if (!next.isToAgent()) {
       String address = config.onlyListedEndpoints() ? "" : Addresses.formatAddress(next.address);
       Host.Builder host = Host.newBuilder().setId(hostId).setDialedAddress(address);

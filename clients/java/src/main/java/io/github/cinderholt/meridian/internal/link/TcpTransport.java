@@ -8,12 +8,15 @@ import java.io.OutputStream;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.security.cert.Certificate;
+import javax.net.ssl.SSLSocket;
 
 /** The socket to a gateway. */
 final class TcpTransport extends Socket implements Transport {
   private final SocketAddress address;
   private final Credentials credentials;
   private volatile boolean hasInput;
+  private volatile Certificate[] peerChain;
   private Runnable beforeRead;
 
   /** If {@code credentials} is null, the connection is plaintext. */
@@ -32,8 +35,17 @@ final class TcpTransport extends Socket implements Transport {
   @Override
   public Streams openStreams(Runnable beforeRead) throws IOException {
     this.beforeRead = beforeRead;
-    Socket socket = credentials == null ? this : credentials.secureSocket(this);
+    if (credentials == null) {
+      return new Streams(getInputStream(), getOutputStream());
+    }
+    SSLSocket socket = credentials.secureSocket(this);
+    peerChain = socket.getSession().getPeerCertificates();
     return new Streams(socket.getInputStream(), socket.getOutputStream());
+  }
+
+  /** Requires a completed TLS handshake. */
+  Certificate[] getPeerChain() {
+    return peerChain;
   }
 
   @Override

@@ -38,9 +38,14 @@ class LinkTest {
     results.add(new InetAddress[] {InetAddress.getLoopbackAddress()});
     AddressResolver resolver = new AddressResolver(host -> results.remove(), "host");
     for (int pass = 0; pass < 2; pass++) {
+      List<String> endpoints = List.of("gateways.test:7401");
+      resolver.refreshAddresses(endpoints);
+      while (resolver.listAddresses(endpoints, List.of()).hasPendingLookup()) {
+        Thread.sleep(1);
+      }
       assertEquals(
           List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 7401)),
-          resolver.listAddresses(List.of("gateways.test:7401"), null, List.of()));
+          resolver.listAddresses(endpoints, List.of()).addresses());
     }
   }
 

@@ -1,0 +1,163 @@
+package io.github.cinderholt.meridian.internal.link;
+
+import io.github.cinderholt.meridian.internal.core.Digests;
+import io.github.cinderholt.meridian.internal.core.Scheduler;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import meridian.v1.Wire.Response;
+
+/**
+ * Keeps an idle connection to a second gateway, so that a failover takes one round trip and no
+ * handshake.
+ */
+final class StandbyKeeper implements Connection.Listener {
+  /** Half of the gateway's idle timeout. It is also the timeout of a PING. */
+  private static final long PING_INTERVAL_MS = 5000;
+
+  /**
+   * Leaves the processors to a failover, and lets a replaced connection become the standby first.
+   * It doubles with each dial that gives no standby.
+   */
+  private static final long MIN_DIAL_DELAY_MS = 1100;
+
+  private static final long MAX_DIAL_DELAY_MS = 30_000;
+
+  private final Scheduler scheduler;
+  private final Dialer dialer;
+  private final DialThread dialThread;
+  private final List<String> endpoints;
+
+  /** Selects the part of the spread, so a machine's clients dial together and find one gateway. */
+  private final double hostShare;
+
+  /** False if a host agent is listed, because every failover must first try that. */
+  private final boolean listsOnlyGateways;
+
+  private Connection connection;
+  private boolean isConfirmed;
+  private boolean awaitsPong;
+
+  /** Starts the next PING or, without a connection, the next dial. */
+  private Scheduler.Timer timer;
+
+  private SocketAddress activeAddress;
+  private long spreadMs;
+  private long delayMs;
+
+  StandbyKeeper(Scheduler scheduler, Dialer dialer, List<String> endpoints, String hostId) {
+    this.scheduler = scheduler;
+    this.dialer = dialer;
+    this.endpoints = endpoints;
+    dialThread = new DialThread(scheduler);
+    hostShare = Byte.toUnsignedInt(Digests.computeSha256(hostId)[0]) / 256.0;
+    listsOnlyGateways =
+        endpoints.stream()
+            .map(Addresses::parseEndpoint)
+            .allMatch(InetSocketAddress.class::isInstance);
+  }
+
+  /** Follows the adoption of {@code active}. */
+  void review(Connection active) {
+    activeAddress = active.address;
+    spreadMs = listsOnlyGateways ? active.getFirstPong().getStandbySpreadMs() : 0;
+    if (connection == null || connection.address.equals(activeAddress)) {
+      delayMs = 0;
+      replaceConnection();
+    }
+  }
+
+  /** Makes {@code next} the standby, or closes it and returns false. */
+  boolean offer(Connection next) {
+    boolean isUsable = next.getCloseCause() == null && next.getFirstPong().getStandbySpreadMs() > 0;
+    if (connection != null || spreadMs == 0 || !isUsable || next.address.equals(activeAddress)) {
+      next.close();
+      return false;
+    }
+    stopWork();
+    connection = next;
+    isConfirmed = false;
+    awaitsPong = false;
+    next.setListener(this);
+    sendPing();
+    return true;
+  }
+
+  /** Returns the standby for activation if it is at {@code endpoint} or that is empty, or null. */
+  Connection take(String endpoint) {
+    if (connection == null
+        || !isConfirmed
+        || !endpoint.isEmpty() && !Addresses.isNamedBy(connection.address, endpoint)) {
+      return null;
+    }
+    Connection standby = connection;
+    connection = null;
+    standby.setListener(null);
+    replaceConnection();
+    return standby;
+  }
+
+  /** There is no standby until the next review. */
+  void close() {
+    spreadMs = 0;
+    replaceConnection();
+  }
+
+  /** A standby reports only the answers to its PINGs. */
+  @Override
+  public void handleResponse(Response pong) {
+    isConfirmed = true;
+    awaitsPong = false;
+    spreadMs = pong.getStandbySpreadMs();
+    delayMs = 0;
+  }
+
+  @Override
+  public void handleStateChange() {
+    if (connection.getCloseCause() != null) {
+      replaceConnection();
+    }
+  }
+
+  private void stopWork() {
+    Scheduler.Timer.cancel(timer);
+    dialThread.cancel();
+  }
+
+  private void sendPing() {
+    if (awaitsPong) {
+      replaceConnection();
+      return;
+    }
+    awaitsPong = true;
+    timer = scheduler.schedule(PING_INTERVAL_MS, this::sendPing);
+    connection.sendStandbyPing();
+  }
+
+  private void replaceConnection() {
+    stopWork();
+    if (connection != null) {
+      connection.setListener(null);
+      connection.close();
+      connection = null;
+    }
+    if (spreadMs > 0) {
+      delayMs = Math.min(Math.max(2 * delayMs, MIN_DIAL_DELAY_MS), MAX_DIAL_DELAY_MS);
+      long jitteredMs = ThreadLocalRandom.current().nextLong(delayMs, 2 * delayMs);
+      timer = scheduler.schedule(jitteredMs + (long) (spreadMs * hostShare), this::startDial);
+    }
+  }
+
+  private void startDial() {
+    Pass.Options options = new Pass.Options(endpoints, List.of(), activeAddress, false);
+    dialThread.start(
+        () -> dialer.dialStandby(options),
+        next -> {
+          if (!offer(next)) {
+            replaceConnection();
+          }
+        },
+        error -> replaceConnection());
+  }
+}

@@ -1,0 +1,121 @@
+import { createHash } from "node:crypto";
+import { formatAddress, type GatewayAddress } from "./addresses.js";
+import { type Config, parseEndpoint } from "./config.js";
+import type { Connection } from "./connection.js";
+import type { Dialer } from "./dial.js";
+
+/** Half of the gateway's idle timeout. It is also the timeout of a PING. */
+const PING_INTERVAL_MS = 5000;
+/**
+ * Leaves the processors to a failover, and lets a replaced connection become the standby first. It doubles with each
+ * dial that gives no standby.
+ */
+const MIN_DIAL_DELAY_MS = 1100;
+const MAX_DIAL_DELAY_MS = 30_000;
+
+/** Keeps an idle connection to a second gateway, so that a failover takes one round trip and no handshake. */
+export class StandbyKeeper {
+  #connection: Connection | undefined;
+  /** Set once the gateway has answered that the connection is a standby. */
+  #isConfirmed = false;
+  #awaitsPong = false;
+  /** Starts the next PING or, without a connection, the next dial. */
+  #timer: NodeJS.Timeout | undefined;
+  #dial: AbortController | undefined;
+  /** That of the connection in use. */
+  #activeAddress: GatewayAddress | undefined;
+  #spreadMs = 0;
+  #delayMs = 0;
+  #isClosed = false;
+
+  constructor(
+    private readonly dialer: Dialer,
+    private readonly config: Config & { hostId: string },
+  ) {}
+
+  /** Follows the adoption of active. */
+  review(active: Connection): void {
+    [this.#activeAddress, this.#spreadMs] = [active.address, active.standbySpreadMs];
+    if (this.#connection && !this.#isAtActiveAddress(this.#connection)) return;
+    this.#delayMs = 0;
+    this.#replaceConnection();
+  }
+
+  /** Makes connection the standby, or closes it and returns false. */
+  offer(connection: Connection): boolean {
+    const isUsable = !connection.isClosed && connection.standbySpreadMs > 0 && !this.#isAtActiveAddress(connection);
+    if (this.#connection || !isUsable || !this.#isEnabled()) {
+      connection.close();
+      return false;
+    }
+    this.#stopWork();
+    this.#connection = connection;
+    this.#isConfirmed = this.#awaitsPong = false;
+    connection.on("close", () => this.#replaceConnection());
+    connection.on("standby", () => {
+      [this.#isConfirmed, this.#awaitsPong] = [true, false];
+      [this.#spreadMs, this.#delayMs] = [connection.standbySpreadMs, 0];
+    });
+    this.#sendPing(connection);
+    return true;
+  }
+
+  /** Returns the standby for activation if it is at endpoint, or if that is empty. */
+  take(endpoint = ""): Connection | undefined {
+    const connection = this.#connection;
+    if (!connection || !this.#isConfirmed) return undefined;
+    if (!["", connection.address.endpoint, formatAddress(connection.address)].includes(endpoint)) return undefined;
+    this.#connection = undefined;
+    this.#replaceConnection();
+    return connection.removeAllListeners();
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.#replaceConnection();
+  }
+
+  /** False if a host agent is listed, because every failover must first try that. */
+  #isEnabled(): boolean {
+    return (
+      !this.#isClosed && this.#spreadMs > 0 && this.config.endpoints.every((each) => "host" in parseEndpoint(each))
+    );
+  }
+
+  #isAtActiveAddress({ address }: Connection): boolean {
+    return this.#activeAddress !== undefined && formatAddress(address) === formatAddress(this.#activeAddress);
+  }
+
+  #stopWork(): void {
+    clearTimeout(this.#timer);
+    this.#dial?.abort();
+  }
+
+  #sendPing(connection: Connection): void {
+    if (this.#awaitsPong) {
+      this.#replaceConnection();
+      return;
+    }
+    this.#awaitsPong = true;
+    this.#timer = setTimeout(() => this.#sendPing(connection), PING_INTERVAL_MS);
+    connection.sendStandbyPing();
+  }
+
+  /** The host ID selects the part of the spread, so that a machine's clients dial together and find the same gateway. */
+  #replaceConnection(): void {
+    this.#stopWork();
+    this.#connection?.removeAllListeners().close();
+    this.#connection = undefined;
+    if (!this.#isEnabled()) return;
+    this.#delayMs = Math.min(Math.max(2 * this.#delayMs, MIN_DIAL_DELAY_MS), MAX_DIAL_DELAY_MS);
+    const hostShare = createHash("sha256").update(this.config.hostId).digest().readUint8() / 256;
+    const delayMs = this.#delayMs * (1 + Math.random()) + this.#spreadMs * hostShare;
+    this.#timer = setTimeout(() => void this.#dialConnection(), delayMs);
+  }
+
+  async #dialConnection(): Promise<void> {
+    const { signal } = (this.#dial = new AbortController());
+    const next = await this.dialer.dialStandby(signal, this.#activeAddress);
+    if (!(next && this.offer(next)) && !signal.aborted) this.#replaceConnection();
+  }
+}
