@@ -1,6 +1,7 @@
 package regional
 
 import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
@@ -14,6 +15,14 @@ func (r *Replica) getLapsedPolicies(now clock.Instant) (policies uint32) {
 		}
 	}
 	return policies
+}
+
+// getLeaseAnswerTime implements lockstate.Context.GetLeaseAnswerTime. A pinned lease needs no answer.
+func (r *Replica) getLeaseAnswerTime(policy meridianv1.Policy) clock.Instant {
+	if policy == meridianv1.Policy_POLICY_PINNED {
+		return clock.Never
+	}
+	return r.leases.byPolicy[policy].quorumAt
 }
 
 // reportLapsedPolicies tells the gateways at once when a lease ends or resumes, because their clients' calls wait for that.

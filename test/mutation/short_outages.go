@@ -11,10 +11,12 @@ func init() {
 		{"abandonment-at-deadline", "client/clientcore/namespace_session.go", " && a.deadline <= c.now.Add(protocol.MaxAbandonmentLead)", ""},
 		{"late-renewal", "regional/lockstate/renewals.go", "isLate := t.isRenewalLate(index, c)", "isLate := false"},
 		{"pending-requests-follow-owner", routing + "routes.go", "if previousOwners[group] {", "if false {"},
+		{"cut-off-member-keeps-rank", "regional/electionset/catalog.go", " || e.isOutranked(m)", ""},
 		{"event-only-in-outage", routing + "outages.go", " && r.isUnavailable(failure.Namespace)", ""},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"abandonment-shortens-session", "regional/lockstate/reads.go", "t.abandonSession(c)", ""},
+		{"planner-knows-remote-members", "regional/lockstate/electionsets.go", ", IsRemote: c.isRemote", ""},
 		{"owner-reports-lapsed-lease", "regional/leadership.go", "r.reportLapsedPolicies(now)", ""},
 	}...)
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -20,6 +21,7 @@ type fleetMember struct {
 	label     string
 	ttl       time.Duration
 	elector   *clientcore.Elector
+	priority  int32
 	isLeaving bool
 	// Before failsUntil, the member's preparations or terms fail.
 	failsUntil time.Duration
@@ -33,9 +35,9 @@ func (m *fleetMember) startElector() {
 		return
 	}
 	f := m.fleet
-	m.ttl = f.drawTTL()
+	m.ttl = cmp.Or(f.ttl, f.drawTTL())
 	m.elector = &clientcore.Elector{
-		Namespace: scriptNamespace, SetName: fleetSetName, Elections: f.elections, Weight: 1,
+		Namespace: scriptNamespace, SetName: fleetSetName, Elections: f.elections, Weight: 1, Priority: m.priority,
 		NewTerm:     func(election string) clientcore.Term { return &fleetTerm{member: m, election: election} },
 		Synchronize: func(step func()) { step() },
 	}

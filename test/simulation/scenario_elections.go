@@ -22,6 +22,9 @@ type electionFleet struct {
 	members []*fleetMember
 	// region is that of every member, or empty.
 	region string
+	// priority is that of the next member. ttl is that of every member, or 0 for a random one.
+	priority int32
+	ttl      time.Duration
 	// warmUp is the duration of each preparation.
 	warmUp time.Duration
 	// movedLocks has the elections that an operator may have pinned to their leaders.
@@ -71,7 +74,7 @@ func (s *simulation) runRandomElections() {
 
 // addMember uses the client's name if label is empty.
 func (f *electionFleet) addMember(label string) *fleetMember {
-	m := &fleetMember{client: f.addClient(f.listGateways(cmp.Or(f.region, f.drawRegion()))), fleet: f, terms: map[string]*fleetTerm{}}
+	m := &fleetMember{client: f.addClient(f.listGateways(cmp.Or(f.region, f.drawRegion()))), fleet: f, priority: f.priority, terms: map[string]*fleetTerm{}}
 	m.label, f.members = cmp.Or(label, m.name), append(f.members, m)
 	m.runStep(m.startElector)
 	return m

@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -11,6 +12,7 @@ func init() {
 		Scenario{"short-cut-of-holder", func(s *simulation) { s.runCutOfHolder(false) }},
 		Scenario{"one-way-cut-of-holder", func(s *simulation) { s.runCutOfHolder(true) }},
 		Scenario{"waiters-of-lost-owner", runWaitersOfLostOwner})
+	LongDirected = append(LongDirected, Scenario{"isolated-planner", runIsolatedPlanner})
 }
 
 // runCutOfHolder holds the messages of a remote holder's gateway until its deadline, but lets the renewals arrive
@@ -67,5 +69,27 @@ func runWaitersOfLostOwner(s *simulation) {
 	s.removeRules(cuts...)
 	s.runFor(time.Second + 6*exchangeTime)
 	s.expectGranted(local)
+	s.finishScript()
+}
+
+// runIsolatedPlanner isolates the owner of an election that a remote member leads. A local one has a lower priority.
+//
+// Expected: the local member never leads, and the remote one leads again after the takeover.
+func runIsolatedPlanner(s *simulation) {
+	s.configureScript(3, 1, 1)
+	s.timing, s.witnessCount, s.livenessTimeout = config.DefaultTiming(), 2, time.Minute
+	s.startScript()
+	f := &electionFleet{simulation: s, stoppedAt: map[string]time.Duration{}, region: "b", priority: 1, ttl: 5 * time.Second}
+	f.numberElections(0, 1)
+	remote := f.addMember("")
+	s.waitForCondition("the remote member leads", func() bool { return f.termCount == 1 })
+	f.region, f.priority = "a", 0
+	local := f.addMember("")
+	s.runFor(s.random.drawDuration(2*time.Second, 4*time.Second))
+	s.isolateNodes(s.selectRegion("a"))
+	s.waitForOwner("b", "c")
+	s.waitForCondition("the remote member leads again", func() bool { return f.termCount > 1 && len(remote.grants) > 0 })
+	s.expectCondition(f.termCount == 2, "the local member has not led")
+	local.isStopped, remote.isStopped = true, true
 	s.finishScript()
 }

@@ -61,7 +61,9 @@ func runHolderOfExpiringOwner(s *simulation) {
 		return promise.Group == "a" && promise.Policy == s.getScriptNamespace().Policy && promise.RemainingMs == 0
 	}
 	s.waitForInstant("a promise expires", func() bool {
-		return slices.ContainsFunc(s.groups[1:3], func(g *group) bool { return slices.ContainsFunc(g.findLeader().replica.GetStatus().Promises, hasExpired) })
+		return slices.ContainsFunc(s.groups[1:3], func(g *group) bool {
+			return slices.ContainsFunc(g.findLeader().replica.GetStatus().Promises, hasExpired)
+		})
 	})
 	s.runFor(2 * time.Millisecond) // The status rounds the remainder down to milliseconds.
 	if held.isProtected() {

@@ -85,9 +85,9 @@ func (e *election) findIndex(m *member) (index uint32, isListed bool) {
 	return 0, false
 }
 
-// isCandidate reports whether m, which may be nil, would follow an assignment of e.
+// isCandidate reports whether m, which may be nil, may get an assignment of e, and would follow it.
 func (e *election) isCandidate(m *member) bool {
-	if m == nil || m.isLeaving || m.hasEnded || slices.Contains(e.decliners, m) {
+	if m == nil || m.isLeaving || m.hasEnded || slices.Contains(e.decliners, m) || e.isOutranked(m) {
 		return false
 	}
 	_, isListed := e.findIndex(m)

@@ -39,6 +39,8 @@ type fleet struct {
 	dropsEvents   bool
 	warmUp        time.Duration
 	revocations   []Revocation
+	// isolatedAt is 0 while the lease's acceptors answer.
+	isolatedAt clock.Instant
 }
 
 type instance struct {
@@ -53,6 +55,7 @@ type instance struct {
 	pollAt        clock.Instant
 	// A frozen instance does nothing. A stuck one polls, but its work never stops.
 	isFrozen, isStuck, isNeverReady bool
+	isRemote                        bool
 	// failsTerm may be nil.
 	failsTerm func(election string) bool
 }
@@ -85,6 +88,8 @@ func (f *fleet) GetSessionStart(sessionID uint64) int64 {
 }
 
 func (f *fleet) HasSetRecord(string) bool { return true }
+
+func (f *fleet) GetLeaseAnswerTime() clock.Instant { return cmp.Or(f.isolatedAt, f.now) }
 
 func (f *fleet) ListRevocations() []Revocation { return f.revocations }
 
@@ -173,12 +178,12 @@ func (f *fleet) sendPoll(setName string, i *instance) (*meridianv1.ElectionSetRe
 			request.ElectionSet.DeclinedIndexes = append(request.ElectionSet.DeclinedIndexes, uint32(index))
 		}
 	}
-	reply, err := f.registry.AnswerPoll(f.now, f, Sender{}, request)
+	reply, err := f.registry.AnswerPoll(f.now, f, Sender{IsRemote: i.isRemote}, request)
 	if !reply.GetNeedsElections() {
 		return reply, err
 	}
 	request.ElectionSet.Elections = i.elections
-	return f.registry.AnswerPoll(f.now, f, Sender{}, request)
+	return f.registry.AnswerPoll(f.now, f, Sender{IsRemote: i.isRemote}, request)
 }
 
 func (f *fleet) followReply(i *instance, reply *meridianv1.ElectionSetReply) {

@@ -57,6 +57,8 @@ type Table interface {
 	ListRevocations() []Revocation
 	// HasSetRecord reports whether the next leader or owner would know of the set name.
 	HasSetRecord(name string) bool
+	// GetLeaseAnswerTime returns when the owner sent the last request that a quorum of its lease's acceptors has answered.
+	GetLeaseAnswerTime() clock.Instant
 	// RequestPoll sends an event, which may be lost.
 	RequestPoll(sender Sender, memberID uint64)
 }
@@ -66,6 +68,8 @@ type Sender struct {
 	Identity   protocol.IdentityID
 	Gateway    uint32
 	Connection protocol.ConnectionID
+	// IsRemote says that the gateway is outside the owner's region.
+	IsRemote bool
 }
 
 type setKey struct{ namespace, name string }
@@ -251,8 +255,10 @@ func (r *Registry) Tick(now clock.Instant, findTable func(namespace string) Tabl
 		if !isSweepDue && !s.isUrgent {
 			return false
 		}
-		r.removeMembers(s, s.listUnresponsiveMembers(now), now)
 		table := findTable(s.key.namespace)
+		if table != nil {
+			r.removeMembers(s, s.retainCutOffMembers(s.listUnresponsiveMembers(now), table), now)
+		}
 		if table == nil || len(s.members) == 0 && now >= s.retainedUntil {
 			r.removeMembers(s, slices.Clone(s.members), now)
 			s.removeUnusedCatalogs()

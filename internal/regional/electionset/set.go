@@ -30,6 +30,8 @@ type set struct {
 	members           []*member
 	membersByInstance map[instanceKey][]*member
 	histories         map[instanceKey]failureHistory
+	// minRanks has the highest rank among each catalog's members that are cut off (isolation.go).
+	minRanks map[*catalog]int64
 	// catalogs is never empty in a registered set.
 	catalogs        []*catalog
 	elections       []*election

@@ -44,6 +44,8 @@ type Context struct {
 	// NoLeaseStatus answers requests for a namespace whose lease does not run.
 	NoLeaseStatus meridianv1.Status
 	GetGatewayID  func(node string) GatewayID
+	// GetLeaseAnswerTime returns the send time of the last lease request that a quorum has answered.
+	GetLeaseAnswerTime func(meridianv1.Policy) clock.Instant
 	// Output is nil unless the replica leads.
 	Output Output
 

@@ -32,7 +32,7 @@ func (t *Table) pollElectionSet(c *call) {
 	} else if c.request.ElectionSet.GetLeaving() {
 		t.shared.nextSetCheck = 0 // The next leader must not report a clean stop as a crash.
 	}
-	sender := electionset.Sender{Identity: c.identity, Gateway: uint32(c.route.Gateway), Connection: c.route.Connection}
+	sender := electionset.Sender{Identity: c.identity, Gateway: uint32(c.route.Gateway), Connection: c.route.Connection, IsRemote: c.isRemote}
 	reply, err := c.electionSets.AnswerPoll(c.Now, plannerView{t, c.Context}, sender, c.request)
 	if errors.Is(err, electionset.ErrAwaitingUpload) {
 		c.reject(meridianv1.Status_STATUS_RETRY, "%s", err)
@@ -106,6 +106,10 @@ func (v plannerView) ReadLock(name string, lock *electionset.Lock) {
 }
 
 func (v plannerView) HasSetRecord(name string) bool { return v.table.hasSetRecord(name) }
+
+func (v plannerView) GetLeaseAnswerTime() clock.Instant {
+	return v.context.GetLeaseAnswerTime(v.table.Namespace.Policy)
+}
 
 func (v plannerView) GetSessionStart(sessionID uint64) int64 {
 	if index := v.table.FindSession(sessionID); index != 0 {
