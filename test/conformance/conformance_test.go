@@ -37,6 +37,7 @@ var scenarios = map[string]func(*fixture){
 	"RevocationOutlastsItsFile":        checkRevocationOutlastsItsFile,
 	"RevokedGatewayEndsWaits":          checkRevokedGatewayEndsWaits,
 	"PartialRotationKeepsCredentials":  checkPartialRotationKeepsCredentials,
+	"TraditionalKeyFormatsAreRead":     checkTraditionalKeyFormatsAreRead,
 	"ByteOrderMarksAreIgnored":         checkByteOrderMarksAreIgnored,
 	"OneFileHasCertificateAndKey":      checkOneFileHasCertificateAndKey,
 	"DamagedAuthorityKeepsCredentials": checkDamagedAuthorityKeepsCredentials,

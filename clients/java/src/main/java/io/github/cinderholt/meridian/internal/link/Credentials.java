@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
@@ -22,9 +21,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAKey;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,8 +40,6 @@ import javax.net.ssl.X509TrustManager;
 /** The content of the TLS files, and of the revocation list beside the CA file. */
 final class Credentials {
   private static final String NODE_UNIT = "OU=meridian-node";
-  private static final Pattern PRIVATE_KEY =
-      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
   private static final Pattern KEY_BLOCK =
       Pattern.compile("(?s)-----BEGIN ([A-Z ]*PRIVATE KEY|EC PARAMETERS)-----.*?-----END \\1-----");
   private static final Pattern ISSUER_HASH = Pattern.compile("#.*? issuer-hash=(.*)");
@@ -69,7 +64,7 @@ final class Credentials {
       trustSet = new TrustSet(Arrays.asList(readCertificates(files.caFile())), revocations);
       Certificate[] chain = readCertificates(files.certFile());
       char[] password = {};
-      PrivateKey key = readKey(files.keyFile(), chain[0]);
+      PrivateKey key = PrivateKeys.readKey(files.keyFile(), chain[0].getPublicKey());
       if (!isKeyPair(key, chain[0].getPublicKey())) {
         throw new IOException(files.keyFile() + " is not the key of " + files.certFile());
       }
@@ -216,21 +211,6 @@ final class Credentials {
         throw new IOException(file + " must contain complete PEM certificates");
       }
       return certificates;
-    }
-  }
-
-  private static PrivateKey readKey(Path file, Certificate certificate)
-      throws IOException, GeneralSecurityException {
-    try (InputStream input = new FileInputStream(file.toFile())) {
-      Matcher block =
-          PRIVATE_KEY.matcher(new String(input.readAllBytes(), StandardCharsets.US_ASCII));
-      if (!block.find()) {
-        throw new IOException(
-            file + " has no unencrypted PKCS #8 key; `openssl pkey` converts other formats");
-      }
-      PKCS8EncodedKeySpec key =
-          new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1)));
-      return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm()).generatePrivate(key);
     }
   }
 }
