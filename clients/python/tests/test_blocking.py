@@ -39,6 +39,18 @@ def test_timeout_withdraws_the_acquisition(client, path):
     wait_until(lambda: client.get(path).waiter_count == 0)
 
 
+@pytest.mark.parametrize("timeout", [0, -1])
+def test_timeout_of_zero_makes_one_attempt(client, path, timeout):
+    session = client.create_session()
+    session.try_acquire(path, timeout=timeout).release()
+    session.campaign(path, "value", timeout=timeout)
+    assert client.get(path).value == b"value"
+    with pytest.raises(TimeoutError):
+        session.acquire(path, timeout=timeout)
+    with pytest.raises(meridian.LockedError):
+        session.try_acquire(path, timeout=timeout)
+
+
 def test_keyboard_interrupt_withdraws_the_acquisition(client, path):
     def interrupt_waiter():
         wait_until(lambda: client.get(path).waiter_count == 1)

@@ -101,7 +101,7 @@ class Session:
     """Acquires locks and renews them. It outlives the loss of its grants. Locks are not reentrant.
 
     A timeout in seconds, or a KeyboardInterrupt, withdraws an acquisition. With wait_for_availability it retries
-    instead of raising UnavailableError or ResourceExhaustedError.
+    instead of raising UnavailableError or ResourceExhaustedError. A timeout of 0 or less makes one attempt.
     """
 
     def __init__(self, thread: LoopThread, session: aio.Session) -> None:

@@ -14,7 +14,7 @@ from meridian._core.renewer import Renewer
 from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import MAX_LABEL_SIZE, check_range, check_text, encode_min_hold, encode_value, parse_paths
-from meridian.errors import ClosedError, LockLostError, MeridianError
+from meridian.errors import ClosedError, LockedError, LockLostError, MeridianError
 
 DEFAULT_TTL = 10.0
 MIN_TTL = 1
@@ -43,7 +43,7 @@ class Session:
     """Acquires locks and renews them. It outlives the loss of its grants. Locks are not reentrant.
 
     Canceling an acquisition, or its timeout in seconds, withdraws it. With wait_for_availability it retries instead
-    of raising UnavailableError or ResourceExhaustedError.
+    of raising UnavailableError or ResourceExhaustedError. A timeout of 0 or less makes one attempt.
     """
 
     def __init__(self, client: ClientState, ttl: float, label: str, release_on_exit: bool) -> None:
@@ -145,6 +145,13 @@ class Session:
         wait_for_availability: bool,
         min_hold: float = 0,
     ) -> Grant:
+        if timeout is not None and timeout <= 0:  # No response could arrive in that time.
+            try:
+                return await self._run_acquisition(paths, value, False, None, False, min_hold)
+            except LockedError as error:
+                if wait:
+                    raise TimeoutError(f"the lock is taken, and timeout ({timeout}) permits no wait") from error
+                raise
         self._client.channel.check_capacity()
         names, min_hold_ms = parse_paths(paths), encode_min_hold(min_hold)
         async with asyncio.timeout(timeout):

@@ -6,7 +6,8 @@ import java.util.Objects;
 /**
  * Options of a connection attempt, an acquisition or a read.
  *
- * @param timeout after which the call fails with {@code TIMEOUT}, or null for none
+ * @param timeout after which the call fails with {@code TIMEOUT}, or null for none. With zero or
+ *     less, an acquisition makes one attempt, and takes a free lock
  * @param waitForAvailability retry instead of failing with {@code UNAVAILABLE} or {@code
  *     RESOURCE_EXHAUSTED}
  * @param minHold an acquisition's locks are not granted again until this long, at most a day, after

@@ -31,6 +31,16 @@ class ClientTest extends ServerFixture {
   }
 
   @Test
+  void timeoutOfZeroMakesOneAttempt() throws Exception {
+    Session session = client.createSession();
+    CallOptions options = CallOptions.ofTimeout(Duration.ZERO);
+    session.tryAcquire(List.of(path), options).orElseThrow().close();
+    assertEquals(session.acquire(path, Duration.ZERO).getToken(), client.get(path).token());
+    assertFails(Code.TIMEOUT, () -> session.acquire(path, Duration.ofMillis(-1)));
+    assertTrue(session.tryAcquire(List.of(path), options).isEmpty());
+  }
+
+  @Test
   void timeoutAndCancellationWithdrawAcquisitions() throws Exception {
     Session session = client.createSession();
     session.acquire(path);

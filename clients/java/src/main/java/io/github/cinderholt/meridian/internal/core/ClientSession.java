@@ -78,6 +78,9 @@ public final class ClientSession implements Session {
   /** Takes the mutex. The result's value is a {@link HeldGrant}. */
   public Outcome<Grant> startAcquisition(
       List<String> paths, boolean wait, ByteString value, CallOptions options) {
+    if (options.timeout() != null && options.timeout().compareTo(Duration.ZERO) <= 0) {
+      return scheduler.callLocked(() -> startWithoutWait(paths, wait, value, options));
+    }
     LockNames names = LockNames.parsePaths(paths);
     int minHoldMs = Arguments.encodeMinHold(options.minHold());
     return scheduler.callLocked(
@@ -167,6 +170,26 @@ public final class ClientSession implements Session {
     client.renewer.namespaceSessions.put(namespaceSession.sessionId, namespaceSession);
     client.activeSessions.add(this);
     return namespaceSession;
+  }
+
+  /** Makes one attempt, because no response could arrive within the timeout of {@code options}. */
+  private Outcome<Grant> startWithoutWait(
+      List<String> paths, boolean wait, ByteString value, CallOptions options) {
+    Outcome<Grant> attempt =
+        startAcquisition(paths, false, value, CallOptions.DEFAULT.withMinHold(options.minHold()));
+    Outcome<Grant> result = new Outcome<>(scheduler, attempt::withdraw);
+    attempt.addListener(
+        (grant, error) -> {
+          if (error == null) {
+            result.succeed(grant);
+          } else if (wait && error.getCode() == Code.LOCKED) {
+            String detail = "the lock is taken, and the timeout permits no wait";
+            result.settle(new MeridianException(Code.TIMEOUT, detail));
+          } else {
+            result.settle(error);
+          }
+        });
+    return result;
   }
 
   private Outcome<Optional<Grant>> startAttempt(List<String> paths, CallOptions options) {
