@@ -1187,7 +1187,9 @@ type Response struct {
 	// of their next standbys over this period.
 	StandbySpreadMs uint32 `protobuf:"varint,82,opt,name=standby_spread_ms,json=standbySpreadMs,proto3" json:"standby_spread_ms,omitempty"`
 	// PING: the connection is now a standby.
-	Standby       bool `protobuf:"varint,83,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby bool `protobuf:"varint,83,opt,name=standby,proto3" json:"standby,omitempty"`
+	// PING: a hash of the identity to which this connection's sessions belong. Gateways of 0.6.0 report 0.
+	IdentityHash  uint64 `protobuf:"fixed64,33,opt,name=identity_hash,json=identityHash,proto3" json:"identity_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1467,13 @@ func (x *Response) GetStandby() bool {
 		return x.Standby
 	}
 	return false
+}
+
+func (x *Response) GetIdentityHash() uint64 {
+	if x != nil {
+		return x.IdentityHash
+	}
+	return 0
 }
 
 // LockState describes a lock or an election.
@@ -2177,7 +2186,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12'\n" +
 	"\x0fdirectory_index\x18\x04 \x01(\x04R\x0edirectoryIndex\x12(\n" +
-	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\"\x83\v\n" +
+	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\"\xa8\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -2217,7 +2226,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0fgateway_address\x18P \x01(\tR\x0egatewayAddress\x12)\n" +
 	"\x10gateway_degraded\x18Q \x01(\bR\x0fgatewayDegraded\x12*\n" +
 	"\x11standby_spread_ms\x18R \x01(\rR\x0fstandbySpreadMs\x12\x18\n" +
-	"\astandby\x18S \x01(\bR\astandby\"\x84\x03\n" +
+	"\astandby\x18S \x01(\bR\astandby\x12#\n" +
+	"\ridentity_hash\x18! \x01(\x06R\fidentityHash\"\x84\x03\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +

@@ -229,6 +229,7 @@ func (m *Response) CloneVT() *Response {
 	r.GatewayDegraded = m.GatewayDegraded
 	r.StandbySpreadMs = m.StandbySpreadMs
 	r.Standby = m.Standby
+	r.IdentityHash = m.IdentityHash
 	if rhs := m.Renewals; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -809,6 +810,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.AnnouncesAvailability != that.AnnouncesAvailability {
+		return false
+	}
+	if this.IdentityHash != that.IdentityHash {
 		return false
 	}
 	if !this.ElectionSet.EqualVT(that.ElectionSet) {
@@ -1894,6 +1898,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.IdentityHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IdentityHash))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x89
+	}
 	if m.AnnouncesAvailability {
 		i--
 		if m.AnnouncesAvailability {
@@ -2969,6 +2981,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.AnnouncesAvailability {
 		n += 3
+	}
+	if m.IdentityHash != 0 {
+		n += 10
 	}
 	if m.ElectionSet != nil {
 		l = m.ElectionSet.SizeVT()
@@ -5394,6 +5409,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AnnouncesAvailability = bool(v != 0)
+		case 33:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdentityHash", wireType)
+			}
+			m.IdentityHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdentityHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElectionSet", wireType)
@@ -9325,6 +9350,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AnnouncesAvailability = bool(v != 0)
+		case 33:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdentityHash", wireType)
+			}
+			m.IdentityHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdentityHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElectionSet", wireType)

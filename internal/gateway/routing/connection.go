@@ -186,7 +186,7 @@ func (c *Connection) checkRequest(request *meridianv1.Request, itemSize int) *me
 	case request.Operation == meridianv1.Operation_OPERATION_PING:
 		// Without a version, the gateway has no directory, and may have started cut off.
 		response := &meridianv1.Response{Message: c.router.region, GatewayDegraded: version == 0 || c.router.balancer.IsAvoided()}
-		c.router.addDirectoryPosition(response)
+		c.router.addDirectoryPosition(response).IdentityHash = uint64(c.options.Identity)
 		if request.ListCapabilities {
 			response.Capabilities = protocol.ListCapabilities(version)
 		}
