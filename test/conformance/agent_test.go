@@ -1,15 +1,20 @@
 package conformance_test
 
 import (
+	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/platform/pki"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
@@ -45,6 +50,68 @@ func checkAgentReleasesOnExit(f *fixture) {
 		require.NoError(f.t, err)
 		require.True(f.t, state.Held, "%s was released on exit by default", path)
 	}
+}
+
+// The client starts on a gateway, whose connection never fails. The first agent has another identity.
+func checkClientReturnsToItsAgent(f *fixture) {
+	if runtime.GOOS != "linux" {
+		f.t.Skip("release on exit needs Linux")
+	}
+	const ttl, foreignAgentDuration = 15 * time.Second, 2500 * time.Millisecond
+	socketPath, directory := f.newSocketPath(), f.t.TempDir()
+	require.NoError(f.t, os.CopyFS(directory, os.DirFS(f.cluster.CertificateDirectory())))
+	require.NoError(f.t, pki.IssueClientCertificate(directory, "other-agent", time.Hour))
+	settings, err := f.cluster.GetClientSettings(region)
+	require.NoError(f.t, err)
+	gateway := startObservedRelay(f.t, settings.Endpoints[0])
+	settings.Endpoints = []string{gateway.address, "unix:" + socketPath}
+	f.driver = startDriver(f.t, f.driverArguments, settings.FormatEnvironment())
+	session := f.sendCommand(command.Command{Operation: command.CreateSession, DurationMs: ttl.Milliseconds(), ReleaseOnExit: true})
+	session.requireSuccess().callMethod(command.Acquire, f.path).requireSuccess()
+
+	stopAgent := f.startAgent(socketPath, "--cert-file", pki.GetCertificatePath(directory, "other-agent"), "--key-file", pki.GetKeyPath(directory, "other-agent"))
+	polltest.WaitUntil(f.t, ttl, func() bool { _, err := os.Stat(socketPath); return err == nil })
+	time.Sleep(foreignAgentDuration)
+	require.NotZero(f.t, gateway.openCount.Load(), "the client has moved to an agent with another identity")
+	stopAgent()
+
+	f.startAgent(socketPath)
+	polltest.WaitUntil(f.t, ttl, func() bool { return gateway.openCount.Load() == 0 })
+	f.completeRoundTrip()
+	require.True(f.t, f.readState().Held)
+	f.killProcess()
+	killedAt := time.Now()
+	f.acquireAsCompetitor()
+	require.Less(f.t, time.Since(killedAt), ttl*2/3, "the lock expired instead of being released on exit")
+}
+
+// observedRelay forwards connections to a gateway, and counts those that their client has not closed.
+type observedRelay struct {
+	address   string
+	openCount atomic.Int32
+}
+
+func startObservedRelay(t *testing.T, target string) *observedRelay {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	relay := &observedRelay{address: listener.Addr().String()}
+	forward := func(client net.Conn) {
+		defer client.Close()
+		if gateway, err := net.Dial("tcp", target); err == nil {
+			defer gateway.Close()
+			relay.openCount.Add(1)
+			defer relay.openCount.Add(-1)
+			go func() { _, _ = io.Copy(client, gateway) }()
+			_, _ = io.Copy(gateway, client)
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go forward(client)
+		}
+	}()
+	return relay
 }
 
 func checkRejectedAgentEndsWaits(f *fixture) {

@@ -42,6 +42,7 @@ var scenarios = map[string]func(*fixture){
 	"OneFileHasCertificateAndKey":      checkOneFileHasCertificateAndKey,
 	"DamagedAuthorityKeepsCredentials": checkDamagedAuthorityKeepsCredentials,
 	"RejectedAgentEndsWaits":           checkRejectedAgentEndsWaits,
+	"ClientReturnsToItsAgent":          checkClientReturnsToItsAgent,
 	"AgentReleasesOnExit":              checkAgentReleasesOnExit,
 	"RejectedCertificateEndsConnect":   checkRejectedCertificateEndsConnect,
 	"InvalidInput":                     checkInvalidInput,

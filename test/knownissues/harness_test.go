@@ -173,17 +173,6 @@ func isMetWithin(timeout time.Duration, condition func() bool) bool {
 	return false
 }
 
-// passesEveryAttempt repeats a scenario whose trigger a busy machine can miss, until it returns false.
-func passesEveryAttempt(runScenario func() bool) bool {
-	const attemptCount = 5
-	for range attemptCount {
-		if !runScenario() {
-			return false
-		}
-	}
-	return true
-}
-
 // startThrottle pauses and resumes targets in turn, as a CPU quota does, until the call of stopThrottle.
 func (c *testCluster) startThrottle(pauseDuration, runDuration time.Duration, targets ...string) (stopThrottle func()) {
 	ctx, cancel := context.WithCancel(c.ctx)

@@ -18,6 +18,8 @@ const MAX_REDIAL_DELAY_MS = 500;
 const OVERLAP_MS = 1000;
 /** Ends the attempt before the gateway's next redirect, which names no address. */
 const NAMED_REDIRECT_TIMEOUT_MS = 1500;
+/** How often a client on a gateway tries its host agent, which alone releases locks on exit. */
+const AGENT_RETRY_INTERVAL_MS = 1000;
 /** Releases, cancellations and closes are exempt from this bound. */
 const MAX_UNFINISHED_CALLS = 1 << 17;
 
@@ -126,6 +128,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     if ("host" in address) {
       const host = { id: this.#hostId, dialedAddress: this.config.onlyListedEndpoints ? "" : formatAddress(address) };
       connection.sendRequest({ id: PING_ID, operation: Operation.DESCRIBE_HOST, host });
+      this.#scheduleReturnToAgent(connection);
     }
     connection.on("response", (response) => {
       this.responseCount++;
@@ -145,6 +148,15 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     this.emit("connect");
   }
 
+  #scheduleReturnToAgent(current: Connection): void {
+    const agent = this.config.endpoints.find((endpoint) => endpoint.startsWith("unix:"));
+    if (!agent || current.identityHash === 0n) return;
+    const timer = setInterval(() => {
+      if (this.#connection !== current) clearInterval(timer);
+      else if (!this.#isDialing) void this.#followRedirect(agent);
+    }, AGENT_RETRY_INTERVAL_MS).unref();
+  }
+
   /** Makes one pass while the current connection keeps working. After a failure, the gateway repeats its event. */
   async #followRedirect(gatewayAddress: string): Promise<void> {
     const previous = this.#connection;
@@ -155,11 +167,12 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     const next = await this.#openConnection(signal, { endpoints }).catch(() => undefined);
     clearTimeout(timer);
     this.#redirect = undefined;
-    if (!next || next.isDegraded || signal.aborted || (endpoints && next.region !== previous.region)) {
-      next?.close();
-      return;
-    }
-    this.#adoptConnection(next);
+    if (!next) return;
+    // Sessions belong to an identity, so a move to an agent with another would end them.
+    const isForeignAgent = "path" in next.address && next.identityHash !== previous.identityHash;
+    const isOtherRegion = endpoints && next.region !== previous.region;
+    if (next.isDegraded || isForeignAgent || isOtherRegion || signal.aborted) next.close();
+    else this.#adoptConnection(next);
   }
 
   /** Activates the standby, or else makes one pass over the addresses. */

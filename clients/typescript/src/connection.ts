@@ -29,6 +29,8 @@ export class Connection extends EventEmitter<ConnectionEvents> {
   /** The answer to the first PING had gateway_degraded. */
   isDegraded = false;
   region = "";
+  /** 0 if the gateway reports none. */
+  identityHash = 0n;
   /** 0 if the gateway accepts no standbys. */
   standbySpreadMs = 0;
   #role: "active" | "standby" | "activating" = "active";
@@ -129,6 +131,7 @@ export class Connection extends EventEmitter<ConnectionEvents> {
     this.standbySpreadMs = pong.standbySpreadMs;
     this.isDegraded = pong.gatewayDegraded;
     this.region = pong.message;
+    this.identityHash = pong.identityHash;
     this.#liveness = new LivenessMonitor({
       sendPing: () => this.#sendPing(),
       handleSuspectChange: () => this.emit(this.isSuspect ? "suspect" : "recover"),

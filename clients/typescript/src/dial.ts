@@ -86,12 +86,12 @@ export class Dialer {
     return result;
   }
 
-  /** It reads the TLS files only if it makes an attempt, unless they have never been valid. */
+  /** It reads the TLS files only if it makes an attempt at a gateway, unless they have never been valid. */
   #createPass(options: PassOptions): Pass {
     let wrapper = this.#socketWrapper ? undefined : this.#reloadSocketWrapper();
     const dial = (address: GatewayAddress, timeoutMs: number, signal: AbortSignal) =>
       retryFullBacklog(timeoutMs, () =>
-        dialAddress(address, (wrapper ??= this.#reloadSocketWrapper()), timeoutMs, signal),
+        dialAddress(address, () => (wrapper ??= this.#reloadSocketWrapper()), timeoutMs, signal),
       );
     return new Pass(this.#resolver, dial, options);
   }
@@ -126,13 +126,13 @@ async function retryFullBacklog(timeoutMs: number, dial: () => Promise<Connectio
  */
 function dialAddress(
   address: GatewayAddress,
-  { wrapSocket }: SocketWrapper,
+  getWrapper: () => SocketWrapper,
   inactivityTimeoutMs: number,
   signal: AbortSignal,
 ): Promise<Connection> {
   const isLocal = "path" in address;
   const socket = isLocal ? net.connect({ path: address.path }) : net.connect({ ...address, noDelay: true });
-  const connection = new Connection(isLocal ? socket : wrapSocket(socket, address.host), address);
+  const connection = new Connection(isLocal ? socket : getWrapper().wrapSocket(socket, address.host), address);
   return new Promise((resolve, reject) => {
     function finishAttempt(error?: Error): void {
       clearTimeout(inactivityTimer);

@@ -31,6 +31,8 @@ const (
 type connection struct {
 	region  string
 	address gatewayAddress
+	// identityHash is 0 if the gateway reports none.
+	identityHash uint64
 	// isDegraded, directoryPosition and standbySpread are what the gateway last said of itself before the connection's use.
 	isDegraded        bool
 	directoryPosition protocol.DirectoryPosition
@@ -80,6 +82,7 @@ func (l *Link) adoptConnection(next *connection) {
 	l.startReader(next)
 	go l.writeRequests(next)
 	l.reviewStandby(next)
+	l.scheduleReturnToAgent(next)
 	if next.hasFailed { // It has closed since its activation.
 		l.dropConnection(net.ErrClosed)
 	}

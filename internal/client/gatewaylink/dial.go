@@ -204,6 +204,6 @@ func (c *connection) performHandshake(requiredCapability string) error {
 
 // recordPong takes the response to a PING that precedes the connection's use.
 func (c *connection) recordPong(pong *meridianv1.Response) {
-	c.region, c.isDegraded = pong.Message, pong.GatewayDegraded && !c.address.isLocal()
+	c.region, c.identityHash, c.isDegraded = pong.Message, pong.IdentityHash, pong.GatewayDegraded && !c.address.isLocal()
 	c.directoryPosition, c.standbySpread = protocol.GetDirectoryPosition(pong), clock.FromMilliseconds(pong.StandbySpreadMs)
 }

@@ -9,25 +9,27 @@ import (
 // the old gateway follows it with the advice to search.
 const redirectTimeout = 1500 * time.Millisecond
 
-// startRedirect follows a gateway's advice, unless a dial is in progress. The caller holds the mutex.
+// startRedirect follows a gateway's advice, or tries the host agent, unless a dial is in progress. The caller holds the mutex.
 func (l *Link) startRedirect(endpoint string) {
 	if !l.isDialing {
 		l.isDialing = true
 		ctx, cancel := context.WithCancel(l.lifetime)
 		l.cancelRedirect = cancel
-		go l.followRedirect(ctx, endpoint, l.connection.region, l.lastConnected, l.takeStandby(endpoint))
+		go l.followRedirect(ctx, endpoint, l.connection, l.lastConnected, l.takeStandby(endpoint))
 	}
 }
 
 // followRedirect keeps the current connection in use until it has a better one.
-func (l *Link) followRedirect(ctx context.Context, endpoint, region, lastConnected string, next *connection) {
+func (l *Link) followRedirect(ctx context.Context, endpoint string, current *connection, lastConnected string, next *connection) {
 	if next == nil || !l.dialer.activateStandby(ctx, next) {
 		next = l.dialer.dialRedirect(ctx, endpoint, lastConnected)
 	}
 	l.mutex.Lock()
 	defer l.endUpdate()
 	// In the client's network, endpoint may name a server of another region.
-	if next != nil && !next.isDegraded && (endpoint == "" || next.region == region) && l.lifetime.Err() == nil {
+	isSuitable := next != nil && !next.isDegraded && (endpoint == "" || next.region == current.region)
+	// Sessions belong to an identity, so a move to an agent with another would end them.
+	if isSuitable && (!next.address.isLocal() || next.identityHash == current.identityHash) && l.lifetime.Err() == nil {
 		l.adoptConnection(next)
 	} else {
 		next.closeSocket()
@@ -43,7 +45,7 @@ func (l *Link) followRedirect(ctx context.Context, endpoint, region, lastConnect
 func (d *dialer) dialRedirect(ctx context.Context, endpoint, lastConnected string) (next *connection) {
 	if endpoint == "" {
 		next, _ = d.dialAnyAddress(ctx, pass{lastAddresses: []string{lastConnected}})
-	} else if _, isLocal := CutSocketPath(endpoint); !isLocal {
+	} else if _, isLocal := CutSocketPath(endpoint); !isLocal || endpoint == d.getAgentEndpoint() {
 		ctx, cancel := context.WithTimeout(ctx, redirectTimeout)
 		defer cancel()
 		config := d.config

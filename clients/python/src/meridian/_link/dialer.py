@@ -79,7 +79,7 @@ class Pass:
         needs_lookup = lookups and (self.waits_for_lookups or not self._histories) and read_clock() < self._repeat_until
         timeout = INITIAL_INACTIVITY_TIMEOUT
         if address := self._select_address([each for each in addresses if each != self.excluded_address]):
-            if self.tls and not self._credentials:
+            if self.tls and address.port and not self._credentials:
                 self._credentials = await self.tls.load_credentials()
             self._running_attempts[address] = asyncio.create_task(self._run_attempt(address))
             timeout, lookups = EXCLUSIVE_DURATION, []

@@ -21,6 +21,8 @@ MIN_FAILED_PASS_COUNT = 8
 """Only then is a rejection final: a load balancer may choose another gateway next time."""
 NAMED_REDIRECT_TIMEOUT = 1.5
 """Ends the attempt before the gateway's next redirect, which names no address."""
+AGENT_RETRY_INTERVAL = 1.0
+"""How often a client on a gateway tries its host agent, which alone releases locks on exit."""
 OVERLAP_DURATION = 1.0
 """Lets the waiters queue on the new connection before the old gateway reports them as disconnected."""
 
@@ -39,8 +41,8 @@ class Link:
         self._replaced_connections: set[Connection] = set()
         self._last_address: Address | None = None
         # With a host agent there is no standby, because every failover must first try the agent.
-        lists_only_gateways = all(parse_endpoint(endpoint)[1] for endpoint in config.endpoints)
-        self._standby = StandbyKeeper(self._dial_standby, self._host_id, lists_only_gateways)
+        self._agents = [endpoint for endpoint in config.endpoints if not parse_endpoint(endpoint)[1]]
+        self._standby = StandbyKeeper(self._dial_standby, self._host_id, not self._agents)
         self._dial_task: asyncio.Task[None] | None = None
         self._failed_pass_count = 0
         """Counts from the first rejection since the last connection."""
@@ -70,8 +72,17 @@ class Link:
     def _handle_response(self, response: wire.Response) -> None:
         if response.event != wire.EVENT_REDIRECT:
             self._channel.handle_response(response)
-        elif not self._dial_task or self._dial_task.done():
-            self._dial_task = asyncio.create_task(self._follow_redirect(response.gateway_address))
+        elif self._connection:
+            self._start_redirect(self._connection, response.gateway_address)
+
+    def _start_redirect(self, current: Connection, endpoint: str) -> None:
+        if not self._dial_task or self._dial_task.done():
+            self._dial_task = asyncio.create_task(self._follow_redirect(current.first_pong, endpoint))
+
+    def _retry_agent(self, current: Connection) -> None:
+        if self._connection is current:
+            self._start_redirect(current, self._agents[0])
+            self._channel.loop.call_later(AGENT_RETRY_INTERVAL, self._retry_agent, current)
 
     def _handle_state_change(self) -> None:
         connection = self._connection
@@ -124,13 +135,16 @@ class Link:
     def _is_permanent_failure(self, error: OSError) -> bool:
         return isinstance(error, CertificateRejectedError) and self._failed_pass_count >= MIN_FAILED_PASS_COUNT
 
-    async def _follow_redirect(self, gateway_address: str) -> None:
+    async def _follow_redirect(self, current_pong: wire.Response, endpoint: str) -> None:
         try:
-            async with asyncio.timeout(NAMED_REDIRECT_TIMEOUT if gateway_address else None):
-                connection = await self._open_connection(gateway_address)
+            async with asyncio.timeout(NAMED_REDIRECT_TIMEOUT if endpoint else None):
+                connection = await self._open_connection(endpoint)
         except OSError:
             return  # The gateway repeats the event later.
-        if connection.first_pong.gateway_degraded or (gateway_address and connection.first_pong.message != self.region):
+        pong = connection.first_pong
+        # Sessions belong to an identity, so a move to an agent with another would end them.
+        is_foreign_agent = not connection.address.port and pong.identity_hash != current_pong.identity_hash
+        if pong.gateway_degraded or is_foreign_agent or (endpoint and pong.message != self.region):
             connection.close()
         else:
             self._adopt_connection(connection)
@@ -159,6 +173,8 @@ class Link:
                 id=self._host_id, dialed_address="" if self._config.only_listed_endpoints else str(address)
             )
             connection.send_request(wire.Request(id=PING_ID, operation=wire.OPERATION_DESCRIBE_HOST, host=host))
+            if self._agents and connection.first_pong.identity_hash:
+                self._channel.loop.call_later(AGENT_RETRY_INTERVAL, self._retry_agent, connection)
         process = None if address.port else read_process_name()
         self._channel.set_connected(connection.send_request, process, connection.first_pong)
         if connection.close_cause or connection.is_suspect:  # A degraded connection has waited for the pass to end.

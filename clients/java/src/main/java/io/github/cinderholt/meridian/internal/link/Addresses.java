@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** The text forms of endpoints and addresses. */
 public final class Addresses {
-  private static final String UNIX_PREFIX = "unix:";
+  static final String UNIX_PREFIX = "unix:";
   private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[.+]|[^:]+):([0-9]{1,5})");
   private static final Pattern ZERO_GROUPS = Pattern.compile("(^|:)0(:0)+(:|$)");
 

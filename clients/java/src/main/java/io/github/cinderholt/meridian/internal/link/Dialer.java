@@ -83,12 +83,13 @@ final class Dialer {
     }
   }
 
-  /** The pass reads the TLS files before its first attempt. */
+  /** The pass reads the TLS files before its first attempt at a gateway. */
   private Pass createPass(Pass.Options options) {
     AtomicReference<Credentials> credentials = new AtomicReference<>();
     Pass.ConnectionFactory factory =
         address -> {
-          if (tlsFiles != null && credentials.get() == null) {
+          boolean isGateway = address instanceof InetSocketAddress;
+          if (tlsFiles != null && isGateway && credentials.get() == null) {
             credentials.set(reloadCredentials());
           }
           return new Connection(scheduler, address, credentials.get());

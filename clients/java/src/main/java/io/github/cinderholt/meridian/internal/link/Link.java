@@ -30,6 +30,9 @@ public final class Link implements Connection.Listener {
   /** Ends the attempt before the gateway's next redirect, which names no address. */
   private static final long NAMED_REDIRECT_TIMEOUT_MS = 1500;
 
+  /** How often a client on a gateway tries its host agent, which alone releases locks on exit. */
+  private static final long AGENT_RETRY_INTERVAL_MS = 1000;
+
   private final Channel channel;
   private final Scheduler scheduler;
   private final ClientConfig config;
@@ -134,15 +137,32 @@ public final class Link implements Connection.Listener {
    */
   private void startRedirect(String address) {
     boolean isNamed = !address.isEmpty();
-    startSearch(address, next -> followRedirect(next, isNamed), error -> {});
+    long identityHash = connection.getFirstPong().getIdentityHash();
+    startSearch(address, next -> followRedirect(next, isNamed, identityHash), error -> {});
     if (isNamed) {
       dialThread.limitTime(NAMED_REDIRECT_TIMEOUT_MS);
     }
   }
 
-  private void followRedirect(Connection next, boolean isNamed) {
+  private void scheduleReturnToAgent(Connection current, String agent) {
+    scheduler.schedule(
+        AGENT_RETRY_INTERVAL_MS,
+        () -> {
+          if (connection == current) {
+            scheduleReturnToAgent(current, agent);
+            if (!dialThread.isRunning() && !current.isSuspect()) {
+              startRedirect(agent);
+            }
+          }
+        });
+  }
+
+  private void followRedirect(Connection next, boolean isNamed, long identityHash) {
     Response pong = next.getFirstPong();
-    if (pong.getGatewayDegraded() || isNamed && !pong.getMessage().equals(region)) {
+    // Sessions belong to an identity, so a move to an agent with another would end them.
+    boolean isForeignAgent = next.isToAgent() && pong.getIdentityHash() != identityHash;
+    boolean isOtherRegion = isNamed && !pong.getMessage().equals(region);
+    if (pong.getGatewayDegraded() || isForeignAgent || isOtherRegion) {
       next.close();
     } else {
       adoptConnection(next);
@@ -209,6 +229,11 @@ public final class Link implements Connection.Listener {
               .setOperation(Operation.OPERATION_DESCRIBE_HOST)
               .setHost(host)
               .build());
+      config.endpoints().stream()
+          .filter(endpoint -> endpoint.startsWith(Addresses.UNIX_PREFIX))
+          .findFirst()
+          .filter(agent -> next.getFirstPong().getIdentityHash() != 0)
+          .ifPresent(agent -> scheduleReturnToAgent(next, agent));
     }
     channel.setConnected(
         next::sendRequest, next.isToAgent() ? processName : null, next.getFirstPong());
