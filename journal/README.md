@@ -113,6 +113,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Host affinity, steering and leader placement](steering.md)
 - [Snapshots and moves in bounded memory](streamed-snapshots.md)
 - [The tail at high rates](tail-latency.md)
+- [Takeovers during maintenance](takeover-during-maintenance.md)
 - [Test tiers, and suites in lanes](test-lanes.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)
 - [An independent check of the trust set and the wait for revocations](trust-set-check.md)

@@ -16,6 +16,9 @@ export duplicates_parameters='JOINS RECOVERIES'
 export machines_parameters='HISTORIES CHANGES'
 export voters_parameters=''
 export successors_parameters='IS_VOTER'
+export inheritance_parameters='SIZE RESTARTS REQUESTS'
+export retirement_parameters='NEW_DURATION'
+export reopening_parameters='MAX_EPOCH'
 export transfers_parameters='TTL'
 export queue_parameters='FAULTS'
 export holds_parameters='HOLD'
@@ -64,6 +67,23 @@ successors ACTIVATION_PROMISE    0
 successors ACTIVATION_INTERRUPTS 0
 successors VOTER_PREDECESSOR     1
 successors ATTESTATION_PROMISE   1
+inheritance 0                   3 5 2
+inheritance INHERIT_MAJORITY    3 2 1
+inheritance INHERIT_ACTIVATION  3 3 1
+inheritance ANSWER_AFTER_READ   3 3 1
+inheritance ANSWER_INHERITED    3 2 1
+inheritance RESTRICT_ANSWER     3 2 1
+inheritance RESTRICT_ACTIVATION 3 3 1
+retirement 0                 1
+retirement 0                 2
+retirement 0                 3
+retirement RETIRE_RENEWED    2
+retirement RETIRE_DURATION   1
+retirement RENEWAL_FROM_READ 2
+reopening 0                 5
+reopening REOPEN_TWICE      2
+reopening REOPEN_RETIRED    4
+reopening REOPEN_ACTIVATION 4
 renewals 0                2
 renewals RENEWAL_SHARED   2
 renewals RECORD_ALL       2
@@ -204,6 +224,7 @@ recovery UNPROVEN_VOTE       2 2 2 0
 recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
+inheritance 0 5 3 1
 machines 0 3 6
 fence 0 2
 history 0 7 4 2 0

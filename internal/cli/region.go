@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +12,7 @@ import (
 )
 
 func newRegionCommand() *cobra.Command {
-	drain := &cobra.Command{Use: "drain REGION", Short: "Move every namespace out of a region, and wait until none is left", Args: cobra.ExactArgs(1)}
+	drain := &cobra.Command{Use: "drain REGION", Short: "Move every namespace out of a region, and wait until it can be stopped", Args: cobra.ExactArgs(1)}
 	undrain := &cobra.Command{Use: "undrain REGION", Short: "End a drain, so that the region's namespaces move back", Args: cobra.ExactArgs(1)}
 	return newParentCommand("region", "Drain a region for maintenance",
 		bindClient(drain, operationTimeout, drainRegion), bindClient(undrain, requestTimeout, undrainRegion))
@@ -33,10 +34,31 @@ func drainRegion(ctx context.Context, call *invocation) error {
 			}
 		}
 		if len(remaining) == 0 {
-			return "", err
+			return checkTermsOmitRegion(call, current, region), err
 		}
 		return fmt.Sprintf("namespace %s to leave region %s, with %d more after it", remaining[0], region, len(remaining)-1), nil
 	})
+}
+
+// checkTermsOmitRegion returns what a drain waits for while an any-peer takeover needs the confirmation of region.
+func checkTermsOmitRegion(call *invocation, current *meridianv1.Directory, region string) (pending string) {
+	namesRegion := func(terms *meridianv1.LeaseTerms) bool {
+		return slices.ContainsFunc(terms.GetRegions(), func(set *meridianv1.AcceptorSet) bool { return set.Region == region })
+	}
+	isNeeded := false
+	for _, namespace := range current.GetNamespaces() {
+		if lease := (directory.LeaseID{Group: namespace.Group, Policy: namespace.Policy}).FindIn(current); lease.GetPolicy() == meridianv1.Policy_POLICY_ANY_PEER {
+			if lease.PreviousTerms != nil || lease.Revoked {
+				return "group " + namespace.Group + " to complete the change of its lease's terms"
+			}
+			isNeeded = isNeeded || namesRegion(lease.Terms)
+		}
+	}
+	if isNeeded {
+		printDiagnostic(call.stderr, "while region %s is stopped, no other region's any-peer namespaces can be taken over: "+
+			"a drained region leaves their leases only if three other regions remain, and every server is upgraded", region)
+	}
+	return ""
 }
 
 func undrainRegion(ctx context.Context, call *invocation) error {

@@ -78,7 +78,8 @@ func AdvancePosition(directory *meridianv1.Directory, branchID uint64, index pro
 // their own field for that.
 func IsLogScoped(envelope *peerpb.Envelope) bool {
 	switch envelope.Body.(type) {
-	case *peerpb.Envelope_NamespaceReport, *peerpb.Envelope_LogRegistration, *peerpb.Envelope_ImportChunk, *peerpb.Envelope_ImportReply:
+	case *peerpb.Envelope_NamespaceReport, *peerpb.Envelope_LogRegistration, *peerpb.Envelope_ImportChunk, *peerpb.Envelope_ImportReply,
+		*peerpb.Envelope_PromiseQuery, *peerpb.Envelope_PromiseAnswer:
 		return true
 	}
 	return false

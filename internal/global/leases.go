@@ -1,11 +1,13 @@
 package global
 
 import (
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/lease/acceptor"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -30,6 +32,15 @@ func (l *leader) receiveAcceptorReport(envelope *peerpb.Envelope) {
 	isInLog := report.GetGlobalLogId() == l.Directory().LogId && report.GetDirectoryIndex() <= l.Directory().Index
 	if isAcceptor && isInLog && l.reports.Record(sender, report, l.environment.Now()) {
 		l.nextPlanAt = 0
+	}
+}
+
+func (l *leader) sendSuspensions() {
+	for _, id := range l.coordinator.TakeSuspensions() {
+		body := &peerpb.Envelope_RenewalSuspension{RenewalSuspension: &peerpb.RenewalSuspension{Group: id.Group, Policy: id.Policy}}
+		for _, recipient := range slices.Compact(quorum.ListAcceptors(id.FindIn(l.Directory()).Terms)) {
+			l.environment.Send(&peerpb.Envelope{To: recipient.Node, ToRole: recipient.Role(), ToGroup: recipient.Group, Body: body})
+		}
 	}
 }
 

@@ -93,7 +93,7 @@ func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter
 		MayChangeVoters: v.mayChangeVoters,
 		ReadRecord:      v.readRecord,
 		// A superseded voter keeps acknowledging the leases whose terms name it.
-		IsPredecessorEffective: v.promises.IsNamed,
+		IsPredecessorEffective: func() bool { return v.acceptor.IsPredecessorEffective() },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the global log: %w", err)
@@ -126,6 +126,8 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 		v.member.Receive(envelope.From, body.Replication)
 	case *peerpb.Envelope_LeaseRequest:
 		v.acceptor.AnswerLeaseRequest(envelope)
+	case *peerpb.Envelope_RenewalSuspension:
+		v.acceptor.SuspendRenewals(body.RenewalSuspension, v.environment.Now())
 	case *peerpb.Envelope_DirectoryQuery:
 		v.inferReplicaVersion(envelope, body.DirectoryQuery)
 		v.answerDirectoryQuery(envelope, body.DirectoryQuery)

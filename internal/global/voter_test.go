@@ -135,7 +135,12 @@ func TestWitnessWithEmptyDiskRejoinsWithoutChangingTheTerms(t *testing.T) {
 	require.Empty(t, c.requestLeases("d", "witness-2", "d").Leases)
 	c.runFor(30 * time.Second)
 	require.Len(t, c.requestLeases("d", "witness-2", "d").Leases, 1)
-	require.True(t, expected.EqualVT(c.nodes["witness-2"].voter.Directory()))
+	c.runFor(15 * time.Second) // These groups report no renewals, so each of the two new epochs waits for the earlier promises.
+	for id, lease := range directory.IterateLeases(c.nodes["witness-2"].voter.Directory()) {
+		require.True(t, lease.Terms.EqualVT(id.FindIn(expected).Terms), id)
+		require.Nil(t, lease.PreviousTerms, id)
+	}
+	require.False(t, c.nodes["witness-2"].voter.Member().IsStoreForeign())
 }
 
 func TestFollowerPollsRemoteVotersWhenItsLocalVoterIsUnreachable(t *testing.T) {

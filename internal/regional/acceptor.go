@@ -46,6 +46,7 @@ func (r *Replica) refreshAcceptor(now clock.Instant) {
 func (r *Replica) tickAcceptor(now clock.Instant) {
 	r.refreshAcceptor(now)
 	host := &r.acceptor
+	host.QueryPromises(r.leases.bootID, now)
 	switch {
 	case !host.IsReportDue(host.globalLeader, now):
 	case r.member.HasLostMajority():
@@ -55,7 +56,7 @@ func (r *Replica) tickAcceptor(now clock.Instant) {
 	case r.leadership != nil && r.isRegistered(): // Guard RECORD_REGISTERED
 		host.SendReport(host.globalLeader, &peerpb.AcceptorReport{
 			Members: r.describeMembers(), RoundTrips: r.leases.roundTrips.listRoundTrips(), RecoveryFence: r.describeRecoveryFence(now),
-			SupportsFastLease: r.supportsFastLease(),
+			SupportsFastLease: r.supportsFastLease(), RenewedLeases: r.listRenewedLeases(),
 		}, now)
 	case host.IsNamed():
 		host.SendReport(host.globalLeader, &peerpb.AcceptorReport{RecoveryFence: r.describeRecoveryFence(now)}, now)
@@ -94,7 +95,7 @@ func (r *Replica) checkMemberRemoval(removedNode string) error {
 		for _, set := range slices.Concat(quorum.ListSets(lease.Terms), quorum.ListSets(lease.PreviousTerms)) {
 			if set.IntersectsEveryMajority(canConfirm) && !set.IntersectsEveryMajority(canConfirmAfterRemoval) {
 				return fmt.Errorf("replica %q is still needed as an acceptor for the leases of group %q: "+
-					"retry when the previous change of members has completed, which takes the global group about one delegation duration", removedNode, id.Group)
+					"retry when the previous change of members has completed, which takes the global group at most about one delegation duration", removedNode, id.Group)
 			}
 		}
 	}

@@ -12,6 +12,7 @@ package regional
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -43,8 +44,10 @@ type leaseTracker struct {
 	bootID             uint64
 	requestedAt        clock.Instant
 	directoryQueriedAt clock.Instant
-	byPolicy           [lockstate.PolicyCount]leaseState
-	roundTrips         roundTripTable
+	// upgradedAt is when this process first knew that no replica of release 0.6.0 can lead, or 0.
+	upgradedAt clock.Instant
+	byPolicy   [lockstate.PolicyCount]leaseState
+	roundTrips roundTripTable
 	// hasNamespaces is by policy, and computed from inspectedView.
 	hasNamespaces [lockstate.PolicyCount]bool
 	inspectedView *meridianv1.Directory
@@ -58,9 +61,12 @@ type leaseState struct {
 	// retryUntil ends the retry period. A quorum of promises clears it.
 	retryUntil clock.Instant
 	// promises and answers are for one epoch only: a quorum must come from one set of terms.
-	globalLogID       uint64
-	epoch             protocol.LeaseEpoch
-	promises, answers map[quorum.AcceptorID]clock.Instant
+	globalLogID uint64
+	epoch       protocol.LeaseEpoch
+	promises    map[quorum.AcceptorID]quorum.DeadlineRange
+	answers     map[quorum.AcceptorID]clock.Instant
+	// renewedAt is the latest send time that a renewal quorum has promised in that epoch.
+	renewedAt clock.Instant
 }
 
 func (l *leaseTracker) startLeading(now clock.Instant) {
@@ -79,8 +85,8 @@ func (r *Replica) getLeaseState(lease *meridianv1.Lease) *leaseState {
 		if state.epoch+1 != epoch || lease.PreviousTerms == nil || state.globalLogID != globalLogID {
 			state.deadline = 0
 		}
-		state.globalLogID, state.epoch = globalLogID, epoch
-		state.promises, state.answers = map[quorum.AcceptorID]clock.Instant{}, map[quorum.AcceptorID]clock.Instant{}
+		state.globalLogID, state.epoch, state.renewedAt = globalLogID, epoch, 0
+		state.promises, state.answers = map[quorum.AcceptorID]quorum.DeadlineRange{}, map[quorum.AcceptorID]clock.Instant{}
 		state.retryUntil, r.leases.requestedAt = r.environment.Now().Add(leaseRetryPeriod), 0
 	}
 	return state
@@ -137,6 +143,9 @@ func (r *Replica) tickLeases(now clock.Instant) {
 		return
 	}
 	r.leases.requestedAt = now
+	if r.leases.upgradedAt == 0 && r.supportsFastLease() {
+		r.leases.upgradedAt = now
+	}
 	if r.leadership == nil {
 		if leader := r.member.Leader(); leader != "" {
 			r.requestDeadlines(leader)
@@ -152,14 +161,14 @@ func (r *Replica) tickLeases(now clock.Instant) {
 	// A leader without a quorum must not keep the promises alive.
 	r.member.ReadIndex(func(confirmed bool) {
 		if confirmed && r.leadership != nil {
-			r.renewLeases()
+			r.renewLeases(now) // Guard RENEWAL_FROM_READ: the group may have applied the next epoch since.
 		}
 	})
 }
 
 // renewLeases sends only dry runs for a lease whose quorum has not answered recently.
 // Otherwise a region that can send but not receive would block its takeover forever.
-func (r *Replica) renewLeases() {
+func (r *Replica) renewLeases(sentAt clock.Instant) {
 	now := r.environment.Now()
 	var renewed, dryRuns []*meridianv1.Lease
 	for _, lease := range r.state.Group().GetLeases() {
@@ -169,8 +178,8 @@ func (r *Replica) renewLeases() {
 			renewed = append(renewed, lease)
 		}
 	}
-	r.sendRenewal(renewed, false)
-	r.sendRenewal(dryRuns, true)
+	r.sendRenewal(renewed, sentAt, false)
+	r.sendRenewal(dryRuns, sentAt, true)
 }
 
 func (s *leaseState) needsDryRun(now clock.Instant) bool {
@@ -178,8 +187,8 @@ func (s *leaseState) needsDryRun(now clock.Instant) bool {
 }
 
 // sendRenewal sends one request for all of leases to each of their acceptors.
-func (r *Replica) sendRenewal(leases []*meridianv1.Lease, isDryRun bool) {
-	request := r.newLeaseRequest(leases)
+func (r *Replica) sendRenewal(leases []*meridianv1.Lease, sentAt clock.Instant, isDryRun bool) {
+	request := r.newLeaseRequest(leases, sentAt)
 	request.ForAcceptor, request.Probe = true, isDryRun
 	isSent := map[quorum.AcceptorID]bool{}
 	for _, lease := range leases {
@@ -194,12 +203,12 @@ func (r *Replica) sendRenewal(leases []*meridianv1.Lease, isDryRun bool) {
 
 // requestDeadlines asks the group's replica on node for a copy of its deadlines.
 func (r *Replica) requestDeadlines(node string) {
-	request := r.newLeaseRequest(r.state.Group().Leases)
+	request := r.newLeaseRequest(r.state.Group().Leases, r.environment.Now())
 	r.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_LeaseRequest{LeaseRequest: request}})
 }
 
-func (r *Replica) newLeaseRequest(leases []*meridianv1.Lease) *peerpb.LeaseRequest {
-	request := &peerpb.LeaseRequest{Group: r.group, GlobalLogId: r.state.View().LogId, BootId: r.leases.bootID, SentAt: int64(r.environment.Now())}
+func (r *Replica) newLeaseRequest(leases []*meridianv1.Lease, sentAt clock.Instant) *peerpb.LeaseRequest {
+	request := &peerpb.LeaseRequest{Group: r.group, GlobalLogId: r.state.View().LogId, BootId: r.leases.bootID, SentAt: int64(sentAt)}
 	for _, lease := range leases {
 		if lease.Terms != nil {
 			request.Leases = append(request.Leases, &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: lease.Epoch})
@@ -255,7 +264,7 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 	if sender.Group != "" {
 		r.leases.roundTrips.recordSample(r.environment.Config().FindNode(sender.Node).Region, r.environment.Now().Sub(sentAt))
 	}
-	for _, grant := range reply.Leases {
+	for index, grant := range slices.Concat(reply.Leases, reply.RestrictedLeases) {
 		lease := r.findAppliedLease(grant)
 		if lease == nil {
 			continue
@@ -267,13 +276,30 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 			if grant.DurationMs > 0 {
 				state.answeredAt = max(state.answeredAt, sentAt.Add(-max(age, 0)))
 			}
-		} else if state.recordAnswer(lease.Terms, sender, sentAt, expiry) {
+			continue
+		}
+		supported := quorum.DeadlineRange{Latest: expiry}
+		if index >= len(reply.Leases) {
+			supported.Earliest = r.environment.Now().Add(clock.FromMilliseconds(grant.DurationMs) - clock.FromMilliseconds(grant.MaxRequestAgeMs))
+		}
+		if state.recordAnswer(lease.Terms, sender, sentAt, supported) {
 			if state.needsDryRun(r.environment.Now()) {
 				r.leases.requestedAt = 0
 			}
 			state.answeredAt = r.environment.Now()
 		}
 	}
+}
+
+// listRenewedLeases returns the epochs whose previous terms this group no longer needs. A leader of
+// release 0.6.0 counted a renewal from after its read, so the renewal must follow the last such leader's.
+func (r *Replica) listRenewedLeases() (renewed []*peerpb.LeaseGrant) {
+	for _, lease := range r.state.Group().Leases {
+		if lease.PreviousTerms != nil && r.leases.upgradedAt != 0 && r.getLeaseState(lease).renewedAt >= r.leases.upgradedAt {
+			renewed = append(renewed, &peerpb.LeaseGrant{Policy: lease.Policy, Epoch: lease.Epoch})
+		}
+	}
+	return renewed
 }
 
 // queryDirectory asks an acceptor for its newer directory. Without a reachable voter,
@@ -286,15 +312,18 @@ func (r *Replica) queryDirectory(id quorum.AcceptorID) {
 }
 
 // recordAnswer counts an acceptor's answer, and reports whether it completes a quorum for a later request.
-// For a dry run, expiry equals sentAt.
-func (s *leaseState) recordAnswer(terms *meridianv1.LeaseTerms, sender quorum.AcceptorID, sentAt, expiry clock.Instant) bool {
+// For a dry run, supported ends at sentAt.
+func (s *leaseState) recordAnswer(terms *meridianv1.LeaseTerms, sender quorum.AcceptorID, sentAt clock.Instant, supported quorum.DeadlineRange) bool {
 	previousQuorumAt := s.quorumAt
-	s.promises[sender], s.answers[sender] = max(s.promises[sender], expiry), max(s.answers[sender], sentAt)
-	promisedUntil := quorum.GetQuorumInstant(terms, func(id quorum.AcceptorID) clock.Instant { return s.promises[id] })
-	s.deadline = max(s.deadline, promisedUntil)
+	s.answers[sender] = max(s.answers[sender], sentAt)
 	s.quorumAt = max(s.quorumAt, quorum.GetQuorumInstant(terms, func(id quorum.AcceptorID) clock.Instant { return s.answers[id] }))
-	if expiry > sentAt && promisedUntil >= expiry {
-		s.retryUntil = 0
+	if supported.Latest > max(sentAt, supported.Earliest, s.promises[sender].Latest) {
+		s.promises[sender] = supported
+		promisedUntil := quorum.GetCommonDeadline(terms, s.promises)
+		s.deadline = max(s.deadline, promisedUntil)
+		if promisedUntil >= supported.Latest {
+			s.retryUntil, s.renewedAt = 0, max(s.renewedAt, sentAt)
+		}
 	}
 	return s.quorumAt > previousQuorumAt
 }

@@ -79,10 +79,21 @@ func TestRecentCopyOfADeadlineReplacesTheDryRun(t *testing.T) {
 		n := startLeaseTestNode(t, 15_000)
 		n.isAnswering = false
 		n.countRenewals(5 * time.Second)
-		request := n.replica.newLeaseRequest(n.replica.state.Group().Leases)
+		request := n.replica.newLeaseRequest(n.replica.state.Group().Leases, n.replica.environment.Now())
 		request.Leases[0].DurationMs = copiedMs
 		n.replica.receiveLeaseReply(&peerpb.Envelope{From: n.name, FromRole: meridianv1.Role_ROLE_REPLICA},
 			&peerpb.LeaseReply{BootId: request.BootId, SentAt: request.SentAt, GlobalLogId: request.GlobalLogId, Leases: request.Leases})
 		require.Equal(t, isRenewing, n.countRenewals(2*time.Second) > 0, copiedMs)
 	}
+}
+
+func TestRenewalCountsFromBeforeItsRead(t *testing.T) {
+	const readDuration = 200 * time.Millisecond
+	n := startLeaseTestNode(t, 15_000)
+	n.countRenewals(3 * time.Second)
+	n.now = n.now.Add(time.Second)
+	n.replica.Tick()
+	n.now = n.now.Add(readDuration)
+	n.replica.Flush()
+	require.Equal(t, 15*time.Second-readDuration, n.replica.getLeaseRemainder(meridianv1.Policy_POLICY_MAJORITY, n.now))
 }

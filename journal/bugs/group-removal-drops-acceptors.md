@@ -9,6 +9,7 @@
 - **Cost.** The command takes about 18 s for a group that supplies acceptors.
 - **Not fixed.** A removed voter that is an acceptor, as in a region without a group, has the same window. The reproduction of the rebuild removes the group and then that voter, so it still fails,
   now with a warning. It passes with the voter removed first, as documented, or with the removed voter attested afterwards.
+  [Retiring terms by a renewal](../takeover-during-maintenance.md) has since shortened that window, and the command's wait, to about a second.
 - **Tests.** `TestTakeoverDuringAGroupRemoval`, `TestRemovedGroupIsListedWhileTermsNameIt` and `TestReportFindsFaultsWhileEveryConfiguredNodeAnswers`.
 
 ## One of two regions could not be removed

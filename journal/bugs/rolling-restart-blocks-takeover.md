@@ -10,5 +10,5 @@ An independent model-run test once saw no takeover in a partition of 30 s, while
 
 A restarted acceptor assumes that it has just promised every lease. So a region confirms an expiry only once a majority of its replicas has run for 18.3 s.
 
-Open. It costs only time. A fix would trust promises that the marker records, but a valid marker does not show that no second process with that name acknowledged during the stop.
-That would weaken a guard against two holders, and was not tried. Test: the expected failure `TestRollingRestartDelaysNoOtherTakeover`.
+It was first left open. A fix would trust promises that the marker records, but a valid marker does not show that no second process with that name acknowledged during the stop.
+That would weaken a guard against two holders, and was not tried. A restarted acceptor now [inherits its promises from its peers](../takeover-during-maintenance.md).

@@ -10,10 +10,6 @@ func TestClusterWithoutHardwareIDsServesAfterAPowerFailure(t *testing.T) {
 	expectSimulatedFailure(t, simulation.PowerFailureWithoutIDs)
 }
 
-func TestEmptiedWitnessBlocksNoTakeover(t *testing.T) {
-	expectSimulatedFailure(t, simulation.TakeoverAfterWitnessErasure)
-}
-
 func TestRebuiltGroupBlocksNoTakeover(t *testing.T) {
 	expectSimulatedFailure(t, simulation.TakeoverAfterGroupRebuild)
 }

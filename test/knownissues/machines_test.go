@@ -20,10 +20,6 @@ func TestMachinesWithOneHardwareIDGiveOneHolder(t *testing.T) {
 	expectSimulatedFailure(t, simulation.MachinesWithOneHardwareID)
 }
 
-func TestRollingRestartDelaysNoOtherTakeover(t *testing.T) {
-	expectSimulatedFailure(t, simulation.TakeoverDuringRollingRestart)
-}
-
 func TestBusyGatewayHidesDelaySpikes(t *testing.T) {
 	const gateway, path = "us-east-gateway-1", "eu-central/lock"
 	const pauseDuration, maxLatency = 30 * time.Millisecond, time.Second

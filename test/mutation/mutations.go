@@ -65,7 +65,7 @@ var safetyMutations = []mutation{
 	{"CONFIRM_BY_VOTER", "global/delegation/plan_takeover.go", "return p.reports.hasConfirmed(getAcceptorID(voter),", "return true || p.reports.hasConfirmed(getAcceptorID(voter),"},
 	{"PROMISE_SPANS_EPOCHS", "lease/acceptor/promises.go", "entry.previousDeadline = entry.deadline", "entry = promise{}"},
 	{"BOTH_TERMS", "lease/quorum/quorum.go", " && IntersectsEveryQuorum(lease.PreviousTerms, matches)", ""},
-	{"RETIRE_EXPIRED", "global/delegation/plan_takeover.go", " && p.havePreviousPromisesExpired(id, lease)", ""},
+	{"RETIRE_EXPIRED", "global/delegation/plan_takeover.go", "|| p.havePreviousPromisesExpired(id, lease)", "|| true"},
 	{"ATOMIC_VIEW", "regional/lockstate/ownership.go", "s.tables, s.tablesByName = nil, map[string]*Table{}", "s.tables = nil"},
 	{"log-registration", "regional/registration.go", "GetLogId() == r.state.LogID()", "GetLogId() != 0"},
 

@@ -33,6 +33,8 @@ const (
 	clocksFastAcceptors
 	clocksFastServers
 	clockModeCount
+	// clocksExact is never drawn. It is for scenarios that depend on the drift allowance being unused.
+	clocksExact
 )
 
 // newClock returns the clock of a node, or of a client if isServer is false.
@@ -40,6 +42,8 @@ func (s *simulation) newClock(isServer, isAcceptor bool) *driftingClock {
 	drift := float64(s.timing.MaxClockDrift)
 	rate := 1 - drift
 	switch {
+	case s.clockMode == clocksExact:
+		rate = 1
 	case s.clockMode == clocksUniform:
 		rate += float64(2 * drift * s.random.Float64()) // The conversion prevents a fused multiply-add.
 	case s.clockMode == clocksAtBounds:

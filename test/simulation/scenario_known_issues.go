@@ -15,9 +15,9 @@ var (
 
 	KnownIssues = []Scenario{
 		RestoreBesideUnlistedMajority, RestoreAfterFastClocks, SplitAtOwnershipRelease,
-		MachinesWithOneHardwareID, TakeoverDuringRollingRestart,
+		MachinesWithOneHardwareID,
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
-		PowerFailureWithoutIDs, TakeoverAfterWitnessErasure, TakeoverAfterGroupRebuild,
+		PowerFailureWithoutIDs, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,
 		FalseAttestationInRecovery,
 	}

@@ -20,7 +20,7 @@ func init() {
 
 // runRevocation revokes a term whose work hangs, and whose token is never validated.
 //
-// Expected: the election has a new term within one TTL and the time of the handover.
+// Expected: the election has a new term within one TTL on the holder's clock, and the time of the handover.
 func (s *simulation) runRevocation(doesLeaderChange, doesMove bool) {
 	s.configureScript(3, 1)
 	s.startScript()
@@ -37,7 +37,7 @@ func (s *simulation) runRevocation(doesLeaderChange, doesMove bool) {
 	move := &meridianv1.ElectionMove{Election: election, Revoke: true}
 	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_MOVE_ELECTION, Namespace: scriptNamespace, Name: fleetSetName, Token: revoked.token, ElectionMove: move}
 	s.operator.runStep(func() { s.operator.sendQuery(request, func(_ *clientcore.Query, err error) { s.requireNoError(err) }) })
-	revokedAt, timeout := s.now, holder.ttl+3*exchangeTime
+	revokedAt, timeout := s.now, time.Duration(float64(holder.ttl)/min(holder.clock.rate, 1))+3*exchangeTime
 	if s.runFor(holder.ttl / 10); doesLeaderChange {
 		s.transferLeadership(s.groups[0], followers[0])
 	}

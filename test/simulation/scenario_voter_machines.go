@@ -99,7 +99,8 @@ func (s *simulation) expectOneGlobalHistory(old *node) {
 	old.start()
 	for range 10 * scriptDuration / exchangeTime {
 		s.runFor(exchangeTime)
-		if canCommit(voters[:2]...) && canCommit(old, voters[2]) {
+		// A leader without a majority takes up to two election timeouts to step down, and a joining voter gives it none.
+		if canCommit(voters[:2]...) && voters[0].roles[roleVoter].member.GetActivationID() != 0 && canCommit(old, voters[2]) {
 			s.failCheck(checkOneLeader, "two histories of the global log can commit")
 		}
 	}

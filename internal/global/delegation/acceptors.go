@@ -182,7 +182,7 @@ func (s *State) checkAcceptorRemoval(subject string, isRemoved func(quorum.Accep
 		if quorum.IntersectsBothTerms(lease, canConfirm) && !quorum.IntersectsBothTerms(lease, canConfirmAfterRemoval) ||
 			lease.PreviousTerms != nil && quorum.IntersectsEveryQuorum(lease.Terms, isRemoved) && s.isLeaseUsed(id) {
 			rejection := rejectPrecondition("%s is needed as an acceptor for the %s lease of group %q: "+
-				"retry when the previous change of terms has completed (about one delegation duration), or stop it and attest that it is destroyed",
+				"retry when the previous change of terms has completed (within about one delegation duration), or stop it and attest that it is destroyed",
 				subject, protocol.FormatPolicy(lease.Policy), id.Group)
 			rejection.RetryAfter = ReportInterval
 			return rejection

@@ -5,6 +5,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lease/quorum"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -25,7 +26,9 @@ type Coordinator struct {
 	copyProgressAt map[string]clock.Instant
 	recoveryTimer  RecoveryTimer
 	// outages has the latest takeover from each group.
-	outages map[string]outage
+	outages     map[string]outage
+	lapses      map[LeaseID]lapseRecord
+	suspensions []directory.LeaseID
 	// moveAttempts has the latest move of each namespace that is not where it belongs.
 	moveAttempts map[string]moveAttempt
 	balance      balanceState
@@ -42,6 +45,7 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 		pendingMoves:    conditionTimer[moveKey]{},
 		copyProgressAt:  map[string]clock.Instant{},
 		outages:         map[string]outage{},
+		lapses:          map[LeaseID]lapseRecord{},
 		moveAttempts:    map[string]moveAttempt{},
 		balance:         newBalanceState(),
 	}
@@ -90,6 +94,7 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 	if state.Restoring {
 		p.planRestore(cfg)
 	} else {
+		p.planSuspensions()
 		p.planNamespaces()
 		p.planBalancingMoves(cfg.GetRebalanceThreshold())
 	}

@@ -57,7 +57,7 @@ func (s *State) selectFounders(cfg *config.Config, added *meridianv1.AddGroup) (
 func (t *transition) addGroup(name, region string, founders ...string) *Rejection {
 	if group := directory.FindGroup(t.Directory, name); group != nil {
 		if group.Removing {
-			rejection := rejectPrecondition("group %q is being removed: retry when that has completed (about one delegation duration)", name)
+			rejection := rejectPrecondition("group %q is being removed: retry when that has completed (within about one delegation duration)", name)
 			rejection.RetryAfter = ReportInterval
 			return rejection
 		}

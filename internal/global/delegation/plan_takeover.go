@@ -40,8 +40,10 @@ func (p *planner) planLease(group *meridianv1.Group, lease *meridianv1.Lease) {
 		p.addCommand(&Command_ReinstateLease{newTarget()})
 	case !lease.Revoked && p.havePromisesExpired(group, lease) && p.state.isLeaseUsed(id):
 		p.addCommand(&Command_Revoke{newTarget()})
-	case lease.PreviousTerms != nil && p.havePreviousPromisesExpired(id, lease):
+	case lease.PreviousTerms != nil && (p.arePreviousPromisesCovered(id, lease) || p.havePreviousPromisesExpired(id, lease)):
 		p.addCommand(&Command_RetireTerms{newTarget()})
+	case p.state.mayReopenLease(lease) && p.needsNewEpoch(id, lease):
+		p.addCommand(&Command_ReopenLease{newTarget()})
 	}
 }
 
@@ -50,6 +52,10 @@ func (p *planner) planLease(group *meridianv1.Group, lease *meridianv1.Lease) {
 func (p *planner) havePromisesExpired(group *meridianv1.Group, lease *meridianv1.Lease) bool {
 	if lease.Policy == policyPinned {
 		return group.Destroyed
+	}
+	// A fast lease is revoked during the allowance for drift, so that the acceptors confirm as soon as their promises expire.
+	if lease.Policy == policyFast && p.hasLapsed(LeaseID{group.Name, lease.Policy}, lease) {
+		return true
 	}
 	return quorum.IntersectsBothTerms(lease, func(sender quorum.AcceptorID) bool {
 		return p.reports.isPromiseExpired(sender, LeaseID{group.Name, lease.Policy}, protocol.LeaseEpoch(lease.Epoch), p.now) || p.isAcceptorAttested(sender)
@@ -82,6 +88,20 @@ func (p *planner) hasProofOfExpiry(id LeaseID, lease *meridianv1.Lease) bool {
 	}
 	return quorum.IntersectsBothTerms(lease, func(sender quorum.AcceptorID) bool {
 		return p.reports.hasConfirmed(sender, id, protocol.LeaseEpoch(lease.Epoch)) || p.isAcceptorAttested(sender)
+	})
+}
+
+// arePreviousPromisesCovered reports whether promises under the current terms outlast every deadline from the previous
+// ones. The owner counted those deadlines from before it applied the current epoch, and it has renewed since.
+func (p *planner) arePreviousPromisesCovered(id LeaseID, lease *meridianv1.Lease) bool {
+	return p.reports.renewedEpochs[id] == lease.Epoch && // Guard RETIRE_RENEWED.
+		lease.Terms.GetDurationMs() >= lease.PreviousTerms.DurationMs // Guard RETIRE_DURATION.
+}
+
+// needsNewEpoch reports whether a voter has asked to exclude its predecessor from lease.
+func (p *planner) needsNewEpoch(id LeaseID, lease *meridianv1.Lease) bool {
+	return slices.ContainsFunc(p.state.Directory.Voters, func(voter *meridianv1.Voter) bool {
+		return p.reports.findPromise(getAcceptorID(voter), id, protocol.LeaseEpoch(lease.Epoch)).GetNeedsNewEpoch()
 	})
 }
 

@@ -34,6 +34,8 @@ type ReportTable struct {
 	registeredIndexes map[string]protocol.DirectoryIndex
 	// renewingAt has, by group, when any acceptor last reported one of its leases as renewing.
 	renewingAt map[string]clock.Instant
+	// renewedEpochs has the last epoch of each lease that its owner has reported as renewed.
+	renewedEpochs map[LeaseID]uint64
 }
 
 type receivedReport struct {
@@ -48,6 +50,7 @@ func NewReportTable() *ReportTable {
 		reports: map[quorum.AcceptorID]receivedReport{}, roundTrips: map[string][]*peerpb.RoundTrip{},
 		members: map[string]*meridianv1.GroupMembers{}, appliedIndexes: map[string]protocol.DirectoryIndex{},
 		renewingAt: map[string]clock.Instant{}, registeredIndexes: map[string]protocol.DirectoryIndex{},
+		renewedEpochs: map[LeaseID]uint64{},
 	}
 }
 
@@ -57,6 +60,9 @@ func (r *ReportTable) Record(sender quorum.AcceptorID, report *peerpb.AcceptorRe
 	if report.GetMembers() != nil {
 		r.members[sender.Group], r.roundTrips[sender.Group] = report.Members, report.RoundTrips
 		r.registeredIndexes[sender.Group] = protocol.DirectoryIndex(report.DirectoryIndex)
+	}
+	for _, renewed := range report.GetRenewedLeases() {
+		r.renewedEpochs[LeaseID{sender.Group, renewed.GetPolicy()}] = renewed.GetEpoch()
 	}
 	entry := r.reports[sender]
 	if changed = !slices.EqualFunc(report.GetPromises(), entry.report.GetPromises(), (*peerpb.PromiseReport).EqualVT); changed {
@@ -93,7 +99,11 @@ func (r *ReportTable) hasConfirmed(sender quorum.AcceptorID, id LeaseID, epoch p
 }
 
 func (r *ReportTable) isPromiseExpired(sender quorum.AcceptorID, id LeaseID, epoch protocol.LeaseEpoch, now clock.Instant) bool {
-	return r.findPromise(sender, id, epoch).GetExpired() && now.Sub(r.reports[sender].receivedAt) <= maxExpiryReportAge
+	return r.findPromise(sender, id, epoch).GetExpired() && r.isRecent(sender, now)
+}
+
+func (r *ReportTable) isRecent(sender quorum.AcceptorID, now clock.Instant) bool {
+	return now.Sub(r.reports[sender].receivedAt) <= maxExpiryReportAge
 }
 
 // getRenewingUntil returns until when the report of sender counts the lease as

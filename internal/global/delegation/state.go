@@ -148,6 +148,8 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		return t.expireLease(action.Expire)
 	case *Command_RetireTerms:
 		return t.retireTerms(action.RetireTerms)
+	case *Command_ReopenLease:
+		return t.reopenLease(action.ReopenLease)
 	case *Command_StartMove:
 		return t.startAutomaticMove(action.StartMove)
 	case *Command_AbortMove:

@@ -34,6 +34,9 @@ func computeTerms(current *meridianv1.Directory, policy meridianv1.Policy) *meri
 			hasSet[voter.Region] = true
 		}
 	}
+	if policy == policyAnyPeer {
+		omitDrainedRegions(current, terms)
+	}
 	setCount := len(quorum.ListSets(terms))
 	terms.RenewalQuorum = uint32(setCount/2 + 1)
 	if policy == policyAnyPeer {
@@ -61,6 +64,26 @@ func (t *transition) updateTerms() {
 	}
 	t.deleteRemovedGroups()
 	t.FormerVoters = slices.DeleteFunc(t.FormerVoters, func(voter *meridianv1.Voter) bool { return !quorum.IsNamed(t.Directory, getAcceptorID(voter)) })
+}
+
+// reopeningVersion is the first global format version with Command.reopen_lease.
+const reopeningVersion = 5
+
+func (s *State) mayReopenLease(lease *meridianv1.Lease) bool {
+	return s.Version >= reopeningVersion && lease.Terms != nil && lease.PreviousTerms == nil && !lease.Revoked
+}
+
+// reopenLease is a change of terms that keeps them. No process that misses this entry can acknowledge the new epoch.
+func (t *transition) reopenLease(target *LeaseEpoch) *Rejection {
+	group, lease, rejection := t.resolveLeaseEpoch(target)
+	if rejection != nil {
+		return rejection
+	}
+	if !t.mayReopenLease(lease) {
+		return rejectPrecondition("epoch %d of the lease of group %q cannot be reopened", lease.Epoch, group.Name)
+	}
+	lease.Epoch, lease.PreviousTerms = lease.Epoch+1, lease.Terms
+	return nil
 }
 
 func (t *transition) retireTerms(target *LeaseEpoch) *Rejection {

@@ -10,8 +10,8 @@
 //
 // Two processes may run under one name, and must still act as one acceptor. A replica reads its
 // log before each acknowledgement, which fails once it is superseded. A voter must acknowledge
-// without a global majority, so instead its successor confirms nothing until an operator has
-// attested that it is stopped.
+// without a global majority, so instead its successor confirms nothing until the leases have
+// left the epochs that it knows, or an operator has attested that it is stopped.
 //
 // A comment such as "Guard ACK_EPOCH" names a condition of the models in spec/.
 package acceptor
@@ -54,6 +54,9 @@ type Acceptor struct {
 	// reportedTo is the global leader that received the last report.
 	reportedTo string
 	reportedAt clock.Instant
+	// queriedAt and bootID are from the last call of QueryPromises.
+	queriedAt clock.Instant
+	bootID    uint64
 
 	requestCount, promiseCount uint64
 }
@@ -119,11 +122,14 @@ func (a *Acceptor) sendLeaseReply(envelope *peerpb.Envelope, mayAcknowledge bool
 		GlobalLogId: a.directory.GetLogId(), DirectoryIndex: a.directory.GetIndex(),
 	}
 	if sender, _ := IdentifySender(a.environment.Config(), envelope); mayAcknowledge && sender.Group == request.Group {
-		reply.Leases = a.Acknowledge(request, a.environment.Now())
+		now := a.environment.Now()
+		for _, grant := range a.Acknowledge(request, now) {
+			a.addGrant(reply, request.Group, grant, now)
+		}
 	}
 	a.requestCount++
 	if !request.Probe {
-		a.promiseCount += uint64(len(reply.Leases))
+		a.promiseCount += uint64(len(reply.Leases) + len(reply.RestrictedLeases))
 	}
 	a.environment.Send(&peerpb.Envelope{To: envelope.From, ToRole: envelope.FromRole, ToGroup: envelope.FromGroup, Body: &peerpb.Envelope_LeaseReply{LeaseReply: reply}})
 }
@@ -140,7 +146,7 @@ func (a *Acceptor) SendReport(globalLeader string, ofHost *peerpb.AcceptorReport
 	a.coverPredecessors(now)
 	report := a.BuildReport(now)
 	report.Members, report.RoundTrips, report.RecoveryFence = ofHost.GetMembers(), ofHost.GetRoundTrips(), ofHost.GetRecoveryFence()
-	report.SupportsFastLease = ofHost.GetSupportsFastLease()
+	report.SupportsFastLease, report.RenewedLeases = ofHost.GetSupportsFastLease(), ofHost.GetRenewedLeases()
 	a.reportedTo, a.reportedAt = globalLeader, now
 	a.environment.Send(&peerpb.Envelope{To: globalLeader, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_AcceptorReport{AcceptorReport: report}})
 }

@@ -31,7 +31,8 @@ type Promises struct {
 	allPromisedAt clock.Instant
 	byLease       map[directory.LeaseID]promise
 	// reportChangesAt is the first instant at which the last report may be out of date.
-	reportChangesAt clock.Instant
+	reportChangesAt   clock.Instant
+	predecessorEpochs predecessorEpochs
 }
 
 // promise is keyed by lease, not by lease epoch. Guard PROMISE_SPANS_EPOCHS.
@@ -46,6 +47,11 @@ type promise struct {
 	isInterrupted bool
 	// confirmedEpoch is the last epoch whose revocation was confirmed since the catch-up.
 	confirmedEpoch protocol.LeaseEpoch
+	// acknowledgedAt and answeredAt are the last acknowledgement, and the last answer to a PromiseQuery.
+	acknowledgedAt, answeredAt clock.Instant
+	// peerDeadlines has the answers to this acceptor's queries since allPromisedAt.
+	peerDeadlines  map[quorum.AcceptorID]clock.Instant
+	suspendedUntil clock.Instant
 }
 
 // NewPromises returns the promises of an acceptor that starts at now.
@@ -81,8 +87,10 @@ func (p *Promises) PromiseEveryLease(now clock.Instant) { p.allPromisedAt, p.rep
 // restartPromises follows a time in which another process may have been this acceptor.
 func (p *Promises) restartPromises(now clock.Instant) {
 	p.allPromisedAt = now
+	p.RequireCatchUp() // That process may have confirmed a revocation that this one has not applied.
 	for id, entry := range p.byLease {
 		entry.isInterrupted = true // Guard ACTIVATION_INTERRUPTS.
+		entry.peerDeadlines = nil  // Guard INHERIT_ACTIVATION.
 		p.byLease[id] = entry
 	}
 }
@@ -96,7 +104,7 @@ func (p *Promises) setPredecessorEffective(isEffective bool, now clock.Instant) 
 
 // knowsPromises reports whether this acceptor knows of every promise to lease that was made in its name.
 func (p *Promises) knowsPromises(lease *meridianv1.Lease) bool {
-	if p.isPredecessorEffective && (quorum.HasAcceptor(lease.Terms, p.id) || quorum.HasAcceptor(lease.PreviousTerms, p.id)) {
+	if p.isPredecessorEffective && p.isNamedBy(lease) {
 		return false
 	}
 	return !quorum.NamesPredecessor(p.group, lease.Terms, lease.PreviousTerms)
@@ -159,7 +167,7 @@ func (p *Promises) Acknowledge(request *peerpb.LeaseRequest, now clock.Instant) 
 	for _, requested := range request.Leases {
 		id := directory.LeaseID{Group: request.Group, Policy: requested.GetPolicy()}
 		lease := directory.FindLease(group, requested.GetPolicy())
-		if !quorum.HasAcceptor(lease.GetTerms(), p.id) || quorum.NamesPredecessor(p.group, lease.Terms) ||
+		if !quorum.HasAcceptor(lease.GetTerms(), p.id) || quorum.NamesPredecessor(p.group, lease.Terms) || now < p.byLease[id].suspendedUntil ||
 			lease.Epoch != requested.Epoch || // Guard ACK_EPOCH.
 			lease.Revoked && !p.mayExtendRevokedLease(id, now) { // Guard ACK_UNREVOKED.
 			continue
@@ -193,7 +201,7 @@ func (p *Promises) promiseGrant(id directory.LeaseID, lease *meridianv1.Lease, n
 	}
 	entry.acknowledgedUntil = max(entry.acknowledgedUntil, now.Add(p.getDrift().Stretch(timing.Duration)))
 	entry.deadline = max(entry.deadline, entry.acknowledgedUntil)
-	entry.isInterrupted = false
+	entry.isInterrupted, entry.acknowledgedAt = false, now
 	entry.renewingUntil = now.Add(timing.GetRenewingPeriod())
 	p.byLease[id] = entry
 }
@@ -210,13 +218,15 @@ func (p *Promises) BuildReport(now clock.Instant) *peerpb.AcceptorReport {
 	}
 	report := &peerpb.AcceptorReport{GlobalLogId: p.directory.GetLogId(), DirectoryIndex: p.directory.GetIndex()}
 	for id, lease := range directory.IterateLeases(p.directory) {
-		entry, knowsPromises, floor := p.byLease[id], p.knowsPromises(lease), p.getDeadlineFloor(id.Policy)
+		entry, knowsPromises, floor := p.byLease[id], p.knowsPromises(lease), p.getInheritedFloor(id, lease)
 		reported := &peerpb.PromiseReport{
 			Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch, Revoked: lease.Revoked,
 			Expired:         knowsPromises && hasPassed(max(entry.deadline, floor)),
 			PreviousExpired: knowsPromises && hasPassed(max(entry.previousDeadline, floor)),
 			Renewing:        !hasPassed(entry.renewingUntil),
 			HasValidRenewal: !hasPassed(entry.acknowledgedUntil),
+			Lapsed:          knowsPromises && hasPassed(p.getLapseInstant(lease, max(entry.deadline, floor))),
+			NeedsNewEpoch:   p.needsNewEpoch(id, lease),
 		}
 		if reported.Revoked && reported.Expired && p.isCaughtUp {
 			entry.confirmedEpoch = protocol.LeaseEpoch(lease.Epoch)
@@ -233,7 +243,7 @@ func (p *Promises) ListPromises(now clock.Instant) []*meridianv1.LeaseStatus {
 	var statuses []*meridianv1.LeaseStatus
 	for id, lease := range directory.IterateLeases(p.directory) {
 		if lease.Terms != nil {
-			remaining := clock.ToMilliseconds(max(p.byLease[id].deadline, p.getDeadlineFloor(id.Policy)).Sub(now))
+			remaining := clock.ToMilliseconds(max(p.byLease[id].deadline, p.getInheritedFloor(id, lease)).Sub(now))
 			statuses = append(statuses, &meridianv1.LeaseStatus{Group: id.Group, Policy: id.Policy, Epoch: lease.Epoch, RemainingMs: remaining})
 		}
 	}

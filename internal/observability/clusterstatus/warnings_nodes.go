@@ -16,7 +16,7 @@ func (b *builder) checkGroup(group Group) {
 	switch {
 	case directory.FindGroup(b.directory, group.Name).GetRemoving():
 		b.addWarning(SeverityWarning, "removal_incomplete", group.Name, fmt.Sprintf("group %s is being removed, but other groups' leases still depend on it", group.Name),
-			"stop no node; this takes about one delegation duration, unless a region is down; if one is destroyed, "+attestationAdvice)
+			"stop no node; this takes at most about one delegation duration, unless a region is down; if one is destroyed, "+attestationAdvice)
 	case group.Destroyed:
 		b.addWarning(SeverityWarning, "attested_destroyed", group.Name, fmt.Sprintf("group %s is attested as destroyed", group.Name),
 			fmt.Sprintf("once it owns no namespace, run `meridian group remove %s`", group.Name))

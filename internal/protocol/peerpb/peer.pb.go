@@ -2150,7 +2150,7 @@ type PromiseReport struct {
 	HasValidRenewal bool `protobuf:"varint,120,opt,name=has_valid_renewal,json=hasValidRenewal,proto3" json:"has_valid_renewal,omitempty"`
 	// The acceptor has acknowledged no renewal for the lease's duration.
 	Lapsed bool `protobuf:"varint,220,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
-	// Another process may acknowledge epoch under this acceptor's name, but no later epoch.
+	// Another process may be able to acknowledge epoch under this acceptor's name.
 	NeedsNewEpoch bool `protobuf:"varint,221,opt,name=needs_new_epoch,json=needsNewEpoch,proto3" json:"needs_new_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

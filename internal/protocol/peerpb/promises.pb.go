@@ -136,7 +136,9 @@ type PromiseBound struct {
 	Group  string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Policy v1.Policy              `protobuf:"varint,2,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
 	// In an answer: the time until the sender's promise expires, rounded up.
-	RemainingMs   uint32 `protobuf:"varint,3,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	RemainingMs uint32 `protobuf:"varint,3,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	// In an answer: the lease epoch that the sender has applied.
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,13 +194,19 @@ func (x *PromiseBound) GetRemainingMs() uint32 {
 	return 0
 }
 
+func (x *PromiseBound) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // RenewalSuspension goes from the global leader to the acceptors of a lease that keeps
-// lapsing. They briefly acknowledge no renewal of that epoch.
+// lapsing. They acknowledge no renewal until shortly after their promises have expired.
 type RenewalSuspension struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Policy        v1.Policy              `protobuf:"varint,2,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,13 +255,6 @@ func (x *RenewalSuspension) GetPolicy() v1.Policy {
 	return v1.Policy(0)
 }
 
-func (x *RenewalSuspension) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 var File_internal_protocol_peerpb_promises_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_promises_proto_rawDesc = "" +
@@ -264,15 +265,15 @@ const file_internal_protocol_peerpb_promises_proto_rawDesc = "" +
 	"\x06leases\x18\x02 \x03(\v2\x1b.meridian.peer.PromiseBoundR\x06leases\"Z\n" +
 	"\rPromiseAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x123\n" +
-	"\x06leases\x18\x02 \x03(\v2\x1b.meridian.peer.PromiseBoundR\x06leases\"t\n" +
+	"\x06leases\x18\x02 \x03(\v2\x1b.meridian.peer.PromiseBoundR\x06leases\"\x8a\x01\n" +
 	"\fPromiseBound\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12!\n" +
-	"\fremaining_ms\x18\x03 \x01(\rR\vremainingMs\"l\n" +
+	"\fremaining_ms\x18\x03 \x01(\rR\vremainingMs\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"V\n" +
 	"\x11RenewalSuspension\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
-	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epochB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policyB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_promises_proto_rawDescOnce sync.Once

@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+func init() {
+	LongDirected = append(LongDirected, Scenario{"repeated-lapses", runRepeatedLapses}, Scenario{"occasional-lapses", runOccasionalLapses})
+}
+
+// startLapseScript uses the default timing and exact clocks, under which a cut of 17 s ends the lease but not its promises.
+func (s *simulation) startLapseScript() {
+	s.configureOutages(3)
+	s.policies = []string{drawItem(s.random, "any-peer", "majority")}
+	s.timing.FailbackHoldDown, s.timing.MaxClockDrift, s.wanDelay = time.Minute, clock.Drift(0.1), 40*time.Millisecond
+	s.clockMode, s.hasSharedNodes = clocksExact, false
+	s.startScript()
+	s.runFor(s.getPromiseTime())
+}
+
+func (s *simulation) cutOwnerBriefly(cutDuration, healedDuration time.Duration) {
+	cuts := s.isolateNodes(s.selectRegion("a"))
+	s.runFor(cutDuration)
+	s.removeRules(cuts...)
+	s.runFor(healedDuration)
+}
+
+// runRepeatedLapses cuts off the owner for 16 s in every 20 s.
+//
+// Expected: another region has the namespace after the second cut, and keeps it until region a is stable.
+func runRepeatedLapses(s *simulation) {
+	s.startLapseScript()
+	for cutCount := 1; cutCount <= 6; cutCount++ {
+		if s.cutOwnerBriefly(16*time.Second, 4*time.Second); cutCount == 1 {
+			s.expectOwner("a")
+		} else {
+			s.expectOwner("b", "c")
+		}
+	}
+	s.runFor(s.timing.FailbackHoldDown + takeoverMargin)
+	s.expectOwner("a")
+}
+
+// runOccasionalLapses cuts off the owner twice for 16 s, with more than a failback hold-down in between.
+//
+// Expected: it keeps the namespace.
+func runOccasionalLapses(s *simulation) {
+	s.startLapseScript()
+	s.cutOwnerBriefly(16*time.Second, s.timing.FailbackHoldDown+2*takeoverMargin)
+	s.cutOwnerBriefly(16*time.Second, 4*time.Second)
+	s.expectOwner("a")
+}
