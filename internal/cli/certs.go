@@ -63,15 +63,15 @@ func newCertsCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	revoke := newCertsRevokeCommand(options)
-	command.AddCommand(initialize, node, client, revoke)
+	revoke, reinstate := newCertsRevokeCommand(options), newCertsReinstateCommand(options)
+	command.AddCommand(initialize, node, client, revoke, reinstate)
 	for _, subcommand := range command.Commands() {
 		isForNodes := subcommand == initialize || subcommand == node
 		subcommand.PreRunE = func(command *cobra.Command, _ []string) error { return options.resolveFlags(command, isForNodes) }
 		flags := subcommand.Flags()
 		flags.StringVar(&options.configPath, "config", "", "configuration `file` of the cluster")
 		flags.StringVar(&options.directory, "cert-dir", "", "certificate `directory` (default: tls.directory of --config)")
-		if subcommand == revoke {
+		if subcommand == revoke || subcommand == reinstate {
 			continue
 		}
 		flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "how long the certificates are valid")

@@ -13,17 +13,23 @@ import (
 type revocation struct{ serial, name string }
 
 func newCertsRevokeCommand(options *certsOptions) *cobra.Command {
+	command := newSelectionCommand(options, pki.ParseSerial, func(selected []revocation) error { return options.revokeCertificates(selected, "Copy") })
+	command.Use = "revoke [NAME...] [--serial HEX]"
+	command.Short = "Revoke the current certificates of nodes or identities, or earlier ones by serial number"
+	return command
+}
+
+// newSelectionCommand returns a command that passes the certificates of its arguments and of --serial to editList.
+func newSelectionCommand(options *certsOptions, parseSerial func(string) (string, error), editList func([]revocation) error) *cobra.Command {
 	var serials []string
 	var revocations []revocation
 	command := &cobra.Command{
-		Use:   "revoke [NAME...] [--serial HEX]",
-		Short: "Revoke the current certificates of nodes or identities, or earlier ones by serial number",
 		Args: func(_ *cobra.Command, names []string) error {
 			if len(names)+len(serials) == 0 {
 				return errors.New("expected a NAME or --serial")
 			}
 			for _, text := range serials {
-				serial, err := pki.ParseSerial(text)
+				serial, err := parseSerial(text)
 				if err != nil {
 					return err
 				}
@@ -39,7 +45,7 @@ func newCertsRevokeCommand(options *certsOptions) *cobra.Command {
 				}
 				revocations = append(revocations, revocation{serial, name})
 			}
-			return options.revokeCertificates(revocations, "Copy")
+			return editList(revocations)
 		},
 	}
 	command.Flags().StringSliceVar(&serials, "serial", nil, "serial `number`, as \"openssl x509 -serial\" prints it (repeatable)")
@@ -58,7 +64,7 @@ func (o *certsOptions) revokeCertificates(revocations []revocation, instruction 
 		return nil
 	}
 	fmt.Fprintf(o.output, "%s %s beside ca.crt on every node, and on every client if it lists a node.\n"+
-		"A machine accepts the revoked certificates until it has that file.\n", instruction, pki.GetRevocationPath(o.directory))
+		"Nodes pass a revocation on to each other, but a client accepts the certificates until it has that file.\n", instruction, pki.GetRevocationPath(o.directory))
 	return o.writeCRL()
 }
 

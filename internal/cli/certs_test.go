@@ -83,6 +83,12 @@ func TestCertsRevokesOnlyTheSelectedCertificates(t *testing.T) {
 	requireRevoked(second)
 	require.NoError(t, runCerts("revoke", "worker", "--serial", first, "--serial", second))
 	requireRevoked(second, first, third)
+
+	require.ErrorContains(t, runCerts("reinstate", "--serial", first+"@x"), "positive integer")
+	require.NoError(t, runCerts("reinstate", "worker", "--serial", second))
+	requireRevoked(first)
+	require.NoError(t, runCerts("revoke", "worker"))
+	requireRevoked(first, third)
 }
 
 func TestReissueKeepsTheHostsUnlessOthersAreGiven(t *testing.T) {

@@ -1,16 +1,17 @@
 package server
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// credentialCheckInterval bounds how long a revoked certificate keeps its connections.
 	credentialCheckInterval = time.Second
 	// checksPerWarning limits a lasting problem to one warning a minute.
 	checksPerWarning = 60
-	// checksPerAnnouncement bounds how long a restarted peer lacks this node's revocations.
+	// checksPerAnnouncement bounds how long a peer that missed an announcement lacks this node's revocations.
 	checksPerAnnouncement = 5
-	// initialAnnouncementChecks is how long after its start a node announces although it knows no revocation.
-	initialAnnouncementChecks = 60
 	// expiryWarningPeriod is how long before its expiry the node's certificate is reported.
 	expiryWarningPeriod = 14 * 24 * time.Hour
 )
@@ -18,7 +19,8 @@ const (
 // monitorCredentials applies changes of the TLS files to established connections, and
 // reports the problems that those connections would conceal.
 func (s *Server) monitorCredentials() {
-	ticks, revokedCount := time.Tick(credentialCheckInterval), 0
+	var previousIDs []string
+	ticks := time.Tick(credentialCheckInterval)
 	for checkCount := 1; ; checkCount++ {
 		select {
 		case <-s.lifetime.Done():
@@ -26,12 +28,13 @@ func (s *Server) monitorCredentials() {
 		case <-ticks:
 		}
 		err := s.credentials.Reload()
-		if count := s.credentials.CountRevocations(); count != revokedCount {
-			revokedCount = count
-			s.logger.Info("loaded the revocation list", "certificate_count", count)
+		ids := s.credentials.ListRevocations()
+		hasChanged := !slices.Equal(ids, previousIDs)
+		if previousIDs = ids; hasChanged {
+			s.revocations.requestSave()
+			s.logger.Info("loaded the revocation list", "certificate_count", len(ids))
 		}
-		// An empty list replaces the one that peers have stored from this process or an earlier one.
-		if checkCount%checksPerAnnouncement == 0 && (revokedCount > 0 || checkCount <= initialAnnouncementChecks) {
+		if hasChanged || len(ids) > 0 && checkCount%checksPerAnnouncement == 0 {
 			s.announceRevocations()
 		}
 		for _, cause := range s.credentials.RecheckPeers() {

@@ -1,42 +1,25 @@
 package server
 
-// Each node announces the serial numbers in its own revoked.txt to every other node,
-// so a node whose file is outdated rejects those certificates too. It never passes on
-// what it has only heard: a mistaken revocation could then outlast a rolling restart.
-//
-// A node may have missed a revocation while it was down. So it serves no client until a peer's
-// handshake has brought a list. That costs no availability, because most nodes can serve nothing without a peer.
+// Each node stores every revocation that it knows, and announces it to every other node. So a revocation
+// reaches a node whose revoked.txt is outdated, through any peer and across restarts.
 
 import (
-	"slices"
-	"time"
-
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// soleMemberTimeout is how long a node that needs no peer waits for one. It covers the three round trips
-// of a handshake between the most distant regions.
-const soleMemberTimeout = 1500 * time.Millisecond
+// maxLoggedRevocations bounds the serial numbers in one log record.
+const maxLoggedRevocations = 20
 
-// awaitRevocations must precede the start of the transport.
-func (s *Server) awaitRevocations(cfg *config.Config) {
-	s.endRevocationWait = s.credentials.AwaitRevocations()
-	if len(cfg.Nodes) == 1 {
-		s.endRevocationWait()
-	} else if isSoleMember(cfg, s.node) {
-		time.AfterFunc(soleMemberTimeout, s.endRevocationWait)
-	}
-}
-
-// isSoleMember reports whether node alone is a majority of the voters or of a group. It must then serve in a split.
-func isSoleMember(cfg *config.Config, node *config.Node) bool {
-	return node.Voter && len(cfg.ListVoters()) == 1 ||
-		slices.ContainsFunc(node.ListGroups(), func(group string) bool { return len(cfg.ListReplicas(group)) == 1 })
+// openRevocations must precede the start of the transport.
+func (s *Server) openRevocations(cfg *config.Config) (err error) {
+	s.revocations, err = loadRevocationStore(s.node.DataDirectory, s.node.Name, s.credentials)
+	s.revocationWait = startRevocationWait(cfg, s.node, s.credentials.AwaitRevocations())
+	return err
 }
 
 func (s *Server) announceRevocations() {
-	list := &peerpb.RevocationList{Serials: s.credentials.ListFileRevocations()}
+	list := &peerpb.RevocationList{Serials: s.credentials.ListRevocations()}
 	for _, node := range s.config.Load().Nodes {
 		if node.Name != s.node.Name {
 			envelope := &peerpb.Envelope{
@@ -50,12 +33,21 @@ func (s *Server) announceRevocations() {
 
 // receiveRevocations takes an announcement or a handshake. A peer of release 0.6.0 has no list in its handshake,
 // and announces none that is empty. Waiting for its next announcement would lose locks in a rolling upgrade.
-func (s *Server) receiveRevocations(sender string, serials []string, hasList bool) {
-	if addedCount := s.credentials.AddRevocations(serials); addedCount > 0 {
-		s.logger.Warn("a peer has a newer revoked.txt, which now applies; copy it to this node", "peer", sender, "missing_count", addedCount)
+func (s *Server) receiveRevocations(sender string, ids []string) {
+	addedIDs, err := s.credentials.AddRevocations(ids)
+	if len(addedIDs) > 0 {
+		s.logger.Warn("a peer has a newer revoked.txt, which now applies; copy it to this node",
+			"peer", sender, "missing_count", len(addedIDs), "serials", addedIDs[:min(len(addedIDs), maxLoggedRevocations)])
+		s.revocations.requestSave()
 	}
-	if hasList {
-		s.revocations.setSerials(sender, serials) // After AddRevocations, so that a list that revokes sender is never saved.
+	if err != nil {
+		s.logger.Warn("ignored revocations from a peer", "peer", sender, "error", err)
 	}
-	s.endRevocationWait()
+	s.revocationWait.recordList(sender)
+}
+
+func (s *Server) reportDialFailure(peer string) {
+	if s.revocationWait != nil {
+		s.revocationWait.recordDialFailure(peer)
+	}
 }

@@ -7,33 +7,29 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
+// revocationFileName has a JSON object with lists of revocations by node name. Release 0.6.0 stored one list
+// for each peer. A node now stores a single one under its own name, which that release also reads.
 const revocationFileName = "peer-revocations.json"
 
-// revocationStore keeps each peer's latest announcement across restarts. It is safe for concurrent use.
+// revocationStore keeps every revocation that the node knows across restarts. It is safe for concurrent use.
 type revocationStore struct {
-	path        string
+	path, node  string
 	credentials *pki.Credentials
-
-	mutex         sync.Mutex
-	serialsByPeer map[string][]string
+	saveSignals chan struct{}
 }
 
-// loadRevocationStore adds the stored announcements of the configured nodes to credentials.
-func loadRevocationStore(directory string, cfg *config.Config, credentials *pki.Credentials) (*revocationStore, error) {
-	store := &revocationStore{path: filepath.Join(directory, revocationFileName), credentials: credentials, serialsByPeer: map[string][]string{}}
+// loadRevocationStore adds the stored revocations to credentials.
+func loadRevocationStore(directory, node string, credentials *pki.Credentials) (*revocationStore, error) {
+	store := &revocationStore{path: filepath.Join(directory, revocationFileName), node: node, credentials: credentials, saveSignals: make(chan struct{}, 1)}
 	var stored map[string][]string
 	data, err := os.ReadFile(store.path)
 	if err == nil {
@@ -42,50 +38,47 @@ func loadRevocationStore(directory string, cfg *config.Config, credentials *pki.
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read %s: %w; install the current revoked.txt and delete that file", store.path, err)
 	}
-	for peer, serials := range stored {
-		if cfg.FindNode(peer) != nil {
-			store.serialsByPeer[peer] = serials
-			credentials.AddRevocations(serials)
-		}
+	for _, ids := range stored {
+		_, _ = credentials.AddRevocations(ids) // The next list from a peer reports the limit.
 	}
 	return store, nil
 }
 
-// setSerials copies its arguments, which may alias a message. It does not wait for the disk.
-func (s *revocationStore) setSerials(peer string, serials []string) {
-	sorted := slices.Sorted(slices.Values(serials))
-	for index, serial := range sorted {
-		sorted[index] = strings.Clone(serial)
+// requestSave does not wait for the disk.
+func (s *revocationStore) requestSave() {
+	select {
+	case s.saveSignals <- struct{}{}:
+	default:
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.serialsByPeer[strings.Clone(peer)] = sorted
-}
-
-// copySerials first deletes the lists of revoked peers, which cannot connect to withdraw them.
-func (s *revocationStore) copySerials() map[string][]string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.serialsByPeer, func(peer string, _ []string) bool { return s.credentials.IsNodeRevoked(peer) })
-	return maps.Clone(s.serialsByPeer)
 }
 
 // saveChanges runs until ctx ends, on its own goroutine, so that a stalled disk delays no revocation.
 func (s *revocationStore) saveChanges(ctx context.Context, logger *slog.Logger) {
-	var saved map[string][]string
-	for ; ctx.Err() == nil; time.Sleep(credentialCheckInterval) {
-		current := s.copySerials()
-		if maps.EqualFunc(current, saved, slices.Equal) {
-			continue
+	var saved []string
+	// The first pass always writes, because the file may have a revocation that has since been reinstated.
+	for ticks, hasSaved := time.Tick(credentialCheckInterval), false; ctx.Err() == nil; {
+		if current := s.credentials.ListRevocations(); !hasSaved || !slices.Equal(current, saved) {
+			if err := s.writeFile(current); err != nil {
+				logger.Warn("cannot store the revocations", "error", err)
+			} else {
+				saved, hasSaved = current, true
+			}
 		}
-		data, err := json.Marshal(current)
-		if err == nil {
-			err = vfs.WriteFileAtomically(s.path, data)
-		}
-		if err == nil {
-			saved = current
-		} else {
-			logger.Warn("cannot store the revocations of peers", "error", err)
+		select {
+		case <-ctx.Done():
+		case <-s.saveSignals:
+		case <-ticks:
 		}
 	}
+}
+
+func (s *revocationStore) writeFile(ids []string) error {
+	if _, err := os.Stat(s.path); len(ids) == 0 && errors.Is(err, fs.ErrNotExist) {
+		return nil // A gateway may have no data directory yet.
+	}
+	data, err := json.Marshal(map[string][]string{s.node: ids})
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(s.path, data)
 }

@@ -37,8 +37,8 @@ type Server struct {
 	gateway     *gateway.Gateway
 	ticker      *actor.Ticker
 	http        *httpapi.Server
-	// endRevocationWait lets the node serve clients. It is nil without TLS.
-	endRevocationWait func()
+	// revocationWait is nil without TLS.
+	revocationWait *revocationWait
 	// takeSharedSample serves the HTTP and probe addresses.
 	takeSharedSample metrics.Sampler
 	// roles is replaced, never modified. rolesMutex serializes the changes after Start.
@@ -96,10 +96,9 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 		if s.credentials, err = pki.LoadNodeCredentials(cfg.TLS.Directory, s.node.Name); err != nil {
 			return err
 		}
-		if s.revocations, err = loadRevocationStore(s.node.DataDirectory, cfg, s.credentials); err != nil {
+		if err := s.openRevocations(cfg); err != nil {
 			return err
 		}
-		s.awaitRevocations(cfg)
 	}
 	if s.ticker, err = actor.StartTicker(s.lifetime); err != nil {
 		return err
@@ -119,7 +118,7 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 	s.transport, err = transport.Start(transport.Options{
 		Config: cfg, Node: s.node.Name, Credentials: s.credentials, Logger: s.logger, Deliver: s.deliverEnvelope, ReportExit: s.reportExit,
 		ReportUnlistedNode: s.reportUnlistedNode, HasEarlierCluster: s.hasEarlierCluster,
-		ReportRevocations: s.receiveRevocations,
+		ReportRevocations: s.receiveRevocations, ReportDialFailure: s.reportDialFailure,
 	})
 	if err != nil {
 		return err
@@ -163,7 +162,7 @@ func (s *Server) deliverEnvelope(envelope *peerpb.Envelope) {
 		s.transport.Send(s.drift.buildReply(envelope))
 	}
 	if list := envelope.GetRevocationList(); list != nil && s.credentials != nil {
-		s.receiveRevocations(envelope.From, list.Serials, true)
+		s.receiveRevocations(envelope.From, list.Serials)
 	}
 }
 

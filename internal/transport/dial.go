@@ -107,6 +107,9 @@ func (l *link) finishConnect(isPrimary bool, err error) bool {
 func (l *link) recordDialFailureLocked(err error) {
 	l.transport.counters.dialFailures.Add(1)
 	l.dialer.lastError = err
+	if l.transport.reportDialFailure != nil {
+		l.transport.reportDialFailure(l.peer.name)
+	}
 	if l.dialer.suspectsExit {
 		l.dialer.suspectsExit = false
 		l.transport.startGoroutine(func() { l.transport.reportExit(l.peer.name) })

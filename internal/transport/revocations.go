@@ -18,7 +18,7 @@ func (t *Transport) exchangesRevocations() bool {
 }
 
 func (t *Transport) writeRevocations(stream *stream) error {
-	payload, err := json.Marshal(t.credentials.ListFileRevocations())
+	payload, err := json.Marshal(t.credentials.ListRevocations())
 	if err != nil {
 		return err
 	}
@@ -32,11 +32,11 @@ func (t *Transport) readRevocations(stream *stream, peer string) error {
 	if err != nil {
 		return err
 	}
-	var serials []string
-	if err := json.Unmarshal(payload, &serials); err != nil {
+	var ids []string
+	if err := json.Unmarshal(payload, &ids); err != nil {
 		return fmt.Errorf("decode the revocation list of node %q: %w", peer, err)
 	}
-	t.reportRevocations(peer, serials, true)
+	t.reportRevocations(peer, ids)
 	return nil
 }
 
@@ -47,7 +47,7 @@ func (t *Transport) exchangeRevocations(stream *stream, peer string, hasList, is
 	case !t.exchangesRevocations():
 		return nil
 	case !hasList:
-		t.reportRevocations(peer, nil, false)
+		t.reportRevocations(peer, nil)
 		return nil
 	case isAcceptor:
 		if err := t.writeRevocations(stream); err != nil {

@@ -55,8 +55,10 @@ type Options struct {
 	// rejected because Config omits it. It is called like Deliver.
 	ReportUnlistedNode func(node string)
 	// ReportRevocations, if set, receives a peer's revocation list in each TLS handshake, before any envelope of
-	// that connection. hasList is false for a peer of release 0.6.0. It is called like Deliver.
-	ReportRevocations func(peer string, serials []string, hasList bool)
+	// that connection. It is empty for a peer of release 0.6.0. It is called like Deliver.
+	ReportRevocations func(peer string, ids []string)
+	// ReportDialFailure, if set, receives the peer of each failed connection attempt. It must not block or use the transport.
+	ReportDialFailure func(peer string)
 	// HasEarlierCluster answers CheckNoEarlierCluster. It may block. If it is nil, the answer is true.
 	HasEarlierCluster func() bool
 
@@ -81,7 +83,8 @@ type Transport struct {
 	isGatewayOnly      bool
 	reportUnlistedNode func(node string)
 	hasEarlierCluster  func() bool
-	reportRevocations  func(peer string, serials []string, hasList bool)
+	reportRevocations  func(peer string, ids []string)
+	reportDialFailure  func(peer string)
 
 	topology      atomic.Pointer[topology]
 	topologyMutex sync.Mutex
@@ -113,7 +116,7 @@ func Start(options Options) (*Transport, error) {
 		cluster: options.Config.Cluster, generation: options.Config.Generation, name: node.Name, region: node.Region,
 		credentials: options.Credentials, logger: cmp.Or(options.Logger, slog.Default()), deliver: options.Deliver, listener: listener,
 		isGatewayOnly: !node.Voter && !node.IsReplica(), reportUnlistedNode: options.ReportUnlistedNode,
-		hasEarlierCluster: options.HasEarlierCluster, reportRevocations: options.ReportRevocations,
+		hasEarlierCluster: options.HasEarlierCluster, reportRevocations: options.ReportRevocations, reportDialFailure: options.ReportDialFailure,
 		reportExit: options.ReportExit, processID: releasePrefix + rand.Text(),
 		scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"math/big"
 	"net"
 	"os"
@@ -24,12 +25,15 @@ import (
 
 // trustCase has a gateway whose certificate is from "intermediate", which is from "root".
 // "other" is an unrelated root, and "expired" an earlier certificate for the key of "intermediate".
+// "copy" has the name and key of "root", and is from "other".
 type trustCase struct {
 	// caFile names the authorities of the client's CA file.
 	caFile string
 	// After the first connection, listed is revoked, and the gateway presents extra before "intermediate".
 	listed, extra string
-	isAccepted    bool
+	// omitsIntermediate makes the gateway present only its own certificate.
+	omitsIntermediate bool
+	isAccepted        bool
 }
 
 func (c trustCase) checkOutcome(f *fixture) {
@@ -38,11 +42,20 @@ func (c trustCase) checkOutcome(f *fixture) {
 	intermediate := issueCertificate(f.t, directory, "intermediate", true, root)
 	chain := issueCertificate(f.t, directory, "gateway", false, intermediate)
 	chain.Certificate = chain.Certificate[:2]
+	if c.omitsIntermediate {
+		chain.Certificate = chain.Certificate[:1]
+	}
 	template := *intermediate.Leaf
 	template.SerialNumber, template.NotAfter = big.NewInt(7), time.Now().Add(-time.Minute)
 	expired, err := x509.CreateCertificate(rand.Reader, &template, root.Leaf, template.PublicKey, root.PrivateKey)
 	require.NoError(f.t, err)
-	extras := map[string][]byte{"other": issueCertificate(f.t, directory, "other", true, nil).Leaf.Raw, "expired": expired}
+	other := issueCertificate(f.t, directory, "other", true, nil)
+	template = *root.Leaf
+	template.SerialNumber = big.NewInt(8)
+	crossSigned, err := x509.CreateCertificate(rand.Reader, &template, other.Leaf, template.PublicKey, other.PrivateKey)
+	require.NoError(f.t, err)
+	require.NoError(f.t, os.WriteFile(pki.GetCertificatePath(directory, "copy"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: crossSigned}), 0o600))
+	extras := map[string][]byte{"other": other.Leaf.Raw, "expired": expired}
 	issueCertificate(f.t, directory, "worker", false, root)
 	var authorities strings.Builder
 	for name := range strings.FieldsSeq(c.caFile) {
@@ -58,8 +71,11 @@ func (c trustCase) checkOutcome(f *fixture) {
 		presented.Store(&tls.Certificate{Certificate: certificates, PrivateKey: chain.PrivateKey})
 	}
 	if c.listed != "" {
-		serial, err := pki.ReadSerial(directory, c.listed)
-		require.NoError(f.t, err)
+		serial := "8"
+		if c.listed != "copy" {
+			serial, err = pki.ReadSerial(directory, c.listed)
+			require.NoError(f.t, err)
+		}
 		line := strings.Replace(serial, "/", " # issuer-hash=", 1)
 		require.NoError(f.t, os.WriteFile(pki.GetRevocationPath(directory), []byte(line), 0o600))
 	}

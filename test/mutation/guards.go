@@ -9,7 +9,7 @@ func init() {
 		{"kill-on-watchdog-exit", "cli/supervisor/kill_on_exit_linux.go", ", {unix.F_SETFL, unix.O_ASYNC}", ""},
 		{"revoked-certificate", "platform/pki/revocation.go", "l.getSerials()[serial] || l.getSerials()[uniqueSerial]", "false"},
 		{"reissue-revokes", "cli/certs.go", "if !o.reissue || o.keepPrevious || o.isAuthorityNew {", "if true {"},
-		{"peer-revocations", "platform/pki/credentials.go", "return c.revocations.addSerials(serials)", "return 0"},
+		{"peer-revocations", "platform/pki/credentials.go", "return c.revocations.addLearnedIDs(ids)", "return nil, nil"},
 		{"verified-whole-chain", "platform/pki/verified.go", "range chain {", "range chain[:1] {"},
 		{"inherited-children", "cli/supervisor/group.go", "len(inheritedChildren) > 0", "false"},
 		{"highest-clock-drift", "server/drift.go", "max(effective.Timing.MaxClockDrift, setting)", "configured.Timing.MaxClockDrift"},

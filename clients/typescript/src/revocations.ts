@@ -36,9 +36,10 @@ export function readRevocations(file: string): Revocations {
  * is empty.
  */
 export function listTrustedAuthorities(authorities: X509Certificate[], revocations: Revocations): X509Certificate[] {
+  const issuers = authorities.filter((authority) => !isCrossSignedCopy(authority, authorities));
   const causes = authorities.map((authority) => {
     const lineage = new Set([authority]);
-    for (const member of lineage) for (const other of authorities) if (isIssuedBy(member, other)) lineage.add(other);
+    for (const member of lineage) for (const other of issuers) if (isIssuedBy(member, other)) lineage.add(other);
     return [...lineage].map((member) => describeRevocation(member, revocations)).find(Boolean);
   });
   if (causes.every(Boolean)) throw new Error(`no authority is trusted: ${causes[0] ?? "the CA file has none"}`);
@@ -68,6 +69,12 @@ export function checkChain(
     if (issuer) links.add(issuer);
   }
   throw new Error("the presented certificates lead to no trusted authority");
+}
+
+/** What the key of a root's copy has signed leads to that root, also without the copy. */
+function isCrossSignedCopy(certificate: X509Certificate, authorities: X509Certificate[]): boolean {
+  if (isIssuedBy(certificate, certificate)) return false;
+  return authorities.some((root) => isIssuedBy(root, certificate) && isIssuedBy(root, root));
 }
 
 function isIssuedBy(certificate: X509Certificate, issuer: X509Certificate): boolean {

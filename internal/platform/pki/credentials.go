@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -26,8 +25,6 @@ type Credentials struct {
 	revocations revocationList
 	// peers has a *trustedPeer for each certificate that was passed to WatchPeer.
 	peers sync.Map
-	// pathsByNode has the last verifiedPaths that WatchPeer accepted for each node name.
-	pathsByNode sync.Map
 	// firstRevocations is nil, or is closed once the node has a peer's revocation list.
 	firstRevocations chan struct{}
 }
@@ -81,18 +78,14 @@ func (c *Credentials) Reload() error {
 // Expiry returns when the certificate in use, or one of its intermediates, expires.
 func (c *Credentials) Expiry() time.Time { return c.current.Load().chainExpiry }
 
-// CountRevocations returns the number of revoked certificates.
-func (c *Credentials) CountRevocations() int { return len(c.revocations.getSerials()) }
+// ListRevocations returns the sorted IDs of all known revocations. It does not wait for the disk.
+func (c *Credentials) ListRevocations() []string { return c.revocations.listIDs() }
 
-// ListFileRevocations returns the serial numbers that the revocation file had when it
-// was last read. It does not wait for the disk.
-func (c *Credentials) ListFileRevocations() []string {
-	return slices.Collect(maps.Keys(c.revocations.getFileLines()))
-}
-
-// AddRevocations revokes a peer's ListFileRevocations, and returns how many are new.
+// AddRevocations applies a peer's ListRevocations, and returns the IDs that are new, even with an error.
 // It does not wait for the disk.
-func (c *Credentials) AddRevocations(serials []string) int { return c.revocations.addSerials(serials) }
+func (c *Credentials) AddRevocations(ids []string) (addedIDs []string, err error) {
+	return c.revocations.addLearnedIDs(ids)
+}
 
 // ServerConfig returns a new configuration that requires a node or client
 // certificate. Setting ClientAuth to tls.RequestClientCert makes the certificate

@@ -30,9 +30,6 @@ func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func(
 	if err != nil {
 		return nil, err
 	}
-	if leaf := state.PeerCertificates[0]; isNodeCertificate(leaf) {
-		c.pathsByNode.Store(leaf.Subject.CommonName, verified)
-	}
 	peer := &trustedPeer{chain: state.PeerCertificates}
 	peer.lifetime, peer.cancel = context.WithCancel(context.Background())
 	stored, _ := c.peers.LoadOrStore(verified.formatKey(), peer)
@@ -43,12 +40,6 @@ func (c *Credentials) WatchPeer(state tls.ConnectionState, closeConnection func(
 		removeConnection()
 		return stopWatching()
 	}, nil
-}
-
-// IsNodeRevoked reports whether the certificate of the last accepted connection with node has since been revoked.
-func (c *Credentials) IsNodeRevoked(node string) bool {
-	verified, isKnown := c.pathsByNode.Load(node)
-	return isKnown && c.revocations.checkPaths(verified.(verifiedPaths).paths) != nil
 }
 
 // RecheckPeers closes the watched connections whose certificate is revoked, has

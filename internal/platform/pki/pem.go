@@ -48,14 +48,22 @@ func readPEM(path string) ([]byte, error) {
 // writePEM replaces path atomically. The file never has wider permissions than mode.
 // Package atomicfile would keep the old mode, and add a dependency to the client.
 func writePEM(path string, mode fs.FileMode, blocks ...*pem.Block) error {
+	var content bytes.Buffer
+	for _, block := range blocks {
+		if err := pem.Encode(&content, block); err != nil {
+			return fmt.Errorf("write %s: %w", path, err)
+		}
+	}
+	return replaceFile(path, mode, content.Bytes())
+}
+
+func replaceFile(path string, mode fs.FileMode, content []byte) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer os.Remove(file.Name())
-	for _, block := range blocks {
-		err = errors.Join(err, pem.Encode(file, block))
-	}
+	_, err = file.Write(content)
 	err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)

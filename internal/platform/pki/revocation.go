@@ -1,18 +1,12 @@
 package pki
 
 import (
-	"cmp"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -27,18 +21,11 @@ func GetRevocationPath(directory string) string { return filepath.Join(directory
 // RevokeCertificate adds serial, in canonical form, to the revocation list in
 // directory. name is only a comment, and may be empty.
 func RevokeCertificate(directory, serial, name string) error {
-	if _, err := os.Stat(GetCertificatePath(directory, AuthorityName)); err != nil {
-		return fmt.Errorf("%s is not a certificate directory: %w", directory, err)
-	}
-	if err := rejectAuthoritySerial(directory, serial); err != nil {
-		return err
-	}
-	path := GetRevocationPath(directory)
-	text, err := readRevocationFile(path)
+	path, text, lines, err := readListOfDirectory(directory)
 	if err != nil {
 		return err
 	}
-	if lines, err := parseRevocations(path, text); err != nil || lines[serial] > 0 {
+	if err := rejectAuthoritySerial(directory, serial); err != nil || lines[serial] > 0 {
 		return err
 	}
 	number, issuer, hasIssuer := strings.Cut(serial, issuerSeparator)
@@ -58,6 +45,18 @@ func RevokeCertificate(directory, serial, name string) error {
 		err = errors.Join(err, file.Chmod(0o644)) // Whoever reads ca.crt must read this file, whatever the umask.
 	}
 	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// readListOfDirectory returns the revocation list of a certificate directory, for an edit.
+func readListOfDirectory(directory string) (path, text string, lines map[string]int, err error) {
+	if _, err := os.Stat(GetCertificatePath(directory, AuthorityName)); err != nil {
+		return "", "", nil, fmt.Errorf("%s is not a certificate directory: %w", directory, err)
+	}
+	path = GetRevocationPath(directory)
+	if text, err = readRevocationFile(path); err == nil {
+		lines, err = parseRevocations(path, text)
+	}
+	return path, text, lines, err
 }
 
 // readRevocationFile takes a missing file for an empty one.
@@ -87,86 +86,4 @@ func parseRevocations(path, text string) (lines map[string]int, firstErr error) 
 		}
 	}
 	return lines, firstErr
-}
-
-// revocationList has every serial number that its file or a peer has listed since the
-// process started, so a file that is being copied, or is deleted, readmits no certificate.
-type revocationList struct {
-	path string
-	// shared, if set, stores the serial numbers instead of this list.
-	shared *revocationList
-	// mutex serializes the replacement of serials, whose map is immutable.
-	mutex   sync.Mutex
-	serials atomic.Pointer[map[string]bool]
-	// text is the file's content at the last update, fileLines has its valid lines,
-	// and parseErr describes its first invalid one.
-	text      string
-	fileLines atomic.Pointer[map[string]int]
-	parseErr  error
-}
-
-// sharedListsByPath has a *revocationList for each absolute path, because a client process may load its credentials repeatedly.
-var sharedListsByPath sync.Map
-
-// update applies the file's valid lines even if it returns an error. Calls must not overlap.
-func (l *revocationList) update() error {
-	text, err := readRevocationFile(l.path)
-	if err != nil {
-		return err
-	}
-	if text != l.text {
-		lines, err := parseRevocations(l.path, text)
-		l.text, l.parseErr = text, err
-		l.fileLines.Store(&lines)
-		l.addSerials(slices.Collect(maps.Keys(lines)))
-	}
-	return l.parseErr
-}
-
-// addSerials returns the number of serial numbers that are new.
-func (l *revocationList) addSerials(added []string) int {
-	l = cmp.Or(l.shared, l)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	previous, serials := l.getSerials(), map[string]bool{}
-	for _, serial := range added {
-		if !previous[serial] {
-			serials[strings.Clone(serial)] = true // serial may alias a whole message.
-		}
-	}
-	addedCount := len(serials)
-	if addedCount > 0 {
-		maps.Copy(serials, previous)
-		l.serials.Store(&serials)
-	}
-	return addedCount
-}
-
-func (l *revocationList) getSerials() map[string]bool {
-	if serials := cmp.Or(l.shared, l).serials.Load(); serials != nil {
-		return *serials
-	}
-	return nil
-}
-
-func (l *revocationList) getFileLines() map[string]int {
-	if lines := l.fileLines.Load(); lines != nil {
-		return *lines
-	}
-	return nil
-}
-
-func (l *revocationList) checkChain(chain []*x509.Certificate) error {
-	for _, certificate := range chain {
-		serial, uniqueSerial := formatSerial(certificate.SerialNumber), formatUniqueSerial(certificate)
-		if l.getSerials()[serial] || l.getSerials()[uniqueSerial] {
-			source := "a peer's copy or an earlier version"
-			if line := cmp.Or(l.getFileLines()[serial], l.getFileLines()[uniqueSerial]); line > 0 {
-				source = fmt.Sprintf("line %d", line)
-			}
-			return fmt.Errorf("the certificate of %q with serial number %s is revoked in %s of %s",
-				certificate.Subject.CommonName, serial, source, l.path)
-		}
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -82,26 +83,36 @@ func TestRecheckClosesConnectionsThatAHandshakeWouldReject(t *testing.T) {
 	}
 }
 
-func TestPeerRevocationAppliesButIsNotPassedOn(t *testing.T) {
+func addRevocations(t *testing.T, credentials *Credentials, ids ...string) (addedIDs []string) {
+	addedIDs, err := credentials.AddRevocations(ids)
+	require.NoError(t, err)
+	return addedIDs
+}
+
+func TestPeerRevocationAppliesAndIsForwarded(t *testing.T) {
 	directory := createDirectory(t)
 	server, client := loadByName(t, directory, "node"), loadByName(t, directory, "client")
 	serial, err := ReadSerial(directory, "client")
 	require.NoError(t, err)
-	require.Equal(t, 1, server.AddRevocations([]string{serial}))
-	require.Zero(t, server.AddRevocations([]string{serial}))
+	require.Equal(t, []string{serial}, addRevocations(t, server, serial, "", "0a\n", "A@0", strings.Repeat("A", 129)))
+	require.Empty(t, addRevocations(t, server, serial))
 	_, err = runHandshake(t, server.ServerConfig(), client.DialConfig(""))
 	require.ErrorContains(t, err, "revoked")
-	require.Empty(t, server.ListFileRevocations())
+	require.Equal(t, []string{serial}, server.ListRevocations())
 }
 
-func TestListIsAnnouncedAgainAfterAMalformedFileIsReverted(t *testing.T) {
+func TestOwnFileAppliesBeyondTheLimitOnLearnedRevocations(t *testing.T) {
 	directory := createDirectory(t)
+	server, client := loadNode(t, directory), loadByName(t, directory, "client")
+	var ids []string
+	for index := range maxLearnedRevocations + 1 {
+		ids = append(ids, fmt.Sprintf("%X", index))
+	}
+	addedIDs, err := server.AddRevocations(ids)
+	require.ErrorContains(t, err, "limit")
+	require.Len(t, addedIDs, maxLearnedRevocations)
 	revokeByName(t, directory, "client")
-	server, path := loadByName(t, directory, "node"), GetRevocationPath(directory)
-	original := readFile(t, path)
-	require.NoError(t, os.WriteFile(path, []byte("not a list"), 0o600))
-	require.Error(t, server.Reload())
-	require.NoError(t, os.WriteFile(path, original, 0o600))
-	require.NoError(t, server.Reload())
-	require.Len(t, server.ListFileRevocations(), 1)
+	_, err = runHandshake(t, server.ServerConfig(), client.DialConfig(""))
+	require.ErrorContains(t, err, "revoked in line 1")
+	require.Len(t, server.ListRevocations(), maxLearnedRevocations+1)
 }

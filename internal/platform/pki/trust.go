@@ -27,10 +27,11 @@ type authoritySet struct {
 
 func newAuthoritySet(members []*x509.Certificate) *authoritySet {
 	set := &authoritySet{pool: newPool(members), members: members, lineages: map[*x509.Certificate][]*x509.Certificate{}}
+	issuers := slices.DeleteFunc(slices.Clone(members), func(member *x509.Certificate) bool { return isCrossSignedCopy(member, members) })
 	for _, member := range members {
 		lineage := []*x509.Certificate{member}
 		for index := 0; index < len(lineage); index++ {
-			for _, candidate := range members {
+			for _, candidate := range issuers {
 				if !slices.Contains(lineage, candidate) && isIssuedBy(lineage[index], candidate) {
 					lineage = append(lineage, candidate)
 				}
@@ -39,6 +40,13 @@ func newAuthoritySet(members []*x509.Certificate) *authoritySet {
 		set.lineages[member] = lineage
 	}
 	return set
+}
+
+// isCrossSignedCopy reports whether certificate is no root, but has the name and key of one in members. What that key
+// has signed leads to the root, so it does not depend on the copy.
+func isCrossSignedCopy(certificate *x509.Certificate, members []*x509.Certificate) bool {
+	return !isIssuedBy(certificate, certificate) &&
+		slices.ContainsFunc(members, func(root *x509.Certificate) bool { return isIssuedBy(root, certificate) && isIssuedBy(root, root) })
 }
 
 func isIssuedBy(certificate, issuer *x509.Certificate) bool {

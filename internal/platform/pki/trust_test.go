@@ -1,9 +1,12 @@
 package pki
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
+	"math/big"
 	"os"
 	"slices"
 	"testing"
@@ -85,4 +88,31 @@ func TestNodeOfARevokedAuthorityDoesNotStart(t *testing.T) {
 	listInFile(t, directory, root[0])
 	_, err = LoadNodeCredentials(directory, "node")
 	require.ErrorContains(t, err, "revoked in line 2")
+}
+
+func TestRootOutlastsTheRevocationOfItsCrossSignedCopy(t *testing.T) {
+	createRoot := func(directory string) tls.Certificate {
+		require.NoError(t, CreateAuthority(directory))
+		root, err := tls.LoadX509KeyPair(GetCertificatePath(directory, AuthorityName), GetKeyPath(directory, AuthorityName))
+		require.NoError(t, err)
+		return root
+	}
+	directory := t.TempDir()
+	root, previousRoot := createRoot(directory), createRoot(t.TempDir())
+	require.NoError(t, IssueNodeCertificate(directory, "node", nil, time.Hour))
+	template := *root.Leaf
+	template.SerialNumber = big.NewInt(0xAB)
+	crossSigned, err := x509.CreateCertificate(rand.Reader, &template, previousRoot.Leaf, template.PublicKey, previousRoot.PrivateKey)
+	require.NoError(t, err)
+	var bundle []byte
+	for _, der := range [][]byte{root.Leaf.Raw, crossSigned} {
+		bundle = append(bundle, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	require.NoError(t, os.WriteFile(GetCertificatePath(directory, AuthorityName), bundle, 0o600))
+	_, err = LoadNodeCredentials(directory, "node")
+	require.NoError(t, err)
+
+	require.NoError(t, os.WriteFile(GetRevocationPath(directory), []byte("AB\n"), 0o600))
+	_, err = LoadNodeCredentials(directory, "node")
+	require.NoError(t, err)
 }

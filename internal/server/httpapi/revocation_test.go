@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/testutil/polltest"
 )
@@ -30,22 +31,6 @@ func (c *cluster) restartVoterWithOwnTLSDirectory(t *testing.T) (directory strin
 	return edited.TLS.Directory
 }
 
-func TestListOfARevokedPeerIsNotStored(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	voterDirectory := c.restartVoterWithOwnTLSDirectory(t)
-	voter := c.config.Nodes[voterIndex].Name
-	for _, name := range []string{"worker", voter} {
-		serial, err := pki.ReadSerial(c.config.TLS.Directory, name)
-		require.NoError(t, err)
-		require.NoError(t, pki.RevokeCertificate(voterDirectory, serial, name))
-		polltest.WaitUntil(t, testTimeout, func() bool {
-			stored, err := os.ReadFile(filepath.Join(c.config.Nodes[0].DataDirectory, "peer-revocations.json"))
-			return err == nil && strings.Contains(string(stored), `"`+voter+`"`) == (name != voter)
-		})
-	}
-}
-
 // An operator has copied revoked.txt only to the voter.
 func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
 	t.Parallel()
@@ -58,27 +43,21 @@ func TestRevocationReachesANodeWithoutTheFile(t *testing.T) {
 	}
 	worker, operator := c.connect("worker", 0), c.connect("operator", 0)
 	require.True(t, isAccepted(worker))
-	serial, err := pki.ReadSerial(shared.TLS.Directory, "worker")
-	require.NoError(t, err)
-	require.NoError(t, pki.RevokeCertificate(voterDirectory, serial, "worker"))
+	serial := c.revokeWorker(t, voterDirectory)
 	isOnlyWorkerRejected := func() bool { return isAccepted(operator) && !isAccepted(worker) }
 	polltest.WaitUntil(t, testTimeout, isOnlyWorkerRejected)
-	restartOnceStored := func(isListed bool) {
-		c.waitForStoredSerial(t, serial, isListed)
-		c.stopNode(0)
-		c.startNode(0)
-	}
-	restartOnceStored(true)
-	probe, err := http.NewRequestWithContext(t.Context(), http.MethodGet, worker.url+"/healthz", nil)
-	require.NoError(t, err)
-	if response, err := c.connect("worker", 0).transport.RoundTrip(probe); err == nil {
-		require.NoError(t, response.Body.Close())
-		require.Fail(t, "the restarted node accepted the revoked certificate")
-	}
+	c.waitForStoredSerial(t, 0, serial, true)
+	c.stopNode(0)
+	c.startNode(0)
+	require.Error(t, c.connect("worker", 0).checkLiveness(t), "the restarted node accepted the revoked certificate")
 	polltest.WaitUntil(t, testTimeout, isOnlyWorkerRejected)
 
-	require.NoError(t, os.Remove(pki.GetRevocationPath(voterDirectory)))
-	restartOnceStored(false)
+	// The voter still lists the certificate, and nothing restarts.
+	require.NoError(t, pki.ReinstateCertificate(shared.TLS.Directory, serial, "worker"))
+	polltest.WaitUntil(t, testTimeout, func() bool { return isAccepted(worker) })
+	c.waitForStoredSerial(t, 0, serial, false)
+	c.stopNode(0)
+	c.startNode(0)
 	polltest.WaitUntil(t, testTimeout, func() bool { return isAccepted(worker) })
 }
 
@@ -115,21 +94,66 @@ func testPipelinedWait(t *testing.T, endConnection func(*cluster, *tls.Conn)) {
 	require.Equal(t, holder.Token, operator.getState().Token)
 }
 
-func TestRestartedNodeWithdrawsItsEarlierList(t *testing.T) {
+// No node has the file any longer, and the first one was down throughout.
+func TestNodeLearnsARevocationFromAPeerWithoutTheFile(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	voterDirectory := c.restartVoterWithOwnTLSDirectory(t)
-	serial, err := pki.ReadSerial(c.config.TLS.Directory, "worker")
-	require.NoError(t, err)
-	require.NoError(t, pki.RevokeCertificate(voterDirectory, serial, "worker"))
-	c.waitForStoredSerial(t, serial, true)
-	c.restartVoterWithOwnTLSDirectory(t)
-	c.waitForStoredSerial(t, serial, false)
+	c.stopNode(0)
+	serial := c.revokeWorker(t, c.restartVoterWithOwnTLSDirectory(t))
+	c.waitForStoredSerial(t, 1, serial, true)
+	for index := 1; index <= voterIndex; index++ {
+		c.stopNode(index)
+	}
+	c.startNode(1)
+	c.startNode(0)
+	c.requireOnlyWorkerRejected(t)
 }
 
-func (c *cluster) waitForStoredSerial(t *testing.T, serial string, isListed bool) {
+func TestSoleReplicaKeepsARevocationWithoutItsFile(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, func(cfg *config.Config) { cfg.Nodes[0].AdditionalGroups = []string{"single"} })
+	for index := 1; index <= voterIndex; index++ {
+		c.stopNode(index)
+	}
+	worker, operator := c.connect("worker", 0), c.connect("operator", 0)
+	c.waitForStoredSerial(t, 0, c.revokeWorker(t, c.config.TLS.Directory), true)
+	c.stopNode(0)
+	require.NoError(t, os.Remove(pki.GetRevocationPath(c.config.TLS.Directory)))
+	c.startNode(0)
+	require.Error(t, worker.checkLiveness(t))
+	require.NoError(t, operator.checkLiveness(t))
+}
+
+func (c *cluster) revokeWorker(t *testing.T, directory string) (serial string) {
+	serial, err := pki.ReadSerial(c.config.TLS.Directory, "worker")
+	require.NoError(t, err)
+	require.NoError(t, pki.RevokeCertificate(directory, serial, "worker"))
+	return serial
+}
+
+// requireOnlyWorkerRejected waits until the first node admits clients.
+func (c *cluster) requireOnlyWorkerRejected(t *testing.T) {
 	polltest.WaitUntil(t, testTimeout, func() bool {
-		stored, err := os.ReadFile(filepath.Join(c.config.Nodes[0].DataDirectory, "peer-revocations.json"))
+		status, _ := c.connect("operator", 0).sendRequest("/metrics", "")
+		return status == http.StatusOK
+	})
+	require.Error(t, c.connect("worker", 0).checkLiveness(t))
+}
+
+// checkLiveness fails only if the node rejects the connection.
+func (c *caller) checkLiveness(t *testing.T) error {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.url+"/healthz", nil)
+	require.NoError(t, err)
+	response, err := c.transport.RoundTrip(request)
+	if err == nil {
+		require.NoError(t, response.Body.Close())
+	}
+	return err
+}
+
+func (c *cluster) waitForStoredSerial(t *testing.T, nodeIndex int, serial string, isListed bool) {
+	polltest.WaitUntil(t, testTimeout, func() bool {
+		stored, err := os.ReadFile(filepath.Join(c.config.Nodes[nodeIndex].DataDirectory, "peer-revocations.json"))
 		return err == nil && strings.Contains(string(stored), serial) == isListed
 	})
 }

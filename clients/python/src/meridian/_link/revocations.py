@@ -53,6 +53,11 @@ class Certificate:
         key_ids = {self.issuer_key_id, other.subject_key_id} - {b""}
         return self.issuer == other.subject and len(key_ids) < 2
 
+    def is_cross_signed_copy(self, authorities: Sequence["Certificate"]) -> bool:
+        """What the key of a root's copy has signed leads to that root, also without the copy."""
+        roots = (each for each in authorities if each.is_issued_by(each))
+        return not self.is_issued_by(self) and any(root.is_issued_by(self) for root in roots)
+
     def describe_revocation(self, revocations: Revocations) -> str | None:
         issuer_hash = int.from_bytes(hashlib.sha256(self.issuer).digest()[:8])
         source = revocations.get((self.serial,)) or revocations.get((self.serial, issuer_hash))
@@ -75,7 +80,8 @@ def find_revocation(chain: Sequence[Certificate], authorities: Sequence[Certific
     """Describes a revoked certificate in chain, or among the issuers of its last one in authorities. "" means none."""
     lineage = [chain[-1]]
     for certificate in lineage:
-        lineage += [other for other in authorities if other not in lineage and certificate.is_issued_by(other)]
+        issuers = [other for other in authorities if other not in lineage and certificate.is_issued_by(other)]
+        lineage += [issuer for issuer in issuers if not issuer.is_cross_signed_copy(authorities)]
     return next(filter(None, (each.describe_revocation(revocations) for each in [*chain, *lineage])), "")
 
 

@@ -37,8 +37,10 @@ final class TrustSet extends PKIXCertPathChecker {
       throws CertPathValidatorException {
     this.revocations = revocations;
     String lastRevocation = null;
+    List<X509Certificate> issuers =
+        authorities.stream().filter(each -> !isCrossSignedCopy(each, authorities)).toList();
     for (X509Certificate authority : authorities) {
-      List<X509Certificate> lineage = listLineage(authority, authorities);
+      List<X509Certificate> lineage = listLineage(authority, issuers);
       lastRevocation = findRevocation(lineage);
       if (lastRevocation == null) {
         anchors.add(new TrustAnchor(authority, null));
@@ -111,16 +113,24 @@ final class TrustSet extends PKIXCertPathChecker {
   }
 
   private static List<X509Certificate> listLineage(
-      X509Certificate authority, List<X509Certificate> authorities) {
+      X509Certificate authority, List<X509Certificate> issuers) {
     List<X509Certificate> lineage = new ArrayList<>(List.of(authority));
     for (int index = 0; index < lineage.size(); index++) {
-      for (X509Certificate candidate : authorities) {
+      for (X509Certificate candidate : issuers) {
         if (!lineage.contains(candidate) && isIssuedBy(lineage.get(index), candidate)) {
           lineage.add(candidate);
         }
       }
     }
     return lineage;
+  }
+
+  /** What the key of a root's copy has signed leads to that root, also without the copy. */
+  private static boolean isCrossSignedCopy(
+      X509Certificate certificate, List<X509Certificate> authorities) {
+    return !isIssuedBy(certificate, certificate)
+        && authorities.stream()
+            .anyMatch(root -> isIssuedBy(root, certificate) && isIssuedBy(root, root));
   }
 
   private static boolean isIssuedBy(X509Certificate certificate, X509Certificate issuer) {
