@@ -16,6 +16,8 @@ kubectl=(kubectl --namespace "$namespace" "${@:3}")
 kubectl_with_timeout=("${kubectl[@]}" --request-timeout 3s)
 [[ -z ${KUBERNETES_SERVICE_HOST-} ]] || kubectl_with_timeout=(timeout 5 "${kubectl[@]}")
 server_selector="app.kubernetes.io/name=meridian,app.kubernetes.io/instance=$release,app.kubernetes.io/component=server"
+# A ReplicaSet keeps the pods that a kubelet has ended for good.
+get_pods=("${kubectl[@]}" get pods --field-selector 'status.phase!=Failed,status.phase!=Succeeded')
 termination_timeout=${TERMINATION_TIMEOUT_SECONDS:-300}
 if [[ ! $termination_timeout =~ ^[1-9][0-9]*$ ]]; then
 	echo "TERMINATION_TIMEOUT_SECONDS ($termination_timeout) must be a positive integer" >&2
@@ -31,10 +33,10 @@ print_progress() {
 	last_message=$1
 }
 
-# Prints "ready=STATUS NAME UID WAITING_REASON,DELETION_TIME" for each server whose revision is not $1, with the ready ones last.
+# Prints "ready=STATUS NAME UID WAITING_REASON,DELETION_TIME" for each server whose revision is not in the list $1, with the ready ones last.
 list_outdated_pods() {
-	"${kubectl[@]}" get pods \
-		--selector "$server_selector,controller-revision-hash!=$1" \
+	"${get_pods[@]}" \
+		--selector "$server_selector,meridian/revision notin ($1)" \
 		--output 'jsonpath={range .items[*]}ready={.status.conditions[?(@.type=="Ready")].status} {.metadata.name} {.metadata.uid} {.status.containerStatuses[?(@.name=="server")].state.waiting.reason},{.metadata.deletionTimestamp}{"\n"}{end}' |
 		sed 's/^ready=Unknown/ready=False/' | LC_ALL=C sort
 }
@@ -53,15 +55,16 @@ probe_servers() {
 # The pod of a failed machine stays ready for about 50 s, and the disruption budget counts it.
 probe_ready_servers() {
 	local names
-	names=$("${kubectl[@]}" get pods --selector "$server_selector" \
+	names=$("${get_pods[@]}" --selector "$server_selector" \
 		--output 'jsonpath={range .items[*]}{.status.conditions[?(@.type=="Ready")].status} {.metadata.name}{"\n"}{end}' | sed -n 's/^True //p') &&
 		probe_servers "$names"
 }
 
-# Fails unless revision $1 has pods, and all of their servers answer.
+# Fails unless the revisions in the list $1 have scheduled pods, and all of their servers answer.
 probe_revision() {
 	local names
-	names=$("${kubectl[@]}" get pods --selector "$server_selector,controller-revision-hash=$1" --output 'jsonpath={.items[*].metadata.name}') &&
+	names=$("${get_pods[@]}" --selector "$server_selector,meridian/revision in ($1)" \
+		--output 'jsonpath={.items[?(@.spec.nodeName)].metadata.name}') &&
 		[[ -n $names ]] && probe_servers "$names" >/dev/null
 }
 
@@ -81,7 +84,7 @@ delete_pod() {
 # completes a deletion, so the pod of a failed machine would block the rollout indefinitely.
 check_terminating_pods() {
 	local pods name node
-	pods=$("${kubectl[@]}" get pods --selector "$server_selector" \
+	pods=$("${get_pods[@]}" --selector "$server_selector" \
 		--output 'jsonpath={range .items[?(@.metadata.deletionTimestamp)]}{.metadata.name} {.metadata.uid} {.spec.nodeName}{"\n"}{end}')
 	if [[ -z $terminating_pod || $pods != *"$terminating_pod"* ]]; then
 		terminating_pod=${pods%%$'\n'*} terminating_since=$SECONDS
@@ -93,18 +96,33 @@ check_terminating_pods() {
 	fi
 }
 
+# Sets replica_count, available_count, revisions, and is_state_current.
+read_replica_sets() {
+	local states generation observed_generation available revision
+	states=$("${kubectl[@]}" get replicasets --selector "$server_selector" \
+		--output 'jsonpath={range .items[*]}{.metadata.generation},{.status.observedGeneration},{.status.availableReplicas},{.spec.template.metadata.labels.meridian/revision}{"\n"}{end}')
+	if [[ -z $states ]]; then
+		echo "the release $release has no ReplicaSet of a server in the namespace $namespace: check both names, and upgrade the chart first" >&2
+		exit 1
+	fi
+	replica_count=0 available_count=0 revisions='' is_state_current=1
+	while IFS=, read -r generation observed_generation available revision; do
+		((replica_count += 1, available_count += available, 1))
+		revisions+=${revisions:+,}$revision
+		[[ $generation == "$observed_generation" ]] || is_state_current=
+	done <<<"$states"
+}
+
 while true; do
 	check_terminating_pods
-	state=$("${kubectl[@]}" get statefulset "$release" \
-		--output 'jsonpath={.metadata.generation},{.status.observedGeneration},{.spec.replicas},{.status.availableReplicas},{.status.updateRevision}')
-	IFS=, read -r generation observed_generation replica_count available_count revision <<<"$state"
-	outdated_pods=$(list_outdated_pods "$revision")
+	read_replica_sets
+	outdated_pods=$(list_outdated_pods "$revisions")
 	read -r readiness pod uid pod_state <<<"$outdated_pods"
 	remove_pod=evict_pod
 	# The budget rejects the eviction of a server that keeps exiting if another is down. That server may
 	# recover, so it is deleted only for a revision that is known to start, or if every server keeps exiting.
 	if crashing_pods=$(grep ' CrashLoopBackOff,$' <<<"$outdated_pods"); then
-		if (($(wc -l <<<"$crashing_pods") == replica_count)) || probe_revision "$revision"; then
+		if (($(wc -l <<<"$crashing_pods") == replica_count)) || probe_revision "$revisions"; then
 			read -r readiness pod uid pod_state <<<"$crashing_pods"
 			remove_pod=delete_pod
 		elif [[ -z $has_printed_advice ]]; then
@@ -113,16 +131,15 @@ while true; do
 		fi
 	fi
 
-	if [[ $generation != "$observed_generation" ]]; then
-		print_progress "waiting for the StatefulSet controller"
+	if [[ -z $is_state_current ]]; then
+		print_progress "waiting for the ReplicaSet controller"
+	elif [[ -n $pod && $pod_state != *, ]]; then
+		print_progress "waiting for $pod to terminate"
 	elif [[ $available_count != "$replica_count" && (-z $pod || $readiness == ready=True) ]]; then
 		print_progress "waiting: $available_count of $replica_count servers are available"
 	elif [[ -z $pod ]]; then
 		echo "all $replica_count servers are up to date"
 		exit
-	elif [[ $pod_state != *, ]]; then
-		# Another eviction could reach the pod's successor. It would fail, but use up the budget for 2 min.
-		print_progress "waiting for $pod to terminate"
 	elif [[ $remove_pod == evict_pod ]] && ! error=$(probe_ready_servers 2>&1); then
 		print_progress "waiting: $error"
 	elif error=$("$remove_pod" "$pod" "$uid" 2>&1); then

@@ -1,4 +1,4 @@
-// Package pod prepares the files that a server's container gets from the other containers of its Kubernetes pod.
+// Package pod has the work of the init container in a server's Kubernetes pod.
 package pod
 
 import (

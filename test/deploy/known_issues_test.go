@@ -3,7 +3,6 @@ package deploy
 // This file has those expected failures of test/knownissues that need a Kubernetes control plane.
 
 import (
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -28,22 +27,4 @@ func TestHelmRolloutReplacesCrashingPodsWithoutAnOperator(t *testing.T) {
 	})
 	time.Sleep(controllerDelay)
 	knownissuetest.ExpectFailure(t, slices.Contains(r.listTerminatingPods(t), "us-east-4"), "the rollout replaces the first of two pods that keep exiting")
-}
-
-func TestHelmPodMountsNoKeyOfAnotherNode(t *testing.T) {
-	t.Parallel()
-	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
-	r.prepareFiles()
-	r.runCommand(installCommand + " --set initialize=")
-	server := r.waitForPods("component=server", serverCount)[0]
-	keyNames := map[string]bool{}
-	for _, directory := range r.mountVolumes(server) {
-		paths, err := filepath.Glob(filepath.Join(directory, "*.key"))
-		require.NoError(t, err)
-		for _, path := range paths {
-			keyNames[filepath.Base(path)] = true
-		}
-	}
-	delete(keyNames, server.Metadata.Name+".key")
-	knownissuetest.ExpectFailure(t, len(keyNames) == 0, "no volume of %s has another node's key (found %d)", server.Metadata.Name, len(keyNames))
 }

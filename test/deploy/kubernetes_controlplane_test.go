@@ -32,7 +32,7 @@ const machineFormat = `
 ---
 apiVersion: v1
 kind: Node
-metadata: {name: machine-%[1]d, labels: {kubernetes.io/hostname: machine-%[1]d, topology.kubernetes.io/zone: zone-%[2]d}}
+metadata: {name: machine-%[1]d, labels: {kubernetes.io/hostname: machine-%[1]d, kubernetes.io/os: linux, topology.kubernetes.io/zone: zone-%[2]d}}
 status:
   allocatable: {cpu: 64, memory: 64Gi, pods: 100}
   nodeInfo: {systemUUID: ec2e1916-9099-7caf-fd21-%012[1]d, bootID: %[3]q}
@@ -78,7 +78,7 @@ func startControlPlane(t *testing.T) *controlPlane {
 	})
 	startProcess(t, c.newCommand("kube-scheduler --secure-port=0 --leader-elect=false"))
 	startProcess(t, c.newCommand("kube-controller-manager --secure-port=0 --leader-elect=false --flex-volume-plugin-dir=plugins "+
-		"--controllers=statefulset,daemonset,job,disruption,garbagecollector,persistentvolume-binder"))
+		"--controllers=replicaset,statefulset,daemonset,job,disruption,garbagecollector,persistentvolume-binder,pvc-protection"))
 
 	objects := "{apiVersion: v1, kind: Namespace, metadata: {name: meridian, labels: {pod-security.kubernetes.io/enforce: restricted}}}"
 	bootID, err := vfs.ReadBootID()

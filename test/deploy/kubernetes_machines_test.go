@@ -11,25 +11,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// nodeNameVariable is how the chart of 0.6.0 identified a machine.
-const nodeNameVariable = "{name: MERIDIAN_MACHINE_ID, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}"
-
 func TestHelmUpgradeReplacesNodeNamesWithUniqueMachineIDs(t *testing.T) {
 	t.Parallel()
 	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
 	r.prepareFiles()
 	r.allowHostPaths()
-	path := filepath.Join(r.directory, "chart/templates/statefulset.yaml")
-	template := readFile(t, path)
-	writeFile(t, path, strings.Replace(template, "{name: MERIDIAN_MACHINE_ID_FILE, value: /var/run/machine/id}", nodeNameVariable, 1))
-	r.initializeVolumes(installCommand)
-	r.startServers()
+	r.startPreviousRelease()
 	r.waitForHardwareIDs(func(server pod) string { return "machine=" + server.Spec.NodeName })
 
 	annotatedMachine := r.pods[0].Spec.NodeName
 	r.runCommand("kubectl annotate node " + annotatedMachine + " meridian/machine-id=asset-4711")
-	writeFile(t, path, template)
-	r.runCommand(upgradeCommand + "--set image=meridian:next")
+	r.upgradePreviousRelease()
 	r.checkLockSurvivesNewPods()
 	r.waitForHardwareIDs(func(server pod) string {
 		if server.Spec.NodeName == annotatedMachine {
@@ -58,29 +50,32 @@ func TestHelmRolloutReplacesNodeNamesInARestrictedNamespace(t *testing.T) {
 	t.Parallel()
 	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
 	r.prepareFiles()
-	path := filepath.Join(r.directory, "chart/templates/statefulset.yaml")
-	template := readFile(t, path)
-	writeFile(t, path, strings.Replace(template, "{name: MERIDIAN_MACHINE_ID_FILE, value: /var/run/machine/id}", nodeNameVariable, 1))
-	r.initializeVolumes(installCommand)
-	r.startServers()
+	r.startPreviousRelease()
 	r.bindVolumesToMachines()
 	holder := r.startHolder()
 	token := tokenPattern.FindString(readFile(t, holder.logPath))
 
-	writeFile(t, path, template)
-	r.runCommand(upgradeCommand + "--set image=meridian:next")
+	const getVolumes = "kubectl get persistentvolumeclaims --output jsonpath={.items[*].spec.volumeName}"
+	volumes := r.runCommand(getVolumes)
+	r.upgradePreviousRelease()
+	rollout := startProcess(t, r.newCommand("bash rollout.sh meridian us-east"))
 	for index, server := range r.pods {
+		r.waitForTerminatingPods(server.Spec.Hostname)
 		r.processes[index].terminate(t)
 		r.runCommand("kubectl delete pod --force " + server.Metadata.Name)
 		r.pods = r.waitForPods("component=server", serverCount)
 		r.processes[index] = r.startPod(r.pods[index])
 		r.waitUntilReady(index)
 	}
+	require.Zero(t, rollout.waitForExitCode(t))
+	require.Equal(t, volumes, r.runCommand(getVolumes))
+	r.checkPodsMountOnlyTheirKeys()
 	r.waitForHardwareIDs(func(server pod) string {
 		return fmt.Sprintf("machine=ec2e1916-9099-7caf-fd21-%012s", strings.TrimPrefix(server.Spec.NodeName, "machine-"))
 	})
 	require.Contains(t, runCommand(t, r.newClientCommand("settlement", "get", "settlement-us-east/leader")), token)
 	holder.terminate(t)
+	r.checkRollbackStopsNoServer()
 }
 
 // waitForHardwareIDs waits until every store of every server has recorded the expected ID.
@@ -88,7 +83,7 @@ func (r *release) waitForHardwareIDs(getExpectedID func(pod) string) {
 	r.t.Helper()
 	waitUntil(r.t, func(t *assert.CollectT) {
 		for _, server := range r.pods {
-			paths, err := filepath.Glob(filepath.Join(r.directory, "data-"+server.Metadata.Name, "*", "hardware"))
+			paths, err := filepath.Glob(filepath.Join(r.directory, "data-"+server.Spec.Hostname, "*", "hardware"))
 			require.NoError(t, err)
 			require.NotEmpty(t, paths)
 			for _, path := range paths {
@@ -96,25 +91,4 @@ func (r *release) waitForHardwareIDs(getExpectedID func(pod) string) {
 			}
 		}
 	})
-}
-
-// checkServerMountsOnlyItsKey also checks that a change of the Secret reaches the server without a restart.
-func (r *release) checkServerMountsOnlyItsKey() {
-	writeFile(r.t, filepath.Join(r.directory, "patch.json"), `{"stringData": {"revoked.txt": "0A"}}`)
-	r.runCommand("kubectl patch secret us-east-certs --patch-file patch.json")
-	server := r.pods[1]
-	directories := r.mountVolumes(server)
-	waitUntil(r.t, func(t *assert.CollectT) {
-		require.Contains(t, readFile(t, r.processes[1].logPath), "loaded the revocation list")
-	})
-	var keyNames []string
-	for _, mount := range server.Spec.Containers[0].VolumeMounts {
-		require.NoFileExists(r.t, filepath.Join(directories[mount.Name], "token"))
-		paths, err := filepath.Glob(filepath.Join(directories[mount.Name], "*.key"))
-		require.NoError(r.t, err)
-		for _, path := range paths {
-			keyNames = append(keyNames, filepath.Base(path))
-		}
-	}
-	require.Equal(r.t, []string{"us-east-2.key"}, keyNames)
 }

@@ -20,7 +20,7 @@ func TestHelmDefaultsKeepALockWhenEveryPodIsRecreated(t *testing.T) {
 	r.startServers()
 	r.runCommand(upgradeCommand)
 	r.checkLockSurvivesNewPods()
-	require.Equal(t, "meridian.meridian", r.runCommand("kubectl get pod us-east-1 --output jsonpath={..subPath}"))
+	require.Equal(t, "meridian.meridian", r.runCommand("kubectl get pod --output jsonpath={..subPath} "+r.pods[0].Metadata.Name))
 }
 
 // The chart of 0.5.0 mounted markerHostPath without a subdirectory.
@@ -29,13 +29,13 @@ func TestHelmUpgradeKeepsTheMarkerDirectory(t *testing.T) {
 	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
 	r.prepareFiles()
 	r.allowHostPaths()
-	path := filepath.Join(r.directory, "chart/templates/statefulset.yaml")
-	template := readFile(t, path)
-	writeFile(t, path, regexp.MustCompile(`subPath: meridian\.\{\{.*?}}`).ReplaceAllString(template, ""))
-	r.initializeVolumes(installCommand + ",markerHostPath=/dev/shm")
-	r.startServers()
-	writeFile(t, path, template)
-	r.runCommand(upgradeCommand + "--set image=meridian:next")
+	runCommand(t, newCommand(t, nil, "tar", "--extract", "--file", "testdata/chart-0.6.0.tgz", "--directory", r.directory))
+	path := filepath.Join(r.directory, "meridian/templates/statefulset.yaml")
+	writeFile(t, path, regexp.MustCompile(`subPath: meridian\.\{\{.*?}}`).ReplaceAllString(readFile(t, path), ""))
+	r.initializeVolumes(previousInstallCommand + ",markerHostPath=/dev/shm")
+	r.startServersOfChart("./meridian")
+	r.upgradePreviousRelease()
+	r.runCommand(upgradeCommand) // This one reads the ReplicaSets instead of the pods.
 	r.checkLockSurvivesNewPods()
 }
 
@@ -44,7 +44,7 @@ func TestHelmExplicitMarkerPathNeedsNoAccessToTheNamespace(t *testing.T) {
 	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
 	r.prepareFiles()
 	r.allowHostPaths()
-	r.grantToDeployer("*", "secrets,configmaps,services,persistentvolumeclaims,pods,statefulsets,daemonsets,jobs,poddisruptionbudgets")
+	r.grantToDeployer("*", "secrets,configmaps,services,persistentvolumeclaims,pods,replicasets,statefulsets,daemonsets,jobs,poddisruptionbudgets")
 	r.runCommand(installCommand + " --kube-as-user deployer --set initialize=,markerHostPath=/dev/shm,serviceAccount=existing")
 	r.waitForPods("component=server", serverCount)
 	r.runCommand(upgradeCommand + "--kube-as-user deployer")
@@ -67,7 +67,7 @@ func (r *release) checkLockSurvivesNewPods() {
 	})
 	require.Contains(t, string(state), token)
 	holder.terminate(t)
-	require.Equal(t, "/dev/shm", r.runCommand("kubectl get pod us-east-1 --output jsonpath={.spec.volumes[*].hostPath.path}"), "a reboot must erase the markers")
+	require.Equal(t, "/dev/shm", r.runCommand("kubectl get pod --output jsonpath={.spec.volumes[*].hostPath.path} "+r.pods[0].Metadata.Name), "a reboot must erase the markers")
 }
 
 // bindVolumesToMachines gives each server's volume the node affinity of a local disk.
@@ -75,7 +75,7 @@ func (r *release) checkLockSurvivesNewPods() {
 func (r *release) bindVolumesToMachines() {
 	const patchFormat = `{"spec":{"nodeAffinity":{"required":{"nodeSelectorTerms":[{"matchExpressions":[{"key":"kubernetes.io/hostname","operator":"In","values":[%q]}]}]}}}}`
 	for _, server := range r.pods {
-		volumeName := r.runCommand("kubectl get persistentvolumeclaim --output jsonpath={.spec.volumeName} data-" + server.Metadata.Name)
+		volumeName := r.runCommand("kubectl get persistentvolumeclaim --output jsonpath={.spec.volumeName} data-" + server.Spec.Hostname)
 		r.runCommand(fmt.Sprintf("kubectl patch persistentvolume %s --patch "+patchFormat, volumeName, server.Spec.NodeName))
 	}
 }

@@ -4,6 +4,7 @@ package deploy
 // with a directory for each volume and a loopback port for each of the pod's ports.
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"net"
@@ -22,13 +23,17 @@ type pod struct {
 	Metadata struct{ Name, UID, DeletionTimestamp string }
 	Spec     struct {
 		NodeName, ServiceAccountName string
-		Containers, InitContainers   []container
-		Volumes                      []volume
+		// Hostname is the name of a server's node.
+		Hostname                   string
+		Containers, InitContainers []container
+		Volumes                    []volume
 	}
 }
 
+// getStableName returns a name that a server's pod shares with its successors.
+func (p pod) getStableName() string { return cmp.Or(p.Spec.Hostname, p.Metadata.Name) }
+
 type container struct {
-	RestartPolicy                               string
 	Args                                        []string
 	Env                                         []environmentVariable
 	VolumeMounts                                []struct{ Name, MountPath, SubPath string }
@@ -94,12 +99,12 @@ func (r *podRunner) listGateways() string {
 func (r *podRunner) mountVolumes(target pod) map[string]string {
 	directories := map[string]string{}
 	for _, mounted := range target.Spec.Volumes {
-		directory := filepath.Join(r.directory, target.Metadata.Name, mounted.Name)
+		directory := filepath.Join(r.directory, target.getStableName(), mounted.Name)
 		if claim := mounted.PersistentVolumeClaim.ClaimName; claim != "" {
 			directory = filepath.Join(r.directory, claim)
 		} else if mounted.HostPath.Path != "" {
 			directory = filepath.Join(r.directory, target.Spec.NodeName, mounted.Name)
-		} else if len(mounted.Projected.Sources) == 0 { // An emptyDir is not shared with a later pod of the same name.
+		} else if mounted.Name != "config" { // A later pod of the node gets none of these files. The path of its configuration is stable.
 			directory = filepath.Join(r.directory, target.Metadata.UID[:8], mounted.Name)
 		}
 		require.NoError(r.t, os.MkdirAll(directory, 0o700))
@@ -165,11 +170,7 @@ func (r *podRunner) newPodCommand(target pod, arguments []string, environment ..
 	require.Len(r.t, target.Spec.Containers, 1)
 	directories := r.mountVolumes(target)
 	for _, auxiliary := range target.Spec.InitContainers {
-		if command := r.newContainerCommand(target, auxiliary, directories, auxiliary.Args); auxiliary.RestartPolicy == "Always" {
-			startProcess(r.t, command)
-		} else {
-			runCommand(r.t, command)
-		}
+		runCommand(r.t, r.newContainerCommand(target, auxiliary, directories, auxiliary.Args))
 	}
 	return r.newContainerCommand(target, target.Spec.Containers[0], directories, arguments, environment...)
 }
@@ -181,14 +182,14 @@ func (r *podRunner) newContainerCommand(
 	environment = append(environment, "KUBERNETES_SERVICE_HOST="+host, "KUBERNETES_SERVICE_PORT="+port)
 	replacements := []string{
 		"$(NODE_NAME)", target.Spec.NodeName,
-		"$(POD_NAME)", target.Metadata.Name, ":7403", r.getAddress(target.Metadata.Name + ":7403"), "us-east.meridian.svc:7401", r.listGateways(),
+		"$(POD_NAME)", target.getStableName(), ":7403", r.getAddress(target.getStableName() + ":7403"), "us-east.meridian.svc:7401", r.listGateways(),
 	}
 	for _, mount := range selected.VolumeMounts {
 		directory := filepath.Join(directories[mount.Name], mount.SubPath)
 		require.NoError(r.t, os.MkdirAll(directory, 0o700))
 		replacements = append(replacements, mount.MountPath, directory)
 		// The configuration file finds its data directory through this link. A marker's name depends on that path.
-		link := filepath.Join(r.directory, target.Metadata.Name, "root", mount.MountPath)
+		link := filepath.Join(r.directory, target.getStableName(), "root", mount.MountPath)
 		if mount.MountPath == "/etc/meridian/certs" { // It is inside the configuration's mount.
 			link = filepath.Join(directories["config"], "certs")
 		}

@@ -23,14 +23,14 @@ const crashLoopStatus = `{"containerStatuses":[{"name":"server","state":{"waitin
 // setReadiness gives server the address 192.0.2.ORDINAL, and a Ready condition that has had value for longer than minReadySeconds.
 func (r *release) setReadiness(server pod, value string) {
 	const statusFormat = `{"phase":"Running","podIP":"192.0.2.%s","conditions":[{"type":"Ready","status":%q,"lastTransitionTime":"2020-01-01T00:00:00Z"}]}`
-	r.setPodStatus(server, fmt.Sprintf(statusFormat, strings.TrimPrefix(server.Metadata.Name, "us-east-"), value))
+	r.setPodStatus(server, fmt.Sprintf(statusFormat, strings.TrimPrefix(server.Spec.Hostname, "us-east-"), value))
 }
 
 func TestHelmRolloutStopsNoServerWhileAnotherIsDown(t *testing.T) {
 	t.Parallel()
 	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
 	r.prepareFiles()
-	r.installWithRollingUpdates()
+	r.runCommand(installCommand + " --set initialize=")
 	r.pods = r.waitForPods("component=server", serverCount)
 	for _, server := range r.pods[1:] {
 		r.setReadiness(server, "True")
@@ -42,7 +42,7 @@ func TestHelmRolloutStopsNoServerWhileAnotherIsDown(t *testing.T) {
 	rollout := startProcess(t, r.newCommand("bash rollout.sh meridian us-east"))
 	r.requireTerminatingPods("us-east-1")
 	rollout.waitUntil(t, func(t *assert.CollectT) {
-		require.Contains(t, readFile(t, rollout.logPath), "waiting for us-east-1 to terminate")
+		require.Contains(t, readFile(t, rollout.logPath), "waiting for "+r.pods[0].Metadata.Name+" to terminate")
 	})
 	r.replacePod(0)
 
@@ -53,7 +53,7 @@ func TestHelmRolloutStopsNoServerWhileAnotherIsDown(t *testing.T) {
 	r.requireTerminatingPods()
 	r.setReadiness(r.pods[0], "True")
 	for index := 2; index < serverCount; index++ {
-		r.waitForTerminatingPods(r.pods[index].Metadata.Name)
+		r.waitForTerminatingPods(r.pods[index].Spec.Hostname)
 		r.replacePod(index)
 	}
 	require.Zero(t, rollout.waitForExitCode(t))
@@ -67,15 +67,15 @@ func TestHelmRolloutWaitsForAFailedMachineWhosePodIsReady(t *testing.T) {
 	t.Parallel()
 	r := createOutdatedPods(t, "True")
 	r.unreachableAddresses.Store("192.0.2.3:7403", true)
-	r.grantToDeployer("get,list,create", "statefulsets,pods,pods/eviction")
+	r.grantToDeployer("get,list,create", "replicasets,pods,pods/eviction")
 	rollout := startProcess(t, r.newCommand("bash rollout.sh meridian us-east --as deployer"))
 	requireNoEviction := func(expectedMessage string) {
 		rollout.waitUntil(t, func(t *assert.CollectT) { require.Regexp(t, expectedMessage+"|evicted", readFile(t, rollout.logPath)) })
 		r.requireTerminatingPods()
 	}
-	requireNoEviction("us-east-1 does not answer.*Forbidden")
+	requireNoEviction("us-east-1-.* does not answer.*Forbidden")
 	r.grantToDeployer("get", "pods/proxy")
-	requireNoEviction("us-east-3 does not answer")
+	requireNoEviction("us-east-3-.* does not answer")
 
 	// An unready server can still vote, and the disruption budget allows its eviction.
 	r.setReadiness(r.pods[1], "False")
@@ -96,7 +96,7 @@ func TestHelmRolloutReplacesSeveralPodsThatCannotStart(t *testing.T) {
 	r.requireTerminatingPods() // No pod has the new revision.
 
 	r.unreachableAddresses.Store("192.0.2.1:7403", true)
-	r.runCommand("kubectl delete pod --force us-east-1")
+	r.runCommand("kubectl delete pod --force " + r.pods[0].Metadata.Name)
 	r.setReadiness(r.waitForPods("component=server", serverCount)[0], "False")
 	time.Sleep(controllerDelay) // The first probe times out.
 	r.requireTerminatingPods()
@@ -121,13 +121,13 @@ func TestHelmRolloutFailsIfAPodStaysTerminating(t *testing.T) {
 	requireFailure := func() {
 		rollout := startProcess(t, r.newCommand("env TERMINATION_TIMEOUT_SECONDS=2 bash rollout.sh meridian us-east"))
 		require.Equal(t, 1, rollout.waitForExitCode(t))
-		require.Regexp(t, `us-east-1 has not terminated within 2 s, so its node \S+ may be down`, readFile(t, rollout.logPath))
+		require.Regexp(t, `us-east-1-\w+ has not terminated within 2 s, so its node \S+ may be down`, readFile(t, rollout.logPath))
 		require.Equal(t, []string{"us-east-1"}, r.listTerminatingPods(t))
 	}
 	requireFailure()
 
 	r.replacePod(0)
-	r.runCommand("kubectl delete pod --wait=false us-east-1") // It has the new revision.
+	r.runCommand("kubectl delete pod --wait=false " + r.pods[0].Metadata.Name) // It has the new revision.
 	requireFailure()
 }
 
@@ -173,28 +173,16 @@ func createOutdatedPods(t *testing.T, readiness string) *release {
 	return r
 }
 
-// installWithRollingUpdates installs the servers with the default update strategy, as the chart of 0.5.0 did,
-// and then follows the instruction of the rejected upgrade.
-func (r *release) installWithRollingUpdates() {
-	path := filepath.Join(r.directory, "chart/templates/statefulset.yaml")
-	template := readFile(r.t, path)
-	writeFile(r.t, path, regexp.MustCompile(`updateStrategy: .*`).ReplaceAllString(template, ""))
-	r.runCommand(installCommand + " --set initialize=")
-	writeFile(r.t, path, template)
-
-	const patchCommand = `kubectl -n meridian patch statefulset us-east --patch '{"spec":{"updateStrategy":{"type":"OnDelete","rollingUpdate":null}}}'`
-	r.requireRejection(patchCommand, upgradeCommand)
-	r.runCommand(strings.ReplaceAll(patchCommand, "'", ""))
-}
-
 func (r *release) checkNodeAdditionKeepsTemplate() {
-	const getTemplate = "kubectl get statefulset us-east --output jsonpath={.spec.template}"
-	template, text := r.runCommand(getTemplate), readFile(r.t, r.directory, "meridian.toml")
+	revisions, text := r.getRevisions(), readFile(r.t, r.directory, "meridian.toml")
 	table := regexp.MustCompile(`\[\[node]]\s+name = "us-east-5"[^[]*`).FindString(text)
 	writeFile(r.t, filepath.Join(r.directory, "meridian.toml"), text+"\n"+strings.ReplaceAll(table, "us-east-5", "us-east-6"))
+	r.requireRejection("the Secret us-east-certs-6 must exist", upgradeCommand+"--set-file config=meridian.toml")
+	runCommand(r.t, newCommand(r.t, nil, meridianBinary, "certs", "init", "--config", filepath.Join(r.directory, "meridian.toml")))
+	r.createNodeSecret(serverCount + 1)
 	r.runCommand(upgradeCommand + "--set-file config=meridian.toml")
 	r.waitForPods("component=server", serverCount+1)
-	require.JSONEq(r.t, template, r.runCommand(getTemplate))
+	require.Equal(r.t, strings.Fields(revisions), strings.Fields(r.getRevisions())[:serverCount])
 }
 
 // replacePod completes the deletion of a pod, and makes its successor available.
@@ -212,12 +200,13 @@ func (r *release) waitForHealthyCount(expectedCount int) {
 	})
 }
 
+// listTerminatingPods returns their node names.
 func (r *release) listTerminatingPods(t require.TestingT) (names []string) {
 	var list struct{ Items []pod }
 	r.getObject(t, "pods", &list)
 	for _, server := range list.Items {
 		if server.Metadata.DeletionTimestamp != "" {
-			names = append(names, server.Metadata.Name)
+			names = append(names, server.Spec.Hostname)
 		}
 	}
 	return names

@@ -21,8 +21,12 @@ import (
 const (
 	serverCount    = 5
 	installCommand = "helm install us-east chart --set image=meridian:test --set-file config=meridian.toml --set initialize=cluster"
-	upgradeCommand = "helm upgrade us-east chart --reuse-values "
+	// previousInstallCommand installs the chart of 0.6.0, whose pods run the current binary.
+	previousInstallCommand = "helm install us-east chart-0.6.0.tgz --set image=meridian:test --set-file config=meridian.toml --set initialize=cluster"
+	upgradeCommand         = "helm upgrade us-east chart --reuse-values "
 )
+
+//go:generate git -C ../.. archive -9 --prefix=meridian/ --output test/deploy/testdata/chart-0.6.0.tgz fb94a962:deploy/kubernetes/chart
 
 var tokenPattern = regexp.MustCompile(`\d{19}`)
 
@@ -39,10 +43,11 @@ func TestHelmChart(t *testing.T) {
 	r.prepareFiles()
 	r.checkInvalidValues()
 	r.checkVariants()
-	r.initializeVolumes(installCommand)
+	r.initializeVolumes(installCommand + " --set initialize=first-cluster")
 	r.startServers()
 	r.checkPlacement()
-	r.checkServerMountsOnlyItsKey()
+	r.checkPodsMountOnlyTheirKeys()
+	r.checkSecretUpdate()
 	holder := r.startHolder()
 	r.evictPod()
 	r.replaceLostDisk()
@@ -98,11 +103,28 @@ func (r *release) prepareFiles() {
 	configFlag := "--config=" + filepath.Join(r.directory, "meridian.toml")
 	runCommand(r.t, newCommand(r.t, nil, meridianBinary, "certs", "init", configFlag))
 	runCommand(r.t, newCommand(r.t, nil, meridianBinary, "certs", "client", configFlag, "operator", "settlement", "reports"))
-	r.runCommand("kubectl create secret generic us-east-certs --from-file certs")
+	r.runCommand("kubectl create secret generic us-east-certs --from-file certs") // For agents, and for the chart of 0.6.0.
+	for number := 1; number <= serverCount; number++ {
+		r.createNodeSecret(number)
+	}
+	writeFile(r.t, filepath.Join(r.directory, "chart-0.6.0.tgz"), readFile(r.t, "testdata/chart-0.6.0.tgz"))
+}
+
+func (r *release) createNodeSecret(number int) {
+	r.runCommand(fmt.Sprintf(
+		"kubectl create secret generic us-east-certs-%[1]d --from-file certs/ca.crt --from-file certs/us-east-%[1]d.crt --from-file certs/us-east-%[1]d.key", number))
+}
+
+// getRevisions returns a text that changes whenever a server's pod becomes outdated.
+func (r *release) getRevisions() string {
+	return r.runCommand("kubectl get replicasets --output jsonpath={.items[*].spec.template.metadata.labels.meridian/revision}")
 }
 
 func (r *release) checkInvalidValues() {
 	r.requireRejection("replicas", installCommand+" --set replicas=3")
+	r.requireRejection("need initialize=cluster", installCommand+" --set initialize=first-cluster,backup=text")
+	r.runCommand("kubectl create secret generic shared-1 --from-file certs")
+	r.requireRejection("the Secret shared-1 must not have ca.key", installCommand+" --set certificateSecret=shared")
 	for _, test := range []struct{ oldText, newText, expectedMessage string }{
 		{`"us-east-2"`, `"us-east-9"`, `config has no node "us-east-2"`},
 		{"/var/lib/meridian", "/data", `data_directory ("/data") of node "us-east-1" must be "/var/lib/meridian"`},
@@ -135,14 +157,21 @@ func (r *release) initializeVolumes(commandLine string) {
 	r.runCommand(commandLine)
 	r.requireRejection("us-east-1-init has not succeeded", upgradeCommand+"--set initialize=")
 	for _, job := range r.waitForPods("component=init", serverCount) {
-		runCommand(r.t, r.newPodCommand(job, job.Spec.Containers[0].Args, devcluster.FirstStartVariable+"=1"))
+		command := r.newPodCommand(job, job.Spec.Containers[0].Args)
+		if !strings.Contains(commandLine, "first-cluster") {
+			command.Env = append(command.Env, devcluster.FirstStartVariable+"=1")
+		}
+		require.Equal(r.t, strings.Contains(commandLine, "first-cluster"), slices.Contains(command.Args, "--first-cluster"))
+		runCommand(r.t, command)
 		r.setPodStatus(job, `{"phase":"Succeeded"}`)
 	}
 	r.runCommand("kubectl wait jobs --all --for condition=Complete --timeout " + stepTimeout.String())
 }
 
-func (r *release) startServers() {
-	r.runCommand(upgradeCommand + "--set initialize=")
+func (r *release) startServers() { r.startServersOfChart("chart") }
+
+func (r *release) startServersOfChart(chart string) {
+	r.runCommand("helm upgrade us-east " + chart + " --reuse-values --set initialize=")
 	r.pods = r.waitForPods("component=server", serverCount)
 	for _, server := range r.pods {
 		r.processes = append(r.processes, r.startPod(server))
@@ -155,7 +184,7 @@ func (r *release) startServers() {
 func (r *release) waitUntilReady(index int) {
 	server := r.pods[index].Spec.Containers[0]
 	for _, check := range []probe{server.StartupProbe, server.LivenessProbe, server.ReadinessProbe} {
-		url := "http://" + r.getAddress(fmt.Sprint(r.pods[index].Metadata.Name, ":", check.HTTPGet.Port)) + check.HTTPGet.Path
+		url := "http://" + r.getAddress(fmt.Sprint(r.pods[index].Spec.Hostname, ":", check.HTTPGet.Port)) + check.HTTPGet.Path
 		r.processes[index].waitUntil(r.t, func(t *assert.CollectT) {
 			status, body := fetchURL(t, url)
 			require.Equal(t, http.StatusOK, status, body)
@@ -176,7 +205,7 @@ func (r *release) checkPlacement() {
 	require.Len(r.t, machines, serverCount)
 	require.Equal(r.t, []int{1, 2, 2}, slices.Sorted(maps.Values(podCountsByZone)))
 	require.Equal(r.t, "None", r.runCommand("kubectl get service us-east --output jsonpath={.spec.clusterIP}"))
-	hostName := r.runCommand("kubectl get pod us-east-1 --output jsonpath={.spec.hostname}.{.spec.subdomain}.{.metadata.namespace}.svc")
+	hostName := r.runCommand("kubectl get pod " + r.pods[0].Metadata.Name + " --output jsonpath={.spec.hostname}.{.spec.subdomain}.{.metadata.namespace}.svc")
 	require.Contains(r.t, readFile(r.t, r.directory, "meridian.toml"), `peer_address = "`+hostName)
 }
 
@@ -187,13 +216,20 @@ func (r *release) evictPod() {
 		return "kubectl create --filename eviction.json --raw /api/v1/namespaces/meridian/pods/" + name + "/eviction"
 	}
 	r.runCommand("kubectl wait poddisruptionbudget/us-east --for jsonpath={.status.disruptionsAllowed}=1 --timeout " + stepTimeout.String())
-	r.runCommand(formatEviction("us-east-1"))
-	r.requireRejection("disruption budget", formatEviction("us-east-2"))
+	r.runCommand(formatEviction(r.pods[0].Metadata.Name))
+	r.requireRejection("disruption budget", formatEviction(r.pods[1].Metadata.Name))
+	waitUntil(r.t, func(t *assert.CollectT) {
+		output, _ := r.newCommand("kubectl get pods --field-selector spec.nodeName= --output jsonpath={..message}").Output()
+		require.Contains(t, string(output), "anti-affinity", "the successor must wait until the pod has terminated")
+	})
 	r.processes[0].terminate(r.t)
-	r.runCommand("kubectl delete pod us-east-1 --force")
 }
 
 func (r *release) replaceLostDisk() {
+	r.runCommand("kubectl delete pvc data-us-east-1 --wait=false")
+	r.runCommand("kubectl delete pod --force " + r.pods[0].Metadata.Name)
+	r.runCommand("kubectl wait pvc/data-us-east-1 --for delete --timeout " + stepTimeout.String())
+	r.runCommand(upgradeCommand)
 	require.NoError(r.t, os.RemoveAll(filepath.Join(r.directory, "data-us-east-1")))
 	r.requireRejection("only for the first installation", upgradeCommand+"--set initialize=cluster")
 	r.pods = r.waitForPods("component=server", serverCount)
@@ -205,14 +241,13 @@ func (r *release) replaceLostDisk() {
 
 // checkAgentAndReload makes one upgrade that adds agents and an identity.
 func (r *release) checkAgentAndReload() {
-	const getGeneration = "kubectl get statefulset us-east --output jsonpath={.metadata.generation}"
 	r.allowHostPaths()
 	r.runCommand(upgradeCommand) // The markers move to the host path.
-	generation := r.runCommand(getGeneration)
+	revisions := r.getRevisions()
 	require.Error(r.t, r.newClientCommand("reports", "status").Run())
 	r.editConfig("meridian.toml", `"monitoring"`, `"reports"`)
 	r.runCommand(fmt.Sprint(upgradeCommand, "--set-file config=meridian.toml --set agents.settlement.secret=us-east-certs,agents.settlement.groupID=", os.Getegid()))
-	require.Equal(r.t, generation, r.runCommand(getGeneration), "a change of the access rules must restart no server")
+	require.Equal(r.t, revisions, r.getRevisions(), "a change of the access rules must restart no server")
 	for _, server := range r.pods {
 		r.mountVolumes(server)
 	}

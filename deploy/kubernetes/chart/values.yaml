@@ -6,13 +6,14 @@ imagePullSecrets: []
 # The release runs the nodes called RELEASE-1, RELEASE-2 and so on.
 config: ""
 
-# The Secret with ca.crt, each node's NODE.crt and NODE.key, and optionally revoked.txt.
-# The default is RELEASE-certs.
+# The node RELEASE-N gets the Secret PREFIX-N, with ca.crt, its own NODE.crt and NODE.key, and optionally revoked.txt.
+# This is PREFIX. The default is RELEASE-certs.
 certificateSecret: ""
 
 # Formats new volumes instead of running the servers. Only `helm install` accepts it.
-#   cluster: the nodes found a new cluster, or restore one.
-#   group:   the nodes are a new regional group of a running cluster.
+#   first-cluster: the nodes found a cluster, and none of this name has ever run.
+#   cluster:       the nodes replace or restore a cluster, and first wait until its grants have expired.
+#   group:         the nodes are a new regional group of a running cluster.
 initialize: ""
 # For a restore, with initialize=cluster: --set-file backup=directory.backup
 # The value has no default, so that an empty file is rejected.

@@ -7,9 +7,11 @@
 {{- end -}}
 {{- end }}
 
-{{/* Not empty if the installed servers mount a host path without a subdirectory. A new one would hide their markers. */}}
+{{/* Not empty if the installed server mounts a host path without a subdirectory. A new one would hide its markers.
+It takes a dict with root and node. Only the pod of a StatefulSet has its node's name. */}}
 {{- define "meridian.hasMarkersAtRoot" -}}
-{{- $pod := lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name | dig "spec" "template" "spec" dict -}}
+{{- $pod := lookup "apps/v1" "ReplicaSet" .root.Release.Namespace .node.name | dig "spec" "template" "spec" dict -}}
+{{- $pod = $pod | default (lookup "v1" "Pod" .root.Release.Namespace .node.name | dig "spec" dict) -}}
 {{- range $volume := $pod.volumes -}}
   {{- range (first $pod.containers).volumeMounts -}}
     {{- if and (eq $volume.name "markers") $volume.hostPath (eq .name "markers") (not .subPath) }}true{{ end -}}

@@ -24,7 +24,8 @@
 {{- toJson $nodes -}}
 {{- end }}
 
-{{/* A hash of the settings that a server cannot reload. */}}
-{{- define "meridian.restartHash" -}}
-{{- pick (.Values.config | trimPrefix "\uFEFF" | lower | fromToml) "cluster" "generation" "timing" "tls" | toJson | sha256sum -}}
+{{/* The settings that a server cannot reload. It takes a dict with root and node. */}}
+{{- define "meridian.restartSettings" -}}
+{{- pick (.root.Values.config | trimPrefix "\uFEFF" | lower | fromToml) "cluster" "generation" "timing" "tls" | toJson -}}
+{{- omit .node "additional_groups" | toJson -}}
 {{- end }}

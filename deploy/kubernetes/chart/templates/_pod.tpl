@@ -4,6 +4,11 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 app.kubernetes.io/component: server
 {{- end }}
 
+{{/* The label with a pod's node name. The pods of 0.6.0 have this one, so each node's ReplicaSet adopts its own. */}}
+{{- define "meridian.nodeLabel" -}}
+statefulset.kubernetes.io/pod-name: {{ quote . }}
+{{- end }}
+
 {{- define "meridian.commonPodFields" -}}
 automountServiceAccountToken: false
 enableServiceLinks: false
@@ -11,8 +16,10 @@ imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
 priorityClassName: {{ quote .Values.priorityClassName }}
 {{- end }}
 
-{{/* A volume stays where its first pod ran, so init pods are placed like servers. */}}
+{{/* A volume stays where its first pod ran, so init pods are placed like servers. It takes a dict with root and node. */}}
 {{- define "meridian.nodePodFields" -}}
+{{- $nodeSelector := dict "matchLabels" (include "meridian.nodeLabel" .node.name | fromYaml) -}}
+{{- with .root -}}
 {{ include "meridian.commonPodFields" . }}
 nodeSelector: {{ toJson .Values.nodeSelector }}
 tolerations: {{ toJson .Values.tolerations }}
@@ -22,6 +29,9 @@ affinity:
     requiredDuringSchedulingIgnoredDuringExecution:
       - topologyKey: kubernetes.io/hostname
         labelSelector: {{ toJson $selector }}
+      {{- /* A ReplicaSet does not wait until a pod has terminated. All machines have the same value for this key, so the scheduler does. */}}
+      - topologyKey: kubernetes.io/os
+        labelSelector: {{ toJson $nodeSelector }}
 topologySpreadConstraints:
   - topologyKey: {{ quote .Values.zoneLabel }}
     maxSkew: 1
@@ -34,6 +44,7 @@ securityContext:
   fsGroup: 65532
   fsGroupChangePolicy: OnRootMismatch
   seccompProfile: {type: RuntimeDefault}
+{{- end }}
 {{- end }}
 
 {{- define "meridian.nodeContainerFields" -}}
@@ -49,11 +60,19 @@ securityContext:
   capabilities: {drop: [ALL]}
 {{- end }}
 
-{{- define "meridian.claimFields" -}}
-accessModes: [ReadWriteOnce]
-resources:
-  requests: {storage: {{ quote .Values.storage.size }}}
-{{- with .Values.storage.className }}
-storageClassName: {{ quote . }}
-{{- end }}
+{{/* It takes a dict with root and node. */}}
+{{- define "meridian.claim" -}}
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: data-{{ .node.name }}
+  labels: {{- include "meridian.serverLabels" .root | nindent 4 }}
+  annotations: {helm.sh/resource-policy: keep}
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: {{ quote .root.Values.storage.size }}}
+  {{- with .root.Values.storage.className }}
+  storageClassName: {{ quote . }}
+  {{- end }}
 {{- end }}

@@ -4,7 +4,7 @@ runs init. A release either initializes or serves, and it initializes only volum
 */ -}}
 {{- if .Values.initialize }}
 {{- $advice := "A node that lost its disk rejoins without init. To start the servers, pass --set initialize=" }}
-{{- if or .Release.IsUpgrade (lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name) }}
+{{- if or .Release.IsUpgrade (lookup "apps/v1" "ReplicaSet" .Release.Namespace (print .Release.Name "-1")) }}
 {{- fail (printf "initialize (%q) is only for the first installation of %s. %s" .Values.initialize .Release.Name $advice) }}
 {{- end }}
 {{- /* A ConfigMap holds at most 1 MiB, so the backup is split. */}}
@@ -23,15 +23,11 @@ data:
 {{- if lookup "v1" "PersistentVolumeClaim" $.Release.Namespace (print "data-" .name) }}
 {{- fail (printf "initialize (%q) is rejected, because the volume claim data-%s exists. %s" $.Values.initialize .name $advice) }}
 {{- end }}
-{{- if or (eq $.Values.initialize "cluster") .group .additional_groups }}
+{{- $context := dict "root" $ "node" . }}
+{{- include "meridian.checkSecret" $context }}
+{{- if or (ne $.Values.initialize "group") .group .additional_groups }}
 ---
-apiVersion: v1
-kind: PersistentVolumeClaim
-metadata:
-  name: data-{{ .name }}
-  labels: {{- include "meridian.serverLabels" $ | nindent 4 }}
-  annotations: {helm.sh/resource-policy: keep}
-spec: {{- include "meridian.claimFields" $ | nindent 2 }}
+{{ include "meridian.claim" $context }}
 ---
 apiVersion: batch/v1
 kind: Job
@@ -46,7 +42,7 @@ spec:
         app.kubernetes.io/instance: {{ quote $.Release.Name }}
         app.kubernetes.io/component: init
     spec:
-      {{- include "meridian.nodePodFields" $ | nindent 6 }}
+      {{- include "meridian.nodePodFields" $context | nindent 6 }}
       restartPolicy: Never
       containers:
         - name: init
@@ -57,6 +53,8 @@ spec:
             - --node={{ .name }}
             {{- if eq $.Values.initialize "group" }}
             - --replica-only
+            {{- else if eq $.Values.initialize "first-cluster" }}
+            - --first-cluster
             {{- else if $.Values.backup }}
             - --from-backup=/etc/meridian/backup
             {{- end }}
@@ -68,6 +66,7 @@ spec:
             {{- end }}
           volumeMounts:
             - {name: config, mountPath: /etc/meridian, readOnly: true}
+            - {name: certificates, mountPath: /etc/meridian/certs, readOnly: true}
             - {name: data, mountPath: /var/lib/meridian}
       volumes:
         - name: config
@@ -79,6 +78,7 @@ spec:
                   name: {{ $.Release.Name }}-backup-{{ $index }}
                   items: [{key: part, path: {{ printf "backup/%03d" $index }}}]
               {{- end }}
+        - {{ include "meridian.certificateVolume" $context | indent 10 | trim }}
         - name: data
           persistentVolumeClaim: {claimName: data-{{ .name }}}
 {{- end }}
