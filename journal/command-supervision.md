@@ -102,3 +102,23 @@ hides it, the process probes every ID.
 
 `--min-hold` took an exit code of 128 or more to mean that the user had interrupted the job, but git exits with 128 and ssh with 255. Testing
 for a real signal would still run a job twice after an out-of-memory kill. The wait now depends only on the signals that `meridian lock` received.
+
+## The command stays in its caller's process group
+
+The command's own group needed an imitation of job control: passing the foreground, relaying stops, and an observer process for Ctrl-C. Five known issues came from it.
+With a controlling terminal, the command now joins the supervisor's group, and that code is gone. The reaper and the watchdog keep their own groups, so Ctrl-Z stops neither.
+
+| Need | Without a terminal | With one |
+|---|---|---|
+| SIGTERM and forwarded signals | The command's group | Each descendant in the shared group, and the group that the command may have created |
+| SIGKILL, and the wait for it | The group, and a scan until the watchdog has no child | The same scan |
+| All three processes are killed | A kill pipe for the group | A kill pipe for each process, from the next scan on |
+| macOS | The group | New members of the shared group that descend from the watchdog or from an orphan. It has not been run |
+
+On macOS, covering only the command's own process would have been less code, but would have let its children outlive the lock.
+
+**Ctrl-C reaches both processes.** Forwarding it would deliver it twice, and many programs skip their cleanup at a second SIGINT. Go does not report a signal's sender, and a
+witness in the group is the observer again. So in the foreground, SIGINT and SIGQUIT count as the keyboard's. The cost is that `kill -INT` of `meridian lock` alone is then ignored.
+A command that has left that group, as `timeout` does, still gets them.
+
+**Dying of SIGINT.** Doing so after any SIGINT would end a script whose `psql` handled one an hour earlier. It applies only if the command died of it, or if it arrived after the command.

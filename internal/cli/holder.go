@@ -76,7 +76,12 @@ func (h *lockHolder) holdLocks(ctx context.Context, call *invocation, run func(*
 		if err != nil {
 			return err
 		}
-		if err = run(grant); getStartFailureCode(err) != exitLockLost || !h.waitForAvailability || h.isTerminating {
+		err = run(grant)
+		// bash continues its script after Ctrl-C unless this process dies of it, also once the command has ended.
+		if _, hasExitCode := errors.AsType[*commandExit](err); len(h.commandLine) > 0 && (err == nil || hasExitCode) && h.hasPendingInterrupt() {
+			return &commandExit{supervisor.GetSignalStatus(syscall.SIGINT)}
+		}
+		if getStartFailureCode(err) != exitLockLost || !h.waitForAvailability || h.isTerminating {
 			return err
 		}
 		printDiagnostic(call.stderr, "acquiring again: %v", err)
@@ -130,6 +135,16 @@ func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options
 			return grant, nil
 		}
 	}
+}
+
+// hasPendingInterrupt discards the signals that have arrived, and reports whether one was a SIGINT that the caller does not ignore.
+func (h *lockHolder) hasPendingInterrupt() bool {
+	for len(h.signals) > 0 {
+		if received := <-h.signals; received == syscall.SIGINT && !supervisor.IsIgnoredByCommand(received) {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *lockHolder) formatPaths() string { return strings.Join(h.paths, ", ") }

@@ -1,4 +1,4 @@
-# A locked command cannot read the terminal in a command substitution (open)
+# A locked command cannot read the terminal in a command substitution
 
 **Found by** a model-run review of the supervisor, and reproduced with an interactive bash.
 
@@ -12,3 +12,5 @@ A background job inside a command substitution is in the shell's own process gro
 **Test.** `TestLockedCommandReadsTheTerminalInACommandSubstitution`, an expected failure. The nested case has none of its own.
 
 **Also open, with no test.** `x=$(exec >/dev/tty; meridian lock L -- sleep 3 </dev/tty &)` ends an interactive bash, as with 0.5.0. An independent model-run test of that undo found it.
+
+**Fixed** once the command [stayed in its caller's process group](../command-supervision.md#the-command-stays-in-its-callers-process-group). That test now passes.

@@ -1,4 +1,4 @@
-# Ctrl-C is lost after a locked command has ended (open)
+# Ctrl-C is lost after a locked command has ended
 
 An independent model-run test of the command line pressed Ctrl-C in a loop over `meridian lock A -- true`, and the script continued in 19 of 120 runs. Ctrl-Z was lost likewise. There are two causes:
 
@@ -9,3 +9,5 @@ No fix was built. The first cause needs terminal calls in the watchdog, between 
 which reports a finished job as interrupted, so that a caller may repeat it.
 
 Test: the expected failure `TestInterruptAfterTheCommandEndsTheCallingScript`, for the second cause.
+
+**Fixed** once the command [stayed in its caller's process group](../command-supervision.md#the-command-stays-in-its-callers-process-group). That test now passes.

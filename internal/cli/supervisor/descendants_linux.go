@@ -12,9 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// process is the part of /proc/ID/stat that locates a process.
-type process struct{ parent, group, session int }
-
 // descendantScanner finds this process's descendants. Since this process adopts
 // orphans, no descendant can leave that tree, and no other process can enter it.
 // /proc/ID/task/*/children would cost a read per thread, and not every kernel has it.

@@ -29,16 +29,10 @@ func reapChildren() (hasChildren bool) {
 	}
 }
 
-// isGroupEmpty first reaps children, because a zombie counts as a member of its group.
-func isGroupEmpty(group int) bool {
-	reapChildren()
-	return !signalGroup(group, 0)
-}
-
 // killAndWait kills group and every other descendant of this process, except the trees of
 // inheritedChildren. It returns once they are gone, and has no timeout: the lock must not be
-// released while one of them runs.
-func killAndWait(group int, inheritedChildren []int) {
+// released while one of them runs. caller is needed only where orphans cannot be adopted.
+func killAndWait(group int, caller callerGroup, inheritedChildren []int) {
 	warning := time.AfterFunc(killWarningDelay, func() {
 		signal.Ignore(unix.SIGTTOU) // With stty tostop, the write would stop this process.
 		fmt.Fprintln(os.Stderr, "meridian: a process of the command has survived SIGKILL; waiting for it. "+
@@ -55,6 +49,9 @@ func killAndWait(group int, inheritedChildren []int) {
 			hasDescendants = killDescendantsExcept(inheritedChildren)
 		} else if hasDescendants {
 			killDescendants()
+		}
+		if !canAdoptOrphans && caller.signalCommandMembers(unix.SIGKILL) {
+			hasDescendants = true
 		}
 		if !hasDescendants && !groupExists {
 			return

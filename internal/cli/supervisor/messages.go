@@ -15,16 +15,16 @@ import (
 const watchdogName = "lock-watchdog-v1"
 
 // instruction is a message from the supervisor to the watchdog. It sets either
-// Signal or the other fields. The end of the stream means that the lease is lost.
+// Signal and IsFromKeyboard, or the other fields. The end of the stream means that the lease is lost.
 type instruction struct {
 	Signal syscall.Signal
+	// IsFromKeyboard says that the members of CallerGroup already have Signal.
+	IsFromKeyboard bool
 	// Deadline is absolute, so time spent in the pipe cannot extend it.
 	Deadline clock.Instant
 	TTL      time.Duration
-	// HasTerminal says that the processes have a controlling terminal.
-	HasTerminal bool
-	// Foreground starts the command in the foreground of the terminal on stdin.
-	Foreground bool
+	// CallerGroup is the process group in which the command starts. The zero value gives it a new one.
+	CallerGroup callerGroup
 	// IgnoreInterrupt starts the command with SIGINT ignored.
 	IgnoreInterrupt bool
 	// Arguments is the command, in the first instruction only. In the watchdog's argv, it would
@@ -42,13 +42,9 @@ func (i instruction) getKillTime() clock.Instant { return i.Deadline.Add(-i.TTL 
 
 // event is a message from the watchdog to the supervisor.
 type event struct {
-	// Group is the command's process group, or 0 if the command did not start.
+	// Group is the command's process ID, and so that of its own process group if it has one. It is 0 if the command did not start.
 	Group int
-	// StopSignal is the job control signal that has stopped the command.
-	StopSignal syscall.Signal
-	// Interrupt is a SIGINT or SIGQUIT that Group got, and that the watchdog did not send.
-	Interrupt syscall.Signal
-	// Outcome is set in the last event, once Group is empty.
+	// Outcome is set in the last event, once the command's processes have ended.
 	Outcome *outcome
 }
 

@@ -33,7 +33,7 @@ func runReaperIfRequested() {
 		_ = json.NewEncoder(events).Encode(event{Outcome: &outcome{StartError: &StartError{"start the watchdog process: " + err.Error()}}})
 	} else {
 		resumeUntilExit(watchdog.Process.Pid)
-		killAndWait(0, nil)
+		killAndWait(0, callerGroup{}, nil)
 	}
 	events.Close()
 	os.Exit(0)

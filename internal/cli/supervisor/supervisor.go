@@ -4,6 +4,8 @@
 //
 //	supervisor --> reaper --> watchdog --> command
 //
+// With a controlling terminal, the command is in the supervisor's group instead: see callerGroup.
+//
 // The supervisor is the caller of Run, which renews the lease, and sends deadlines and
 // signals to the watchdog. The watchdog is another instance of the same executable, and
 // the only one to enforce deadlines, so a killed or stopped supervisor looks like a lease
@@ -58,9 +60,10 @@ type Options struct {
 	TTL time.Duration
 	// TTLChanges, if set, has later values of TTL.
 	TTLChanges <-chan time.Duration
-	// Signals are forwarded to the command's process group. See NotifySignals.
+	// Signals are forwarded to the command and the descendants in its process group, until it has ended.
+	// See NotifySignals.
 	Signals <-chan os.Signal
-	// ObserveSignal, if set, is called with each of Signals, and with each interrupt from the terminal.
+	// ObserveSignal, if set, is called with each of Signals that Run has received.
 	ObserveSignal func(os.Signal)
 }
 
@@ -88,8 +91,8 @@ func NotifySignals() <-chan os.Signal {
 }
 
 // Run executes a command with this process's open files and terminal, and
-// returns how it ended. When Run returns, with or without an error, the command's
-// process group is empty and, on Linux, its other descendants have ended too.
+// returns how it ended. When Run returns, with or without an error, the command and the
+// descendants in its process group have ended and, on Linux, all others too.
 //
 // Run changes process-wide state, so the process must not start other children.
 // The executable must call RunWatchdogIfRequested when it starts.
@@ -101,8 +104,7 @@ func Run(options Options) (ExitStatus, error) {
 		options.ObserveSignal = func(os.Signal) {}
 	}
 	inheritedChildren := listInheritedChildren()
-	terminal := openTerminal()
-	defer terminal.close()
+	caller := findCallerGroup()
 	reaper := newChild(reaperName)
 	reaper.Env = append(os.Environ(), options.Environment...)
 	instructions, events, err := startConnectedChild(reaper)
@@ -112,12 +114,12 @@ func Run(options Options) (ExitStatus, error) {
 	defer instructions.Close()
 	defer events.Close()
 
-	last := superviseWatchdog(options, reaper.Process, terminal, instructions, receiveMessages[event](events))
+	last := superviseWatchdog(options, reaper.Process, caller, instructions, receiveMessages[event](events))
 	waitErr := reaper.Wait()
 	switch {
 	case last.Outcome == nil:
 		if waitErr != nil || !canAdoptOrphans {
-			killAndWait(last.Group, inheritedChildren)
+			killAndWait(last.Group, caller, inheritedChildren)
 		}
 		return ExitStatus{}, errors.Join(errors.New("the command was killed because its watchdog process ended"), waitErr)
 	case last.Outcome.LeaseLost && last.Outcome.NotStarted:
@@ -133,15 +135,9 @@ func Run(options Options) (ExitStatus, error) {
 // superviseWatchdog sends deadlines and signals until the watchdog and the reaper end, and
 // returns the last event. A failed write is ignored: either the lease is lost,
 // or the watchdog has ended and events is about to close.
-func superviseWatchdog(options Options, reaper *os.Process, terminal *terminal, instructions *os.File, events <-chan event) event {
+func superviseWatchdog(options Options, reaper *os.Process, caller callerGroup, instructions *os.File, events <-chan event) event {
 	encoder := json.NewEncoder(instructions)
-	terminal.hasPassedForeground = terminal.isInteractive()
-	current := instruction{
-		TTL:             options.TTL,
-		HasTerminal:     terminal.descriptor >= 0,
-		Foreground:      terminal.hasPassedForeground,
-		IgnoreInterrupt: wasInterruptIgnored,
-	}
+	current := instruction{TTL: options.TTL, CallerGroup: caller, IgnoreInterrupt: wasInterruptIgnored}
 	extendDeadline := func() {
 		now := clock.Now() // Read first, so that a pause can only make the deadline earlier.
 		if deadline := now.Add(options.Lease.Remaining()); deadline > current.Deadline {
@@ -159,8 +155,6 @@ func superviseWatchdog(options Options, reaper *os.Process, terminal *terminal, 
 	defer ticker.Stop()
 	lost := options.Lease.Context().Done()
 	var last event
-	// relayed has the signals that this process sent to its own group, and has yet to receive.
-	relayed := map[os.Signal]bool{}
 	for {
 		select {
 		case <-ticker.C:
@@ -174,26 +168,14 @@ func superviseWatchdog(options Options, reaper *os.Process, terminal *terminal, 
 			instructions.Close()
 		case received := <-options.Signals:
 			options.ObserveSignal(received)
-			if !relayed[received] {
-				_ = encoder.Encode(instruction{Signal: received.(syscall.Signal)})
-			}
-			delete(relayed, received)
+			sent := received.(syscall.Signal)
+			_ = encoder.Encode(instruction{Signal: sent, IsFromKeyboard: caller.isKeyboardSignal(sent)})
 		case received, isOpen := <-events:
 			if !isOpen {
 				return last
 			}
-			if last.Outcome != nil {
-				continue
-			}
-			last = received
-			if received.Interrupt != 0 && terminal.relayInterrupt(received.Group, received.Interrupt) {
-				options.ObserveSignal(received.Interrupt)
-				relayed[received.Interrupt] = true
-			}
-			if received.StopSignal != 0 && lost != nil {
-				terminal.handleStop(received.Group, received.StopSignal)
-				extendDeadline()
-				_ = encoder.Encode(instruction{Signal: unix.SIGCONT})
+			if last = received; last.Outcome != nil {
+				options.Signals = nil // The caller of Run gets those that follow the command.
 			}
 		}
 	}

@@ -11,13 +11,11 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/creack/pty"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -49,6 +47,10 @@ func TestMain(m *testing.M) {
 		signal.Notify(interrupts, unix.SIGINT)
 		fmt.Println(os.Getpid(), os.Getppid())
 		<-interrupts
+		return
+	}
+	if len(os.Args) > 1 && os.Args[1] == countInterruptsArgument {
+		countInterrupts()
 		return
 	}
 	if signal.Ignored(unix.SIGINT) {
@@ -95,7 +97,9 @@ func runSupervisorProcess(arguments []string) int {
 func newTestCommand(t *testing.T, name string, arguments ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	return exec.CommandContext(ctx, name, arguments...)
+	command := exec.CommandContext(ctx, name, arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // It must not depend on the terminal of go test.
+	return command
 }
 
 type supervisedScript struct {
@@ -115,14 +119,20 @@ func startScript(t *testing.T, script string) *supervisedScript {
 	return startSupervisor(t, newTestCommand(t, os.Args[0], superviseArgument, "bash", "-c", script))
 }
 
-// startScriptIgnoringTermination supervises a shell and its background child, which both survive SIGTERM.
-func startScriptIgnoringTermination(t *testing.T) *supervisedScript {
-	t.Parallel()
-	path := filepath.Join(t.TempDir(), "fifo")
+// openFIFO returns a new FIFO, and a descriptor for supervisedScript.fifoDescriptor.
+func openFIFO(t *testing.T) (path string, descriptor int) {
+	path = filepath.Join(t.TempDir(), "fifo")
 	require.NoError(t, unix.Mkfifo(path, 0o600))
 	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = unix.Close(descriptor) })
+	return path, descriptor
+}
+
+// startScriptIgnoringTermination supervises a shell and its background child, which both survive SIGTERM.
+func startScriptIgnoringTermination(t *testing.T) *supervisedScript {
+	t.Parallel()
+	path, descriptor := openFIFO(t)
 	script := startSupervisor(t, newTestCommand(t, os.Args[0], superviseArgument, "bash", "-c",
 		`exec 9>"$0"; trap '' TERM; sleep 60 & trap 'echo terminated' TERM; echo $$ $PPID; wait; wait`, path))
 	script.fifoDescriptor = descriptor
@@ -151,7 +161,7 @@ func (s *supervisedScript) hasGroupExited() bool {
 	return err == nil
 }
 
-// requireGroupEndsWithinTTL needs startScriptIgnoringTermination. The TTL does not bound the
+// requireGroupEndsWithinTTL needs fifoDescriptor. The TTL does not bound the
 // reaping of the exited processes, which follows a scan of all processes of the host.
 func (s *supervisedScript) requireGroupEndsWithinTTL() {
 	start := time.Now()
@@ -271,97 +281,4 @@ func TestKilledWatchdogEndsGroup(t *testing.T) {
 	require.NoError(t, unix.Kill(script.watchdog, unix.SIGKILL))
 	script.requireGroupEndsWithinTTL()
 	require.Contains(t, script.requireExit(exitOtherError), "watchdog process ended")
-}
-
-// runInTerminal starts an interactive shell. For each step it types the first
-// string and waits for the second. $SUPERVISE is the supervisor's command line.
-func runInTerminal(t *testing.T, steps [][2]string) {
-	t.Parallel()
-	shell := newTestCommand(t, "bash", "--norc", "--noediting", "+o", "history", "-i")
-	shell.Env = append(os.Environ(), "SUPERVISE="+os.Args[0]+" "+superviseArgument)
-	terminal, err := pty.Start(shell)
-	require.NoError(t, err)
-	defer terminal.Close()
-	reader := bufio.NewReader(terminal)
-	for _, step := range steps {
-		_, err := terminal.WriteString(step[0])
-		require.NoError(t, err)
-		var output strings.Builder
-		for !strings.Contains(output.String(), step[1]) {
-			next, err := reader.ReadByte()
-			require.NoError(t, err, "expected %q in %q", step[1], output.String())
-			output.WriteByte(next)
-		}
-	}
-}
-
-func TestInteractiveCommandSuspendsResumesAndIsInterrupted(t *testing.T) {
-	runInTerminal(t, [][2]string{
-		{`$SUPERVISE sh -c 'echo $ADDED; while read line; do echo "[$line]"; done'` + "\n", "value"},
-		{"first\n", "[first]"},
-		{"\x1a", "Stopped"},
-		{"PS1='code=$? '; fg\n", "SUPERVISE"},
-		{"second\n", "[second]"},
-		{"\x03", "code=130"},
-	})
-}
-
-func TestCommandInPipelineGetsTerminalAndReturnsIt(t *testing.T) {
-	runInTerminal(t, [][2]string{
-		{`sh -c '$SUPERVISE head -n 1 | tr a-z A-Z; read line; echo "[$line]"'` + "\nfirst\n", "FIRST"},
-		{"second\n", "[second]"},
-	})
-}
-
-func TestNestedCommandInPipelineGetsTerminal(t *testing.T) {
-	runInTerminal(t, [][2]string{
-		{`sh -c '$SUPERVISE $SUPERVISE head -n 1 | tr a-z A-Z; read line; echo "[$line]"'` + "\nfirst\n", "FIRST"},
-		{"second\n", "[second]"},
-	})
-}
-
-func TestBackgroundCommandInheritsIgnoredSIGTTIN(t *testing.T) {
-	runInTerminal(t, [][2]string{{`sh -c 'trap "" TTIN; $SUPERVISE head -n 1; echo "code=$?"' &` + "\n", "code=1"}})
-}
-
-func TestBackgroundJobStopsUntilItCanReadTerminal(t *testing.T) {
-	runInTerminal(t, [][2]string{
-		{`set -b; $SUPERVISE head -n 1 | tr a-z A-Z &` + "\n", "Stopped"},
-		{"fg\nfirst\n", "FIRST"},
-	})
-}
-
-// bash stops a script only if its command dies of the interrupt. The trap stands for
-// callers that always stop, such as dash, make and Python.
-func TestInterruptAffectsCallingScriptAsWithoutSupervisor(t *testing.T) {
-	t.Parallel()
-	const (
-		dyingCommand    = `sh -c "echo \$((6*7))started; exec sleep 60"`
-		waitForObserver = `until [ -z \"$WRAPPER\" ] || pgrep -g 0 -f ^` + observerName + ` >/dev/null; do sleep 0.1; done`
-		// bash dies of an interrupt that arrives before it waits for its command, hence the first sleep.
-		handlingCommand = `sh -c "trap \"exit 0\" INT; sleep 1; ` + waitForObserver + `; echo \$((6*7))started; while :; do sleep 0.1; done"`
-	)
-	for name, test := range map[string]struct{ script, expected string }{
-		"command dies":              {`$WRAPPER ` + dyingCommand, "code=130"},
-		"command dies in pipeline":  {`sleep 60 | $WRAPPER ` + dyingCommand, "code=130"},
-		"nested command dies":       {`$WRAPPER $WRAPPER ` + dyingCommand, "code=130"},
-		"nested command handles it": {`trap "exit 9" INT; $WRAPPER $WRAPPER ` + handlingCommand, "code=9"},
-		"command handles it":        {`$WRAPPER ` + handlingCommand, "code=7"},
-		"command and script handle": {`trap "exit 9" INT; $WRAPPER ` + handlingCommand, "code=9"},
-	} {
-		for _, wrapper := range []string{"", "$SUPERVISE"} {
-			t.Run(name+"/"+wrapper, func(t *testing.T) {
-				runInTerminal(t, [][2]string{
-					{`PS1='code=$? '; WRAPPER=` + wrapper + ` bash -c '` + test.script + `; exit 7'` + "\n", "42started"},
-					{"\x03", test.expected},
-				})
-			})
-		}
-	}
-}
-
-func TestInterruptOfCommandAloneIsNotRelayed(t *testing.T) {
-	runInTerminal(t, [][2]string{
-		{`PS1='code=$? '; sh -c 'trap "exit 9" INT; $SUPERVISE sh -c "kill -INT \$\$"; exit 7'` + "\n", "code=7"},
-	})
 }

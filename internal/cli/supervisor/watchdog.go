@@ -19,11 +19,10 @@ import (
 const pollInterval = 20 * time.Millisecond
 
 // RunWatchdogIfRequested returns at once, unless Run started this process as a
-// watchdog, reaper, launcher, observer or pipe holder. Then it does that job and exits.
+// watchdog, reaper, launcher or pipe holder. Then it does that job and exits.
 func RunWatchdogIfRequested() {
 	runReaperIfRequested()
 	runLauncherIfRequested()
-	runObserverIfRequested()
 	runPipeHolderIfRequested()
 	if len(os.Args) != 3 || os.Args[0] != watchdogName {
 		return
@@ -31,7 +30,7 @@ func RunWatchdogIfRequested() {
 	runtime.LockOSThread() // The parent-death signal follows the thread that forked.
 	NotifySignals()        // A service manager signals every process; the supervisor forwards its copy.
 	instructions := receiveMessages[instruction](openInheritedPipe(os.Args[1]))
-	w := watchdog{instructions: instructions, events: openInheritedPipe(os.Args[2]), forwarded: map[syscall.Signal]bool{}}
+	w := watchdog{instructions: instructions, events: openInheritedPipe(os.Args[2])}
 	result := w.runCommand()
 	result.NotStarted = w.group == 0 || w.launcher.isWaiting()
 	w.sendEvent(event{Outcome: &result})
@@ -42,15 +41,12 @@ type watchdog struct {
 	instructions <-chan instruction
 	events       *os.File
 	// lease is the instruction with the latest deadline.
-	lease       instruction
+	lease instruction
+	// group is the command's process ID. No such group exists while the command is in caller.
 	group       int
 	resumeTimer resumeTimer
 	launcher    launcher
-	observer    interruptObserver
-	// forwarded has the signals that were sent to group, and that observer has yet to report.
-	forwarded map[syscall.Signal]bool
-	// wasInterrupted says that group is known to have received SIGINT.
-	wasInterrupted bool
+	caller      callerGroup
 }
 
 // sendEvent ignores a failed write: a dead supervisor also ends w.instructions.
@@ -89,11 +85,12 @@ func (w *watchdog) runCommand() outcome {
 	}
 	w.resumeTimer.setExpiry(w.lease.getTerminationTime())
 	var err error
-	if w.launcher, err = startLauncher(arguments, w.lease.Foreground); err != nil {
+	w.caller = w.lease.CallerGroup
+	if w.launcher, err = startLauncher(arguments, w.caller); err != nil {
 		return outcome{StartError: &StartError{err.Error()}}
 	}
 	w.group = w.launcher.processID
-	defer killAndWait(w.group, nil)
+	defer killAndWait(w.group, w.caller, nil)
 	killRegistered, err := killDescendantsOnExit(w.group)
 	if err != nil {
 		return outcome{StartError: &StartError{err.Error()}}
@@ -101,29 +98,24 @@ func (w *watchdog) runCommand() outcome {
 	// This precedes the scan of killAndWait, which needs descriptors, and competes with the command for the CPU.
 	defer killRegistered()
 	w.sendEvent(event{})
-	if w.lease.HasTerminal {
-		w.observer = startInterruptObserver(w.group)
-	}
 
 	statuses := make(chan ExitStatus, 1)
 	go func() { statuses <- w.waitForCommand() }()
 	return w.enforceDeadlines(statuses)
 }
 
-// enforceDeadlines returns when the process group must be killed. SIGTERM is
+// enforceDeadlines returns when the command's processes must be killed. SIGTERM is
 // final: a later renewal does not postpone SIGKILL.
 func (w *watchdog) enforceDeadlines(statuses <-chan ExitStatus) outcome {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	isTerminating, wasObserved := false, false
-	// result is set once the command has ended, and waits for the last reports of its group.
+	isTerminating := false
+	// result is set once the command has ended, and waits for the last report of the launcher.
 	var result *outcome
-	for result == nil || w.observer.signals != nil || w.launcher.reports != nil {
-		var forwarded syscall.Signal
+	for result == nil || w.launcher.reports != nil {
+		var forwarded instruction
 		select {
 		case status := <-statuses:
-			wasObserved = w.observer.isReady && !w.launcher.isWaiting()
-			w.observer.stop()
 			if !isTerminating {
 				// After a suspend, the command may have run past its deadline.
 				result = &outcome{ExitStatus: status, LeaseLost: clock.Now() >= w.lease.Deadline}
@@ -135,75 +127,65 @@ func (w *watchdog) enforceDeadlines(statuses <-chan ExitStatus) outcome {
 			if w.launcher.isReady = isOpen; !isOpen {
 				w.launcher.reports = nil
 			}
-		case received, isOpen := <-w.observer.signals:
-			if w.observer.isReady = isOpen; !isOpen {
-				w.observer.signals = nil
-			} else if received != 0 {
-				w.reportInterrupt(received)
-			}
 		case received, isOpen := <-w.instructions:
 			if !isOpen {
 				return outcome{LeaseLost: true}
 			}
-			forwarded = received.Signal
-			if forwarded == 0 && !isTerminating {
+			if received.Signal != 0 {
+				forwarded = received
+			} else if !isTerminating {
 				w.lease = received
 				w.resumeTimer.setExpiry(w.lease.getTerminationTime())
 			}
 		case <-ticker.C:
-			if result != nil {
-				signalGroup(w.group, unix.SIGCONT) // A stopped observer would never finish.
-			}
 		}
 
 		switch now := clock.Now(); {
-		case now >= w.lease.getKillTime(), isTerminating && isGroupEmpty(w.group):
+		case now >= w.lease.getKillTime(), isTerminating && w.hasCommandEnded():
 			return outcome{LeaseLost: true}
 		case now >= w.lease.getTerminationTime() && !isTerminating:
 			isTerminating = true
 			w.resumeTimer.setExpiry(w.lease.getKillTime())
-			signalGroup(w.group, unix.SIGTERM)
+			w.signalCommand(unix.SIGTERM)
 		case isTerminating || !w.launcher.isWaiting():
-		case forwarded != 0 && forwarded != unix.SIGCONT && !signal.Ignored(forwarded):
-			return outcome{ExitStatus: GetSignalStatus(forwarded)}
-		case w.launcher.isReady && (w.observer.isReady || w.observer.signals == nil):
+		case forwarded.Signal != 0 && !signal.Ignored(forwarded.Signal):
+			return outcome{ExitStatus: GetSignalStatus(forwarded.Signal)}
+		case w.launcher.isReady:
 			w.launcher.executeCommand()
 		}
-		if forwarded != 0 {
-			w.forwarded[forwarded] = true
-			signalGroup(w.group, forwarded)
+		if forwarded.IsFromKeyboard {
+			signalGroup(w.group, forwarded.Signal) // The command may have left the caller's group, as timeout(1) does.
+		} else if forwarded.Signal != 0 {
+			w.signalCommand(forwarded.Signal)
 		}
-	}
-	if result.Signal == unix.SIGINT && !w.wasInterrupted && !wasObserved {
-		w.reportInterrupt(unix.SIGINT) // The whole group may have got it.
 	}
 	return *result
 }
 
-// reportInterrupt tells the supervisor of a signal to the group, unless it came from there.
-func (w *watchdog) reportInterrupt(received syscall.Signal) {
-	if !w.forwarded[received] {
-		w.sendEvent(event{Interrupt: received})
-	}
-	delete(w.forwarded, received)
-	w.wasInterrupted = w.wasInterrupted || received == unix.SIGINT
+// signalCommand sends a signal to the command's processes in its own group and in the caller's, and reports whether there is one.
+func (w *watchdog) signalCommand(sent syscall.Signal) (exists bool) {
+	hasOwnGroup := signalGroup(w.group, sent)
+	return w.caller.signalCommandMembers(sent) || hasOwnGroup
+}
+
+// hasCommandEnded first reaps children, because a zombie counts as a member of its group.
+func (w *watchdog) hasCommandEnded() bool {
+	reapChildren()
+	return !w.signalCommand(0)
 }
 
 // waitForCommand reaps children, adopted ones included, until the command ends.
-// It reports the command's job control stops.
 func (w *watchdog) waitForCommand() ExitStatus {
 	for {
 		var status unix.WaitStatus
-		switch processID, err := unix.Wait4(-1, &status, unix.WUNTRACED, nil); {
+		switch processID, err := unix.Wait4(-1, &status, 0, nil); {
 		case errors.Is(err, unix.ECHILD):
-			return ExitStatus{} // isGroupEmpty reaped the command, so the outcome is already decided.
+			return ExitStatus{} // hasCommandEnded reaped the command, so the outcome is already decided.
 		case processID != w.group:
 		case status.Exited():
 			return ExitStatus{ExitCode: status.ExitStatus()}
 		case status.Signaled():
 			return GetSignalStatus(status.Signal())
-		case status.Stopped() && status.StopSignal() != unix.SIGSTOP:
-			w.sendEvent(event{StopSignal: status.StopSignal()})
 		}
 	}
 }
