@@ -27,12 +27,13 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The chart failed for a role that could not get its namespace](chart-needed-the-namespace.md)
 - [Clients accepted revoked gateways](clients-forget-revocations.md)
 - [Three clients compared only a gateway's own serial number](clients-ignore-revocation-issuers.md)
-- [A command that sends SIGINT to its own process group interrupts the calling script (open)](command-interrupts-its-calling-script.md)
+- [A command that sends SIGINT to its own process group interrupts the calling script](command-interrupts-its-calling-script.md)
 - [The command of `meridian lock` worked under the next grant](command-kill-depends-on-nothing.md)
 - [An oversized compressed request got a retryable error](compressed-request-limit.md)
 - [Corrupt snapshots in transfers](corrupt-snapshot-transfers.md)
 - [A leader change hid a crashed election set](crashed-set-forgotten.md)
 - [The elections of crashed instances counted toward a set's limits](crashed-set-rejects-new-instances.md)
+- [Revoking a cross-signed copy of a root also revoked that root](cross-signed-root.md)
 - [`init` accepted a damaged or foreign backup](damaged-backup.md)
 - [A damaged store of another member](damaged-foreign-store.md)
 - [A cut link while the best relays are down](dead-relay-candidates.md)
@@ -76,13 +77,13 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [An idle prefix watch reported neither a change nor `stale`](idle-prefix-watch-not-stale.md)
 - [An ignored SIGINT cancelled `--min-hold`](ignored-interrupt-cancelled-min-hold.md)
 - [Ctrl-C killed a command whose caller ignored SIGINT](ignored-interrupt-killed-the-command.md)
-- [A locked command cannot read the terminal in a command substitution (open)](ignored-sigttin.md)
+- [A locked command cannot read the terminal in a command substitution](ignored-sigttin.md)
 - [With inherited open files, process groups outlived their lock](inherited-descriptors-hid-process-groups.md)
 - [Intermediates that expired without an alert](intermediate-expiry.md)
 - [Intermittent failures of the clients' tests](intermittent-client-tests.md)
 - [Intermittent failures of the expected failures and the rehearsal](intermittent-expected-failures.md)
 - [Intermittent failures of the unit tests](intermittent-unit-tests.md)
-- [Ctrl-C is lost after a locked command has ended (open)](interrupt-after-the-command.md)
+- [Ctrl-C is lost after a locked command has ended](interrupt-after-the-command.md)
 - [Invalid arguments left requests that were repeated indefinitely](invalid-names-leak-cancellations.md)
 - [Invented handles delay another session's first renewal on a connection](invented-handles-delay-a-renewal.md)
 - [A blocked log kept a Java election held](java-blocked-log.md)
@@ -127,7 +128,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
 - [The order book example failed over in 3.2 s instead of 12 ms](orderbook-example-waited-for-expiry.md)
-- [A pager after `meridian lock` stops the job (open)](pager-stops-the-lock-holder.md)
+- [A pager after `meridian lock` stops the job](pager-stops-the-lock-holder.md)
 - [A surviving leader delayed a recovery](partial-power-failure.md)
 - [A reload that was applied, but logged as ignored](partly-failed-reload.md)
 - [An HTTP/1.1 client that had exited kept its locks](pipelined-wait-after-exit.md)

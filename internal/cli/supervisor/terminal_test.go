@@ -125,14 +125,14 @@ func TestCommandGetsOneSignalForEachInterrupt(t *testing.T) {
 // timeout(1) leaves the foreground process group.
 func TestInterruptReachesACommandInItsOwnGroup(t *testing.T) {
 	runInTerminal(t, [][2]string{
-		{`PS1='code=$? '; $SUPERVISE timeout 1h sh -c 'sleep 1; echo $((6*7))started; exec sleep 600'` + "\n", "42started"},
+		{`PS1='code=$? '; $SUPERVISE timeout 1h sh -c 'sleep 1; echo $((6*7))started; exec sleep 60'` + "\n", "42started"},
 		{"\x03", "code=130"},
 	})
 }
 
 func TestInterruptIsForwardedToABackgroundJob(t *testing.T) {
 	runInTerminal(t, [][2]string{
-		{`$SUPERVISE sh -c 'echo $((6*7))started; exec sleep 600' &` + "\n", "42started"},
+		{`$SUPERVISE sh -c 'echo $((6*7))started; exec sleep 60' &` + "\n", "42started"},
 		{`kill -INT $!; wait $!; echo "code=$?"` + "\n", "code=130"},
 	})
 }
@@ -159,7 +159,7 @@ func TestBackgroundJobInACommandSubstitutionLeavesTheShellRunning(t *testing.T) 
 
 func TestSuspendedPipelineStopsItsLockedCommand(t *testing.T) {
 	runInTerminal(t, [][2]string{
-		{`cd ` + t.TempDir() + `; $SUPERVISE sh -c 'echo $$ >pid; echo $((6*7))started; exec sleep 600' | cat` + "\n", "42started"},
+		{`cd ` + t.TempDir() + `; $SUPERVISE sh -c 'echo $$ >pid; echo $((6*7))started; exec sleep 60' | cat` + "\n", "42started"},
 		{"\x1a", "Stopped"},
 		{`until ps -o state= -p $(<pid) | grep -q T; do sleep 0.1; done; echo $((6*7))suspended` + "\n", "42suspended"},
 		// The stopped supervisor sends no deadlines.
