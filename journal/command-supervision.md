@@ -122,3 +122,6 @@ witness in the group is the observer again. So in the foreground, SIGINT and SIG
 A command that has left that group, as `timeout` does, still gets them.
 
 **Dying of SIGINT.** Doing so after any SIGINT would end a script whose `psql` handled one an hour earlier. It applies only if the command died of it, or if it arrived after the command.
+
+**A changed test.** `TestInteractiveCommandSuspendsResumesAndIsInterrupted` failed in 2 of 5 runs under load: it typed as soon as the shell reported the stop, and the command's pending read
+took one byte before the kernel stopped it. A shell waits only for its own child, so any wrapper has that window. The test now also waits until the command has stopped.

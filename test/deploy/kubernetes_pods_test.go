@@ -166,20 +166,18 @@ func (r *podRunner) projectConfig(source *projection, directory string) {
 
 // newPodCommand runs the pod's init containers. It returns the image's program with arguments, as it would run in
 // the pod's main container.
-func (r *podRunner) newPodCommand(target pod, arguments []string, environment ...string) *exec.Cmd {
+func (r *podRunner) newPodCommand(target pod, arguments []string) *exec.Cmd {
 	require.Len(r.t, target.Spec.Containers, 1)
 	directories := r.mountVolumes(target)
 	for _, auxiliary := range target.Spec.InitContainers {
 		runCommand(r.t, r.newContainerCommand(target, auxiliary, directories, auxiliary.Args))
 	}
-	return r.newContainerCommand(target, target.Spec.Containers[0], directories, arguments, environment...)
+	return r.newContainerCommand(target, target.Spec.Containers[0], directories, arguments)
 }
 
-func (r *podRunner) newContainerCommand(
-	target pod, selected container, directories map[string]string, arguments []string, environment ...string,
-) *exec.Cmd {
+func (r *podRunner) newContainerCommand(target pod, selected container, directories map[string]string, arguments []string) *exec.Cmd {
 	host, port, _ := net.SplitHostPort(r.address)
-	environment = append(environment, "KUBERNETES_SERVICE_HOST="+host, "KUBERNETES_SERVICE_PORT="+port)
+	environment := []string{"KUBERNETES_SERVICE_HOST=" + host, "KUBERNETES_SERVICE_PORT=" + port}
 	replacements := []string{
 		"$(NODE_NAME)", target.Spec.NodeName,
 		"$(POD_NAME)", target.getStableName(), ":7403", r.getAddress(target.getStableName() + ":7403"), "us-east.meridian.svc:7401", r.listGateways(),

@@ -26,33 +26,47 @@ func countInterrupts() {
 	fmt.Printf("count=%d\n", 1+len(interrupts))
 }
 
-// runInTerminal starts an interactive shell. For each step it types the first
-// string and waits for the second. $SUPERVISE is the supervisor's command line.
-func runInTerminal(t *testing.T, steps [][2]string) {
+func runInTerminal(t *testing.T, steps [][2]string) { startShell(t)(steps) }
+
+// startShell starts an interactive shell, in which $SUPERVISE is the supervisor's command line.
+// For each step, runSteps types the first string and waits for the second.
+func startShell(t *testing.T) (runSteps func(steps [][2]string)) {
 	t.Parallel()
 	shell := newTestCommand(t, "bash", "--norc", "--noediting", "+o", "history", "-i")
 	shell.Env = append(os.Environ(), "SUPERVISE="+os.Args[0]+" "+superviseArgument)
 	terminal, err := pty.Start(shell)
 	require.NoError(t, err)
-	defer terminal.Close()
+	t.Cleanup(func() { _ = terminal.Close() })
 	reader := bufio.NewReader(terminal)
-	for _, step := range steps {
-		_, err := terminal.WriteString(step[0])
-		require.NoError(t, err)
-		var output strings.Builder
-		for !strings.Contains(output.String(), step[1]) {
-			next, err := reader.ReadByte()
-			require.NoError(t, err, "expected %q in %q", step[1], output.String())
-			output.WriteByte(next)
+	return func(steps [][2]string) {
+		for _, step := range steps {
+			_, err := terminal.WriteString(step[0])
+			require.NoError(t, err)
+			var output strings.Builder
+			for !strings.Contains(output.String(), step[1]) {
+				next, err := reader.ReadByte()
+				require.NoError(t, err, "expected %q in %q", step[1], output.String())
+				output.WriteByte(next)
+			}
 		}
 	}
 }
 
 func TestInteractiveCommandSuspendsResumesAndIsInterrupted(t *testing.T) {
-	runInTerminal(t, [][2]string{
-		{`$SUPERVISE sh -c 'echo $ADDED; while read line; do echo "[$line]"; done'` + "\n", "value"},
+	runSteps, idPath := startShell(t), t.TempDir()+"/id"
+	runSteps([][2]string{
+		{`$SUPERVISE sh -c 'printf $$ >` + idPath + `; echo $ADDED; while read line; do echo "[$line]"; done'` + "\n", "value"},
 		{"first\n", "[first]"},
 		{"\x1a", "Stopped"},
+	})
+	// The shell waits only for its own child to stop. Until the command has too, its read can take the shell's input.
+	id, err := os.ReadFile(idPath)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		state, _ := newTestCommand(t, "ps", "-o", "state=", "-p", string(id)).Output()
+		return strings.Contains(string(state), "T")
+	}, testTimeout, 10*time.Millisecond)
+	runSteps([][2]string{
 		{"PS1='code=$? '; fg\n", "SUPERVISE"},
 		{"second\n", "[second]"},
 		{"\x03", "code=130"},
