@@ -38,6 +38,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The fleet against 578a659, on an otherwise idle cluster](fleet-series.md)
 - [One flow controller](flow-control.md)
 - [Fixtures of released formats](format-fixtures.md)
+- [Nodes store and forward every revocation, and only a local file undoes one](forwarded-revocations.md)
 - [State per batch in the gateway's router](gateway-router.md)
 - [Client sockets at the gateway](gateway-sockets.md)
 - [Recovering the global log without the operator's memory](global-log-recovery.md)
@@ -126,4 +127,5 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Waits that a move restarted or could not serve](waits-across-moves.md)
 - [Watches](watches.md)
 - [Flow control that uses an idle leader](work-conserving-flow-control.md)
+- [A ReplicaSet and a Secret for each node](workload-per-node.md)
 - [Making the write path fast](write-path-speed.md)
