@@ -74,6 +74,7 @@ type Gateway struct {
 	lastReaderIndex atomic.Uint64
 	counters        counters
 	handshakes      *handshakeScheduler
+	processorCount  int
 
 	// lifetime ends at Close. goroutines counts the acceptor and the readers.
 	lifetime   context.Context
@@ -114,13 +115,14 @@ func Start(options Options) (*Gateway, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	g := &Gateway{
-		options:    options,
-		listener:   netio.LimitListener(listener, options.Logger),
-		router:     routing.NewRouter(options.Loop),
-		access:     access.NewController(options.Config, usesTLS),
-		auditLog:   auditLog,
-		startedAt:  time.Now(),
-		handshakes: newHandshakeScheduler(runtime.GOMAXPROCS(0)),
+		options:        options,
+		listener:       netio.LimitListener(listener, options.Logger),
+		router:         routing.NewRouter(options.Loop),
+		access:         access.NewController(options.Config, usesTLS),
+		auditLog:       auditLog,
+		startedAt:      time.Now(),
+		processorCount: runtime.GOMAXPROCS(0),
+		handshakes:     newHandshakeScheduler(runtime.GOMAXPROCS(0)),
 	}
 	if usesTLS {
 		g.tlsConfig = options.Credentials.ServerConfig()

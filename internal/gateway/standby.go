@@ -13,8 +13,9 @@ import (
 // (docs/design/protocol.md#standby-connections). Its reader answers its PINGs, so the
 // router, steering and drains do not know of it.
 
-// standbyDialInterval is the mean time between two of the handshakes that replace this gateway's connections after it fails.
-const standbyDialInterval = time.Millisecond
+// After a gateway fails, its connections are replaced at standbyDialsPerProcessor a second for each of its
+// processors. That takes less than a tenth of the processor time of two others like it.
+const standbyDialsPerProcessor = 250
 
 var (
 	errStandby             = errors.New("a standby connection accepts only PING; send one without standby first")
@@ -34,8 +35,8 @@ func (c *connection) finishPing(request *meridianv1.Request, response *meridianv
 		response.Status, response.Message = meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, err.Error()
 	}
 	closedCount := c.gateway.counters.closedCount.Load() // It is read first, so that the difference is positive.
-	spread := time.Duration(c.gateway.counters.openedCount.Load()-closedCount) * standbyDialInterval
-	response.Standby, response.StandbySpreadMs = c.isStandby, clock.ToMilliseconds(spread)
+	spread := time.Duration(c.gateway.counters.openedCount.Load()-closedCount) * time.Second / time.Duration(standbyDialsPerProcessor*c.gateway.processorCount)
+	response.Standby, response.StandbySpreadMs = c.isStandby, max(clock.ToMilliseconds(spread), 1)
 }
 
 func (c *connection) enterStandby() error {

@@ -42,10 +42,10 @@ func TestStandbysHaveAConnectionLimitOfTheirOwn(t *testing.T) {
 	f.gateway.SetConfig(&limited)
 	credentials := f.issueCredentials("worker")
 	standby := f.dial(credentials)
-	require.EqualValues(t, 1, standby.ping(true).StandbySpreadMs)
+	require.Positive(t, standby.ping(true).StandbySpreadMs)
 
 	active := f.dial(credentials)
-	require.EqualValues(t, 2, active.ping(false).StandbySpreadMs)
+	require.False(t, active.ping(false).Standby)
 	requireStatus(t, active.ping(true), meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "max_connections")
 	requireStatus(t, standby.ping(false), meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "max_connections")
 	requireStatus(t, standby.call(newGet(0)), meridianv1.Status_STATUS_FAILED_PRECONDITION, "only PING")

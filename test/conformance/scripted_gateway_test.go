@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,7 +26,7 @@ const (
 type scriptedGateways struct {
 	// addresses is in the order of host affinity for vectorHostID.
 	addresses []string
-	// faults maps the index of a gateway to "degraded", "frozen", "silent", "remote" or "previous-release".
+	// faults maps the index of a gateway to "degraded", "frozen", "silent", "slow", "remote" or "previous-release".
 	faults          atomic.Pointer[map[int]string]
 	requests        chan scriptedRequest
 	acceptsStandbys atomic.Bool
@@ -98,6 +99,9 @@ func (g *scriptedGateways) serveConnection(index int, socket net.Conn) {
 				}
 				if g.acceptsStandbys.Load() {
 					pong.Standby, pong.StandbySpreadMs = request.Standby, 1
+				}
+				if g.getFault(index) == "slow" {
+					time.Sleep(60 * time.Millisecond)
 				}
 				if g.getFault(index) != "silent" {
 					writeFrame(socket, protocol.AppendItem(nil, pong))

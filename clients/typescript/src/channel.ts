@@ -178,11 +178,12 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   /** Activates the standby, or else makes one pass over the addresses. */
   async #openConnection(signal: AbortSignal, options: PassOptions): Promise<Connection> {
     const standby = this.#standby.take(options.endpoints?.[0]);
-    const activated = standby && (await this.#dialer.activateStandby(standby, signal));
-    return (
-      activated ??
-      this.#dialer.dialAnyAddress(signal, { ...options, lastAddresses: [standby?.address, this.#lastAddress] })
-    );
+    if (standby) {
+      if (await this.#dialer.activateStandby(standby, signal)) return standby;
+      this.#standby.offer(standby); // Overload must cost no handshake.
+      if (options.endpoints) throw new Error("the named gateway is slow or degraded");
+    }
+    return this.#dialer.dialAnyAddress(signal, { ...options, lastAddresses: [standby?.address, this.#lastAddress] });
   }
 
   #needsConnection(signal: AbortSignal): boolean {
@@ -198,7 +199,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     try {
       const connection = await this.#openConnection(pass.signal, { waitsForLookups });
       if (this.#needsConnection(signal)) this.#adoptConnection(connection);
-      else connection.close();
+      else this.#standby.offer(connection);
     } catch (error) {
       this.#disconnectCause = (error as Error).message;
       if (error instanceof CertificateRejectedError && !this.isConnected) {

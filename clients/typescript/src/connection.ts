@@ -13,7 +13,7 @@ interface ConnectionEvents {
   /** The first PING was answered, or that of an activation. */
   pong: [];
   /** The gateway has answered that this is a standby. */
-  standby: [];
+  standby: [pong: Response];
   response: [Response];
   /** A PING is overdue. */
   suspect: [];
@@ -75,6 +75,12 @@ export class Connection extends EventEmitter<ConnectionEvents> {
     this.sendRequest({ id: PING_ID, operation: Operation.PING, standby: true });
   }
 
+  /** Sends a PING, and calls onInput at the next input. */
+  sendProbe(onInput: () => void): void {
+    this.socket.once("data", onInput);
+    this.#sendPing();
+  }
+
   sendActivation(): void {
     this.#role = "activating";
     this.#sendPing();
@@ -116,11 +122,10 @@ export class Connection extends EventEmitter<ConnectionEvents> {
   /** Before the first response with standby set, the rest of the connection's earlier use may arrive. */
   #handleStandbyResponse(response: Response): void {
     if (response.id > PING_ID) return;
-    if (response.status !== Status.OK || response.gatewayDegraded) {
+    if (response.status !== Status.OK) {
       this.close();
     } else if (response.standby) {
-      this.standbySpreadMs = response.standbySpreadMs;
-      this.emit("standby");
+      this.emit("standby", response);
     } else if (this.#role === "activating" && response.id === PING_ID) {
       this.#finishHandshake(response);
     }

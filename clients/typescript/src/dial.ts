@@ -67,23 +67,24 @@ export class Dialer {
   }
 
   /**
-   * Repeats the checks of a handshake, and closes standby unless it passes them. The gateway's certificate may have been
-   * revoked since standby was opened.
+   * Returns whether standby passes the checks of a handshake again. It closes standby only if the gateway's certificate
+   * has been revoked since then.
    */
-  async activateStandby(standby: Connection, signal: AbortSignal): Promise<Connection | undefined> {
-    const closeStandby = () => standby.close();
-    const isActive = new Promise((resolve) =>
-      standby.on("pong", () => resolve(true)).on("close", () => resolve(false)),
-    );
+  async activateStandby(standby: Connection, signal: AbortSignal): Promise<boolean> {
     standby.sendActivation();
-    if (signal.aborted || this.#reloadSocketWrapper().checkPeer(standby.socket)) closeStandby();
-    const timer = setTimeout(closeStandby, INITIAL_INACTIVITY_TIMEOUT_MS);
-    signal.addEventListener("abort", closeStandby);
-    const result = (await isActive) && !standby.isClosed ? standby : undefined;
-    clearTimeout(timer);
-    signal.removeEventListener("abort", closeStandby);
+    if (this.#reloadSocketWrapper().checkPeer(standby.socket)) standby.close();
+    const finished = new AbortController();
+    const finish = () => finished.abort();
+    let hasPong = false as boolean;
+    standby.on("close", finish).on("pong", () => {
+      hasPong = true;
+      finish();
+    });
+    signal.addEventListener("abort", finish);
+    await sleep(INITIAL_INACTIVITY_TIMEOUT_MS, undefined, { signal: finished.signal }).catch(() => undefined);
+    signal.removeEventListener("abort", finish);
     standby.removeAllListeners();
-    return result;
+    return hasPong && !standby.isClosed && !standby.isDegraded;
   }
 
   /** It reads the TLS files only if it makes an attempt at a gateway, unless they have never been valid. */

@@ -20,6 +20,7 @@ export interface PassOptions {
   endpoints?: readonly string[] | undefined;
   /** They have just failed. They are still tried, because a load balancer may choose another gateway this time. */
   lastAddresses?: (GatewayAddress | undefined)[];
+  /** Set for a standby. Its pass tries each other address only once. */
   excludedAddress?: GatewayAddress | undefined;
   /** For a pass that no other will follow. */
   waitsForLookups?: boolean;
@@ -97,7 +98,8 @@ export class Pass {
     const [histories, now] = [[...this.histories.values()], readClock()];
     const isUnresponsive = ({ error }: AddressHistory) => error instanceof UnresponsiveAddressError;
     const hasSlowAddress = this.#runningAttempts.size > 0 || histories.some(isUnresponsive);
-    if (!hasSlowAddress || this.#connections.length > 0 || now >= this.#repeatUntil) return undefined;
+    if (!hasSlowAddress || this.options.excludedAddress || this.#connections.length > 0 || now >= this.#repeatUntil)
+      return undefined;
     return histories
       .filter((each) => !this.#runningAttempts.has(each))
       .filter((each) => isUnresponsive(each) || now - each.startedAt >= INITIAL_INACTIVITY_TIMEOUT_MS)

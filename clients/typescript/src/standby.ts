@@ -1,5 +1,6 @@
 import { createHash } from "node:crypto";
-import { formatAddress, type GatewayAddress } from "./addresses.js";
+import { formatAddress } from "./addresses.js";
+import { readClock } from "./clock.js";
 import { type Config, parseEndpoint } from "./config.js";
 import type { Connection } from "./connection.js";
 import type { Dialer } from "./dial.js";
@@ -12,18 +13,24 @@ const PING_INTERVAL_MS = 5000;
  */
 const MIN_DIAL_DELAY_MS = 1100;
 const MAX_DIAL_DELAY_MS = 30_000;
+/**
+ * A dial is postponed unless a PING on the connection in use is answered within this share of its delay. A slow answer
+ * may mean overload, which handshakes would add to. The delay doubles, so a distant client dials too.
+ */
+const PROBE_TIMEOUT_SHARE = 1 / 50;
+/** A standby outlasts its gateway's degradation for this many PINGs, for the same reason. */
+const MAX_DEGRADED_PONG_COUNT = 6;
 
 /** Keeps an idle connection to a second gateway, so that a failover takes one round trip and no handshake. */
 export class StandbyKeeper {
   #connection: Connection | undefined;
-  /** Set once the gateway has answered that the connection is a standby. */
-  #isConfirmed = false;
-  #awaitsPong = false;
+  /** Set while the last PING is answered. */
+  #isReady = false;
+  #degradedPongCount = 0;
   /** Starts the next PING or, without a connection, the next dial. */
   #timer: NodeJS.Timeout | undefined;
   #dial: AbortController | undefined;
-  /** That of the connection in use. */
-  #activeAddress: GatewayAddress | undefined;
+  #active: Connection | undefined;
   #spreadMs = 0;
   #delayMs = 0;
   #isClosed = false;
@@ -35,7 +42,7 @@ export class StandbyKeeper {
 
   /** Follows the adoption of active. */
   review(active: Connection): void {
-    [this.#activeAddress, this.#spreadMs] = [active.address, active.standbySpreadMs];
+    [this.#active, this.#spreadMs] = [active, active.standbySpreadMs];
     if (this.#connection && !this.#isAtActiveAddress(this.#connection)) return;
     this.#delayMs = 0;
     this.#replaceConnection();
@@ -50,11 +57,11 @@ export class StandbyKeeper {
     }
     this.#stopWork();
     this.#connection = connection;
-    this.#isConfirmed = this.#awaitsPong = false;
+    this.#degradedPongCount = 0;
     connection.on("close", () => this.#replaceConnection());
-    connection.on("standby", () => {
-      [this.#isConfirmed, this.#awaitsPong] = [true, false];
-      [this.#spreadMs, this.#delayMs] = [connection.standbySpreadMs, 0];
+    connection.on("standby", (pong) => {
+      [this.#isReady, this.#spreadMs, this.#delayMs] = [true, pong.standbySpreadMs, 0];
+      this.#degradedPongCount = pong.gatewayDegraded ? this.#degradedPongCount + 1 : 0;
     });
     this.#sendPing(connection);
     return true;
@@ -63,7 +70,7 @@ export class StandbyKeeper {
   /** Returns the standby for activation if it is at endpoint, or if that is empty. */
   take(endpoint = ""): Connection | undefined {
     const connection = this.#connection;
-    if (!connection || !this.#isConfirmed) return undefined;
+    if (!connection || !this.#isReady) return undefined;
     if (!["", connection.address.endpoint, formatAddress(connection.address)].includes(endpoint)) return undefined;
     this.#connection = undefined;
     this.#replaceConnection();
@@ -83,7 +90,7 @@ export class StandbyKeeper {
   }
 
   #isAtActiveAddress({ address }: Connection): boolean {
-    return this.#activeAddress !== undefined && formatAddress(address) === formatAddress(this.#activeAddress);
+    return this.#active !== undefined && formatAddress(address) === formatAddress(this.#active.address);
   }
 
   #stopWork(): void {
@@ -92,12 +99,11 @@ export class StandbyKeeper {
   }
 
   #sendPing(connection: Connection): void {
-    if (this.#awaitsPong) {
-      this.#replaceConnection();
-      return;
-    }
-    this.#awaitsPong = true;
-    this.#timer = setTimeout(() => this.#sendPing(connection), PING_INTERVAL_MS);
+    this.#isReady = false;
+    this.#timer = setTimeout(() => {
+      if (this.#isReady && this.#degradedPongCount < MAX_DEGRADED_PONG_COUNT) this.#sendPing(connection);
+      else this.#replaceConnection();
+    }, PING_INTERVAL_MS);
     connection.sendStandbyPing();
   }
 
@@ -110,12 +116,22 @@ export class StandbyKeeper {
     this.#delayMs = Math.min(Math.max(2 * this.#delayMs, MIN_DIAL_DELAY_MS), MAX_DIAL_DELAY_MS);
     const hostShare = createHash("sha256").update(this.config.hostId).digest().readUint8() / 256;
     const delayMs = this.#delayMs * (1 + Math.random()) + this.#spreadMs * hostShare;
-    this.#timer = setTimeout(() => void this.#dialConnection(), delayMs);
+    this.#timer = setTimeout(() => this.#probeActive(), delayMs);
   }
 
-  async #dialConnection(): Promise<void> {
+  /** Without an answer, the next connection schedules a dial. */
+  #probeActive(): void {
     const { signal } = (this.#dial = new AbortController());
-    const next = await this.dialer.dialStandby(signal, this.#activeAddress);
+    const deadline = readClock() + this.#delayMs * PROBE_TIMEOUT_SHARE;
+    this.#active?.sendProbe(() => {
+      if (signal.aborted) return;
+      if (readClock() > deadline) this.#replaceConnection();
+      else void this.#dialConnection(signal);
+    });
+  }
+
+  async #dialConnection(signal: AbortSignal): Promise<void> {
+    const next = await this.dialer.dialStandby(signal, this.#active?.address);
     if (!(next && this.offer(next)) && !signal.aborted) this.#replaceConnection();
   }
 }

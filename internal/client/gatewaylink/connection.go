@@ -45,15 +45,15 @@ type connection struct {
 	frames *protocol.FrameReader
 	// footprints is constant once the reader runs.
 	footprints netio.Footprints
-	// activations is nil until the reader runs. It gets the response to a standby's activation, and closes when the reader ends.
-	activations chan *meridianv1.Response
-	// pingMutex orders a standby's writes.
+	// pingMutex keeps a standby's writes from overlapping.
 	pingMutex sync.Mutex
 
 	// Link.mutex guards the fields below.
-	hasWriter, hasFailed, isActivating bool
-	liveness                           liveness
-	outputReady                        sync.Cond
+	hasReader, hasWriter, hasFailed bool
+	// activation is nil unless it awaits the answer to a standby's activation.
+	activation  chan<- *meridianv1.Response
+	liveness    liveness
+	outputReady sync.Cond
 	// While isWriting, the writer goroutine owns stream's output and the fields after it.
 	isWriting               bool
 	itemBuffer, frameBuffer []byte
@@ -83,15 +83,12 @@ func (l *Link) adoptConnection(next *connection) {
 	go l.writeRequests(next)
 	l.reviewStandby(next)
 	l.scheduleReturnToAgent(next)
-	if next.hasFailed { // It has closed since its activation.
-		l.dropConnection(net.ErrClosed)
-	}
 }
 
 // startReader does nothing if c has had one. The caller holds the mutex.
 func (l *Link) startReader(c *connection) {
-	if c.activations == nil {
-		c.activations = make(chan *meridianv1.Response, 1)
+	if !c.hasReader {
+		c.hasReader = true
 		l.recordFootprints(c)
 		go l.readResponses(c)
 	}
@@ -122,7 +119,6 @@ func (c *connection) closeSocket() {
 
 // readResponses runs until the socket closes, whether connection is in use, replaced or a standby.
 func (l *Link) readResponses(connection *connection) {
-	defer close(connection.activations)
 	for {
 		payload, err := connection.frames.ReadFrame()
 		l.mutex.Lock()

@@ -74,7 +74,7 @@ func (l *Link) replaceConnection() {
 		case err == nil && l.needsConnection():
 			l.adoptConnection(next)
 		case err == nil:
-			next.socket.Close()
+			l.offerStandby(next)
 		case l.connection == nil && !errors.Is(err, context.Canceled):
 			l.core.SetDisconnected(err)
 			l.hooks.ReportDialFailure(err)
@@ -91,15 +91,13 @@ func (l *Link) dialWhileNeeded() (*connection, error) {
 	if l.connection != nil {
 		l.connection.liveness.cancelDial = cancel
 	}
-	dialAt, standby, failed := l.nextDialAt, l.takeStandby(""), []string{l.lastConnected}
+	standby, tried := l.activateStandby(ctx, "")
+	if standby != nil {
+		return standby, nil
+	}
+	dialAt, failed := l.nextDialAt, []string{tried, l.lastConnected}
 	l.endUpdate() // The previous failure may have ended calls.
 	defer l.mutex.Lock()
-	if standby != nil {
-		if l.dialer.activateStandby(ctx, standby) {
-			return standby, nil
-		}
-		failed = []string{standby.address.resolved, failed[0]}
-	}
 	if !sleepUntil(ctx, dialAt) {
 		return nil, ctx.Err()
 	}

@@ -38,6 +38,7 @@ const (
 	gatewayFrozen
 	gatewayStalled // It sends one byte on a new connection.
 	gatewayDegraded
+	gatewaySlow // It answers after 100 ms.
 	gatewayWithoutStandbys
 )
 
@@ -132,6 +133,9 @@ func (f *fixture) serveSocket(index int, socket net.Conn) error {
 			return err
 		}
 		state := f.getState(index)
+		if state == gatewaySlow {
+			time.Sleep(100 * time.Millisecond)
+		}
 		if request := frame.Requests[0]; request.Operation == meridianv1.Operation_OPERATION_PING && state != gatewayFrozen {
 			pong := &meridianv1.Response{Id: request.Id, GatewayDegraded: state == gatewayDegraded}
 			if state != gatewayWithoutStandbys {

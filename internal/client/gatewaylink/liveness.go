@@ -46,6 +46,8 @@ type liveness struct {
 	busyUntil       clock.Instant
 	// cancelDial, if set, ends the search for this connection's replacement.
 	cancelDial func()
+	// finishProbe, if set, runs at the next input.
+	finishProbe func()
 }
 
 func (l *liveness) recordSend(now clock.Instant) {
@@ -58,6 +60,10 @@ func (l *liveness) recordSend(now clock.Instant) {
 func (l *liveness) recordReceive(now clock.Instant, isResponseExpected bool) {
 	if l.state >= livenessPinging {
 		l.finishPing(now)
+	}
+	if l.finishProbe != nil {
+		l.finishProbe()
+		l.finishProbe = nil
 	}
 	l.state = livenessIdle
 	if isResponseExpected {

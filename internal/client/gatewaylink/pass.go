@@ -21,7 +21,7 @@ const (
 type pass struct {
 	// lastAddresses have just failed. They are still tried, because a load balancer may choose another gateway this time.
 	lastAddresses []string
-	// excludedAddress is not tried.
+	// excludedAddress is set for a standby. Its pass tries each other address only once.
 	excludedAddress string
 	// waitsForLookups is for a pass that no other will follow.
 	waitsForLookups bool
@@ -85,7 +85,7 @@ func (p pass) run(ctx context.Context, d *dialer, resolver *addressResolver) (*c
 // while an address is slow or unresponsive, in case the network is slow, and then at the other addresses too.
 func (p *pass) selectAddress(addresses []gatewayAddress) (selected *addressHistory) {
 	slices.SortStableFunc(addresses, func(a, b gatewayAddress) int { return p.getRank(a) - p.getRank(b) })
-	canRepeat := p.degraded == nil && time.Now().Before(p.repeatUntil) &&
+	canRepeat := p.degraded == nil && p.excludedAddress == "" && time.Now().Before(p.repeatUntil) &&
 		slices.ContainsFunc(p.histories, func(h *addressHistory) bool { return h.isRunning || errors.Is(h.err, errUnresponsiveAddress) })
 	for _, address := range addresses {
 		index := slices.IndexFunc(p.histories, func(h *addressHistory) bool { return h.address.resolved == address.resolved })

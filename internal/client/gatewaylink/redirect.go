@@ -15,17 +15,20 @@ func (l *Link) startRedirect(endpoint string) {
 		l.isDialing = true
 		ctx, cancel := context.WithCancel(l.lifetime)
 		l.cancelRedirect = cancel
-		go l.followRedirect(ctx, endpoint, l.connection, l.lastConnected, l.takeStandby(endpoint))
+		go l.followRedirect(ctx, endpoint, l.connection)
 	}
 }
 
 // followRedirect keeps the current connection in use until it has a better one.
-func (l *Link) followRedirect(ctx context.Context, endpoint string, current *connection, lastConnected string, next *connection) {
-	if next == nil || !l.dialer.activateStandby(ctx, next) {
-		next = l.dialer.dialRedirect(ctx, endpoint, lastConnected)
-	}
+func (l *Link) followRedirect(ctx context.Context, endpoint string, current *connection) {
 	l.mutex.Lock()
 	defer l.endUpdate()
+	next, tried := l.activateStandby(ctx, endpoint)
+	if next == nil && (tried == "" || endpoint == "") {
+		l.mutex.Unlock()
+		next = l.dialer.dialRedirect(ctx, endpoint, []string{tried, current.address.resolved})
+		l.mutex.Lock()
+	}
 	// In the client's network, endpoint may name a server of another region.
 	isSuitable := next != nil && !next.isDegraded && (endpoint == "" || next.region == current.region)
 	// Sessions belong to an identity, so a move to an agent with another would end them.
@@ -42,9 +45,9 @@ func (l *Link) followRedirect(ctx context.Context, endpoint string, current *con
 
 // dialRedirect makes one pass over endpoint, or over all addresses if that is empty. It returns nil
 // after a failure, which needs no report: the gateway repeats its advice while that holds.
-func (d *dialer) dialRedirect(ctx context.Context, endpoint, lastConnected string) (next *connection) {
+func (d *dialer) dialRedirect(ctx context.Context, endpoint string, lastAddresses []string) (next *connection) {
 	if endpoint == "" {
-		next, _ = d.dialAnyAddress(ctx, pass{lastAddresses: []string{lastConnected}})
+		next, _ = d.dialAnyAddress(ctx, pass{lastAddresses: lastAddresses})
 	} else if _, isLocal := CutSocketPath(endpoint); !isLocal || endpoint == d.getAgentEndpoint() {
 		ctx, cancel := context.WithTimeout(ctx, redirectTimeout)
 		defer cancel()

@@ -24,13 +24,20 @@ const (
 	// the standby first. It doubles with each dial that gives no standby, up to maxStandbyDelay.
 	minStandbyDelay = overlapDuration + 100*time.Millisecond
 	maxStandbyDelay = 30 * time.Second
+	// A dial is postponed unless a PING on the connection in use is answered within 1/probeTimeoutDivisor
+	// of its delay. A slow answer may mean overload, which handshakes would add to. The delay doubles, so a distant client dials too.
+	probeTimeoutDivisor = 50
+	// A standby outlasts its gateway's degradation for maxDegradedPongCount PINGs, for the same reason.
+	maxDegradedPongCount = 6
 )
 
 type standbyState struct {
 	// connection is nil without a standby.
 	connection *connection
-	// isConfirmed is set once the gateway has answered that connection is a standby.
-	isConfirmed, awaitsPong bool
+	// isReady is set while the last PING is answered.
+	isReady bool
+	// degradedPongCount counts consecutive answers.
+	degradedPongCount int
 	// timer starts the next PING or, without a connection, the next dial.
 	timer *time.Timer
 	// spread is the latest that a gateway has reported.
@@ -87,14 +94,30 @@ func (l *Link) replaceStandby() {
 	if l.closeStandby(); l.usesStandby() {
 		s, digest := &l.standby, sha256.Sum256([]byte(l.dialer.config.HostID))
 		s.delay = min(max(2*s.delay, minStandbyDelay), maxStandbyDelay)
-		l.scheduleStandbyStep(s.delay+rand.N(s.delay)+s.spread*time.Duration(digest[0])/256, l.dialStandby)
+		l.scheduleStandbyStep(s.delay+rand.N(s.delay)+s.spread*time.Duration(digest[0])/256, l.probeConnection)
 	}
 }
 
-func (l *Link) dialStandby() {
-	if l.connection == nil { // The next connection schedules a dial.
+func (l *Link) probeConnection() {
+	c := l.connection
+	if c == nil { // The next connection schedules a dial.
 		return
 	}
+	timer, deadline := l.standby.timer, time.Now().Add(l.standby.delay/probeTimeoutDivisor)
+	c.liveness.finishProbe = func() {
+		switch {
+		case l.standby.timer != timer:
+		case time.Now().After(deadline):
+			l.replaceStandby()
+		default:
+			l.scheduleStandbyStep(0, l.dialStandby)
+		}
+	}
+	l.core.SendPing()
+	l.hooks.FinishUpdate()
+}
+
+func (l *Link) dialStandby() {
 	timer, search := l.standby.timer, pass{excludedAddress: l.lastConnected}
 	l.mutex.Unlock()
 	next, _ := search.run(l.lifetime, l.dialer, l.dialer.resolver)
@@ -120,29 +143,28 @@ func (l *Link) offerStandby(c *connection) (isAccepted bool) {
 		c.closeSocket()
 		return false
 	}
-	l.standby.connection, l.standby.isConfirmed, l.standby.awaitsPong = c, false, false
+	l.standby.connection, l.standby.degradedPongCount, c.activation = c, 0, nil
 	l.startReader(c)
-	l.scheduleStandbyStep(0, l.pingStandby)
+	l.pingStandby()
 	return true
 }
 
 func (l *Link) pingStandby() {
-	if l.standby.awaitsPong {
-		l.replaceStandby()
-		return
-	}
-	c := l.standby.connection
-	l.standby.awaitsPong = true
-	l.scheduleStandbyStep(standbyPingInterval, l.pingStandby)
-	c.pingMutex.Lock() // An activation that follows the release of l.mutex must also follow this write.
-	l.mutex.Unlock()
-	c.writePing(true)
-	c.pingMutex.Unlock()
-	l.mutex.Lock()
+	l.standby.isReady = false
+	go l.standby.connection.writePing(true)
+	l.scheduleStandbyStep(standbyPingInterval, func() {
+		if l.standby.isReady && l.standby.degradedPongCount < maxDegradedPongCount {
+			l.pingStandby()
+		} else {
+			l.replaceStandby()
+		}
+	})
 }
 
-// writePing requires pingMutex. It leaves the report of a failure to the reader.
+// writePing leaves the report of a failure to the reader.
 func (c *connection) writePing(isStandby bool) {
+	c.pingMutex.Lock()
+	defer c.pingMutex.Unlock()
 	ping := &meridianv1.Request{Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_PING, Standby: isStandby}
 	if _, err := c.stream.Write(protocol.AppendFrame(nil, protocol.AppendItem(nil, ping))); err != nil {
 		c.closeSocket()
@@ -154,62 +176,83 @@ func (c *connection) writePing(isStandby bool) {
 func (l *Link) handleStandbyInput(c *connection, payload []byte, err error) (isOpen bool) {
 	var frame meridianv1.ResponseFrame
 	isStandby := c == l.standby.connection
-	if err == nil && (isStandby || c.isActivating) {
+	if err == nil && (isStandby || c.activation != nil) {
 		err = frame.UnmarshalVT(payload)
 	}
 	c.hasFailed = err != nil
 	for _, response := range frame.Responses {
 		switch {
 		case response.Id > clientcore.HandshakeID:
-		case response.Status != meridianv1.Status_STATUS_OK || response.GatewayDegraded:
+		case response.Status != meridianv1.Status_STATUS_OK:
 			c.hasFailed = true
 		case response.Standby && isStandby:
-			l.standby.isConfirmed, l.standby.awaitsPong, l.standby.delay = true, false, 0
-			l.standby.spread = clock.FromMilliseconds(response.StandbySpreadMs)
-		case !response.Standby && c.isActivating && response.Id == clientcore.HandshakeID:
-			c.isActivating = false
-			c.activations <- response
+			l.standby.recordPong(response)
+		case !response.Standby && response.Id == clientcore.HandshakeID:
+			c.finishActivation(response)
 		}
 	}
 	if c.hasFailed && isStandby {
 		l.replaceStandby()
 	} else if c.hasFailed {
 		c.closeSocket()
+		c.finishActivation(nil)
 	}
 	return !c.hasFailed
 }
 
-// takeStandby returns the standby for activation if it is at endpoint, or if that is empty. Otherwise it returns nil.
-func (l *Link) takeStandby(endpoint string) *connection {
-	c := l.standby.connection
-	if c == nil || !l.standby.isConfirmed || endpoint != "" && endpoint != c.address.endpoint && endpoint != c.address.resolved {
-		return nil
+func (s *standbyState) recordPong(pong *meridianv1.Response) {
+	s.isReady, s.delay, s.spread = true, 0, clock.FromMilliseconds(pong.StandbySpreadMs)
+	if s.degradedPongCount++; !pong.GatewayDegraded {
+		s.degradedPongCount = 0
 	}
-	l.standby.connection, c.isActivating = nil, true
-	l.replaceStandby()
-	return c
 }
 
-// activateStandby repeats the checks of a handshake, and closes c unless it passes them. The
-// gateway's certificate may have been revoked, or have expired, since c was opened.
-func (d *dialer) activateStandby(ctx context.Context, c *connection) (isUsable bool) {
-	go func() {
-		c.pingMutex.Lock()
-		defer c.pingMutex.Unlock()
-		c.writePing(false)
-	}()
-	stream, usesTLS := c.stream.(*tls.Conn)
-	if !usesTLS || d.config.TLS.VerifyConnection == nil || d.config.TLS.VerifyConnection(stream.ConnectionState()) == nil {
+// finishActivation does nothing unless one is in progress. pong is nil after a failure.
+func (c *connection) finishActivation(pong *meridianv1.Response) {
+	if c.activation != nil {
+		c.activation <- pong
+		c.activation = nil
+	}
+}
+
+// activateStandby returns the standby for use, if it is ready, is at endpoint or that is empty, and passes the checks of a
+// handshake again. tried is its address, or "" if there was none to try. The mutex is released meanwhile.
+func (l *Link) activateStandby(ctx context.Context, endpoint string) (activated *connection, tried string) {
+	c := l.standby.connection
+	if c == nil || !l.standby.isReady || endpoint != "" && endpoint != c.address.endpoint && endpoint != c.address.resolved {
+		return nil, ""
+	}
+	activation := make(chan *meridianv1.Response, 1)
+	l.standby.connection, c.activation = nil, activation
+	l.replaceStandby()
+	l.endUpdate()
+
+	go c.writePing(false)
+	var pong *meridianv1.Response
+	isTrusted := l.dialer.isStillTrusted(c)
+	if isTrusted {
 		select {
-		case pong, isOpen := <-c.activations:
-			if isOpen {
-				c.recordPong(pong)
-				return true
-			}
+		case pong = <-activation:
 		case <-time.After(initialInactivityTimeout):
 		case <-ctx.Done():
 		}
 	}
-	c.closeSocket()
-	return false
+
+	l.mutex.Lock()
+	switch {
+	case !isTrusted:
+		c.closeSocket()
+	case pong == nil || pong.GatewayDegraded || c.hasFailed:
+		l.offerStandby(c) // Overload must cost no handshake.
+	default:
+		c.recordPong(pong)
+		activated = c
+	}
+	return activated, c.address.resolved
+}
+
+// isStillTrusted is false if the gateway's certificate has been revoked, or has expired, since the handshake of c.
+func (d *dialer) isStillTrusted(c *connection) bool {
+	stream, usesTLS := c.stream.(*tls.Conn)
+	return !usesTLS || d.config.TLS.VerifyConnection == nil || d.config.TLS.VerifyConnection(stream.ConnectionState()) == nil
 }

@@ -10,15 +10,19 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
+func suspectConnection(l *Link) {
+	updateLink(l, func() {
+		l.connection.liveness.state, l.connection.liveness.deadline = livenessPinging, 0
+		l.CheckLiveness()
+	})
+}
+
 func TestFailoverTakesNoHandshake(t *testing.T) {
 	for name, fail := range map[string]func(*fixture, *Link){
 		"killed": func(f *fixture, _ *Link) { f.setState(0, gatewayKilled) },
 		"frozen": func(f *fixture, l *Link) {
 			f.setState(0, gatewayFrozen)
-			updateLink(l, func() {
-				l.connection.liveness.state = livenessPinging
-				l.CheckLiveness()
-			})
+			suspectConnection(l)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,7 +56,7 @@ func TestRedirectExchangesTheConnectionAndTheStandby(t *testing.T) {
 
 func TestUnusableStandbyIsReplaced(t *testing.T) {
 	for state, timeout := range map[gatewayState]time.Duration{
-		gatewayKilled: 0, gatewayDegraded: standbyPingInterval, gatewayFrozen: 2*standbyPingInterval + initialInactivityTimeout,
+		gatewayKilled: 0, gatewayDegraded: (maxDegradedPongCount + 1) * standbyPingInterval, gatewayFrozen: 2*standbyPingInterval + initialInactivityTimeout,
 	} {
 		runWithFixture(t, func(f *fixture) {
 			l := f.connectWithStandby()
@@ -70,9 +74,52 @@ func TestFailoverSkipsAnUnusableStandby(t *testing.T) {
 			f.setState(1, state)
 			f.setState(0, gatewayKilled)
 			time.Sleep(timeout)
-			f.requireGateways(l, "2 -1")
+			f.requireGateways(l, "2 1")
 		})
 	}
+}
+
+// Handshakes that overload causes would keep a region overloaded.
+func TestOverloadCostsNoStandby(t *testing.T) {
+	for name, overload := range map[string]func(*fixture, *Link){
+		"degraded": func(f *fixture, _ *Link) {
+			f.setState(1, gatewayDegraded)
+			time.Sleep(4 * standbyPingInterval)
+		},
+		"the suspect connection answers first": func(f *fixture, l *Link) {
+			f.setState(0, gatewayFrozen)
+			f.setState(1, gatewayFrozen)
+			suspectConnection(l)
+			f.setState(0, gatewayHealthy)
+			f.setState(1, gatewayHealthy)
+			updateLink(l, func() {
+				l.core.SendPing()
+				l.Flush()
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				l := f.connectWithStandby()
+				overload(f, l)
+				f.setState(1, gatewayHealthy)
+				time.Sleep(time.Minute)
+				f.requireGateways(l, "0 1")
+				require.Len(f.t, f.listHandshakes(), 2)
+			})
+		})
+	}
+}
+
+func TestSlowGatewayPostponesTheStandby(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		l := f.connect()
+		f.setState(0, gatewaySlow)
+		time.Sleep(15 * time.Second)
+		require.Len(f.t, f.listHandshakes(), 1)
+		time.Sleep(time.Minute)
+		f.requireGateways(l, "0 1")
+	})
 }
 
 func TestStandbyWithARevokedCertificateIsNotActivated(t *testing.T) {

@@ -10,13 +10,13 @@ prefixes:
     - {request: &watch_request {operation: OPERATION_WATCH, name: a}, gateway: 0, as: first}
     - &deliver {respond: {state: {held: true, token: 5, revision: 5}}}
     - {result: {token: 5}}
-    - &pinged {request: &ping {operation: OPERATION_PING, id: 1, standby: true}, gateway: 1}
+    - {request: &ping {operation: OPERATION_PING, id: 1, standby: true}, gateway: 1}
 
 vectors:
   - name: A silent gateway is left for the standby
     prefix: watching
     steps:
-      - *pinged
+      - {sleep: 2s}
       - {faults: {0: silent, 1: frozen, 2: frozen}}
       - {request: *watch_request, gateway: 1}
   - name: A silent standby is replaced

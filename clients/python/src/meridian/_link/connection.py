@@ -29,8 +29,8 @@ class Connection(asyncio.Protocol):
         self.on_response: Callable[[wire.Response], None] | None = None
         self.on_state_change: Callable[[], None] | None = None
         """Runs after a change of is_suspect or close_cause."""
-        self.on_standby_pong: Callable[[int], None] | None = None
-        """Takes standby_spread_ms."""
+        self.on_standby_pong: Callable[[wire.Response], None] | None = None
+        self._finish_probe: Callable[[Connection], None] | None = None
         self.close_cause: OSError | None = None
         self.has_input = False
         self.handshake_ended = asyncio.Event()
@@ -67,6 +67,12 @@ class Connection(asyncio.Protocol):
         if self._liveness:
             self._liveness.stop()
         self._liveness, self._is_standby = None, True
+        self.handshake_ended.set()
+
+    def send_probe(self, on_input: Callable[["Connection"], None]) -> None:
+        """Sends a PING, and calls on_input at the next input."""
+        self._finish_probe = on_input
+        self.send_ping()
 
     def send_standby_ping(self) -> None:
         self._write_request(_STANDBY_PING)
@@ -121,6 +127,9 @@ class Connection(asyncio.Protocol):
         self.has_input = True
         if self._liveness:
             self._liveness.record_input()
+        if finish_probe := self._finish_probe:
+            self._finish_probe = None
+            finish_probe(self)
         try:
             responses = self._reader.decode_chunk(self._decrypt_input(self._tls, data) if self._tls else data)
         except OSError as error:
@@ -152,10 +161,10 @@ class Connection(asyncio.Protocol):
         """Before the first response with standby set, the rest of the connection's earlier use may arrive."""
         if response.id > PING_ID:
             return
-        if response.status != wire.STATUS_OK or response.gateway_degraded:
+        if response.status != wire.STATUS_OK:
             self.close()
         elif response.standby and self.on_standby_pong:
-            self.on_standby_pong(response.standby_spread_ms)
+            self.on_standby_pong(response)
         elif not response.standby and response.id == PING_ID and not self.handshake_ended.is_set():
             self._finish_handshake(response)
 

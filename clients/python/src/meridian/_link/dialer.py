@@ -49,6 +49,7 @@ class Pass:
     last_addresses: Sequence[Address | None] = ()
     """They have just failed. They are still tried, because a load balancer may choose another gateway this time."""
     excluded_address: Address | None = None
+    """Set for a standby. Its pass tries each other address only once."""
     waits_for_lookups: bool = False
     """For a pass that no other will follow."""
     _histories: dict[Address, _AddressHistory] = field(default_factory=dict)
@@ -99,7 +100,8 @@ class Pass:
             return untried[0]
         histories, now = self._histories, read_clock()
         unresponsive = [each for each in histories if isinstance(histories[each].error, _UnresponsiveAddressError)]
-        if self._connections or now >= self._repeat_until or not (self._running_attempts or unresponsive):
+        has_slow_address = self._running_attempts or unresponsive
+        if self._connections or self.excluded_address or now >= self._repeat_until or not has_slow_address:
             return None
         due = [
             address
@@ -131,24 +133,21 @@ class Pass:
 
 
 async def activate_standby(standby: Connection, tls: CredentialsLoader | None) -> bool:
-    """Repeats the checks of a handshake, and closes standby unless it passes them.
+    """Returns whether standby passes the checks of a handshake again.
 
-    The gateway's certificate may have been revoked since standby was opened.
+    It closes standby only if the gateway's certificate has been revoked since then.
     """
-    is_usable = False
+    standby.send_activation()
     try:
-        standby.send_activation()
         if tls:
             standby.check_certificate(await tls.load_credentials())
         async with asyncio.timeout(INITIAL_INACTIVITY_TIMEOUT):
             await standby.handshake_ended.wait()
-        is_usable = not standby.close_cause
-    except OSError:
-        pass
-    finally:
-        if not is_usable:
-            standby.close()
-    return is_usable
+    except TimeoutError:
+        return False
+    except OSError as error:
+        standby.close(error)
+    return not standby.close_cause and not standby.first_pong.gateway_degraded
 
 
 async def _dial_address(address: Address, credentials: Credentials | None, inactivity_timeout: float) -> Connection:

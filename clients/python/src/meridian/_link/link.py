@@ -108,16 +108,23 @@ class Link:
 
     async def _open_connection(self, endpoint: str = "", waits_for_lookups: bool = False) -> Connection:
         """Activates the standby, or else makes one pass over endpoint or, if that is empty, over all addresses."""
-        standby = self._standby.take(endpoint)
-        if standby and await activate_standby(standby, self._tls):
-            return standby
+        if standby := self._standby.take(endpoint):
+            is_active = False
+            try:
+                if is_active := await activate_standby(standby, self._tls):
+                    return standby
+            finally:
+                if not is_active:
+                    self._standby.offer(standby)  # Overload must cost no handshake.
+            if endpoint:
+                raise ConnectionError("the named gateway is slow or degraded")
         endpoints = [endpoint] if endpoint else self._config.endpoints
         last_addresses = [standby.address if standby else None, self._last_address]
         return await Pass(
             self._resolver, self._tls, endpoints, last_addresses, waits_for_lookups=waits_for_lookups
         ).run()
 
-    async def _dial_standby(self, excluded_address: Address | None) -> Connection:
+    async def _dial_standby(self, excluded_address: Address) -> Connection:
         return await Pass(self._resolver, self._tls, self._config.endpoints, excluded_address=excluded_address).run()
 
     async def _dial_once(self, waits_for_lookups: bool = False) -> OSError | None:

@@ -6,6 +6,8 @@ import hashlib
 import random
 from collections.abc import Awaitable, Callable
 
+from meridian._clock import read_clock
+from meridian._generated import wire_pb2 as wire
 from meridian._link.addresses import Address
 from meridian._link.connection import Connection
 
@@ -17,25 +19,34 @@ MIN_DIAL_DELAY = 1.1
 It doubles with each dial that gives no standby.
 """
 MAX_DIAL_DELAY = 30.0
+PROBE_TIMEOUT_SHARE = 1 / 50
+"""A dial is postponed unless a PING on the connection in use is answered within this share of its delay.
+
+A slow answer may mean overload, which handshakes would add to. The delay doubles, so a distant client dials too.
+"""
+MAX_DEGRADED_PONG_COUNT = 6
+"""A standby outlasts its gateway's degradation for this many PINGs, for the same reason."""
 
 
 class StandbyKeeper:
     """Opens, pings and replaces the standby. dial takes the address that it must not use."""
 
-    def __init__(self, dial: Callable[[Address | None], Awaitable[Connection]], host_id: str, is_enabled: bool) -> None:
+    def __init__(self, dial: Callable[[Address], Awaitable[Connection]], host_id: str, is_enabled: bool) -> None:
         self._dial, self._is_enabled = dial, is_enabled
         # The host ID selects the part of the spread, so a machine's clients dial together and find the same gateway.
         self._host_share = hashlib.sha256(host_id.encode()).digest()[0] / 256
         self._connection: Connection | None = None
-        self._is_confirmed = self._awaits_pong = False
+        self._is_ready = False
+        """Set while the last PING is answered."""
+        self._degraded_pong_count = 0
         self._next_step: asyncio.TimerHandle | asyncio.Task[None] | None = None
         """The next PING or, without a connection, the dial."""
-        self._active_address: Address | None = None
+        self._active: Connection | None = None
         self._spread_ms, self._delay = 0, 0.0
 
     def review(self, active: Connection) -> None:
         """Follows the adoption of active."""
-        self._active_address, self._spread_ms = active.address, active.first_pong.standby_spread_ms
+        self._active, self._spread_ms = active, active.first_pong.standby_spread_ms
         if not self._connection or self._connection.address == active.address:
             self._delay = 0
             self._replace_connection()
@@ -43,11 +54,12 @@ class StandbyKeeper:
     def offer(self, connection: Connection) -> bool:
         """Makes connection the standby, or closes it and returns False."""
         is_usable = not connection.close_cause and connection.first_pong.standby_spread_ms > 0
-        if self._connection or not (is_usable and self._is_enabled) or connection.address == self._active_address:
+        is_second = self._active and connection.address != self._active.address
+        if self._connection or not (is_usable and is_second and self._is_enabled):
             connection.close()
             return False
         self._cancel_next_step()
-        self._connection, self._is_confirmed, self._awaits_pong = connection, False, False
+        self._connection, self._degraded_pong_count = connection, 0
         connection.on_standby_pong, connection.on_state_change = self._record_pong, self._replace_connection
         connection.stop_monitor()
         self._send_ping(connection)
@@ -56,7 +68,7 @@ class StandbyKeeper:
     def take(self, endpoint: str) -> Connection | None:
         """Returns the standby for activation if it is at endpoint, or if that is empty."""
         connection = self._connection
-        if not connection or not self._is_confirmed:
+        if not connection or not self._is_ready:
             return None
         if endpoint not in ("", connection.address.endpoint, str(connection.address)):
             return None
@@ -68,12 +80,14 @@ class StandbyKeeper:
         self._is_enabled = False
         self._replace_connection()
 
-    def _record_pong(self, spread_ms: int) -> None:
-        self._is_confirmed, self._awaits_pong, self._spread_ms, self._delay = True, False, spread_ms, 0
+    def _record_pong(self, pong: wire.Response) -> None:
+        self._is_ready, self._spread_ms, self._delay = True, pong.standby_spread_ms, 0
+        self._degraded_pong_count = self._degraded_pong_count + 1 if pong.gateway_degraded else 0
 
     def _cancel_next_step(self) -> None:
         if self._next_step:
             self._next_step.cancel()
+            self._next_step = None
 
     def _detach_connection(self) -> Connection | None:
         connection, self._connection = self._connection, None
@@ -88,21 +102,36 @@ class StandbyKeeper:
         if self._is_enabled and self._spread_ms:
             self._delay = min(max(2 * self._delay, MIN_DIAL_DELAY), MAX_DIAL_DELAY)
             delay = self._delay * random.uniform(1, 2) + self._spread_ms / 1000 * self._host_share
-            self._next_step = asyncio.get_running_loop().call_later(delay, self._start_dial)
+            self._next_step = asyncio.get_running_loop().call_later(delay, self._probe_active)
 
     def _send_ping(self, connection: Connection) -> None:
-        if self._awaits_pong:
-            self._replace_connection()
-            return
-        self._awaits_pong = True
-        self._next_step = asyncio.get_running_loop().call_later(PING_INTERVAL, self._send_ping, connection)
+        self._is_ready = False
+        self._next_step = asyncio.get_running_loop().call_later(PING_INTERVAL, self._check_pong, connection)
         connection.send_standby_ping()
 
-    def _start_dial(self) -> None:
-        self._next_step = asyncio.create_task(self._dial_connection())
+    def _check_pong(self, connection: Connection) -> None:
+        if self._is_ready and self._degraded_pong_count < MAX_DEGRADED_PONG_COUNT:
+            self._send_ping(connection)
+        else:
+            self._replace_connection()
 
-    async def _dial_connection(self) -> None:
+    def _probe_active(self) -> None:
+        """Without an answer, the next connection schedules a dial."""
+        step, deadline = self._next_step, read_clock() + self._delay * PROBE_TIMEOUT_SHARE
+
+        def finish_probe(active: Connection) -> None:
+            if self._next_step is not step:
+                return
+            if read_clock() > deadline:
+                self._replace_connection()
+            else:
+                self._next_step = asyncio.create_task(self._dial_connection(active.address))
+
+        if self._active:
+            self._active.send_probe(finish_probe)
+
+    async def _dial_connection(self, active_address: Address) -> None:
         with contextlib.suppress(OSError):
-            if self.offer(await self._dial(self._active_address)):
+            if self.offer(await self._dial(active_address)):
                 return
         self._replace_connection()

@@ -60,6 +60,7 @@ final class Connection {
   private LivenessMonitor liveness;
   private Listener listener;
   private boolean isStandby;
+  private Runnable finishProbe;
 
   Connection(Scheduler scheduler, SocketAddress address, Credentials credentials)
       throws IOException {
@@ -90,8 +91,15 @@ final class Connection {
   /** Makes the connection a standby, or keeps it one. */
   void sendStandbyPing() {
     isStandby = true;
+    handshakeEnded.countDown();
     liveness.stop();
     unwritten.add(STANDBY_PING);
+  }
+
+  /** Sends a PING, and runs {@code onInput} at the next input. */
+  void sendProbe(Runnable onInput) {
+    finishProbe = onInput;
+    sendPing();
   }
 
   void sendActivation() {
@@ -101,9 +109,11 @@ final class Connection {
     }
   }
 
-  /** Waits without the mutex, and returns whether the connection is active. */
+  /** Waits without the mutex, and returns whether the connection is active and not degraded. */
   boolean awaitActivation(long timeoutMs) throws InterruptedException {
-    return handshakeEnded.await(timeoutMs, TimeUnit.MILLISECONDS) && closeCause == null;
+    return handshakeEnded.await(timeoutMs, TimeUnit.MILLISECONDS)
+        && closeCause == null
+        && !firstPong.getGatewayDegraded();
   }
 
   /** Throws if {@code credentials} no longer trust the gateway. Needs no mutex. */
@@ -226,11 +236,19 @@ final class Connection {
       public int read(byte[] buffer, int offset, int length) throws IOException {
         int count = super.read(buffer, offset, length);
         if (firstPong != null && count > 0) {
-          scheduler.runLocked(() -> liveness.recordInput());
+          scheduler.runLocked(Connection.this::recordInput);
         }
         return count;
       }
     };
+  }
+
+  private void recordInput() {
+    liveness.recordInput();
+    if (finishProbe != null) {
+      finishProbe.run();
+      finishProbe = null;
+    }
   }
 
   private void startWriter(OutputStream output) {
@@ -292,7 +310,7 @@ final class Connection {
     if (response.getId() > Channel.PING_ID || closeCause != null) {
       return;
     }
-    if (response.getStatus() != Status.STATUS_OK || response.getGatewayDegraded()) {
+    if (response.getStatus() != Status.STATUS_OK) {
       close();
     } else if (response.getStandby()) {
       if (listener != null) {

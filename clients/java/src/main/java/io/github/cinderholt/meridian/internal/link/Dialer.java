@@ -62,25 +62,19 @@ final class Dialer {
   }
 
   /**
-   * Repeats the checks of a handshake, and closes {@code standby} unless it passes them. The
-   * gateway's certificate may have been revoked since it was opened.
+   * Returns whether {@code standby} passes the checks of a handshake again. It closes it only if
+   * the gateway's certificate has been revoked since then.
    */
   boolean activateStandby(Connection standby) throws InterruptedException {
-    boolean isUsable = false;
+    scheduler.runLocked(standby::sendActivation);
     try {
-      scheduler.runLocked(standby::sendActivation);
       if (tlsFiles != null) {
         standby.checkCertificate(reloadCredentials());
       }
-      isUsable = standby.awaitActivation(Pass.INITIAL_INACTIVITY_TIMEOUT_MS);
-      return isUsable;
     } catch (IOException error) {
-      return false; // The pass that follows reports the cause.
-    } finally {
-      if (!isUsable) {
-        standby.close();
-      }
+      standby.close(error);
     }
+    return standby.awaitActivation(Pass.INITIAL_INACTIVITY_TIMEOUT_MS);
   }
 
   /** The pass reads the TLS files before its first attempt at a gateway. */

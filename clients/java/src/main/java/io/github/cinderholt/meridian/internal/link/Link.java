@@ -5,6 +5,7 @@ import io.github.cinderholt.meridian.ClientConfig;
 import io.github.cinderholt.meridian.internal.core.Channel;
 import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
+import java.io.IOException;
 import java.net.SocketAddress;
 import java.util.Arrays;
 import java.util.List;
@@ -183,15 +184,35 @@ public final class Link implements Connection.Listener {
             null,
             lastAddress == null && !waitsForFirstConnection);
     dialThread.start(
-        () ->
-            taken != null && dialer.activateStandby(taken) ? taken : dialer.dialAnyAddress(options),
+        () -> {
+          if (taken != null && activateStandby(taken)) {
+            return taken;
+          }
+          if (taken != null && !endpoint.isEmpty()) {
+            throw new IOException("the named gateway is slow or degraded");
+          }
+          return dialer.dialAnyAddress(options);
+        },
         onSuccess,
         error -> {
           if (taken != null) { // The thread may not have started.
-            taken.close();
+            standby.offer(taken);
           }
           onFailure.accept(error);
         });
+  }
+
+  /** Runs without the mutex. A standby that fails is kept, so that overload costs no handshake. */
+  private boolean activateStandby(Connection taken) throws InterruptedException {
+    boolean isActive = false;
+    try {
+      isActive = dialer.activateStandby(taken);
+      return isActive;
+    } finally {
+      if (!isActive) {
+        scheduler.runLocked(() -> standby.offer(taken));
+      }
+    }
   }
 
   private void cancelDialing() {

@@ -35,8 +35,9 @@ final class Pass {
 
   /**
    * {@code lastAddresses} have just failed. They are still tried, because a load balancer may
-   * choose another gateway this time. {@code excludedAddress} may be null. {@code waitsForLookups}
-   * is for a pass that no other will follow.
+   * choose another gateway this time. {@code excludedAddress} is null unless the pass is for a
+   * standby, and then each other address is tried only once. {@code waitsForLookups} is for a pass
+   * that no other will follow.
    */
   record Options(
       List<String> endpoints,
@@ -111,7 +112,11 @@ final class Pass {
     boolean hasSlowAddress =
         !opening.isEmpty()
             || failures.values().stream().anyMatch(SocketTimeoutException.class::isInstance);
-    boolean canRepeat = hasSlowAddress && degraded.isEmpty() && BootClock.now() < repeatUntil;
+    boolean canRepeat =
+        hasSlowAddress
+            && options.excludedAddress == null
+            && degraded.isEmpty()
+            && BootClock.now() < repeatUntil;
     return addresses.stream()
         .filter(address -> !address.equals(options.excludedAddress))
         .filter(address -> !attempts.containsKey(address) || canRepeat && isDue(address))

@@ -1,9 +1,9 @@
 package io.github.cinderholt.meridian.internal.link;
 
+import io.github.cinderholt.meridian.internal.core.BootClock;
 import io.github.cinderholt.meridian.internal.core.Digests;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import meridian.v1.Wire.Response;
@@ -24,6 +24,16 @@ final class StandbyKeeper implements Connection.Listener {
 
   private static final long MAX_DIAL_DELAY_MS = 30_000;
 
+  /**
+   * A dial is postponed unless a PING on the connection in use is answered within this share of its
+   * delay. A slow answer may mean overload, which handshakes would add to. The delay doubles, so a
+   * distant client dials too.
+   */
+  private static final double PROBE_TIMEOUT_SHARE = 1.0 / 50;
+
+  /** A standby outlasts its gateway's degradation for this many PINGs, for the same reason. */
+  private static final int MAX_DEGRADED_PONG_COUNT = 6;
+
   private final Scheduler scheduler;
   private final Dialer dialer;
   private final DialThread dialThread;
@@ -36,13 +46,16 @@ final class StandbyKeeper implements Connection.Listener {
   private final boolean listsOnlyGateways;
 
   private Connection connection;
-  private boolean isConfirmed;
-  private boolean awaitsPong;
+
+  /** Set while the last PING is answered. */
+  private boolean isReady;
+
+  private int degradedPongCount;
 
   /** Starts the next PING or, without a connection, the next dial. */
   private Scheduler.Timer timer;
 
-  private SocketAddress activeAddress;
+  private Connection active;
   private long spreadMs;
   private long delayMs;
 
@@ -60,9 +73,9 @@ final class StandbyKeeper implements Connection.Listener {
 
   /** Follows the adoption of {@code active}. */
   void review(Connection active) {
-    activeAddress = active.address;
+    this.active = active;
     spreadMs = listsOnlyGateways ? active.getFirstPong().getStandbySpreadMs() : 0;
-    if (connection == null || connection.address.equals(activeAddress)) {
+    if (connection == null || connection.address.equals(active.address)) {
       delayMs = 0;
       replaceConnection();
     }
@@ -70,15 +83,17 @@ final class StandbyKeeper implements Connection.Listener {
 
   /** Makes {@code next} the standby, or closes it and returns false. */
   boolean offer(Connection next) {
+    if (next == connection) {
+      return true;
+    }
     boolean isUsable = next.getCloseCause() == null && next.getFirstPong().getStandbySpreadMs() > 0;
-    if (connection != null || spreadMs == 0 || !isUsable || next.address.equals(activeAddress)) {
+    if (connection != null || spreadMs == 0 || !isUsable || next.address.equals(active.address)) {
       next.close();
       return false;
     }
     stopWork();
     connection = next;
-    isConfirmed = false;
-    awaitsPong = false;
+    degradedPongCount = 0;
     next.setListener(this);
     sendPing();
     return true;
@@ -87,7 +102,7 @@ final class StandbyKeeper implements Connection.Listener {
   /** Returns the standby for activation if it is at {@code endpoint} or that is empty, or null. */
   Connection take(String endpoint) {
     if (connection == null
-        || !isConfirmed
+        || !isReady
         || !endpoint.isEmpty() && !Addresses.isNamedBy(connection.address, endpoint)) {
       return null;
     }
@@ -107,8 +122,8 @@ final class StandbyKeeper implements Connection.Listener {
   /** A standby reports only the answers to its PINGs. */
   @Override
   public void handleResponse(Response pong) {
-    isConfirmed = true;
-    awaitsPong = false;
+    isReady = true;
+    degradedPongCount = pong.getGatewayDegraded() ? degradedPongCount + 1 : 0;
     spreadMs = pong.getStandbySpreadMs();
     delayMs = 0;
   }
@@ -122,17 +137,22 @@ final class StandbyKeeper implements Connection.Listener {
 
   private void stopWork() {
     Scheduler.Timer.cancel(timer);
+    timer = null;
     dialThread.cancel();
   }
 
   private void sendPing() {
-    if (awaitsPong) {
-      replaceConnection();
-      return;
-    }
-    awaitsPong = true;
-    timer = scheduler.schedule(PING_INTERVAL_MS, this::sendPing);
+    isReady = false;
+    timer = scheduler.schedule(PING_INTERVAL_MS, this::checkPong);
     connection.sendStandbyPing();
+  }
+
+  private void checkPong() {
+    if (isReady && degradedPongCount < MAX_DEGRADED_PONG_COUNT) {
+      sendPing();
+    } else {
+      replaceConnection();
+    }
   }
 
   private void replaceConnection() {
@@ -145,12 +165,26 @@ final class StandbyKeeper implements Connection.Listener {
     if (spreadMs > 0) {
       delayMs = Math.min(Math.max(2 * delayMs, MIN_DIAL_DELAY_MS), MAX_DIAL_DELAY_MS);
       long jitteredMs = ThreadLocalRandom.current().nextLong(delayMs, 2 * delayMs);
-      timer = scheduler.schedule(jitteredMs + (long) (spreadMs * hostShare), this::startDial);
+      timer = scheduler.schedule(jitteredMs + (long) (spreadMs * hostShare), this::probeActive);
     }
   }
 
+  /** Without an answer, the next connection schedules a dial. */
+  private void probeActive() {
+    Scheduler.Timer probeTimer = timer;
+    long deadline = BootClock.now() + (long) (delayMs * PROBE_TIMEOUT_SHARE);
+    active.sendProbe(
+        () -> {
+          if (timer == probeTimer && BootClock.now() > deadline) {
+            replaceConnection();
+          } else if (timer == probeTimer) {
+            startDial();
+          }
+        });
+  }
+
   private void startDial() {
-    Pass.Options options = new Pass.Options(endpoints, List.of(), activeAddress, false);
+    Pass.Options options = new Pass.Options(endpoints, List.of(), active.address, false);
     dialThread.start(
         () -> dialer.dialStandby(options),
         next -> {
