@@ -124,6 +124,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [A regional log that may have lost commits](unproven-history.md)
 - [Replacing the private vocabulary](vocabulary.md)
 - [Frozen waiters, and remote waiters that time out](waiter-liveness.md)
+- [Calls wait for an owner without polling](waiting-for-an-owner.md)
 - [Waits that a move restarted or could not serve](waits-across-moves.md)
 - [Watches](watches.md)
 - [Flow control that uses an idle leader](work-conserving-flow-control.md)

@@ -86,6 +86,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Ctrl-C is lost after a locked command has ended](interrupt-after-the-command.md)
 - [Invalid arguments left requests that were repeated indefinitely](invalid-names-leak-cancellations.md)
 - [Invented handles delay another session's first renewal on a connection](invented-handles-delay-a-renewal.md)
+- [An isolated owner gave its elections to instances of a lower rank](isolated-owner-ignored-ranks.md)
 - [A blocked log kept a Java election held](java-blocked-log.md)
 - [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
 - [Java's interruption of a lost campaign waited for the application's stages](java-interruption-behind-stages.md)
@@ -205,6 +206,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A session that was skipped on two locks lost both turns](session-skipped-on-several-locks.md)
 - [A restore lost a drain and a home region](settings-lost-in-a-restore.md)
 - [Pods deleted each other's markers, and had none by default](shared-marker-directory.md)
+- [A short cut left elections vacant for longer than a permanent one](short-cut-left-elections-vacant.md)
 - [A move just after a recovery got few tokens](short-range-after-recovery.md)
 - [A shorter delegation duration terminated every command under `meridian lock`](shorter-delegation-ended-commands.md)
 - [A shorter delegation duration ended electors at their next loss](shorter-delegation-ended-electors.md)
