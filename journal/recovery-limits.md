@@ -65,5 +65,5 @@ The first executions could serve if a stop were guaranteed to leave the machine 
 
 If the reboot outlasts the owner's lease, it is impossible. In the second execution the witness has confirmed the expiry to the other region, and returns to an image.
 
-A shorter reboot, as in the test, has a proof that is not built. The witness could promise without its log, and the owner count that promise only if it arrives before the same machine's previous one has ended.
+A shorter reboot, as in the test, has a proof, which [was built later](takeover-during-maintenance.md#a-witness-that-reboots-during-a-split). The witness could promise without its log, and the owner count that promise only if it arrives before the same machine's previous one has ended.
 The witness has then never been free to confirm. With the default timing this covers reboots of about 10 s at most.

@@ -55,6 +55,15 @@ With three regions the drained one stays, since each of the other two would stop
 Trusting the hardware ID was rejected: a rebuilt machine that is given its predecessor's ID would then give two holders. But a superseded voter applies no more entries, so new epochs exclude it, with no assumption.
 One new epoch is not enough. The model found that a rollback of the voters, which no group notices, lets the predecessor know one epoch more than the log.
 
+## A witness that reboots during a split
+
+It cannot catch up, so it may have forgotten a confirmation, and used to acknowledge nothing. It now sends acknowledgements that the owner counts only while the same machine's previous promise runs.
+The model showed that the machine matters: a witness that was attested as stopped could otherwise continue its successor's promise. Such an acknowledgement must also not count as an unbroken promise at the witness,
+which cannot know whether the owner has counted it. Only the owner's leader knows the previous promise, so its replacement ends the chain.
+
+The same rule would let rebooted replicas renew while a machine is down in every other region. It was not extended to them. A replica's successor on another machine confirms after one promise, because
+the read before each acknowledgement excludes the first machine. Without that read, every moved replica would have to wait for new epochs, so a pod that moved while a region was lost would block the takeover. Inheritance would fail too.
+
 ## A lease that keeps lapsing
 
 | Option | Outcome |
@@ -65,6 +74,21 @@ One new epoch is not enough. The model found that a rollback of the voters, whic
 | The global leader suspends renewals for the rest of the promise | Chosen. It needs no log entry, refusing is always safe, and it ends by itself |
 
 A new global leader starts counting again, which costs one more lapse. Cuts that are shorter than the lease move nothing.
+
+## Real processes
+
+The dev cluster had five regions, the default timing and three cores, which the load kept over 90% busy. Each row is one run, with a checked history and no violation.
+
+| Fault | Time without a grant in the lost region's namespaces, from the others | 0.6.0 |
+|---|---|---|
+| A region is killed, and another's replicas restart 5 s apart | 19.2 to 19.3 s | 60 s |
+| One region is drained (2.7 s) and killed, and another is killed at once | 19.0 to 19.1 s | Never |
+| A region is cut for 17 s in every 20 | 39 s, until the takeover in the second cut | 70 of 80 s |
+| 2 s spikes and 3% loss on every link of a region, with a leader's crash | No takeover and no lost lock | The same |
+| Crossed one-way cuts, two runs | 24 and 26 s | 26 s |
+
+The last row is no late takeover. For about 5 s after the cuts, the owner still renewed its lease and answered two regions, presumably over connections that had not yet timed out. The takeover came about 21 s after
+its last renewal, which includes 2.5 s of unanswered requests. With cuts that are complete at once, the scenario `crossed-one-way-cuts` meets the bound.
 
 ## What remains
 

@@ -18,6 +18,7 @@ export voters_parameters=''
 export successors_parameters='IS_VOTER'
 export inheritance_parameters='SIZE RESTARTS REQUESTS'
 export retirement_parameters='NEW_DURATION'
+export extension_parameters='DURATION'
 export reopening_parameters='MAX_EPOCH'
 export transfers_parameters='TTL'
 export queue_parameters='FAULTS'
@@ -80,6 +81,10 @@ retirement 0                 3
 retirement RETIRE_RENEWED    2
 retirement RETIRE_DURATION   1
 retirement RENEWAL_FROM_READ 2
+extension 0                 3
+extension EXTEND_UNBROKEN   2
+extension EXTEND_MACHINE    2
+extension EXTEND_INTERRUPTS 2
 reopening 0                 5
 reopening REOPEN_TWICE      2
 reopening REOPEN_RETIRED    4

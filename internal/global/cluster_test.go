@@ -324,7 +324,8 @@ func (c *testCluster) requestLeases(sender, voter, group string) *peerpb.LeaseRe
 // soleReplicaLog is the log of a replica that always leads its group.
 type soleReplicaLog struct{}
 
-func (soleReplicaLog) Leader() string            { return "leader" }
-func (soleReplicaLog) ReadIndex(done func(bool)) { done(true) }
-func (soleReplicaLog) GetActivationID() uint64   { return 1 }
-func (soleReplicaLog) IsStoreForeign() bool      { return false }
+func (soleReplicaLog) Leader() string             { return "leader" }
+func (soleReplicaLog) ReadIndex(done func(bool))  { done(true) }
+func (soleReplicaLog) GetActivationID() uint64    { return 1 }
+func (soleReplicaLog) IsStoreForeign() bool       { return false }
+func (soleReplicaLog) GetUniqueMachineID() uint64 { return 0 }

@@ -63,7 +63,7 @@ type leaseState struct {
 	// promises and answers are for one epoch only: a quorum must come from one set of terms.
 	globalLogID uint64
 	epoch       protocol.LeaseEpoch
-	promises    map[quorum.AcceptorID]quorum.DeadlineRange
+	promises    map[quorum.AcceptorID]acknowledgement
 	answers     map[quorum.AcceptorID]clock.Instant
 	// renewedAt is the latest send time that a renewal quorum has promised in that epoch.
 	renewedAt clock.Instant
@@ -86,7 +86,7 @@ func (r *Replica) getLeaseState(lease *meridianv1.Lease) *leaseState {
 			state.deadline = 0
 		}
 		state.globalLogID, state.epoch, state.renewedAt = globalLogID, epoch, 0
-		state.promises, state.answers = map[quorum.AcceptorID]quorum.DeadlineRange{}, map[quorum.AcceptorID]clock.Instant{}
+		state.promises, state.answers = map[quorum.AcceptorID]acknowledgement{}, map[quorum.AcceptorID]clock.Instant{}
 		state.retryUntil, r.leases.requestedAt = r.environment.Now().Add(leaseRetryPeriod), 0
 	}
 	return state
@@ -264,29 +264,29 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 	if sender.Group != "" {
 		r.leases.roundTrips.recordSample(r.environment.Config().FindNode(sender.Node).Region, r.environment.Now().Sub(sentAt))
 	}
-	for index, grant := range slices.Concat(reply.Leases, reply.RestrictedLeases) {
+	now := r.environment.Now()
+	for index, grant := range slices.Concat(reply.Leases, reply.RestrictedLeases, reply.ExtendedLeases) {
 		lease := r.findAppliedLease(grant)
 		if lease == nil {
 			continue
 		}
-		state, expiry := r.getLeaseState(lease), sentAt.Add(clock.FromMilliseconds(grant.DurationMs))
-		if sender.Group == r.group && !reply.FromAcceptor {
-			state.deadline = max(state.deadline, expiry)
-			age := clock.FromMilliseconds(lease.Terms.DurationMs) - expiry.Sub(sentAt)
-			if grant.DurationMs > 0 {
-				state.answeredAt = max(state.answeredAt, sentAt.Add(-max(age, 0)))
-			}
+		state, duration := r.getLeaseState(lease), clock.FromMilliseconds(grant.DurationMs)
+		answer := acknowledgement{DeadlineRange: quorum.DeadlineRange{Latest: sentAt.Add(duration)}, sentAt: sentAt, machineID: reply.MachineId}
+		switch {
+		case sender.Group == r.group && !reply.FromAcceptor:
+			state.copyDeadline(lease.Terms, sentAt, duration)
+			continue
+		case index < len(reply.Leases):
+		case index < len(reply.Leases)+len(reply.RestrictedLeases):
+			answer.Earliest = now.Add(duration - clock.FromMilliseconds(grant.MaxRequestAgeMs))
+		case !state.promises[sender].isExtendedBy(answer, now):
 			continue
 		}
-		supported := quorum.DeadlineRange{Latest: expiry}
-		if index >= len(reply.Leases) {
-			supported.Earliest = r.environment.Now().Add(clock.FromMilliseconds(grant.DurationMs) - clock.FromMilliseconds(grant.MaxRequestAgeMs))
-		}
-		if state.recordAnswer(lease.Terms, sender, sentAt, supported) {
-			if state.needsDryRun(r.environment.Now()) {
+		if state.recordAnswer(lease.Terms, sender, answer) {
+			if state.needsDryRun(now) {
 				r.leases.requestedAt = 0
 			}
-			state.answeredAt = r.environment.Now()
+			state.answeredAt = now
 		}
 	}
 }
@@ -309,21 +309,4 @@ func (r *Replica) queryDirectory(id quorum.AcceptorID) {
 		r.leases.directoryQueriedAt = now
 		r.directory.Query(id.Node, id.Role(), id.Group)
 	}
-}
-
-// recordAnswer counts an acceptor's answer, and reports whether it completes a quorum for a later request.
-// For a dry run, supported ends at sentAt.
-func (s *leaseState) recordAnswer(terms *meridianv1.LeaseTerms, sender quorum.AcceptorID, sentAt clock.Instant, supported quorum.DeadlineRange) bool {
-	previousQuorumAt := s.quorumAt
-	s.answers[sender] = max(s.answers[sender], sentAt)
-	s.quorumAt = max(s.quorumAt, quorum.GetQuorumInstant(terms, func(id quorum.AcceptorID) clock.Instant { return s.answers[id] }))
-	if supported.Latest > max(sentAt, supported.Earliest, s.promises[sender].Latest) {
-		s.promises[sender] = supported
-		promisedUntil := quorum.GetCommonDeadline(terms, s.promises)
-		s.deadline = max(s.deadline, promisedUntil)
-		if promisedUntil >= supported.Latest {
-			s.retryUntil, s.renewedAt = 0, max(s.renewedAt, sentAt)
-		}
-	}
-	return s.quorumAt > previousQuorumAt
 }

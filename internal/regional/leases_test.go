@@ -8,6 +8,9 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/lease/quorum"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
@@ -96,4 +99,14 @@ func TestRenewalCountsFromBeforeItsRead(t *testing.T) {
 	n.now = n.now.Add(readDuration)
 	n.replica.Flush()
 	require.Equal(t, 15*time.Second-readDuration, n.replica.getLeaseRemainder(meridianv1.Policy_POLICY_MAJORITY, n.now))
+}
+
+func TestExtensionCountsOnlyWhileThePromiseOfItsMachineRuns(t *testing.T) {
+	sentAt := clock.Instant(time.Hour)
+	for duration, limit := range map[time.Duration]time.Duration{15 * time.Second: 15 * time.Second, time.Minute: protocol.MaxValidity} {
+		previous := acknowledgement{DeadlineRange: quorum.DeadlineRange{Latest: sentAt.Add(duration)}, sentAt: sentAt, machineID: 1}
+		require.True(t, previous.isExtendedBy(acknowledgement{machineID: 1}, sentAt.Add(limit-1)))
+		require.False(t, previous.isExtendedBy(acknowledgement{machineID: 1}, sentAt.Add(limit)))
+		require.False(t, previous.isExtendedBy(acknowledgement{machineID: 2}, sentAt))
+	}
 }

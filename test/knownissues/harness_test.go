@@ -32,7 +32,6 @@ const (
 
 var (
 	oneRegion    = []string{usEast}
-	twoRegions   = []string{usEast, euCentral}
 	threeRegions = []string{usEast, euCentral, saEast}
 )
 

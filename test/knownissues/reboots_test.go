@@ -28,18 +28,6 @@ func TestLockSurvivesARebootWithOneReplicaDown(t *testing.T) {
 	expectFailure(t, isHeldFor(grant, recoveryTimeout), "a lock on the disks of both running replicas survives")
 }
 
-func TestLockSurvivesAWitnessRebootDuringASplit(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: twoRegions})
-	c.runCommand("namespace", "create", "orders", "--policy", "majority")
-	grant := c.acquireLock("orders/book")
-	require.NoError(t, c.Partition(euCentral))
-	require.True(t, isHeldFor(grant, leaseTimeout), "the lock was lost before the reboot")
-
-	c.rebootNodes("witness-1")
-	expectFailure(t, isHeldFor(grant, recoveryTimeout), "a lock on the side with the global majority survives")
-}
-
 func TestCompleteRegionServesAfterAPowerFailureWithADeadReplicaElsewhere(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{Regions: threeRegions})

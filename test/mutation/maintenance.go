@@ -1,18 +1,20 @@
 package main
 
-// The guards of takeovers during maintenance: inherited promises, early retirement, new epochs for a voter, drains and suspensions.
+// The guards of takeovers during maintenance: inherited promises, early retirement, a voter's new epochs and extensions, drains and suspensions.
 func init() {
 	const inheritance, reopening = "lease/acceptor/inheritance.go", "lease/acceptor/reopening.go"
 	safetyMutations = append(safetyMutations, []mutation{
 		{"INHERIT_MAJORITY", "lease/quorum/bounds.go", "return clock.Never // Guard", "return 0 // Guard"},
 		{"RESTRICT_ANSWER", inheritance, "entry.answeredAt = now", "entry.answeredAt = 0"},
-		{"restricted-acknowledgement", "regional/leases.go", "index >= len(reply.Leases)", "index < 0"},
+		{"restricted-acknowledgement", "regional/leases.go", "case index < len(reply.Leases):", "case index < len(reply.Leases)+len(reply.RestrictedLeases):"},
+		{"EXTEND_UNBROKEN", "regional/acknowledgements.go", "now < min(a.Latest, a.sentAt.Add(protocol.MaxValidity))", "now > a.sentAt.Add(-protocol.MaxValidity)"},
 		{"RETIRE_RENEWED", "global/delegation/plan_takeover.go", "p.reports.renewedEpochs[id] == lease.Epoch", "true"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"inherit-promises", "regional/acceptor.go", "host.QueryPromises(r.leases.bootID, now)", ""},
 		{"retire-renewed-terms", "global/delegation/plan_takeover.go", "p.arePreviousPromisesCovered(id, lease) ||", ""},
 		{"reopen-lease", "global/delegation/plan_takeover.go", "p.state.mayReopenLease(lease) &&", "false &&"},
+		{"extend-promise", "lease/acceptor/acceptor.go", "a.addExtensions(reply, request, now)", ""},
 		{"omit-drained-region", "global/delegation/terms.go", "omitDrainedRegions(current, terms)", ""},
 		{"keep-three-regions", "global/delegation/drains.go", "len(quorum.ListSets(terms)) > minAnyPeerRegionCount", "len(quorum.ListSets(terms)) > 1"},
 		{"suspend-renewals", "global/delegation/coordinator.go", "p.planSuspensions()", ""},
@@ -31,6 +33,8 @@ func init() {
 		{"REOPEN_RETIRED", reopening, " && lease.PreviousTerms == nil", ""},
 		{"REOPEN_ACTIVATION", reopening, "epochs.activationID != id ||", "epochs.activationID == 0 ||"},
 		{"delayed-suspension", "lease/acceptor/suspension.go", "now >= p.getLapseInstant(lease, deadline)", "now != 0"},
+		{"EXTEND_MACHINE", "regional/acknowledgements.go", "a.machineID == next.machineID", "next.machineID != 0"},
+		{"EXTEND_INTERRUPTS", "lease/acceptor/promises.go", "= !p.isCaughtUp, now", "= false, now"},
 		{"RENEWAL_FROM_READ", "regional/leases.go", "r.renewLeases(now)", "r.renewLeases(r.environment.Now())"},
 	}...)
 }

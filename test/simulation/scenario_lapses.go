@@ -7,7 +7,8 @@ import (
 )
 
 func init() {
-	LongDirected = append(LongDirected, Scenario{"repeated-lapses", runRepeatedLapses}, Scenario{"occasional-lapses", runOccasionalLapses})
+	LongDirected = append(LongDirected, Scenario{"repeated-lapses", runRepeatedLapses}, Scenario{"occasional-lapses", runOccasionalLapses},
+		Scenario{"crossed-one-way-cuts", runCrossedOneWayCuts})
 }
 
 // startLapseScript uses the default timing and exact clocks, under which a cut of 17 s ends the lease but not its promises.
@@ -51,4 +52,18 @@ func runOccasionalLapses(s *simulation) {
 	s.cutOwnerBriefly(16*time.Second, s.timing.FailbackHoldDown+2*takeoverMargin)
 	s.cutOwnerBriefly(16*time.Second, 4*time.Second)
 	s.expectOwner("a")
+}
+
+// runCrossedOneWayCuts lets the owner send only to region b, and receive only from region c.
+//
+// Expected: the takeover is on time, although region b promises until the owner changes to dry runs.
+func runCrossedOneWayCuts(s *simulation) {
+	s.configureOutages(3)
+	s.policies = s.policies[:1]
+	s.startScript()
+	s.runFor(s.getPromiseTime() + s.random.drawDuration(0, time.Second))
+	owner := s.selectRegion("a")
+	s.dropMessages(owner, allNodes.without(owner).without(s.selectRegion("b")), allKinds)
+	s.dropMessages(allNodes.without(owner).without(s.selectRegion("c")), owner, allKinds)
+	s.startTakeoverTimer()()
 }

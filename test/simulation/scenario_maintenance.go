@@ -21,6 +21,8 @@ func init() {
 		Scenario{"forgotten-acknowledgements", runForgottenAcknowledgements},
 		Scenario{"takeover-after-witness-erasure", runTakeoverAfterWitnessErasure},
 		Scenario{"takeover-after-witness-rebuild", runTakeoverAfterWitnessRebuild},
+		Scenario{"witness-reboot-during-split", runWitnessRebootDuringSplit},
+		Scenario{"confirmation-of-restored-witness", runConfirmationOfRestoredWitness},
 		Scenario{"takeover-soon-after-group-rebuild", runTakeoverSoonAfterGroupRebuild},
 		Scenario{"takeover-after-voter-removal", runTakeoverAfterVoterRemoval},
 		Scenario{"takeover-beside-drained-region", runTakeoverBesideDrainedRegion},
@@ -35,6 +37,10 @@ func init() {
 // isolateOwner cuts off region a, and returns a function that expects another owner within the promised time.
 func (s *simulation) isolateOwner() (expectTakeover func()) {
 	s.isolateNodes(s.selectRegion("a"))
+	return s.startTakeoverTimer()
+}
+
+func (s *simulation) startTakeoverTimer() (expectTakeover func()) {
 	bound, isTakenOver := s.getPromiseTime()+takeoverMargin, false
 	deadline := s.now + bound
 	s.scheduleAfter(bound, func() {
@@ -153,6 +159,35 @@ func runTakeoverAfterWitnessRebuild(s *simulation) {
 	s.isolateNodes(rebuilt.predecessorPeers)
 	s.holdLock("b", scriptDuration)
 	s.expectLost(held)
+}
+
+// runWitnessRebootDuringSplit cuts off region b, so that the witness cannot catch up, and reboots the witness twice.
+//
+// Expected: the holder keeps the lock.
+func runWitnessRebootDuringSplit(s *simulation) {
+	witness := s.startWitnessScript()
+	held := s.holdLock("a", scriptDuration)
+	s.isolateNodes(s.selectRegion("b"))
+	for range 2 {
+		s.runFor(scriptDuration)
+		s.rebootNodes(witness)
+	}
+	s.runFor(3 * scriptDuration)
+	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runConfirmationOfRestoredWitness restores the witness to before it confirmed a takeover. It reaches only the old owner.
+//
+// Expected: the old owner gets no lease, and grants nothing.
+func runConfirmationOfRestoredWitness(s *simulation) {
+	witness := s.startWitnessScript()
+	image := s.saveClusterImage()
+	renewals, _ := s.takeOverUnnoticed()
+	s.separateNodes(newNodeSet(witness), allNodes, allKinds.without(kindLeaseRequest|kindLeaseReply))
+	s.rollBackDisks([]*node{witness}, image, true)
+	s.expectWaiting(s.resumeOldOwner(renewals))
+	s.finishScript()
 }
 
 // runTakeoverSoonAfterGroupRebuild cuts off the owner one change of terms after the new log of another group has registered.

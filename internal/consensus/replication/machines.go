@@ -59,6 +59,14 @@ func (m *Member) loadMachineIDs() {
 // getMachineIDs returns the IDs of this machine, the preferred one first. The result must not be modified.
 func (m *Member) getMachineIDs() []uint64 { return m.marker.value.MachineIds }
 
+// GetUniqueMachineID returns the preferred ID of this machine, or 0 if another machine may have the same one.
+func (m *Member) GetUniqueMachineID() uint64 {
+	if id := m.getMachineIDs()[0]; id != machines.Unidentified {
+		return id
+	}
+	return 0
+}
+
 func (m *Member) refreshMachineIDs() {
 	state := &m.machines
 	ids := state.hardwareIDs

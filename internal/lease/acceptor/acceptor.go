@@ -42,6 +42,8 @@ type Log interface {
 	GetActivationID() uint64
 	// IsStoreForeign reports whether a superseded process may still acknowledge.
 	IsStoreForeign() bool
+	// GetUniqueMachineID returns an ID that no other machine has, or 0.
+	GetUniqueMachineID() uint64
 }
 
 // Acceptor connects Promises to the network. It runs on the thread of its host.
@@ -126,12 +128,24 @@ func (a *Acceptor) sendLeaseReply(envelope *peerpb.Envelope, mayAcknowledge bool
 		for _, grant := range a.Acknowledge(request, now) {
 			a.addGrant(reply, request.Group, grant, now)
 		}
+		a.addExtensions(reply, request, now)
 	}
 	a.requestCount++
 	if !request.Probe {
-		a.promiseCount += uint64(len(reply.Leases) + len(reply.RestrictedLeases))
+		a.promiseCount += uint64(len(reply.Leases) + len(reply.RestrictedLeases) + len(reply.ExtendedLeases))
 	}
 	a.environment.Send(&peerpb.Envelope{To: envelope.From, ToRole: envelope.FromRole, ToGroup: envelope.FromGroup, Body: &peerpb.Envelope_LeaseReply{LeaseReply: reply}})
+}
+
+// addExtensions lets a voter that has rebooted during a split renew leases, although it may have forgotten a confirmation.
+// If the owner still has a running promise from this machine, no process here has been free to confirm. The owner checks that.
+func (a *Acceptor) addExtensions(reply *peerpb.LeaseReply, request *peerpb.LeaseRequest, now clock.Instant) {
+	if a.id.Group != "" || a.log.IsStoreForeign() {
+		return
+	}
+	if reply.MachineId = a.log.GetUniqueMachineID(); reply.MachineId != 0 && !a.isCaughtUp && a.directory != nil {
+		reply.ExtendedLeases = a.promiseLeases(request, now)
+	}
 }
 
 // IsReportDue reports whether globalLeader needs a report: periodically, and as

@@ -35,10 +35,11 @@ type fixture struct {
 	isSuperseded, isStoreForeign bool
 }
 
-func (f *fixture) Leader() string            { return "peer" }
-func (f *fixture) GetActivationID() uint64   { return f.activationID }
-func (f *fixture) IsStoreForeign() bool      { return f.isStoreForeign }
-func (f *fixture) ReadIndex(done func(bool)) { f.finishReads = append(f.finishReads, done) }
+func (f *fixture) Leader() string             { return "peer" }
+func (f *fixture) GetActivationID() uint64    { return f.activationID }
+func (f *fixture) GetUniqueMachineID() uint64 { return 1 }
+func (f *fixture) IsStoreForeign() bool       { return f.isStoreForeign }
+func (f *fixture) ReadIndex(done func(bool))  { f.finishReads = append(f.finishReads, done) }
 
 // newFixture returns an acceptor that has caught up, and whose promise at its start has expired.
 func newFixture() *fixture {
@@ -194,6 +195,7 @@ func TestActivationCoversTheOtherProcessesOfAReplica(t *testing.T) {
 	require.True(t, f.renewLease())
 	f.revokeLease()
 	f.activationID++
+	f.catchUp(true)
 	require.False(t, f.renewLease(), "another process may confirm the revocation")
 
 	for _, f.activationID = range []uint64{0, 0, 3} {

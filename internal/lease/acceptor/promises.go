@@ -158,10 +158,16 @@ func (p *Promises) isRetired() bool {
 // Acknowledge returns the leases of request that the acceptor acknowledges, and
 // promises them unless request is a dry run. The caller has checked that the sender
 // is a replica of request.Group.
-func (p *Promises) Acknowledge(request *peerpb.LeaseRequest, now clock.Instant) (grants []*peerpb.LeaseGrant) {
+func (p *Promises) Acknowledge(request *peerpb.LeaseRequest, now clock.Instant) []*peerpb.LeaseGrant {
+	if !p.isCaughtUp { // Guards RESTART_CATCH_UP and REPLICA_CATCH_UP.
+		return nil
+	}
+	return p.promiseLeases(request, now)
+}
+
+func (p *Promises) promiseLeases(request *peerpb.LeaseRequest, now clock.Instant) (grants []*peerpb.LeaseGrant) {
 	group := directory.FindGroup(p.directory, request.Group)
-	if !p.isCaughtUp || // Guards RESTART_CATCH_UP and REPLICA_CATCH_UP.
-		request.GlobalLogId != p.directory.GetLogId() || group.GetDestroyed() || p.isRetired() {
+	if request.GlobalLogId != p.directory.GetLogId() || group.GetDestroyed() || p.isRetired() {
 		return nil
 	}
 	for _, requested := range request.Leases {
@@ -201,7 +207,7 @@ func (p *Promises) promiseGrant(id directory.LeaseID, lease *meridianv1.Lease, n
 	}
 	entry.acknowledgedUntil = max(entry.acknowledgedUntil, now.Add(p.getDrift().Stretch(timing.Duration)))
 	entry.deadline = max(entry.deadline, entry.acknowledgedUntil)
-	entry.isInterrupted, entry.acknowledgedAt = false, now
+	entry.isInterrupted, entry.acknowledgedAt = !p.isCaughtUp, now // Guard EXTEND_INTERRUPTS.
 	entry.renewingUntil = now.Add(timing.GetRenewingPeriod())
 	p.byLease[id] = entry
 }

@@ -14,11 +14,11 @@ import (
 type DeadlineRange struct{ Earliest, Latest clock.Instant }
 
 // GetCommonDeadline returns the latest deadline that all acceptors of some renewal quorum support, or 0.
-func GetCommonDeadline(terms *meridianv1.LeaseTerms, ranges map[AcceptorID]DeadlineRange) clock.Instant {
+func GetCommonDeadline(terms *meridianv1.LeaseTerms, getRange func(AcceptorID) DeadlineRange) clock.Instant {
 	for limit := clock.Never; ; {
 		var highestEarliest clock.Instant
 		deadline := GetQuorumInstant(terms, func(id AcceptorID) clock.Instant {
-			supported := ranges[id]
+			supported := getRange(id)
 			if supported.Earliest > limit {
 				return 0
 			}

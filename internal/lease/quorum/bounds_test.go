@@ -29,6 +29,6 @@ func TestCommonDeadlineIsTheLatestThatAQuorumSupports(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, expected, GetCommonDeadline(terms, ranges), ranges)
+		require.Equal(t, expected, GetCommonDeadline(terms, func(id AcceptorID) DeadlineRange { return ranges[id] }), ranges)
 	}
 }

@@ -1820,8 +1820,13 @@ type LeaseReply struct {
 	// Acknowledgements that count only together with those of requests that were sent within
 	// max_request_age_ms before this reply arrived. Release 0.6.0 ignores them.
 	RestrictedLeases []*LeaseGrant `protobuf:"bytes,220,rep,name=restricted_leases,json=restrictedLeases,proto3" json:"restricted_leases,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Acknowledgements of a voter that has not caught up. Each counts only if it arrives
+	// before the previous one from machine_id has expired. Release 0.6.0 ignores them.
+	ExtendedLeases []*LeaseGrant `protobuf:"bytes,221,rep,name=extended_leases,json=extendedLeases,proto3" json:"extended_leases,omitempty"`
+	// Set by a voter whose store is from its own machine, if that has a unique ID.
+	MachineId     uint64 `protobuf:"fixed64,222,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseReply) Reset() {
@@ -1901,6 +1906,20 @@ func (x *LeaseReply) GetRestrictedLeases() []*LeaseGrant {
 		return x.RestrictedLeases
 	}
 	return nil
+}
+
+func (x *LeaseReply) GetExtendedLeases() []*LeaseGrant {
+	if x != nil {
+		return x.ExtendedLeases
+	}
+	return nil
+}
+
+func (x *LeaseReply) GetMachineId() uint64 {
+	if x != nil {
+		return x.MachineId
+	}
+	return 0
 }
 
 type LeaseGrant struct {
@@ -3055,7 +3074,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\bR\x05probe\x121\n" +
 	"\x06leases\x18\x05 \x03(\v2\x19.meridian.peer.LeaseGrantR\x06leases\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12!\n" +
-	"\ffor_acceptor\x18\x15 \x01(\bR\vforAcceptor\"\xba\x02\n" +
+	"\ffor_acceptor\x18\x15 \x01(\bR\vforAcceptor\"\x9f\x03\n" +
 	"\n" +
 	"LeaseReply\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
@@ -3064,7 +3083,10 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0fdirectory_index\x18\x05 \x01(\x04R\x0edirectoryIndex\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12#\n" +
 	"\rfrom_acceptor\x18\x15 \x01(\bR\ffromAcceptor\x12G\n" +
-	"\x11restricted_leases\x18\xdc\x01 \x03(\v2\x19.meridian.peer.LeaseGrantR\x10restrictedLeasesJ\x04\b\x03\x10\x04J\x06\b\xb4\x01\x10\xb5\x01\"\x9e\x01\n" +
+	"\x11restricted_leases\x18\xdc\x01 \x03(\v2\x19.meridian.peer.LeaseGrantR\x10restrictedLeases\x12C\n" +
+	"\x0fextended_leases\x18\xdd\x01 \x03(\v2\x19.meridian.peer.LeaseGrantR\x0eextendedLeases\x12\x1e\n" +
+	"\n" +
+	"machine_id\x18\xde\x01 \x01(\x06R\tmachineIdJ\x04\b\x03\x10\x04J\x06\b\xb4\x01\x10\xb5\x01\"\x9e\x01\n" +
 	"\n" +
 	"LeaseGrant\x12+\n" +
 	"\x06policy\x18\x01 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
@@ -3296,23 +3318,24 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	17, // 45: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
 	17, // 46: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
 	17, // 47: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
-	48, // 48: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	20, // 49: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	49, // 50: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	19, // 51: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	50, // 52: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	17, // 53: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
-	48, // 54: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	22, // 55: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 56: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	51, // 57: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	52, // 58: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	53, // 59: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	17, // 48: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
+	48, // 49: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	20, // 50: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	49, // 51: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	19, // 52: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	50, // 53: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	17, // 54: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
+	48, // 55: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	22, // 56: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 57: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	51, // 58: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	52, // 59: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	53, // 60: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }

@@ -658,6 +658,7 @@ func (m *LeaseReply) CloneVT() *LeaseReply {
 	r.DirectoryIndex = m.DirectoryIndex
 	r.GlobalLogId = m.GlobalLogId
 	r.FromAcceptor = m.FromAcceptor
+	r.MachineId = m.MachineId
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*LeaseGrant, len(rhs))
 		for k, v := range rhs {
@@ -671,6 +672,13 @@ func (m *LeaseReply) CloneVT() *LeaseReply {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.RestrictedLeases = tmpContainer
+	}
+	if rhs := m.ExtendedLeases; rhs != nil {
+		tmpContainer := make([]*LeaseGrant, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ExtendedLeases = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2369,6 +2377,26 @@ func (this *LeaseReply) EqualVT(that *LeaseReply) bool {
 				return false
 			}
 		}
+	}
+	if len(this.ExtendedLeases) != len(that.ExtendedLeases) {
+		return false
+	}
+	for i, vx := range this.ExtendedLeases {
+		vy := that.ExtendedLeases[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LeaseGrant{}
+			}
+			if q == nil {
+				q = &LeaseGrant{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.MachineId != that.MachineId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4711,6 +4739,28 @@ func (m *LeaseReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MachineId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MachineId))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xf1
+	}
+	if len(m.ExtendedLeases) > 0 {
+		for iNdEx := len(m.ExtendedLeases) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ExtendedLeases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if len(m.RestrictedLeases) > 0 {
 		for iNdEx := len(m.RestrictedLeases) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RestrictedLeases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6611,6 +6661,15 @@ func (m *LeaseReply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.ExtendedLeases) > 0 {
+		for _, e := range m.ExtendedLeases {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.MachineId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10619,6 +10678,50 @@ func (m *LeaseReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 221:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtendedLeases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExtendedLeases = append(m.ExtendedLeases, &LeaseGrant{})
+			if err := m.ExtendedLeases[len(m.ExtendedLeases)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 222:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineId", wireType)
+			}
+			m.MachineId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16483,6 +16586,50 @@ func (m *LeaseReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 221:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtendedLeases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExtendedLeases = append(m.ExtendedLeases, &LeaseGrant{})
+			if err := m.ExtendedLeases[len(m.ExtendedLeases)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 222:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineId", wireType)
+			}
+			m.MachineId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
