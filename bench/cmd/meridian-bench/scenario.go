@@ -41,7 +41,8 @@ func newScenarioCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.Float64Var(&options.Scale, "scale", 1, "factor for the counts and rates; 1 is the peak load")
 	flags.BoolVar(&options.LoadsAllRegions, "all-regions", false, "run the clients of all regions, also in a scenario that concerns only the hot one")
-	flags.DurationVar(&options.SlowLinkDuration, "slow-link-duration", 3*time.Minute, "slow-link: total time with slow links")
+	flags.DurationVar(&options.SlowLinkDuration, "slow-link-duration", 3*time.Minute, "slow-link, fast-slow-link: total time with slow links")
+	flags.StringVar(&options.Policy, "policy", "", "the `POLICY` of the hot region's namespace (default: the scenario's)")
 	flags.StringSliceVar(&options.FloodNames, "floods", nil, "noisy-neighbor: `NAMES` of the floods, such as gets,listings (default: all)")
 	flags.StringArrayVar(&options.LoadFlags, "load-flag", nil, "a further `FLAG` for the workers, as in --load-flag=--rate=30000; repeatable")
 	flags.IntVar(&options.IdentityCount, "identities", identities.DefaultCount, "identities of Meridian's clients")

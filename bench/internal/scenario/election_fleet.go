@@ -35,11 +35,17 @@ type electionFleet struct {
 	instances    []*fleetInstance
 	// processGroups has, by index, the process group that an instance joins.
 	processGroups map[int]int
+	// spansRegions is set if only the first environment is of the hot region.
+	spansRegions bool
+	// expectsLosses is set if a takeover ends the terms.
+	expectsLosses bool
 
-	mutex      sync.Mutex
-	terms      map[string][]*fleetTerm
-	lostCount  int64
-	lossCauses result.LossCauses
+	mutex     sync.Mutex
+	terms     map[string][]*fleetTerm
+	lostCount int64
+	// remoteLostCount is the part of lostCount outside the hot region.
+	remoteLostCount int64
+	lossCauses      result.LossCauses
 }
 
 // fleetTerm has times on the machine's clock. Its End is math.MaxInt64 while it runs.
@@ -51,6 +57,7 @@ type fleetTerm struct {
 type fleetInstance struct {
 	command     *exec.Cmd
 	input       io.Closer
+	isRemote    bool
 	leaderCount atomic.Int64
 	killedAt    atomic.Int64
 	// waitForExit returns once all of the process's terms are recorded.
@@ -86,7 +93,7 @@ func (f *electionFleet) startInstance(ctx context.Context, index int, failsEvery
 	if err := errors.Join(err, inputErr, outputErr, command.Start()); err != nil {
 		return err
 	}
-	instance := &fleetInstance{command: command, input: input}
+	instance := &fleetInstance{command: command, input: input, isRemote: f.spansRegions && index%len(f.environments) != 0}
 	var reader errgroup.Group
 	reader.Go(func() error { return errors.Join(f.recordTerms(instance, output), command.Wait()) })
 	instance.waitForExit, f.instances[index] = reader.Wait, instance
@@ -164,7 +171,9 @@ func (f *electionFleet) recordTerms(instance *fleetInstance, output io.Reader) e
 			delete(running, token)
 		}
 		if event == termLost {
-			f.lostCount++
+			if f.lostCount++; instance.isRemote {
+				f.remoteLostCount++
+			}
 		}
 		f.mutex.Unlock()
 		instance.leaderCount.Store(int64(len(running)))
@@ -241,8 +250,12 @@ func (f *electionFleet) checkHistory() error {
 		}
 	}
 	violations := exclusion.CheckHistory(history, 0)
-	f.outcome.ExpectZero("grants lost unexpectedly", f.lostCount)
-	if f.lostCount > 0 {
+	if f.spansRegions && !f.expectsLosses {
+		f.outcome.ExpectZero("terms lost in the owner's region", f.lostCount-f.remoteLostCount)
+	}
+	if f.expectsLosses {
+		f.outcome.RecordValue("terms lost", float64(f.lostCount))
+	} else if f.outcome.ExpectZero("grants lost unexpectedly", f.lostCount); f.lostCount > 0 {
 		f.logProgress("the causes of the lost grants:%s", f.lossCauses.FormatLines())
 	}
 	f.outcome.ExpectZero("safety violations", violations.Count)

@@ -6,6 +6,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type Options struct {
 	// LoadsAllRegions adds the other regions' clients to a scenario of one region.
 	LoadsAllRegions  bool
 	SlowLinkDuration time.Duration
+	// Policy replaces the policy of the hot region's namespace.
+	Policy string
 	// FloodNames are the floods of a noisy neighbor, in order. The default is all.
 	FloodNames []string
 	// LoadFlags follow, and so override, the flags that a scenario gives its workers.
@@ -57,6 +60,8 @@ type Scenario struct {
 	timing           config.Timing
 	separateGateways int
 	votersPerRegion  int
+	// policy is that of the hot region's namespace, unless Options.Policy is set.
+	policy string
 	// hasOneCore overrides Options.ServerCores, and lowers the rate accordingly.
 	hasOneCore bool
 	run        func(context.Context, *trial) error
@@ -89,6 +94,19 @@ func ListScenarios() []Scenario {
 		{Name: "slow-disk", Description: "T9: each sync of the regional leader takes 2 s; needs strace", separateGateways: 3, run: runSlowDisk},
 		{Name: "planned-restart", Description: "T9: SIGTERM of the regional leader", run: runPlannedRestart},
 		{Name: "region-loss", Description: "T10: the hot region is cut off, with one machine down in every other region", loadsAllRegions: true, votersPerRegion: 3, run: runRegionLoss},
+		{
+			Name: "fast-takeover", Description: "T20: the owner of a fast namespace with 12,000 elections is cut off at peak",
+			loadsAllRegions: true, policy: "fast", run: fastTakeover{[]string{hotRegion}, nearestRegion}.run,
+		},
+		{
+			Name: "fast-takeover-global-leader", Description: "T20: it has the global leader",
+			loadsAllRegions: true, policy: "fast", run: fastTakeover{[]string{hotRegion}, hotRegion}.run,
+		},
+		{
+			Name: "fast-takeover-two-regions", Description: "T20: the nearest region, which has the global leader, is cut off too",
+			loadsAllRegions: true, policy: "fast", run: fastTakeover{[]string{hotRegion, nearestRegion}, nearestRegion}.run,
+		},
+		{Name: "fast-slow-link", Description: "T20: 2 s stalls and 3% loss on all links of that owner at once", policy: "fast", run: runFastSlowLink},
 		{
 			Name: "move", Description: "T11, T12: move, policy change, drain and failback of 100,000 locks with waiters",
 			timing: config.Timing{FailbackHoldDown: moveHoldDown}, run: runMove,
@@ -143,6 +161,7 @@ func (o Options) Validate() error {
 // one of the outcome's failures.
 func (s Scenario) Run(ctx context.Context, options Options) *harness.Outcome {
 	options.LoadsAllRegions = options.LoadsAllRegions || s.loadsAllRegions
+	options.Policy = cmp.Or(options.Policy, s.policy)
 	if s.hasOneCore {
 		options.ServerCores, options.LoadFlags = 1, slices.Concat(oneCoreLoadFlags, options.LoadFlags)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cinderholt/meridian/bench/internal/load"
 	"github.com/cinderholt/meridian/bench/internal/result"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
@@ -45,7 +46,7 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 	t.cluster, err = harness.StartCluster(ctx, harness.Options{
 		Cluster: devcluster.Options{
 			Binary: t.MeridianBinary, DataDirectory: t.DataDirectory, ReplicaCount: t.ReplicaCount,
-			Timing: scenario.timing, SeparateGateways: scenario.separateGateways, VotersPerRegion: scenario.votersPerRegion, EditConfig: addFloodIdentity,
+			Timing: scenario.timing, SeparateGateways: scenario.separateGateways, VotersPerRegion: scenario.votersPerRegion, EditConfig: t.editConfig,
 		},
 		Name: scenario.Name, IdentityCount: t.IdentityCount, ServerCores: t.ServerCores, SelectCPUs: t.selectCPUs,
 		ProfilesServers: t.ProfilesServers, KeepsData: t.KeepsData, Progress: t.Progress,
@@ -61,6 +62,15 @@ func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error)
 		pool.Close()
 	}
 	return errors.Join(err, t.cluster.CheckProcesses())
+}
+
+func (t *trial) editConfig(cfg *config.Config) {
+	addFloodIdentity(cfg)
+	for index, namespace := range cfg.Namespaces {
+		if namespace.Name == hotRegion {
+			cfg.Namespaces[index].Policy = t.Policy
+		}
+	}
 }
 
 func (t *trial) selectCPUs(node devcluster.NodeSpec) []int {
