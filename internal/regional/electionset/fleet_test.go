@@ -40,7 +40,8 @@ type fleet struct {
 	warmUp        time.Duration
 	revocations   []Revocation
 	// isolatedAt is 0 while the lease's acceptors answer.
-	isolatedAt clock.Instant
+	isolatedAt  clock.Instant
+	takenOverAt clock.Instant
 }
 
 type instance struct {
@@ -90,6 +91,8 @@ func (f *fleet) GetSessionStart(sessionID uint64) int64 {
 func (f *fleet) HasSetRecord(string) bool { return true }
 
 func (f *fleet) GetLeaseAnswerTime() clock.Instant { return cmp.Or(f.isolatedAt, f.now) }
+
+func (f *fleet) GetTakeoverTime() clock.Instant { return f.takenOverAt }
 
 func (f *fleet) ListRevocations() []Revocation { return f.revocations }
 

@@ -46,11 +46,18 @@ func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
 	p.markChangedMembers()
 	p.advanceSweep(now.Sub(s.plannedAt))
 	s.plannedAt, s.nextTimeoutAt, s.isUrgent = now, clock.Never, false
-	if hasUnknownHolder := p.observeLocks(); !hasUnknownHolder || s.hasPlan || p.checkTimeout(s.startedAt.Add(recoveryDelay)) {
+	if hasUnknownHolder := p.observeLocks(); !hasUnknownHolder || s.hasPlan || p.followsTakeover() || p.checkTimeout(s.startedAt.Add(recoveryDelay)) {
 		p.repairPlan()
 	}
 	s.countElections()
 	return p.getCooldown()
+}
+
+// followsTakeover reports whether the set started right after a takeover. Its unknown holders are former standbys that
+// have just won. No earlier plan is left to preserve, and elections whose leader and standby were lost are vacant.
+func (p *pass) followsTakeover() bool {
+	takenOverAt := p.table.GetTakeoverTime()
+	return takenOverAt != 0 && p.startedAt.Sub(takenOverAt) <= recoveryDelay
 }
 
 func (p *pass) getCooldown() time.Duration {
@@ -62,14 +69,20 @@ func (p *pass) repairPlan() {
 	p.advanceProbations()
 	p.updateEvenShare()
 	p.assignTargets()
-	p.balanceLoads()
-	p.assignStandbys()
+	// Vacant elections come first. Each member that joins would take some from one that is about to win them.
+	isFillingVacancies := p.followsTakeover() && !p.checkTimeout(p.startedAt.Add(recoveryDelay))
+	if !isFillingVacancies {
+		p.balanceLoads()
+		p.assignStandbys()
+	}
 	p.observePreparations()
-	p.needsPass = !p.hasBudget() || p.needsBalancing
+	p.needsPass = !p.hasBudget() || p.needsBalancing && !isFillingVacancies
 	// Part of a first plan would withdraw the standbys that an earlier planner has queued.
 	if p.hasPlan = p.hasPlan || p.hasBudget(); p.hasPlan {
 		p.publishAssignments()
-		p.removeSettledElections()
+		if !isFillingVacancies {
+			p.removeSettledElections()
+		}
 	}
 }
 

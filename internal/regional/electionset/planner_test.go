@@ -66,6 +66,31 @@ func TestNewPlannerChangesNoQueue(t *testing.T) {
 	}
 }
 
+// Half of the members were lost with the owner. One survivor has won its standbys' elections, but its polls are still in transit.
+func TestVacantElectionsAreAssignedAtOnceAfterATakeover(t *testing.T) {
+	f, _ := startFleet(t, 6, 60)
+	for _, lost := range slices.Clone(f.instances[:3]) {
+		for election := range lost.campaigns {
+			f.endCampaign(lost, election)
+		}
+	}
+	f.instances, f.registry, f.takenOverAt = f.instances[3:], Registry{}, f.now
+	require.Positive(t, f.countQueuesShorterThan(1))
+	for _, i := range f.instances {
+		i.pollAt = f.now
+	}
+	f.instances[0].pollAt = f.now.Add(idleInterval)
+	f.handoverCount = 0
+	f.runFor(startDelay + 3*busyInterval)
+	require.Zero(t, f.countQueuesShorterThan(1))
+	f.runFor(idleInterval)
+	require.Zero(t, f.handoverCount)
+
+	f.runFor(settleTime)
+	require.Equal(t, []int{20, 20, 20}, f.listLoads())
+	require.Zero(t, f.countQueuesShorterThan(2))
+}
+
 func TestFrozenMemberKeepsItsElectionsAndIsNoSuccessor(t *testing.T) {
 	f, _ := startFleet(t, 3, 30)
 	leaving, frozen := f.instances[0], f.instances[1]

@@ -59,6 +59,8 @@ type Table interface {
 	HasSetRecord(name string) bool
 	// GetLeaseAnswerTime returns when the owner sent the last request that a quorum of its lease's acceptors has answered.
 	GetLeaseAnswerTime() clock.Instant
+	// GetTakeoverTime returns when an empty table replaced that of another owner, or 0.
+	GetTakeoverTime() clock.Instant
 	// RequestPoll sends an event, which may be lost.
 	RequestPoll(sender Sender, memberID uint64)
 }
@@ -120,14 +122,14 @@ func (r *Registry) AnswerPoll(now clock.Instant, table Table, sender Sender, req
 		return &meridianv1.ElectionSetReply{PollAfterMs: clock.ToMilliseconds(idleInterval)}, nil
 	case m != nil && poll.MemberId == m.id:
 	case s.findCatalog(poll.ElectionsDigest) == nil && len(poll.Elections) == 0 && string(poll.ElectionsDigest) != emptyListDigest:
-		if m == nil && !r.uploads.admitUploader(newUploadKey(s, sender.Identity, poll), poll.MemberId, now) {
+		if m == nil && !r.uploads.admitUploader(newUploadKey(s, sender, poll), poll.MemberId, now) {
 			return nil, ErrAwaitingUpload
 		}
 		return &meridianv1.ElectionSetReply{NeedsElections: true}, nil
 	default:
 		var err error
 		m, err = r.registerMember(s, m, now, sender.Identity, poll)
-		r.uploads.finishUpload(newUploadKey(s, sender.Identity, poll), err != nil)
+		r.uploads.finishUpload(newUploadKey(s, sender, poll), err != nil)
 		if err != nil {
 			if r.dropEmptySets(func(failed *set) bool { return failed == s || errors.Is(err, errMemoryLimit) }) {
 				return r.AnswerPoll(now, table, sender, request)

@@ -28,11 +28,13 @@ const (
 // ErrAwaitingUpload means that another member was asked for the same list, so the poll must be repeated.
 var ErrAwaitingUpload = errors.New("another member is sending the same list of elections")
 
-// uploadKey has the identity, so that no member waits for another identity's.
+// uploadKey has the identity, so that no member waits for another identity's. Nor does a member in
+// the owner's region wait for a remote one, whose upload takes three round trips.
 type uploadKey struct {
 	setKey
 	identity protocol.IdentityID
 	digest   string
+	isRemote bool
 }
 
 // pendingUpload is a list that the planner has asked for.
@@ -47,8 +49,8 @@ type pendingUpload struct {
 
 type pendingUploads map[uploadKey]*pendingUpload
 
-func newUploadKey(s *set, identity protocol.IdentityID, poll *meridianv1.ElectionSetPoll) uploadKey {
-	return uploadKey{s.key, identity, string(poll.ElectionsDigest)}
+func newUploadKey(s *set, sender Sender, poll *meridianv1.ElectionSetPoll) uploadKey {
+	return uploadKey{s.key, sender.Identity, string(poll.ElectionsDigest), sender.IsRemote}
 }
 
 // admitUploader reports whether memberID is asked for the list. One more member is, per responseTimeout.

@@ -56,6 +56,14 @@ func TestMemberWaitsForNoOtherListOrIdentity(t *testing.T) {
 	require.Equal(t, []string{"2", "3"}, f.listAskedLabels(Sender{Identity: 2}))
 }
 
+func TestLocalMemberWaitsForNoRemoteUpload(t *testing.T) {
+	f := newFleet(t)
+	f.addInstances(3, listElections(10))
+	require.Equal(t, []string{"1"}, f.listAskedLabels(Sender{IsRemote: true}))
+	f.instances = f.instances[1:]
+	require.Equal(t, []string{"2"}, f.listAskedLabels(Sender{}))
+}
+
 func TestEveryMemberLearnsThatItsListIsRejected(t *testing.T) {
 	f := newFleet(t)
 	f.addInstances(3, listElections(maxElectionsPerSet+1))

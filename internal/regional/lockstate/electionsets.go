@@ -111,6 +111,13 @@ func (v plannerView) GetLeaseAnswerTime() clock.Instant {
 	return v.context.GetLeaseAnswerTime(v.table.Namespace.Policy)
 }
 
+func (v plannerView) GetTakeoverTime() clock.Instant {
+	if namespace := v.table.Namespace; namespace.Imported || namespace.Epoch == 1 {
+		return 0
+	}
+	return v.table.arrivedAt
+}
+
 func (v plannerView) GetSessionStart(sessionID uint64) int64 {
 	if index := v.table.FindSession(sessionID); index != 0 {
 		return int64(v.table.Sessions.Get(index).Incarnation)
