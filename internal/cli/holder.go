@@ -167,8 +167,10 @@ func getStartFailureCode(err error) int {
 // runCommand returns once the command and its descendants are gone. It returns an *exitError only if the command was not started.
 func (h *lockHolder) runCommand(call *invocation, grant *client.Grant) error {
 	ttl, ttlChanges := min(h.ttl, protocol.MaxValidity), make(chan time.Duration)
-	initialTTL := readInitialTTL(call, grant, ttl)
-	go watchEffectiveTTL(grant.Context(), call, grant, ttl, initialTTL, ttlChanges)
+	namespace, _, _ := strings.Cut(h.paths[0], "/")
+	held := heldGrant{grant, namespace}
+	initialTTL := readInitialTTL(call, held, ttl)
+	go watchEffectiveTTL(grant.Context(), call, held, ttl, initialTTL, ttlChanges)
 	status, err := supervisor.Run(supervisor.Options{
 		Arguments: h.commandLine,
 		Environment: []string{

@@ -6,25 +6,45 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // ttlChecksPerTTL leaves several attempts between half of the TTL and the quarter at which the command gets SIGTERM.
 const ttlChecksPerTTL = 12
 
-// maxTTLPerValidity limits the TTL relative to the longest validity of a renewal. It has no effect under the default max_clock_drift.
+// maxTTLPerValidity limits the TTL relative to the longest validity from a server of 0.6.0, which shrinks it by the drift bound.
+// It has no effect under the default max_clock_drift.
 const maxTTLPerValidity = 1.25
 
-// readEffectiveTTL returns ttl, limited to the delegation duration, or else previous. An operator
-// can lower that duration below a live session's TTL, and no renewal is valid for longer.
-// A large max_clock_drift shortens that validity further.
-func readEffectiveTTL(ctx context.Context, call *invocation, grant *client.Grant, ttl, previous time.Duration) time.Duration {
+// heldGrant is a grant and the namespace of its locks.
+type heldGrant struct {
+	*client.Grant
+	namespace string
+}
+
+// getMarginLimit returns the longest TTL whose margins fit into the renewals of the namespace called name.
+func getMarginLimit(response *meridianv1.AdminResponse, name string) time.Duration {
+	current := response.GetDirectory()
+	switch timing := directory.GetLeaseTiming(current, directory.FindNamespace(current, name).GetPolicy()); {
+	case timing.Policy == meridianv1.Policy_POLICY_FAST:
+		// A stall of the owner's links that the lease survives can leave less than a quarter of its duration.
+		return max(timing.Duration/2, protocol.MinSessionTTL)
+	case current.GetVersion() < directory.FastPolicyVersion:
+		return min(timing.Duration, time.Duration(maxTTLPerValidity*float64(clock.Drift(response.GetMaxClockDrift()).Shrink(timing.Duration))))
+	default:
+		return timing.Duration
+	}
+}
+
+// readEffectiveTTL returns ttl, limited by the duration of the namespace's lease, or else previous.
+// No renewal is valid for longer than that duration, which an operator can change during a session.
+func readEffectiveTTL(ctx context.Context, call *invocation, grant heldGrant, ttl, previous time.Duration) time.Duration {
 	// The gateway's copy needs no global majority.
 	read := &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}}
 	response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: read})
-	duration := clock.FromMilliseconds(response.GetDirectory().GetDurationMs())
-	longestValidity := clock.Drift(response.GetMaxClockDrift()).Shrink(duration)
-	limited := min(ttl, duration, time.Duration(maxTTLPerValidity*float64(longestValidity)))
+	limited := min(ttl, getMarginLimit(response, grant.namespace))
 	// The directory has a raised duration before the grant's validity does.
 	if err != nil || limited == 0 || limited > previous && grant.Remaining() < limited/2 {
 		return previous
@@ -33,7 +53,7 @@ func readEffectiveTTL(ctx context.Context, call *invocation, grant *client.Grant
 }
 
 // readInitialTTL reads the directory only if grant is short of time.
-func readInitialTTL(call *invocation, grant *client.Grant, ttl time.Duration) time.Duration {
+func readInitialTTL(call *invocation, grant heldGrant, ttl time.Duration) time.Duration {
 	if grant.Remaining() >= ttl/2 {
 		return ttl
 	}
@@ -44,7 +64,7 @@ func readInitialTTL(call *invocation, grant *client.Grant, ttl time.Duration) ti
 
 // watchEffectiveTTL sends the values that follow effective until ctx ends. It reads the
 // directory only while grant is short of time, or once per ttl while that is limited.
-func watchEffectiveTTL(ctx context.Context, call *invocation, grant *client.Grant, ttl, effective time.Duration, changes chan<- time.Duration) {
+func watchEffectiveTTL(ctx context.Context, call *invocation, grant heldGrant, ttl, effective time.Duration, changes chan<- time.Duration) {
 	for readAt := time.Now(); ; {
 		select {
 		case <-time.After(effective / ttlChecksPerTTL):

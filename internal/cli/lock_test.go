@@ -169,6 +169,16 @@ func TestWaiterSurvivesAnEarlierReductionOfDelegationDuration(t *testing.T) {
 	}, "lock --ttl 20s ns/a -- sleep 2", 0)
 }
 
+// Each renewal is valid for less than a quarter of the TTL.
+func TestCommandRunsInAFastNamespace(t *testing.T) {
+	t.Parallel()
+	runCommandLine(t, func(_ *meridianv1.Request, response *meridianv1.Response) {
+		response.ValidityMs, response.Admin = 3200, &meridianv1.AdminResponse{Directory: &meridianv1.Directory{
+			DurationMs: 15_000, Namespaces: []*meridianv1.Namespace{{Name: "ns", Policy: meridianv1.Policy_POLICY_FAST}},
+		}}
+	}, "lock --ttl 15s ns/a -- sleep 1", 0)
+}
+
 // The directory has the longer duration before any renewal does.
 func TestCommandSurvivesRestorationOfDelegationDuration(t *testing.T) {
 	t.Parallel()
