@@ -7,12 +7,19 @@ import (
 	"slices"
 	"strings"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func printStatus(output io.Writer, status statusOutput) error {
 	summary := fmt.Sprintf("Cluster is %s, as seen from gateway %s in %s. Delegation duration: %s.",
 		status.Health, status.Gateway, status.GatewayRegion, formatMilliseconds(status.DelegationDurationMs))
+	if slices.ContainsFunc(status.Namespaces, func(namespace clusterstatus.Namespace) bool {
+		return namespace.Policy == protocol.FormatPolicy(meridianv1.Policy_POLICY_FAST)
+	}) {
+		summary += fmt.Sprintf(" Fast policy: %s.", formatMilliseconds(status.FastDurationMs))
+	}
 	fmt.Fprintln(output, escapeText(summary))
 	fmt.Fprintf(output, "Summary: %s.\n", escapeText(status.Summary))
 	for _, printSection := range []func(io.Writer, *clusterstatus.Report) error{printGroups, printLinks, printNamespaces} {

@@ -58,7 +58,11 @@ func (a availability) canConfirmExpiry(lease *meridianv1.Lease, id quorum.Accept
 
 // canServe reports whether group can commit, and renew its lease for policy.
 func (a availability) canServe(group *meridianv1.Group, policy meridianv1.Policy) bool {
-	terms := directory.FindLease(group, policy).GetTerms()
+	lease := directory.FindLease(group, policy)
+	if lease == nil && policy == meridianv1.Policy_POLICY_FAST {
+		return false
+	}
+	terms := lease.GetTerms()
 	return a.canCommit[group.Name] && (terms == nil || quorum.GetQuorumInstant(terms, func(id quorum.AcceptorID) clock.Instant {
 		if a.canAcknowledge(id) {
 			return clock.Never

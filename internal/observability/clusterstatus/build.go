@@ -26,6 +26,7 @@ func BuildReport(ctx context.Context, source Source) (*Report, error) {
 			GatewayRegion:        observed.gateway.GetRegion(),
 			DirectoryIndex:       observed.directory.GetIndex(),
 			DelegationDurationMs: observed.directory.GetDurationMs(),
+			FastDurationMs:       min(observed.directory.GetFastDurationMs(), observed.directory.GetDurationMs()),
 			NodesToAttest:        observed.listNodesToAttest(),
 			// Empty lists are [] in JSON, never null.
 			Groups: []Group{}, Links: []Link{}, Namespaces: []Namespace{}, Warnings: []Warning{}, Risks: []Risk{}, ElectionSets: []ElectionSet{},

@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -49,6 +50,7 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		HomeGroup:         namespace.HomeGroup,
 		DestinationGroup:  namespace.Move.GetDestinationGroup(),
 		Policy:            protocol.FormatPolicy(namespace.Policy),
+		LeaseDurationMs:   clock.ToMilliseconds(directory.GetLeaseTiming(b.directory, namespace.Policy).Duration),
 		Epoch:             namespace.Epoch,
 		SessionCount:      table.GetSessionCount(),
 		LockCount:         table.GetLockCount(),

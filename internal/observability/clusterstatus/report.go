@@ -11,19 +11,21 @@ type Report struct {
 	Healthy bool   `json:"healthy"`
 	Health  Health `json:"health"`
 	// Summary says in one line what is down and how much serves.
-	Summary              string        `json:"summary"`
-	Gateway              string        `json:"gateway"`
-	GatewayRegion        string        `json:"gateway_region"`
-	DirectoryIndex       uint64        `json:"directory_index"`
-	DelegationDurationMs uint32        `json:"delegation_duration_ms"`
-	Global               Consensus     `json:"global"`
-	Regions              []Region      `json:"regions"`
-	Groups               []Group       `json:"groups"`
-	Links                []Link        `json:"links"`
-	Namespaces           []Namespace   `json:"namespaces"`
-	Warnings             []Warning     `json:"warnings"`
-	Risks                []Risk        `json:"risks"`
-	ElectionSets         []ElectionSet `json:"election_sets"`
+	Summary              string `json:"summary"`
+	Gateway              string `json:"gateway"`
+	GatewayRegion        string `json:"gateway_region"`
+	DirectoryIndex       uint64 `json:"directory_index"`
+	DelegationDurationMs uint32 `json:"delegation_duration_ms"`
+	// FastDurationMs is 0 until the cluster has the fast policy.
+	FastDurationMs uint32        `json:"fast_duration_ms"`
+	Global         Consensus     `json:"global"`
+	Regions        []Region      `json:"regions"`
+	Groups         []Group       `json:"groups"`
+	Links          []Link        `json:"links"`
+	Namespaces     []Namespace   `json:"namespaces"`
+	Warnings       []Warning     `json:"warnings"`
+	Risks          []Risk        `json:"risks"`
+	ElectionSets   []ElectionSet `json:"election_sets"`
 	// UnaddedGroups have running replicas, but are not in the directory.
 	UnaddedGroups []Group `json:"unadded_groups,omitempty"`
 	// RecoveryRemainingMs is the rest of the wait of a new or recovering global log.
@@ -144,6 +146,8 @@ type Namespace struct {
 	Policy           string         `json:"policy"`
 	Epoch            uint64         `json:"epoch"`
 	State            NamespaceState `json:"state"`
+	// LeaseDurationMs is the duration of the namespace's policy.
+	LeaseDurationMs uint32 `json:"lease_duration_ms"`
 	// LeaseRemainingMs is nil if the lease is pinned or its holder did not answer.
 	LeaseRemainingMs *uint32 `json:"lease_remaining_ms"`
 	SessionCount     uint64  `json:"session_count"`
