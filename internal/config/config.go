@@ -65,7 +65,7 @@ func DefaultTiming() Timing {
 		MaxClockDrift:           0.1,
 		DelegationDuration:      15 * time.Second,
 		RegionalElectionTimeout: 240 * time.Millisecond,
-		GlobalElectionTimeout:   2500 * time.Millisecond,
+		GlobalElectionTimeout:   1500 * time.Millisecond,
 		UnreachableTimeout:      3 * time.Second,
 		FailbackHoldDown:        time.Minute,
 	}
