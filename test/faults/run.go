@@ -82,7 +82,7 @@ func newRunCommand() *cobra.Command {
 		if run.directory, err = os.MkdirTemp("", "meridian-faults-"); err != nil {
 			return err
 		}
-		if run.isPlannedRestart || run.isRedirectRun || run.isPowerFailureRun || run.isToleratedRun {
+		if run.isDirected() {
 			run.delegationDuration = config.DefaultTiming().DelegationDuration
 		}
 		run.output = command.OutOrStdout()
@@ -157,6 +157,10 @@ func (r *localRun) selectSchedule() (runSchedule func(context.Context, schedule.
 	return schedule.RunWithTransfer, map[string]int{history.FormatCountName(workload.PausedLeaderScenario, history.OK): 1}
 }
 
+func (r *localRun) isDirected() bool {
+	return r.isPlannedRestart || r.isRedirectRun || r.isPowerFailureRun || r.isToleratedRun
+}
+
 func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.LocalNetwork) (*devcluster.Cluster, error) {
 	binary, err := r.buildBinary(ctx)
 	if err != nil {
@@ -167,6 +171,11 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 	linkPath := filepath.Join(r.directory, "meridian-installed")
 	if err := installBinary(r.workload.Binary, linkPath); err != nil {
 		return nil, err
+	}
+	policies := schedule.Policies
+	// A directed run requires that locks survive outages of more than the fast duration. The previous release has no fast policy.
+	if r.isDirected() || r.previousBinary != "" {
+		policies = schedule.LongPolicies
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
 		Binary:           linkPath,
@@ -186,7 +195,7 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 			for index, namespace := range cfg.Namespaces {
 				groups := cfg.FindNode(cfg.ListReplicas(namespace.Group)[0]).ListGroups()
 				cfg.Namespaces[index].Group = groups[(index+1)%len(groups)]
-				cfg.Namespaces[index].Policy = protocol.FormatPolicy(schedule.Policies[index%len(schedule.Policies)])
+				cfg.Namespaces[index].Policy = protocol.FormatPolicy(policies[index%len(policies)])
 			}
 		},
 	})

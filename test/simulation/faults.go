@@ -52,6 +52,7 @@ var faults = []fault{
 	{"policy change", 2, (*simulation).changePolicy},
 	{"drain", 1, (*simulation).toggleDrain},
 	{"duration change", 2, func(s *simulation, _ *node) { s.setDuration(drawDelegationDuration(s.random)) }},
+	{"fast duration change", 2, func(s *simulation, _ *node) { s.setFastDuration(drawDelegationDuration(s.random)) }},
 	{"leadership transfer", 3, (*simulation).transferRandomLeadership},
 	{"leader rotation", 1, func(s *simulation, _ *node) { s.scheduleAt(s.drawFaultEnd(), s.rotateLeaders()) }},
 	{"member replacement", 4, (*simulation).advanceReplacement},

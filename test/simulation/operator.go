@@ -47,7 +47,7 @@ func (s *simulation) sendToLeader(g *group, request *meridianv1.AdminRequest) {
 }
 
 func (s *simulation) drawPolicy() meridianv1.Policy {
-	return drawItem(s.random, meridianv1.Policy_POLICY_ANY_PEER, meridianv1.Policy_POLICY_MAJORITY, meridianv1.Policy_POLICY_PINNED)
+	return drawItem(s.random, meridianv1.Policy_POLICY_ANY_PEER, meridianv1.Policy_POLICY_MAJORITY, meridianv1.Policy_POLICY_FAST, meridianv1.Policy_POLICY_PINNED)
 }
 
 func (s *simulation) moveNamespace(move *meridianv1.MoveNamespace) {
@@ -97,6 +97,13 @@ func (s *simulation) toggleDrain(*node) {
 func (s *simulation) setDuration(duration time.Duration) {
 	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_SetDuration{
 		SetDuration: &meridianv1.SetDuration{DurationMs: clock.ToMilliseconds(duration)},
+	}})
+}
+
+// setFastDuration is rejected if duration exceeds the delegation duration.
+func (s *simulation) setFastDuration(duration time.Duration) {
+	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_SetDuration{
+		SetDuration: &meridianv1.SetDuration{DurationMs: clock.ToMilliseconds(duration), Policy: meridianv1.Policy_POLICY_FAST},
 	}})
 }
 

@@ -221,7 +221,7 @@ func (m *faultModel) canServe(site *siteModel, policy meridianv1.Policy) bool {
 		return false
 	case policy == meridianv1.Policy_POLICY_ANY_PEER:
 		return regionCount >= 2
-	case policy == meridianv1.Policy_POLICY_MAJORITY:
+	case policy == meridianv1.Policy_POLICY_MAJORITY, policy == meridianv1.Policy_POLICY_FAST:
 		return 2*(regionCount+witnessCount) > len(s.groupSizes)+s.witnessCount
 	}
 	return true

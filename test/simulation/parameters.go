@@ -92,7 +92,7 @@ func drawParameters(random generator) parameters {
 		p.groupSizes = append(p.groupSizes, drawItem(random, 1, 1, 3, 3, 3, 5))
 	}
 	for range 1 + random.IntN(regionCount) {
-		p.policies = append(p.policies, drawItem(random, "any-peer", "any-peer", "majority", "majority", "pinned"))
+		p.policies = append(p.policies, drawItem(random, "any-peer", "any-peer", "majority", "fast", "pinned"))
 	}
 	drift := drawItem[clock.Drift](random, 0.001, 0.1, 0.1, 0.3)
 	// The shortest lease must outlast the round trips that pass it on to a client.

@@ -29,7 +29,7 @@ var directedMistakes = []Scenario{
 // startMistakeScript starts three regions whose clients contend for a lock under any policy.
 func (s *simulation) startMistakeScript() {
 	s.configureScript(drawItem(s.random, 1, 3), 1, 1)
-	s.policies = []string{drawItem(s.random, "any-peer", "majority", "pinned")}
+	s.policies = []string{drawItem(s.random, "any-peer", "majority", "fast", "pinned")}
 	s.needsWallClocks = true
 	s.startScript()
 	s.startRepairs()

@@ -63,7 +63,7 @@ func (s *simulation) configureOutages(regionCount int) {
 	s.groupSizes[0] = drawItem(s.random, 3, 3, 5)
 	s.hasSpares, s.spareGroupSize, s.hasRelays, s.hasSeparateGateways = false, 0, true, s.random.drawBool(0.2)
 	s.hasSeparateVoters, s.votersPerRegion = s.random.drawBool(0.4), drawItem(s.random, 1, 3, 3)
-	s.policies = []string{"any-peer", drawItem(s.random, "any-peer", "majority"), drawItem(s.random, "any-peer", "majority", "pinned")}
+	s.policies = []string{"any-peer", drawItem(s.random, "any-peer", "majority"), drawItem(s.random, "any-peer", "majority", "fast", "pinned")}
 	s.timing, s.wanDelay = config.DefaultTiming(), s.random.drawDuration(40*time.Millisecond, 125*time.Millisecond)
 	s.timing.FailbackHoldDown = drawItem(s.random, 5*time.Second, s.timing.FailbackHoldDown)
 	s.tuning = replication.Tuning{SnapshotInterval: 1 << 20, RetainedLogSize: 1 << 20, SegmentSize: 32 << 10}

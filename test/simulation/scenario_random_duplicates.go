@@ -16,7 +16,7 @@ var RandomDuplicates = Scenario{"random-duplicates", (*simulation).runRandomDupl
 
 func (s *simulation) runRandomDuplicates() {
 	s.configureScript(drawItem(s.random, 3, 3, 5), drawItem(s.random, 1, 3), 1)
-	s.policies = []string{drawItem(s.random, "any-peer", "majority", "pinned")}
+	s.policies = []string{drawItem(s.random, "any-peer", "majority", "fast", "pinned")}
 	s.needsWallClocks, s.hasSpares, s.witnessCount = true, true, 2
 	s.startScript()
 	if s.random.drawBool(0.7) {

@@ -12,8 +12,12 @@ import (
 // An action returns once its move has started, so other faults interrupt the move.
 var operatorActions = []fault{(*injection).moveNamespace, (*injection).moveNamespace, (*injection).changePolicy}
 
-// Policies lists every lease policy.
-var Policies = []meridianv1.Policy{meridianv1.Policy_POLICY_ANY_PEER, meridianv1.Policy_POLICY_MAJORITY, meridianv1.Policy_POLICY_PINNED}
+var (
+	// LongPolicies lists the policies whose lease has the delegation duration.
+	LongPolicies = []meridianv1.Policy{meridianv1.Policy_POLICY_ANY_PEER, meridianv1.Policy_POLICY_MAJORITY, meridianv1.Policy_POLICY_PINNED}
+	// Policies lists every lease policy.
+	Policies = append([]meridianv1.Policy{meridianv1.Policy_POLICY_FAST}, LongPolicies...)
+)
 
 func (i *injection) drawNamespace() string {
 	return workload.DrawElement(i.random, i.Cluster.Config().Namespaces).Name
