@@ -50,6 +50,7 @@ var scenarios = map[string]func(*fixture){
 	"RejectedCertificateEndsConnect":   checkRejectedCertificateEndsConnect,
 	"InvalidInput":                     checkInvalidInput,
 	"ShorterDurationReducesTTL":        checkShorterDurationReducesTTL,
+	"DefaultTTLWorksInAFastNamespace":  checkDefaultTTLWorksInAFastNamespace,
 	"ForcedReleaseEndsGrant":           checkForcedReleaseEndsGrant,
 	"DeadlineCountsFromSendTime":       checkDeadlineCountsFromSendTime,
 	"LossPrecedesNextGrant":            checkLossPrecedesNextGrant,

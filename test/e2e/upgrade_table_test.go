@@ -12,6 +12,7 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 )
 
@@ -73,6 +74,17 @@ func TestRollingUpgradeKeepsEveryLockAndQueue(t *testing.T) {
 			require.NoError(t, err)
 			require.Contains(t, capabilities, "min-hold")
 		})
+		require.True(t, held.Valid())
+		require.ElementsMatch(t, expectedWaiters, listWaiters())
+	}
+
+	// The holder's and the waiters' TTL is four times the duration of the fast policy.
+	for _, policy := range []string{"fast", "majority"} {
+		c.newCLI(usEast).runCommand("namespace", "set-policy", usEast, policy)
+		if policy == "fast" {
+			waitUntil(t, func(t *assert.CollectT) { require.LessOrEqual(t, held.Remaining(), directory.DefaultFastDuration) })
+			time.Sleep(directory.DefaultFastDuration)
+		}
 		require.True(t, held.Valid())
 		require.ElementsMatch(t, expectedWaiters, listWaiters())
 	}

@@ -31,6 +31,8 @@ type pass struct {
 	evenShare float64
 	// isShareReserved limits the recipients of balancing to an even share.
 	isShareReserved bool
+	// isFillingVacancies is set while members join after a takeover. The pass then only gives each election a leader.
+	isFillingVacancies bool
 	// unstalledMembers has the available members that are not stalled, and are idle or have a prepared campaign.
 	unstalledMembers []*member
 }
@@ -66,21 +68,21 @@ func (p *pass) getCooldown() time.Duration {
 }
 
 func (p *pass) repairPlan() {
+	p.isFillingVacancies = p.followsTakeover() && !p.checkTimeout(p.startedAt.Add(recoveryDelay))
 	p.advanceProbations()
 	p.updateEvenShare()
 	p.assignTargets()
-	// Vacant elections come first. Each member that joins would take some from one that is about to win them.
-	isFillingVacancies := p.followsTakeover() && !p.checkTimeout(p.startedAt.Add(recoveryDelay))
-	if !isFillingVacancies {
+	// Each member that joins would take vacant elections from one that is about to win them.
+	if !p.isFillingVacancies {
 		p.balanceLoads()
 		p.assignStandbys()
 	}
 	p.observePreparations()
-	p.needsPass = !p.hasBudget() || p.needsBalancing && !isFillingVacancies
+	p.needsPass = !p.hasBudget() || p.needsBalancing && !p.isFillingVacancies
 	// Part of a first plan would withdraw the standbys that an earlier planner has queued.
 	if p.hasPlan = p.hasPlan || p.hasBudget(); p.hasPlan {
 		p.publishAssignments()
-		if !isFillingVacancies {
+		if !p.isFillingVacancies {
 			p.removeSettledElections()
 		}
 	}

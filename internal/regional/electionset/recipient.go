@@ -108,6 +108,8 @@ func (p *pass) isBetterRecipient(m, other *member) bool {
 		return other.isLastResort()
 	case m.rank != other.rank:
 		return m.rank > other.rank
+	case p.isFillingVacancies && m.sender.IsRemote != other.sender.IsRemote: // A remote member needs up to three round trips.
+		return other.sender.IsRemote
 	}
 	return p.getNextShare(m) < p.getNextShare(other)
 }
