@@ -28,6 +28,11 @@ func (s *simulation) requireOnlyWarning(expectedAction string) *clusterstatus.Re
 func runPowerFailureAdvice(s *simulation) {
 	s.needsWallClocks = true
 	s.startDefaultTimingScript(5)
+	// The promise needs correct wall clocks at the running voters. A drawn majority may include those that stay down.
+	s.correctWallClocks = allNodes
+	for _, n := range s.global.nodes {
+		s.jumpWallClock(n)
+	}
 	var missing []*node
 	for _, g := range s.groups[:5] {
 		missing = append(missing, g.nodes[1])
