@@ -9,7 +9,9 @@ JAVA := clients/java
 JAVA_BUILD := $(JAVA)/target/built
 JAVA_GOALS := package jar:test-jar dependency:copy-dependencies
 # These runs are too short for the optimizing compiler to pay off.
-MAVEN := MAVEN_OPTS="-XX:TieredStopAtLevel=1 $$MAVEN_OPTS" mvn --quiet --batch-mode --file $(JAVA)
+MAVEN := MAVEN_OPTS="-XX:TieredStopAtLevel=1 $$MAVEN_OPTS" mvn --quiet --batch-mode
+# This project has the client and its adapters as modules.
+ALL_JAVA_MODULES := --file $(JAVA)/adapters --activate-profiles tests
 
 # A language whose tools are missing is skipped, except with CI=true.
 ALL_CLIENT_LANGUAGES := java python typescript
@@ -65,14 +67,14 @@ python-test: $(VIRTUALENV)
 	cd $(PYTHON) && .venv/bin/pytest --quiet
 
 $(JAVA_BUILD): $(JAVA)/pom.xml $(wildcard api/meridian/v1/*.proto fence/pgfence/sql/* fence/redisfence/lua/*) $(shell find $(JAVA)/src)
-	$(MAVEN) -DskipTests $(JAVA_GOALS)
+	$(MAVEN) --file $(JAVA) -DskipTests $(JAVA_GOALS)
 	touch $@
 
 java-build: $(JAVA_BUILD)
 
 java-lint:
-	$(MAVEN) checkstyle:check
+	$(MAVEN) $(ALL_JAVA_MODULES) checkstyle:check
 
 # This goal leaves the archives alone, which a running test may be using.
 java-test: $(JAVA_BUILD)
-	$(MAVEN) test
+	$(MAVEN) $(ALL_JAVA_MODULES) test

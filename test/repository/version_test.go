@@ -20,6 +20,10 @@ func TestPackagesHaveTheChangelogVersion(t *testing.T) {
 	version := regexp.MustCompile(`(?m)^## (\d+\.\d+\.\d+)$`).FindStringSubmatch(readText("CHANGELOG.md"))[1]
 	for path, format := range map[string]string{
 		"clients/java/pom.xml":               "\n  <version>%s</version>",
+		"clients/java/adapters/pom.xml":      "\n  <version>%s</version>",
+		"docs/using/java-lock.md":            "meridian-locks:%s",
+		"docs/using/shedlock.md":             "meridian-shedlock:%s",
+		"docs/using/spring-integration.md":   "meridian-spring-integration:%s",
 		"clients/python/pyproject.toml":      "\nversion = %q",
 		"clients/typescript/package.json":    "\n  \"version\": %q",
 		"deploy/kubernetes/chart/Chart.yaml": "\nversion: %[1]s\nappVersion: %[1]s\n",

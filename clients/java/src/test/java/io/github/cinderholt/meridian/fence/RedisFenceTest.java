@@ -2,14 +2,10 @@ package io.github.cinderholt.meridian.fence;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,44 +21,23 @@ class RedisFenceTest {
   private static final long TOKEN = 1799544679595577842L;
 
   private static final String APPEND = "return redis.call('RPUSH', KEYS[1], ARGV[1])";
-  private static final int TIMEOUT_MILLISECONDS = 60_000;
 
-  private Process server;
+  private ValkeyServer server;
   private Jedis jedis;
   private RedisFence fence;
 
   @BeforeEach
   void startServer() throws IOException {
-    // Jedis cannot open a Unix socket. Another process may take the port first, so this retries.
-    for (int attemptCount = 0; jedis == null; attemptCount++) {
-      assertTrue(attemptCount < 10, "valkey-server does not start");
-      int port;
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        port = socket.getLocalPort();
-      }
-      try {
-        server =
-            new ProcessBuilder(
-                    "valkey-server", "--bind", "127.0.0.1", "--port", "" + port, "--save", "")
-                .start();
-      } catch (IOException error) {
-        assumeTrue("true".equals(System.getenv("CI")), "valkey-server is not installed");
-        throw error;
-      }
-      if (server.inputReader().lines().anyMatch(line -> line.contains("Ready to accept"))) {
-        jedis = new Jedis("127.0.0.1", port, TIMEOUT_MILLISECONDS);
-      }
-    }
+    server = new ValkeyServer();
+    jedis = server.connect();
     fence = new RedisFence(jedis::eval);
   }
 
   @AfterEach
-  void stopServer() throws InterruptedException {
+  void stopServer() {
     if (server != null) {
-      server.destroyForcibly().waitFor();
-    }
-    if (jedis != null) {
       jedis.close();
+      server.close();
     }
   }
 

@@ -1,0 +1,221 @@
+package io.github.cinderholt.meridian.adapters;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.github.cinderholt.meridian.Grant;
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
+import io.github.cinderholt.meridian.Session;
+import io.github.cinderholt.meridian.locks.FencedLock;
+import io.github.cinderholt.meridian.locks.MeridianLocks;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FencedLockTest extends ServerFixture {
+  private int unguardedCount;
+
+  private FencedLock createLock() {
+    return new MeridianLocks(session, NAMESPACE).get(name);
+  }
+
+  @Test
+  void reentryKeepsTheTokenUntilTheLastUnlock() throws Exception {
+    MeridianLocks locks = new MeridianLocks(session, NAMESPACE);
+    FencedLock lock = locks.get(name);
+    lock.lock();
+    long token = lock.getToken();
+    assertTrue(locks.get(name).tryLock());
+    assertEquals(2, lock.getHoldCount());
+    lock.unlock();
+    assertEquals(token, lock.getToken());
+    assertEquals(token, client.get(lock.getPath()).token());
+    lock.unlock();
+    assertFalse(client.get(path).held());
+    assertFalse(lock.isHeldByCurrentThread());
+    assertThrows(IllegalMonitorStateException.class, lock::unlock);
+    assertThrows(IllegalMonitorStateException.class, lock::getToken);
+  }
+
+  @Test
+  void belongsToOneThreadAndOneName() throws Exception {
+    MeridianLocks locks = new MeridianLocks(session, NAMESPACE);
+    FencedLock lock = locks.get(name + "Aa");
+    lock.lock();
+    startThread(
+            () -> {
+              assertFalse(lock.tryLock());
+              assertFalse(lock.tryLock(20, TimeUnit.MILLISECONDS));
+              assertThrows(IllegalMonitorStateException.class, lock::unlock);
+              assertTrue(locks.get(name + "BB").tryLock()); // The names have one hash code.
+              return null;
+            })
+        .get();
+    assertTrue(lock.isHeldByCurrentThread());
+  }
+
+  @Test
+  void excludesThreadsOfTwoInstancesWithIncreasingTokens() throws Exception {
+    List<FencedLock> locks = List.of(createLock(), createLock());
+    List<Long> tokens = new CopyOnWriteArrayList<>();
+    List<Future<Void>> threads = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      FencedLock lock = locks.get(index % 2);
+      threads.add(
+          startThread(
+              () -> {
+                for (int round = 0; round < 20; round++) {
+                  lock.lock();
+                  int count = unguardedCount;
+                  tokens.add(lock.getToken());
+                  Thread.sleep(1);
+                  unguardedCount = count + 1;
+                  lock.unlock();
+                }
+                return null;
+              }));
+    }
+    for (Future<Void> thread : threads) {
+      thread.get();
+    }
+    assertEquals(120, unguardedCount);
+    assertEquals(tokens.stream().distinct().sorted().toList(), tokens);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MIN_VALUE, 0, 1, 50_000_000})
+  void shortTimeoutTakesOnlyAFreeLock(long timeoutNanos) throws Exception {
+    FencedLock lock = createLock();
+    try (Grant other = session.acquire(path)) {
+      assertFalse(lock.tryLock(timeoutNanos, TimeUnit.NANOSECONDS));
+      assertEquals(0, lock.getHoldCount());
+    }
+    waitUntil(() -> !client.get(path).held());
+    assertTrue(lock.tryLock(timeoutNanos, TimeUnit.NANOSECONDS));
+  }
+
+  @Test
+  void lockAndUnlockKeepTheInterruptStatus() throws Exception {
+    FencedLock lock = createLock();
+    Grant other = session.acquire(path);
+    Future<Boolean> waiter =
+        startThread(
+            () -> {
+              Thread.currentThread().interrupt();
+              lock.lock();
+              lock.unlock();
+              assertTrue(lock.tryLock());
+              return Thread.interrupted();
+            });
+    waitUntil(() -> client.get(path).waiterCount() == 1);
+    other.release();
+    assertTrue(waiter.get());
+  }
+
+  @Test
+  void interruptionWithdrawsTheWait() throws Exception {
+    FencedLock lock = createLock();
+    try (Grant other = session.acquire(path)) {
+      Future<Boolean> waiter = startThread(() -> lock.tryLock(1, TimeUnit.DAYS));
+      waitUntil(() -> client.get(path).waiterCount() == 1);
+      waiter.cancel(true);
+      waitUntil(() -> client.get(path).waiterCount() == 0);
+    }
+    assertTrue(lock.tryLock(1, TimeUnit.MINUTES));
+  }
+
+  @Test
+  void lossIsFinalAndExcludesLocalThreadsUntilTheUnlock() throws Exception {
+    FencedLock lock =
+        new MeridianLocks(client.createSession(Application.SHORT_TTL), NAMESPACE).get(name);
+    lock.lock();
+    lock.lock();
+    Future<?> revocation =
+        startThread(
+            () -> {
+              runCommand(ENDPOINT, "force-release", path);
+              return null;
+            });
+    assertThrows(InterruptedException.class, () -> Thread.sleep(Long.MAX_VALUE));
+    assertFalse(lock.isHeldByCurrentThread());
+    assertFails(Code.LOCK_LOST, lock::getToken);
+    assertFails(Code.LOCK_LOST, lock::tryLock);
+    revocation.get();
+    assertFalse(startThread(lock::tryLock).get());
+    lock.unlock();
+    assertFails(Code.LOCK_LOST, lock::unlock);
+    assertTrue(lock.tryLock(1, TimeUnit.MINUTES));
+  }
+
+  @Test
+  void holderIsInterruptedWhileItsGrantIsStillValid() throws Exception {
+    try (Proxy proxy = new Proxy()) {
+      Session holder = proxy.client.createSession();
+      FencedLock lock = new MeridianLocks(holder, NAMESPACE, Duration.ofSeconds(4)).get(name);
+      Grant sibling = holder.acquire(path + "-sibling"); // It has the same deadline.
+      lock.lock();
+      proxy.setCut(true);
+      assertThrows(InterruptedException.class, () -> Thread.sleep(Long.MAX_VALUE));
+      assertTrue(sibling.isValid());
+      assertFails(Code.LOCK_LOST, lock::unlock);
+    }
+  }
+
+  @Test
+  void unlockedThreadIsNotInterrupted() throws Exception {
+    FencedLock lock = createLock();
+    lock.lock();
+    lock.unlock();
+    // Listeners run in order, so the first grant's has run before this one.
+    CompletableFuture<MeridianException> end = new CompletableFuture<>();
+    session.acquire(path).addEndListener(end::complete);
+    session.close();
+    end.join();
+    assertFalse(Thread.interrupted());
+  }
+
+  @Test
+  void constructorRejectsAStopTimeoutThatDoesNotFit() {
+    Duration stopTimeout = Duration.ofSeconds(2);
+    new MeridianLocks(session, NAMESPACE, stopTimeout);
+    String message =
+        assertFails(
+                Code.INVALID_ARGUMENT,
+                () -> new MeridianLocks(session, FAST_NAMESPACE, stopTimeout))
+            .getMessage();
+    assertTrue(message.matches(".*stopTimeout \\(2000 ms\\) must be at most \\d+ ms.*"), message);
+    Session shortSession = client.createSession(Application.SHORT_TTL);
+    assertFails(
+        Code.INVALID_ARGUMENT, () -> new MeridianLocks(shortSession, NAMESPACE, stopTimeout));
+    assertFails(Code.NOT_FOUND, () -> new MeridianLocks(session, "missing"));
+    assertFails(Code.INVALID_ARGUMENT, () -> new MeridianLocks(session, "test/prefix"));
+    assertFails(Code.INVALID_ARGUMENT, () -> new MeridianLocks(session, NAMESPACE).get(""));
+  }
+
+  @Test
+  void grantThatDoesNotOutlastTheStopTimeoutIsReleased() throws Exception {
+    runCommand(ENDPOINT, "namespace", "create", name);
+    FencedLock lock = new MeridianLocks(session, name, Duration.ofSeconds(4)).get("lock");
+    runCommand(ENDPOINT, "namespace", "set-policy", name, "fast");
+    // The session keeps its deadline from the earlier policy.
+    waitUntil(
+        () -> {
+          try (Grant grant = session.acquire(name + "/other")) {
+            return grant.getRemaining().toMillis() < 4000;
+          }
+        });
+    assertFails(Code.UNAVAILABLE, lock::tryLock);
+    assertFalse(lock.tryLock(10, TimeUnit.MILLISECONDS));
+    waitUntil(() -> !client.get(lock.getPath()).held());
+  }
+}
