@@ -4,6 +4,7 @@ from meridian._blocking.client import Client, Watch
 from meridian._blocking.elector import Campaign, Elector, Leadership
 from meridian._blocking.listener import Candidacy, ElectionListener
 from meridian._blocking.session import Grant, Session
+from meridian._core.listing import SessionState, WaiterState
 from meridian._core.read import LockState
 from meridian._core.watch import PrefixUpdate
 from meridian._elector.config import ElectorConfig
@@ -49,9 +50,11 @@ __all__ = [
     "PrefixUpdate",
     "ResourceExhaustedError",
     "Session",
+    "SessionState",
     "ShutdownTimeoutError",
     "StaleTokenError",
     "TlsFiles",
     "UnavailableError",
+    "WaiterState",
     "Watch",
 ]

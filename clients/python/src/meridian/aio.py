@@ -1,11 +1,12 @@
 """The asyncio client. It runs on the caller's event loop, and loses its locks if that is blocked for most of a TTL."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import TYPE_CHECKING, Any, Self
 
 from meridian._clock import read_clock
 from meridian._core.grant import Grant
+from meridian._core.listing import LOCKS, SESSIONS, WAITERS, Listing, SessionState, WaiterState
 from meridian._core.read import LockState, Read
 from meridian._core.session import DEFAULT_TTL, ClientState, Session, wait_for_all
 from meridian._core.watch import InactivityMonitor, LockWatchCall, PrefixUpdate, PrefixWatchCall, Watch
@@ -94,6 +95,27 @@ class Client:
         request = wire.Request(operation=wire.OPERATION_VALIDATE_TOKEN, token=token)
         response, sent_at = await self._run_read(request, path, timeout, wait_for_availability)
         return max(0.0, sent_at + response.validity_ms / 1000 - read_clock())
+
+    def list_locks(
+        self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> AsyncIterator[LockState]:
+        """Yields the held locks whose names start with prefix, in no order. timeout applies to each page.
+
+        A lock that is held throughout appears exactly once. A change of leader raises FailedPreconditionError.
+        """
+        return Listing(self._state, LOCKS, namespace, prefix, timeout, wait_for_availability).iterate_entries()
+
+    def list_waiters(
+        self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> AsyncIterator[WaiterState]:
+        """Like list_locks, for the waiters of those locks."""
+        return Listing(self._state, WAITERS, namespace, prefix, timeout, wait_for_availability).iterate_entries()
+
+    def list_sessions(
+        self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> AsyncIterator[SessionState]:
+        """Like list_locks, for the sessions whose labels start with prefix."""
+        return Listing(self._state, SESSIONS, namespace, prefix, timeout, wait_for_availability).iterate_entries()
 
     def watch(self, path: str, *, wait_for_availability: bool = False) -> Watch[LockState]:
         """Yields the current state, then each change of holder or value. A slow consumer skips to the latest state."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Generic, Self
 
@@ -12,6 +12,7 @@ from meridian._blocking.listener import ElectionListener, run_with_listener
 from meridian._blocking.loop_thread import LoopThread
 from meridian._blocking.session import Session
 from meridian._clock import read_clock
+from meridian._core.listing import LOCKS, SESSIONS, WAITERS, Entry, Listing, SessionState, WaiterState
 from meridian._core.read import LockState
 from meridian._core.session import DEFAULT_TTL
 from meridian._core.watch import Item, PrefixUpdate
@@ -112,6 +113,33 @@ class Client:
 
         return max(0.0, self._thread.run_coroutine(read_deadline) - read_clock())
 
+    def list_locks(
+        self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Iterator[LockState]:
+        """Yields the held locks whose names start with prefix, in no order. timeout applies to each page.
+
+        A lock that is held throughout appears exactly once. A change of leader raises FailedPreconditionError.
+        """
+        return self._iterate_listing(
+            Listing(self._client._state, LOCKS, namespace, prefix, timeout, wait_for_availability)
+        )
+
+    def list_waiters(
+        self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Iterator[WaiterState]:
+        """Like list_locks, for the waiters of those locks."""
+        return self._iterate_listing(
+            Listing(self._client._state, WAITERS, namespace, prefix, timeout, wait_for_availability)
+        )
+
+    def list_sessions(
+        self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Iterator[SessionState]:
+        """Like list_locks, for the sessions whose labels start with prefix."""
+        return self._iterate_listing(
+            Listing(self._client._state, SESSIONS, namespace, prefix, timeout, wait_for_availability)
+        )
+
     def watch(self, path: str, *, wait_for_availability: bool = False) -> Watch[LockState]:
         """Yields the current state, then each change of holder or value. A slow consumer skips to the latest state."""
         return Watch(self._thread, partial(self._client.watch, path, wait_for_availability=wait_for_availability))
@@ -153,3 +181,7 @@ class Client:
                 self._thread.run_coroutine(self._client.close)
         finally:
             self._thread.stop()
+
+    def _iterate_listing(self, listing: Listing[Entry]) -> Iterator[Entry]:
+        while page := self._thread.run_coroutine(listing.read_page):
+            yield from page

@@ -56,6 +56,17 @@ public interface MeridianClient extends AutoCloseable {
   /** Like {@link #validateToken}, without blocking. */
   CompletableFuture<Duration> validateTokenAsync(String path, long token, CallOptions options);
 
+  /**
+   * Lists the held locks whose names start with {@code prefix}. {@code options} apply to each page.
+   */
+  Listing<LockState> listLocks(String namespace, String prefix, CallOptions options);
+
+  /** Like {@link #listLocks}, for the waiters of those locks. */
+  Listing<WaiterState> listWaiters(String namespace, String prefix, CallOptions options);
+
+  /** Like {@link #listLocks}, for the sessions whose labels start with {@code prefix}. */
+  Listing<SessionState> listSessions(String namespace, String prefix, CallOptions options);
+
   default Watch<LockState> watch(String path) {
     return watch(path, CallOptions.DEFAULT);
   }

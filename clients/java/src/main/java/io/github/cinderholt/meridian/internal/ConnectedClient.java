@@ -6,11 +6,14 @@ import io.github.cinderholt.meridian.ClientConfig;
 import io.github.cinderholt.meridian.ElectionListener;
 import io.github.cinderholt.meridian.Elector;
 import io.github.cinderholt.meridian.ElectorConfig;
+import io.github.cinderholt.meridian.Listing;
 import io.github.cinderholt.meridian.LockState;
 import io.github.cinderholt.meridian.MeridianClient;
 import io.github.cinderholt.meridian.PrefixUpdate;
 import io.github.cinderholt.meridian.Session;
 import io.github.cinderholt.meridian.SessionOptions;
+import io.github.cinderholt.meridian.SessionState;
+import io.github.cinderholt.meridian.WaiterState;
 import io.github.cinderholt.meridian.Watch;
 import io.github.cinderholt.meridian.internal.core.Channel;
 import io.github.cinderholt.meridian.internal.core.ClientSession;
@@ -18,6 +21,7 @@ import io.github.cinderholt.meridian.internal.core.ClientState;
 import io.github.cinderholt.meridian.internal.core.InactivityMonitor;
 import io.github.cinderholt.meridian.internal.core.LockWatch;
 import io.github.cinderholt.meridian.internal.core.Outcome;
+import io.github.cinderholt.meridian.internal.core.PagedListing;
 import io.github.cinderholt.meridian.internal.core.PrefixWatch;
 import io.github.cinderholt.meridian.internal.core.Read;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
@@ -86,6 +90,21 @@ public final class ConnectedClient implements MeridianClient {
   public CompletableFuture<Duration> validateTokenAsync(
       String path, long token, CallOptions options) {
     return startCall(() -> Read.startValidation(channel, path, token, options)).toFuture();
+  }
+
+  @Override
+  public Listing<LockState> listLocks(String namespace, String prefix, CallOptions options) {
+    return new PagedListing<>(state, PagedListing.LOCKS, namespace, prefix, options);
+  }
+
+  @Override
+  public Listing<WaiterState> listWaiters(String namespace, String prefix, CallOptions options) {
+    return new PagedListing<>(state, PagedListing.WAITERS, namespace, prefix, options);
+  }
+
+  @Override
+  public Listing<SessionState> listSessions(String namespace, String prefix, CallOptions options) {
+    return new PagedListing<>(state, PagedListing.SESSIONS, namespace, prefix, options);
   }
 
   @Override

@@ -7,7 +7,7 @@ import meridian.v1.Wire.Request;
 
 /** One or more locks of a namespace. */
 public record LockNames(String namespace, String name, List<String> additionalNames) {
-  private static final int MAX_NAMESPACE_SIZE = 63;
+  static final int MAX_NAMESPACE_SIZE = 63;
   private static final int MAX_LOCKS_PER_ACQUISITION = 32;
 
   /** Splits {@code namespace/name} at its first slash. */

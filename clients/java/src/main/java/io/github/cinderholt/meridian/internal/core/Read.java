@@ -43,6 +43,11 @@ public final class Read<T> extends Call {
     return new Read<>(channel, request, options, Read::computeValidity).outcome;
   }
 
+  static Outcome<Wire.ListPage> startList(
+      Channel channel, Request.Builder request, CallOptions options) {
+    return new Read<>(channel, request, options, (response, sentAt) -> response.getPage()).outcome;
+  }
+
   static LockState convertState(Wire.LockState state, boolean isStale) {
     return new LockState(
         state.getName(),
