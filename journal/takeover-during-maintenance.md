@@ -97,6 +97,8 @@ In the second, A and the old C are cut off together, and C is initialized again 
 the policy promises. So a takeover in the first gives two holders in the second, which the scenario `rebuilt-peer` shows. Only hardware IDs could differ, and a replaced store deliberately proves nothing by its ID.
 The window after the rebuild has shrunk from 18 s to about one. A removed voter that was an acceptor has the same second, during which `member remove` has not returned.
 
+**A late attestation of restored replicas** is [a trade-off](bugs/late-stop-of-a-restored-replica.md) against a false attestation, and was left as it is.
+
 **A group with stalled disks.** A confirmation must outlive the process that sent it. Without a write, a group that confirms and is then killed has the same disks as one that never heard of the revocation,
 and that one must keep renewing a peer behind a split. So no rule that uses only disks and process memory is safe. The marker could hold the confirmation, if every recovery rule passed it on as it does incarnations,
 and the global leader checked that a majority held it at one instant. That was not built: a stalled group is itself taken over as a lost region, and two lost regions block `any-peer` anyway.

@@ -229,7 +229,7 @@ recovery UNPROVEN_VOTE       2 2 2 0
 recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
-inheritance 0 5 3 1
+inheritance 0 5 2 1
 machines 0 3 6
 fence 0 2
 history 0 7 4 2 0

@@ -53,6 +53,8 @@ func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 		{"namespace set-policy ns pinned", moving, inEast, exitConflict, "was aborted"},
 		{"namespace delete ns", newDirectoryResponse("east", &meridianv1.Move{Id: 5}), newDirectoryResponse("", nil), 0, "is deleted"},
 		{"region drain east", inEast, inWest, 0, "is drained"},
+		{"region drain east", newDrainResponse("north", "east"), newDrainResponse("north"), 0, "group west to complete the change of its lease's terms"},
+		{"region drain east", inEast, newDrainResponse("east"), 0, "while region east is stopped, no other region's any-peer namespaces can be taken over"},
 		{"member add b --group east", newStatus("a", "a"), newStatus("a", "a", "b"), 0, "b is a voting member"},
 		{"member remove b --group east", newStatus("b", "a", "b"), newStatus("a", "a"), 0, "node b to stop voting"},
 		{"member remove v --global", newTermsResponse("x", "v"), newTermsResponse("x"), 0, "the terms of the leases to omit node v"},
@@ -66,6 +68,17 @@ func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 			require.Contains(t, output, test.expectedOutput)
 		})
 	}
+}
+
+// newDrainResponse returns a directory whose only namespace is in group west, and is renewed in region.
+func newDrainResponse(region string, previousRegions ...string) *meridianv1.AdminResponse {
+	response := newDirectoryResponse("west", nil)
+	lease := &meridianv1.Lease{Policy: meridianv1.Policy_POLICY_ANY_PEER, Terms: &meridianv1.LeaseTerms{Regions: []*meridianv1.AcceptorSet{{Region: region}}}}
+	for _, previous := range previousRegions {
+		lease.PreviousTerms = &meridianv1.LeaseTerms{Regions: []*meridianv1.AcceptorSet{{Region: previous}}}
+	}
+	response.Directory.Groups[1].Leases, response.Directory.Namespaces[0].Policy = []*meridianv1.Lease{lease}, lease.Policy
+	return response
 }
 
 // newTermsResponse returns a directory whose only namespace is renewed at voter.

@@ -101,9 +101,9 @@ func (c *testCluster) newSession() *client.Session {
 	return session
 }
 
-// acquireLock waits for the lock at path in a new session of a client in usEast.
-func (c *testCluster) acquireLock(path string) *client.Grant {
-	grant, err := c.newSession().Acquire(c.ctx, path, client.WithWaitForAvailability())
+// acquireLock waits for the lock us-east/book in a new session of a client in usEast.
+func (c *testCluster) acquireLock() *client.Grant {
+	grant, err := c.newSession().Acquire(c.ctx, "us-east/book", client.WithWaitForAvailability())
 	require.NoError(c.t, err)
 	return grant
 }

@@ -12,7 +12,7 @@ import (
 func TestLockSurvivesNewPodsWithoutMarkers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	grant := c.acquireLock("us-east/book")
+	grant := c.acquireLock()
 
 	c.rebootNodes("us-east-1", "us-east-2", "us-east-3")
 	expectFailure(t, isHeldFor(grant, recoveryTimeout), "a lock on every volume survives")
@@ -27,7 +27,7 @@ func TestGroupServesAfterItsPodsMoveToOtherMachines(t *testing.T) {
 		}
 		return options
 	}})
-	c.acquireLock("us-east/book")
+	c.acquireLock()
 
 	hasMoved.Store(true)
 	c.rebootNodes("us-east-1", "us-east-2")

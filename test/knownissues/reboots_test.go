@@ -20,7 +20,7 @@ const (
 func TestLockSurvivesARebootWithOneReplicaDown(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
-	grant := c.acquireLock("us-east/book")
+	grant := c.acquireLock()
 	require.NoError(t, c.Kill("us-east-3"))
 	require.True(t, isHeldFor(grant, leaseTimeout), "the lock was lost before the reboot")
 
@@ -31,7 +31,7 @@ func TestLockSurvivesARebootWithOneReplicaDown(t *testing.T) {
 func TestCompleteRegionServesAfterAPowerFailureWithADeadReplicaElsewhere(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Options{Regions: threeRegions})
-	c.acquireLock("us-east/book")
+	c.acquireLock()
 	require.NoError(t, c.Kill(c.ListSites()...))
 	c.rebootNodes(c.Config().SelectNodes(func(node *config.Node) bool { return node.Name != "sa-east-3" })...)
 

@@ -17,6 +17,7 @@ func init() {
 		{"extend-promise", "lease/acceptor/acceptor.go", "a.addExtensions(reply, request, now)", ""},
 		{"omit-drained-region", "global/delegation/terms.go", "omitDrainedRegions(current, terms)", ""},
 		{"keep-three-regions", "global/delegation/drains.go", "len(quorum.ListSets(terms)) > minAnyPeerRegionCount", "len(quorum.ListSets(terms)) > 1"},
+		{"keep-draining-owner", "global/delegation/drains.go", " && isDrained(current, group.Region)", ""},
 		{"suspend-renewals", "global/delegation/coordinator.go", "p.planSuspensions()", ""},
 		{"forget-old-lapses", "global/delegation/lapses.go", " || p.renewingLeases.hasHeld(id, p.timing.FailbackHoldDown, p.now)", ""},
 		{"RETIRE_DURATION", "global/delegation/plan_takeover.go", "lease.Terms.GetDurationMs() >= lease.PreviousTerms.DurationMs", "true"},

@@ -27,6 +27,7 @@ func init() {
 		Scenario{"takeover-after-voter-removal", runTakeoverAfterVoterRemoval},
 		Scenario{"takeover-beside-drained-region", runTakeoverBesideDrainedRegion},
 		Scenario{"undrained-region", runUndrainedRegion},
+		Scenario{"split-during-drain", runSplitDuringDrain},
 		Scenario{"drain-of-third-region", runDrainOfThirdRegion},
 		Scenario{"renewed-shorter-duration", runRenewedShorterDuration})
 	LongDirected = append(LongDirected,
@@ -264,6 +265,21 @@ func runUndrainedRegion(s *simulation) {
 	s.setDraining("e", false)
 	s.runFor(changeOfTermsTime)
 	s.isolateNodes(s.selectRegion("a").with(s.selectRegion("e")))
+	s.runFor(3 * scriptDuration)
+	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runSplitDuringDrain drains the owner's region, whose namespace cannot move, and then cuts it off together with region b.
+//
+// Expected: the owner still needs only one other region, so the holder keeps the lock.
+func runSplitDuringDrain(s *simulation) {
+	s.startFiveRegionScript()
+	held := s.holdLock("a", scriptDuration)
+	s.dropMessages(allNodes, allNodes, kindImportChunk)
+	s.setDraining("a", true)
+	s.runFor(scriptDuration)
+	s.isolateNodes(s.selectRegion("a").with(s.selectRegion("b")))
 	s.runFor(3 * scriptDuration)
 	s.requireHeld(held)
 	s.finishScript()
