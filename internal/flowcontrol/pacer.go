@@ -21,6 +21,11 @@ const (
 	leaderUnpacedCommands = 8
 	minPipelineDepth      = 2
 	maxPipelineDepth      = 4
+
+	// RemoteBatchInterval is the longest wait of a request for its batch to another region.
+	RemoteBatchInterval = 4 * time.Millisecond
+	// Batches to a nearer region do not wait, since that would add over a quarter to their latency.
+	minPacedRemoteLatency = 4 * RemoteBatchInterval
 )
 
 // Pacing says when a Pacer delays a batch (journal/batch-pacing.md).
@@ -69,6 +74,16 @@ func (p *Pacer) IsDue(pacing Pacing, now clock.Instant) bool {
 	}
 	// The limit applies during a stall, which latency does not reflect yet.
 	return p.batchCount < 2*pacing.Depth && now.Sub(p.sentAt) >= min(p.latency/time.Duration(pacing.Depth), pacing.MaxInterval)
+}
+
+// GetRemoteDelay returns how long the next batch to another region should wait, which needs a timer. While any is
+// unanswered, one leaves in each RemoteBatchInterval of the clock, so the batches for all groups share a wake-up.
+func (p *Pacer) GetRemoteDelay(now clock.Instant) time.Duration {
+	if p.batchCount == 0 || p.latency < minPacedRemoteLatency {
+		return 0
+	}
+	intervalStart := p.sentAt.Add(-(time.Duration(p.sentAt) % RemoteBatchInterval))
+	return max(intervalStart.Add(RemoteBatchInterval).Sub(now), 0)
 }
 
 // SentAt returns the time of the last AddBatch.

@@ -99,7 +99,7 @@ func (g *group) appendRun(kind peerpb.BatchKind, run *flowcontrol.Run) {
 }
 
 // flushBatches seals the open writes and reads once either is due, so that they share
-// a packet. Otherwise they wait for the next request, reply or tick.
+// a packet. Otherwise they wait for the next request, reply, tick or scheduled flush.
 func (g *group) flushBatches() {
 	if g.isBatchDue(peerpb.BatchKind_BATCH_KIND_WRITE) || g.isBatchDue(peerpb.BatchKind_BATCH_KIND_READ) {
 		g.sealBatch(peerpb.BatchKind_BATCH_KIND_WRITE)
@@ -107,12 +107,20 @@ func (g *group) flushBatches() {
 	}
 }
 
-// isBatchDue paces only sparse requests for a local group. Bulk requests have waited
-// for a window already, and a fraction of a remote group's latency is too long.
+// isBatchDue paces only sparse requests. Bulk requests have waited for a window already.
 func (g *group) isBatchDue(kind peerpb.BatchKind) bool {
-	queue := &g.queues[kind]
-	return len(queue.segments) > 0 && (!g.isLocal() || queue.open.usage[flowcontrol.Bulk] > 0 ||
-		queue.pacer.IsDue(flowcontrol.GetGatewayPacing(g.router.countLocalGateways()), g.router.environment.Now()))
+	queue, environment := &g.queues[kind], g.router.environment
+	if len(queue.segments) == 0 || queue.open.usage[flowcontrol.Bulk] > 0 {
+		return len(queue.segments) > 0
+	}
+	if g.isLocal() {
+		return queue.pacer.IsDue(flowcontrol.GetGatewayPacing(g.router.countLocalGateways()), environment.Now())
+	}
+	delay := queue.pacer.GetRemoteDelay(environment.Now())
+	if delay > 0 {
+		environment.ScheduleFlush(delay)
+	}
+	return delay == 0
 }
 
 func (r *Router) countLocalGateways() int {

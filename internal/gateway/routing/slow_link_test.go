@@ -73,6 +73,7 @@ func TestOvertakenBatchOnASlowLinkGetsTwiceThePeakLatency(t *testing.T) {
 	f.answerBatches(f.takeBatches(), nil)
 
 	client.send(newAcquire("west"))
+	f.now = f.now.Add(flowcontrol.RemoteBatchInterval) // The next request gets its own batch.
 	client.send(newAcquire("west"))
 	f.answerBatches(f.takeBatches()[1:], nil)
 	f.advanceClock(latency)
