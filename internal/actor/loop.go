@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +46,7 @@ type input struct {
 // Waking a thread costs more than handling a small batch. So the goroutine that
 // brings input to an idle actor runs it, for one pass. Input that arrives
 // meanwhile goes to the goroutine of Run, and the caller returns to its socket.
+// A pass never contains that of another actor: see Forward.
 type Loop struct {
 	options    LoopOptions
 	node       *config.Node
@@ -55,6 +57,8 @@ type Loop struct {
 	actor  Actor
 	inputs []input
 	failed bool
+	// recipients are the loops that have input from Forward in the current pass.
+	recipients []*Loop
 	// tickCount is Ticker.countTicks at the last tick.
 	tickCount int64
 	// flushTimer expires at flushAt.
@@ -117,15 +121,36 @@ func (l *Loop) Deliver(envelope *peerpb.Envelope) { l.submitInput(input{envelope
 // returns. It never drops callback; the caller bounds how many are outstanding.
 func (l *Loop) Post(callback func()) { l.submitInput(input{callback: callback}) }
 
+// Forward passes envelope from this loop's actor, which must be the caller, to that of recipient.
+// An idle recipient runs after this pass, so it delays neither this actor's other messages nor its next input.
+func (l *Loop) Forward(recipient *Loop, envelope *peerpb.Envelope) {
+	recipient.mutex.Lock()
+	recipient.addInputLocked(input{envelope: envelope})
+	recipient.mutex.Unlock()
+	if !slices.Contains(l.recipients, recipient) {
+		l.recipients = append(l.recipients, recipient)
+	}
+}
+
 func (l *Loop) submitInput(next input) {
-	isClaimed := l.claimActor(func() {
-		if next.callback != nil || len(l.mailbox) < maxMailboxLength {
-			l.mailbox = append(l.mailbox, next)
-		}
-	})
-	if isClaimed {
+	if l.claimActor(func() { l.addInputLocked(next) }) {
 		l.runPass()
 	}
+}
+
+func (l *Loop) addInputLocked(next input) {
+	if next.callback != nil || len(l.mailbox) < maxMailboxLength {
+		l.mailbox = append(l.mailbox, next)
+	}
+}
+
+// claimForMailbox reports true if the actor was idle and has input. The caller must then run it.
+func (l *Loop) claimForMailbox() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isClaimed := !l.isBusy && len(l.mailbox) > 0
+	l.isBusy = l.isBusy || isClaimed
+	return isClaimed
 }
 
 // claimActor calls addWork under the mutex. If it reports true, the actor was
@@ -149,8 +174,20 @@ func exitOnPanic() {
 	}
 }
 
+// runPass runs the claimed actor, and then one idle recipient of its envelopes. Any others run
+// on their own goroutines, so two actors that answer each other cannot keep the caller from its socket.
 func (l *Loop) runPass() {
 	defer exitOnPanic()
+	l.handleInputs()
+	if next := l.releaseActor(); next != nil {
+		next.handleInputs()
+		if last := next.releaseActor(); last != nil {
+			last.handoff <- struct{}{}
+		}
+	}
+}
+
+func (l *Loop) handleInputs() {
 	l.mutex.Lock()
 	l.inputs, l.mailbox, l.isPassRequested = l.mailbox, l.inputs[:0], false
 	tickCount := l.options.Ticker.countTicks()
@@ -175,12 +212,28 @@ func (l *Loop) runPass() {
 	if !l.failed {
 		l.actor.Flush()
 	}
+}
+
+// releaseActor ends a pass. It returns nil, or a recipient that the caller has thereby claimed.
+func (l *Loop) releaseActor() (next *Loop) {
+	for _, recipient := range l.recipients {
+		switch {
+		case !recipient.claimForMailbox():
+		case next == nil:
+			next = recipient
+		default:
+			recipient.handoff <- struct{}{}
+		}
+	}
+	clear(l.recipients)
+	l.recipients = l.recipients[:0]
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isBusy = len(l.mailbox) > 0 || l.isPassRequested || l.isStopping; l.isBusy {
 		l.handoff <- struct{}{}
 	}
+	return next
 }
 
 // Node implements Environment. Only Config has the current AdditionalGroups.

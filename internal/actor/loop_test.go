@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -186,5 +187,48 @@ func TestEarliestScheduledFlushRuns(t *testing.T) {
 			synctest.Wait()
 			require.Equal(t, previousCount+1, counter.flushCount, delays)
 		}
+	})
+}
+
+func TestForwardedEnvelopeIsReceivedAfterTheSendersPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, recipients := newTestLoop(), []*Loop{newTestLoop(), newTestLoop()}
+		own, _ := startLoop(t, sender)
+		first, _ := startLoop(t, recipients[0])
+		second, _ := startLoop(t, recipients[1])
+		sender.Post(func() {
+			for _, recipient := range append(recipients, sender, recipients[0]) {
+				sender.Forward(recipient, &peerpb.Envelope{})
+			}
+			require.Zero(t, first.receivedCount)
+		})
+		require.Equal(t, 2, first.flushedCount, "the first recipient needs no other goroutine")
+		synctest.Wait()
+		require.Equal(t, []int{1, 1}, []int{second.flushedCount, own.flushedCount})
+	})
+}
+
+// echoActor returns each envelope to its peer until isDone is set.
+type echoActor struct {
+	countingActor
+	own, peer *Loop
+	isDone    *atomic.Bool
+}
+
+func (a *echoActor) Receive(envelope *peerpb.Envelope) {
+	if !a.isDone.Load() {
+		a.own.Forward(a.peer, envelope)
+	}
+}
+
+func TestActorsThatAnswerEachOtherReleaseTheCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isDone atomic.Bool
+		first, second := newTestLoop(), newTestLoop()
+		go first.Run(t.Context(), &echoActor{own: first, peer: second, isDone: &isDone})
+		go second.Run(t.Context(), &echoActor{own: second, peer: first, isDone: &isDone})
+		synctest.Wait()
+		first.Deliver(&peerpb.Envelope{}) // It would otherwise never return.
+		isDone.Store(true)
 	})
 }

@@ -59,7 +59,7 @@ func (s *Server) newRole(kind meridianv1.Role, group string) *role {
 	r.loop = actor.NewLoop(actor.LoopOptions{
 		Role: kind, Group: group, Node: s.node.Name, Config: s.drift.getEffectiveConfig, Logger: logger, Ticker: s.ticker,
 		Fail: func(err error) { s.handleFailure(r, err) },
-		Send: func(envelope *peerpb.Envelope) { s.sendEnvelope(r.outbox, envelope) },
+		Send: func(envelope *peerpb.Envelope) { s.sendEnvelope(r, envelope) },
 	})
 	return r
 }

@@ -139,22 +139,29 @@ func (s *Server) openRoles(cfg *config.Config) (err error) {
 	return s.openRole(roles[len(roles)-1])
 }
 
-func (s *Server) sendEnvelope(outbox *transport.Outbox, envelope *peerpb.Envelope) {
+func (s *Server) sendEnvelope(sender *role, envelope *peerpb.Envelope) {
 	s.drift.writeSetting(envelope)
 	switch {
 	case envelope.To == s.node.Name:
-		s.deliverEnvelope(envelope)
+		s.dispatchEnvelope(envelope, sender.loop)
 	case envelope.GetReplication() != nil:
 		s.transport.Send(envelope) // The other members work on it while this one applies entries.
 	default:
-		outbox.Add(envelope)
+		sender.outbox.Add(envelope)
 	}
 }
 
-func (s *Server) deliverEnvelope(envelope *peerpb.Envelope) {
+func (s *Server) deliverEnvelope(envelope *peerpb.Envelope) { s.dispatchEnvelope(envelope, nil) }
+
+// dispatchEnvelope passes envelope to this node's actors. sender is nil unless it is one of them.
+func (s *Server) dispatchEnvelope(envelope *peerpb.Envelope, sender *actor.Loop) {
 	s.drift.readSetting(envelope)
 	for _, recipient := range s.listRoles() {
-		if recipient.kind == envelope.ToRole && (recipient.group == "" || actor.IsForGroup(envelope, s.node, recipient.group)) {
+		switch {
+		case recipient.kind != envelope.ToRole || recipient.group != "" && !actor.IsForGroup(envelope, s.node, recipient.group):
+		case sender != nil:
+			sender.Forward(recipient.loop, envelope)
+		default:
 			recipient.loop.Deliver(envelope)
 		}
 	}
