@@ -51,7 +51,7 @@ type Loop struct {
 	options    LoopOptions
 	node       *config.Node
 	random     *rand.Rand
-	background sync.WaitGroup
+	background workerPool
 
 	// These belong to the goroutine that has set isBusy.
 	actor  Actor
@@ -79,17 +79,18 @@ type Loop struct {
 // NewLoop returns a loop that queues its input until Run is called.
 func NewLoop(options LoopOptions) *Loop {
 	return &Loop{
-		options: options,
-		node:    options.Config().FindNode(options.Node),
-		random:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		isBusy:  true,
-		handoff: make(chan struct{}, 1),
+		options:    options,
+		node:       options.Config().FindNode(options.Node),
+		random:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		isBusy:     true,
+		background: workerPool{jobs: make(chan func())},
+		handoff:    make(chan struct{}, 1),
 	}
 }
 
 // Run lets actor run until ctx ends, then waits for its background work.
 func (l *Loop) Run(ctx context.Context, actor Actor) {
-	defer l.background.Wait()
+	defer l.background.stop()
 	l.options.Ticker.addLoop(l)
 	defer l.options.Ticker.removeLoop(l)
 
@@ -268,7 +269,7 @@ func (l *Loop) RunInBackground(work func() error, done func(error)) {
 	if l.failed {
 		return
 	}
-	l.background.Go(func() {
+	l.background.startJob(func() {
 		err := work()
 		l.Post(func() { done(err) })
 	})
