@@ -34,7 +34,8 @@ type client struct {
 // outputOwner is the transport of a client.
 type outputOwner interface {
 	// requestWriter runs on the router's thread when the output queue needs a writer.
-	requestWriter()
+	// isUrgent is false if the output only acknowledges a command.
+	requestWriter(isUrgent bool)
 	// abort closes the output queue. Any goroutine may call it, repeatedly.
 	abort()
 }
@@ -70,7 +71,7 @@ func (c *client) open(identity string, owner outputOwner) error {
 		items = c.ownRequester.inspectResponses(items)
 		c.watchWindow.pendingSize += len(items)
 		if len(items) > 0 && c.output.add(items) {
-			owner.requestWriter()
+			owner.requestWriter(!protocol.IsAcknowledgement(items))
 		}
 	}
 	options := routing.ConnectionOptions{

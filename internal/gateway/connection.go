@@ -215,7 +215,7 @@ func (c *connection) closeSocket(finalResponse *meridianv1.Response) {
 	c.socket.detached.Close()
 }
 
-func (c *connection) requestWriter() { c.gateway.writers.addReady(c) }
+func (c *connection) requestWriter(isUrgent bool) { c.gateway.writers.addReady(c, isUrgent) }
 
 // writeOutput writes the queued frames without blocking. The caller must be the
 // output queue's writer. If the socket is full, a new goroutine becomes the writer.

@@ -66,7 +66,7 @@ func (c *LocalConnection) Send(ctx context.Context, request *meridianv1.Request)
 	needsWriter, err := c.client.addFrame(&requests, protocol.AppendItem(nil, request), time.Now())
 	c.client.gateway.submitRequestBuffer(&requests)
 	if needsWriter {
-		c.requestWriter()
+		c.requestWriter(true)
 	}
 	return err
 }
@@ -84,7 +84,7 @@ func (c *LocalConnection) Receive(ctx context.Context) ([]*meridianv1.Response, 
 	}
 	defer frames.release()
 	if c.client.output.finish() {
-		c.requestWriter()
+		c.requestWriter(true)
 	}
 	return decodeResponses(frames.data)
 }
@@ -99,7 +99,7 @@ func (c *LocalConnection) Close() {
 }
 
 // requestWriter never blocks, because the output queue has at most one writer.
-func (c *LocalConnection) requestWriter() { c.hasOutput <- struct{}{} }
+func (c *LocalConnection) requestWriter(bool) { c.hasOutput <- struct{}{} }
 
 // abort makes Receive close the connection.
 func (c *LocalConnection) abort() { c.client.output.close() }

@@ -22,9 +22,9 @@ const (
 // by nextInTask. No write blocks a pool goroutine, so a slow client delays no other.
 type writerPool struct {
 	tasks chan *connection
-	// ready lists the connections that have needed a writer since the last flush.
-	// It belongs to the router's thread.
-	ready []*connection
+	// ready and acknowledging list the connections that have needed a writer since the last flush.
+	// They belong to the router's thread.
+	ready, acknowledging []*connection
 }
 
 func startWriterPool(lifetime context.Context) *writerPool {
@@ -45,9 +45,19 @@ func startWriterPool(lifetime context.Context) *writerPool {
 	return p
 }
 
-func (p *writerPool) addReady(connection *connection) { p.ready = append(p.ready, connection) }
+// addReady writes acknowledgements last within one flush, because a caller has work to do only after a grant or a read.
+func (p *writerPool) addReady(connection *connection, isUrgent bool) {
+	if isUrgent {
+		p.ready = append(p.ready, connection)
+	} else {
+		p.acknowledging = append(p.acknowledging, connection)
+	}
+}
 
 func (p *writerPool) dispatchReady() {
+	p.ready = append(p.ready, p.acknowledging...)
+	clear(p.acknowledging)
+	p.acknowledging = p.acknowledging[:0]
 	for start := 0; start < len(p.ready); start += connectionsPerTask {
 		task := p.ready[start:min(start+connectionsPerTask, len(p.ready))]
 		for i, next := range task[1:] {
