@@ -36,7 +36,8 @@ handover for some elections, once balancing starts. Having the electors campaign
 
 ## Stalls
 
-`fast-slow-link` stalls all links of the owner at once, which no relay can bypass. In 100 s with 16 stalls nothing moved, but ten electors lost their sessions 16 times.
+`fast-slow-link` stalls all links of the owner at once, which no relay can bypass. In 100 s with 16 stalls nothing moved, but ten electors lost 1,920 terms, about 16 sessions.
+A second run of 90 s counted them by region: the two local electors lost none, and the eight remote ones 975 terms, about 8 sessions.
 A remote holder has at least 2.25 s less a round trip when a stall begins, which is marginal for the far regions. Renewing twice as often would gain 0.4 s, and double the renewals of every client.
 
 `meridian lock` sent SIGTERM a quarter of the TTL before the deadline. With the lease's duration as the TTL that is 0.88 s, and by calculation a stall of 2 s leaves 0.65 to 1.1 s. So its margins are those of half the duration.
