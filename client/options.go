@@ -18,7 +18,7 @@ type sessionOptions struct {
 }
 
 // WithTTL sets how long the session's locks outlive its last renewal: from 1 s
-// to the cluster's delegation duration.
+// to the namespace's maximum TTL, which is the delegation duration by default.
 func WithTTL(ttl time.Duration) SessionOption {
 	return func(options *sessionOptions) { options.ttl = ttl }
 }

@@ -25,7 +25,35 @@ export queue_parameters='FAULTS'
 export holds_parameters='HOLD'
 export closes_parameters='TTL'
 export tokens_parameters='MAX_CLOCK'
+export residual_parameters='MAX_TTL REBOOTS RECOVERIES OPEN_RENEWALS DELETIONS'
 quick_cases='
+residual 0                      2 0 0 1 1
+residual 0                      2 1 0 0 0
+residual 0                      2 0 1 0 0
+residual RESIDUAL_BLOCKS_OWNER  2 0 0 0 0
+residual RESIDUAL_AT_TAKEOVER   2 0 0 0 0
+residual RESIDUAL_AT_HISTORY    2 1 0 0 0
+residual RESIDUAL_AT_TRANSFER   2 0 0 0 0
+residual RESIDUAL_AT_UPGRADE    2 0 1 0 0
+residual RESIDUAL_AT_RECOVERY   2 0 1 0 0
+residual RESIDUAL_AT_CREATION   2 0 1 0 0
+residual RESIDUAL_NEVER_FALLS   2 0 0 0 0
+residual RESIDUAL_BLOCKS_DELETE 2 0 0 0 1
+residual DELETE_WAITS_MAX_TTL   2 0 0 0 1
+residual DELETE_WAITS_RESIDUAL  2 0 0 0 1
+residual VALIDITY_LIMIT         2 0 0 0 0
+residual RESUME_SAME_HISTORY    2 1 0 0 0
+residual RESUME_LAST_OWNER      2 0 0 0 0
+residual OLD_FORMAT_WAITS       2 0 1 0 0
+residual OLD_FORMAT_CREATION    2 0 1 0 0
+residual OLD_FORMAT_UPGRADE     2 0 1 0 0
+residual SOURCE_BLOCKS_EXPIRY   2 0 0 1 0
+residual SOURCE_BLOCKS_RESIDUAL 2 0 0 1 0
+residual SOURCE_BLOCKS_MOVE     2 0 0 1 0
+residual SOURCE_APPLIED         2 0 0 1 0
+residual SOURCE_END_FULL_TTL    2 0 0 1 0
+residual SOURCE_END_VALIDITY    2 0 0 1 0
+residual SOURCE_END_OVERRUN     2 0 0 1 0
 tokens 0                3
 tokens TOKEN_CURSOR     3
 tokens CURSOR_BOUND     3
@@ -230,6 +258,10 @@ recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
 inheritance 0 5 2 1
+inheritance 0 5 3 1
+residual 0 2 1 1 0 1
+residual 0 2 1 1 1 1
+residual 0 3 1 0 1 1
 machines 0 3 6
 fence 0 2
 history 0 7 4 2 0

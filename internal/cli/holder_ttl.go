@@ -27,10 +27,13 @@ type heldGrant struct {
 // getMarginLimit returns the longest TTL whose margins fit into the renewals of the namespace called name.
 func getMarginLimit(response *meridianv1.AdminResponse, name string) time.Duration {
 	current := response.GetDirectory()
-	switch timing := directory.GetLeaseTiming(current, directory.FindNamespace(current, name).GetPolicy()); {
+	namespace := directory.FindNamespace(current, name)
+	switch timing := directory.GetLeaseTiming(current, namespace.GetPolicy()); {
 	case timing.Policy == meridianv1.Policy_POLICY_FAST:
 		// A stall of the owner's links that the lease survives can leave less than a quarter of its duration.
-		return max(timing.Duration/2, protocol.MinSessionTTL)
+		return max(min(timing.Duration/2, directory.GetMaxTTL(current, namespace)), protocol.MinSessionTTL)
+	case namespace.GetMaxTtlMs() != 0:
+		return directory.GetMaxTTL(current, namespace)
 	case current.GetVersion() < directory.FastPolicyVersion:
 		return min(timing.Duration, time.Duration(maxTTLPerValidity*float64(clock.Drift(response.GetMaxClockDrift()).Shrink(timing.Duration))))
 	default:
@@ -38,8 +41,8 @@ func getMarginLimit(response *meridianv1.AdminResponse, name string) time.Durati
 	}
 }
 
-// readEffectiveTTL returns ttl, limited by the duration of the namespace's lease, or else previous.
-// No renewal is valid for longer than that duration, which an operator can change during a session.
+// readEffectiveTTL returns ttl, limited by the namespace's lease or maximum TTL, or else previous.
+// No renewal is valid for longer than that limit, which an operator can change during a session.
 func readEffectiveTTL(ctx context.Context, call *invocation, grant heldGrant, ttl, previous time.Duration) time.Duration {
 	// The gateway's copy needs no global majority.
 	read := &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}}

@@ -18,7 +18,7 @@ import (
 func newNamespaceCommand() *cobra.Command {
 	return newParentCommand("namespace", "Create, list, move and delete namespaces",
 		newNamespaceCreateCommand(), newNamespaceListCommand(), newNamespaceDeleteCommand(),
-		newNamespaceMoveCommand(), newNamespaceSetPolicyCommand(), newNamespaceSetFailoverCommand())
+		newNamespaceMoveCommand(), newNamespaceSetPolicyCommand(), newNamespaceSetMaxTTLCommand(), newNamespaceSetFailoverCommand())
 }
 
 func newNamespaceCreateCommand() *cobra.Command {
@@ -29,11 +29,15 @@ func newNamespaceCreateCommand() *cobra.Command {
 	flags.StringVar(&request.Group, "group", "", "group that owns the namespace")
 	flags.StringSliceVar(&request.FailoverRegions, "failover", nil, "regions that may take it over, in order of preference (default: all, nearest first)")
 	policy := flags.String("policy", "", "any-peer, majority, fast or pinned (default: any-peer with three or more regions, else majority)")
+	maxTTL := flags.String("max-ttl", defaultMaxTTL, "longest TTL of a session: "+maxTTLRange)
 	command.MarkFlagsMutuallyExclusive("region", "group")
-	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) (err error) {
+	return bindClient(command, residualTimeout, func(ctx context.Context, call *invocation) (err error) {
 		request.Name = call.args[0]
 		if request.Policy, err = protocol.ParsePolicy(*policy); err != nil {
 			return &exitError{exitUsage, err}
+		}
+		if request.MaxTtlMs, err = parseMaxTTL(request.Name, *maxTTL); err != nil {
+			return err
 		}
 		if request.Region == "" && request.Group == "" {
 			request.Region = call.Region()
@@ -42,7 +46,11 @@ func newNamespaceCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return waitUntilServing(ctx, call, response.Directory, request.Name)
+		current, err := waitForResidualValidity(ctx, call, response.Directory, request.Name)
+		if err != nil {
+			return err
+		}
+		return waitUntilServing(ctx, call, current, request.Name)
 	})
 }
 
@@ -60,8 +68,11 @@ func waitUntilServing(ctx context.Context, call *invocation, current *meridianv1
 	}
 	namespace := directory.FindNamespace(current, name)
 	owner := directory.FindGroup(current, namespace.GetGroup())
-	return call.printResult("namespace %s serves in region %s (group %s, policy %s)",
-		name, owner.GetRegion(), owner.GetName(), protocol.FormatPolicy(namespace.GetPolicy()))
+	settings := "policy " + protocol.FormatPolicy(namespace.GetPolicy())
+	if namespace.GetMaxTtlMs() != 0 {
+		settings += fmt.Sprintf(", maximum TTL %s", directory.GetMaxTTL(current, namespace))
+	}
+	return call.printResult("namespace %s serves in region %s (group %s, %s)", name, owner.GetRegion(), owner.GetName(), settings)
 }
 
 func newNamespaceListCommand() *cobra.Command {
@@ -93,7 +104,7 @@ If a lock is held, or the owner cannot be asked, the command needs --confirm.`,
 		Args: cobra.ExactArgs(1),
 	}
 	confirmation := command.Flags().String("confirm", "", "repeat the name to delete a namespace that is in use")
-	return bindClient(command, operationTimeout, func(ctx context.Context, call *invocation) error {
+	return bindClient(command, residualTimeout, func(ctx context.Context, call *invocation) error {
 		name := call.args[0]
 		request := &meridianv1.DeleteNamespace{Name: name, Force: *confirmation == name}
 		started, err := startDeletion(ctx, call, request)

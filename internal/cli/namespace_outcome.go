@@ -19,7 +19,8 @@ func checkMoveOutcome(request *meridianv1.MoveNamespace, started, current *merid
 	before, after := directory.FindNamespace(started, request.Name), directory.FindNamespace(current, request.Name)
 	owner := directory.FindGroup(current, after.GetGroup())
 	isAsRequested := (request.Region == "" || request.Region == owner.GetRegion()) && (request.Group == "" || request.Group == owner.GetName()) &&
-		(request.Policy == meridianv1.Policy_POLICY_UNSPECIFIED || request.Policy == after.GetPolicy())
+		(request.Policy == meridianv1.Policy_POLICY_UNSPECIFIED || request.Policy == after.GetPolicy()) &&
+		(request.MaxTtlMs == nil || *request.MaxTtlMs == after.GetMaxTtlMs())
 	var outcome string
 	switch hasNewTable := after.GetTableId() != before.GetTableId(); {
 	case after == nil:

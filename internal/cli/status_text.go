@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -114,7 +115,7 @@ func printLinks(output io.Writer, report *clusterstatus.Report) error {
 }
 
 func printNamespaces(output io.Writer, report *clusterstatus.Report) error {
-	const header = "NAMESPACE REGION GROUP POLICY EPOCH LEASE SESSIONS LOCKS WAITERS REQUESTS/S STATE"
+	const header = "NAMESPACE REGION GROUP POLICY MAX-TTL EPOCH LEASE SESSIONS LOCKS WAITERS REQUESTS/S STATE"
 	return printTable(output, header, report.Namespaces, func(namespace clusterstatus.Namespace) []any {
 		var lease string
 		if namespace.LeaseRemainingMs != nil {
@@ -124,6 +125,8 @@ func printNamespaces(output io.Writer, report *clusterstatus.Report) error {
 		switch {
 		case namespace.Takeover != nil:
 			state += " (" + namespace.Takeover.Describe() + ")"
+		case namespace.State == clusterstatus.StateNoOwner && namespace.ResidualValidity != nil:
+			state += " (" + namespace.ResidualValidity.Describe() + ")"
 		case namespace.DestinationGroup != "":
 			state += " (destination " + namespace.DestinationGroup + ")"
 		case namespace.HomeGroup != namespace.Group:
@@ -133,7 +136,7 @@ func printNamespaces(output io.Writer, report *clusterstatus.Report) error {
 		if namespace.HasCounts() {
 			counts = []any{namespace.SessionCount, namespace.LockCount, namespace.WaiterCount, namespace.RequestsPerSecond}
 		}
-		return slices.Concat([]any{namespace.Name, namespace.Region, namespace.Group, namespace.Policy, namespace.Epoch, lease}, counts, []any{state})
+		return slices.Concat([]any{namespace.Name, namespace.Region, namespace.Group, namespace.Policy, clock.FromMilliseconds(namespace.MaxTTLMs), namespace.Epoch, lease}, counts, []any{state})
 	})
 }
 

@@ -4,11 +4,14 @@ package config
 
 import (
 	"cmp"
+	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // Config is a validated configuration with defaults applied. It is immutable.
@@ -147,6 +150,17 @@ type Namespace struct {
 	// Policy is "any-peer", "majority", "fast", "pinned", or empty for the default.
 	Policy          string   `toml:"policy,omitempty"`
 	FailoverRegions []string `toml:"failover_regions,omitempty"`
+	// MaxTTL is a duration, or empty for the delegation duration.
+	MaxTTL string `toml:"max_ttl,omitempty"`
+}
+
+// ParseMaxTTL returns 0 if MaxTTL is empty.
+func (n *Namespace) ParseMaxTTL() (time.Duration, error) {
+	maxTTL, err := time.ParseDuration(cmp.Or(strings.ToLower(strings.TrimSpace(n.MaxTTL)), "0"))
+	if err = cmp.Or(err, protocol.ValidateMaxTTL(n.Name, maxTTL)); err != nil {
+		return 0, fmt.Errorf("max_ttl: %w", err)
+	}
+	return maxTTL, nil
 }
 
 // The rights that an AccessRule can grant.

@@ -101,6 +101,9 @@ func validateNamespace(namespace Namespace) error {
 			return fmt.Errorf("failover_regions: region %q is listed twice", region)
 		}
 	}
+	if _, err := namespace.ParseMaxTTL(); err != nil {
+		return err
+	}
 	_, err := protocol.ParsePolicy(namespace.Policy)
 	return err
 }

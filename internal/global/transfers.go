@@ -3,6 +3,7 @@ package global
 // A group measures the age of its new history from the end of the old one. But a move that the old history
 // acknowledged can complete later, and its source renews the holders until then. Their deadlines end within
 // one delegation duration of the transfer, so the registration, which drops their table, waits for that too.
+// This applies only to a log that records no residual validity.
 
 import (
 	"cmp"
@@ -30,7 +31,7 @@ func (l *leader) mayHaveTransferredHolders(group string, expiredIndex uint64) bo
 	wait := l.environment.Config().Timing.MaxClockDrift.Stretch(clock.FromMilliseconds(l.Directory().LongestDurationMs))
 	latest := cmp.Or(l.transfers.byDestination[group], l.transfers.inSnapshot)
 	isRecent := latest.index > expiredIndex && l.environment.Now().Sub(latest.appliedAt) < wait
-	return !l.hasStartedTerm() || slices.ContainsFunc(l.Directory().Namespaces, func(namespace *meridianv1.Namespace) bool {
+	return !l.hasStartedTerm() || !l.promises.State().HasResidualValidity() && slices.ContainsFunc(l.Directory().Namespaces, func(namespace *meridianv1.Namespace) bool {
 		if namespace.Group == group {
 			return namespace.Imported && isRecent
 		}

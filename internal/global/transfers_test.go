@@ -11,9 +11,12 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-func TestHistoryWaitsForPendingAndRecentTransfers(t *testing.T) {
+func TestHistoryWaitsForPendingAndRecentTransfersInFormat4(t *testing.T) {
 	c := startCluster(t)
 	leader := c.findLeader().voter.leader
+	for _, name := range c.config.ListVoters() {
+		c.nodes[name].voter.promises.State().Version = 4
+	}
 	requireFullWait := func() {
 		c.runFor(c.config.Timing.MaxClockDrift.Stretch(c.config.Timing.DelegationDuration) - time.Second)
 		require.True(t, leader.mayHaveTransferredHolders("b", 0))

@@ -45,6 +45,7 @@ var capabilities = []capability{
 	{name: "abandon-session", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool {
 		return request.Operation == meridianv1.Operation_OPERATION_ABANDON_SESSION
 	}},
+	{name: "max-ttl", minClusterVersion: 5},
 	{name: "min-hold", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool {
 		return request.MinHoldMs != 0
 	}},

@@ -33,13 +33,13 @@ const (
 	// AnyIncarnation matches every incarnation in a CANCEL with existing_only. A group below
 	// format version 5, which would count that CANCEL as a renewal, rejects it.
 	AnyIncarnation = 1<<63 - 1
-	// MinSessionTTL is the shortest TTL. The longest is the delegation duration.
+	// MinSessionTTL is the shortest TTL. The longest is a setting of each namespace.
 	MinSessionTTL = time.Second
 	// MaxMinHold bounds the minimum hold of an acquisition.
 	MaxMinHold = 24 * time.Hour
 	// RenewalsPerTTL is how often a client renews a session. Less frequent renewals cause log writes.
 	RenewalsPerTTL = 5
-	// MaxValidity bounds the validity in any response. A global log that may have lost entries
+	// MaxValidity bounds the validity in any response, except in a namespace with LongPrefix. A global log that may have lost entries
 	// waits for this long, so it can be raised only with a new format version.
 	MaxValidity = 20 * time.Second
 	// MaxDelegationDuration was also the bound on validity before global format version 3.

@@ -91,12 +91,6 @@ func (r *Replica) queueCommand(command *statepb.Command) {
 	r.leadership.pendingSize += command.SizeVT()
 }
 
-// getLongestSessionWait returns a time after which every session has expired,
-// unless it was renewed.
-func (r *Replica) getLongestSessionWait() time.Duration {
-	return r.environment.Config().Timing.MaxClockDrift.Stretch(clock.FromMilliseconds(r.state.View().LongestDurationMs))
-}
-
 func (r *Replica) tickLeadership(now clock.Instant) {
 	leader := r.leadership
 	// Renewals share one confirmation per tick. Their latency does not matter,
@@ -116,7 +110,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 		r.queueCommand(command)
 	}
 
-	r.requestEpochs(now)
+	r.sendTableReports(now)
 	r.registerLog(now)
 	r.reportGlobalVersion(now)
 	r.reportRecovery()

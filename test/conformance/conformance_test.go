@@ -21,6 +21,7 @@ var scenarios = map[string]func(*fixture){
 	"TryAcquireExcludes":               checkTryAcquireExcludes,
 	"WaitersAreGrantedInOrder":         checkWaitersAreGrantedInOrder,
 	"MultiLockIsAtomic":                checkMultiLockIsAtomic,
+	"LongTTL":                          checkLongTTL,
 	"MinimumHold":                      checkMinimumHold,
 	"Election":                         checkElection,
 	"CloseFreesLocks":                  checkCloseFreesLocks,

@@ -36,10 +36,6 @@ func TestRestoreAfterFastClocksRaisesTokens(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RestoreAfterFastClocks)
 }
 
-func TestLockSurvivesASplitAtTheEndOfAMove(t *testing.T) {
-	expectSimulatedFailure(t, simulation.SplitAtOwnershipRelease)
-}
-
 func TestRegionServesAfterALongStopOfItsPeerDuringASplit(t *testing.T) {
 	expectSimulatedFailure(t, simulation.LongStopDuringSplit)
 }

@@ -13,8 +13,6 @@ func init() {
 		{"unlisted-node-recorded", "global/unlisted.go", "!record.Covered &&", "false &&"},
 		{"unlisted-node-added", "global/unlisted.go", "hasAddedNodes() bool {", "hasAddedNodes() bool { return false;"},
 		{"unlisted-node-quorum", "global/recovery.go", "|| l.hasSeenUnlistedNodes()", ""},
-		{"registration-after-transfer", "global/leader.go", "l.mayHaveTransferredHolders(registration.Group, registration.ExpiredTransfersIndex)", "false"},
-		{"expired-transfers-index", "regional/history.go", "now.Sub(importedAt)", "now.Sub(min(importedAt, r.fence.since))"},
 		{"token-limit-in-marker", "regional/view.go", "r.member.TokenLimit()", "0"},
 		{"token-limit-across-generations", "consensus/replication/marker.go", "identity.Cluster, identity.Node}", "identity.Cluster, identity.Node, identity.Generation}"},
 		{"token-limit-of-follower", "consensus/replication/fence.go", "m.RaiseTokenLimit(reply.TokenLimit)", ""},

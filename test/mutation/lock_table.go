@@ -56,7 +56,7 @@ func init() {
 		{"retention-inherits-validity", "regional/lockstate/retention.go", "t.boundValidity(revoked, t.getContext().Now,", "t.boundValidity(revoked, 0,"},
 		{"logged-validity-end", "regional/lockstate/retention.go", "t.getLeaderAge() + context.Drift.Shrink(", "t.getLeaderAge() + 0*context.Drift.Shrink("},
 		// The guards of spec/closes.pml.
-		{"CLOSE_WAITS", "regional/locktable/moves.go", "return t.Age < t.InheritedUntilAge &&", "return false &&"},
+		{"CLOSE_WAITS", "regional/locktable/moves.go", "t.Age < t.InheritedUntilAge &&", "false &&"},
 		{"HANDLE_PERIOD", "regional/locktable/moves.go", " && clock.FromMilliseconds(record.TTLMilliseconds) < TransferPeriod", " && clock.FromMilliseconds(record.TTLMilliseconds) > 0"},
 		// The upgrade, and the records of election sets.
 		{"move-to-earlier-format", "regional/legacytable/decode.go", "record.TableHeader, record.ElectionSet = nil, nil", ""},

@@ -44,7 +44,7 @@ var safetyMutations = []mutation{
 	// Delegation.
 	{"REPLY_DEADLINE", "regional/lockstate/state.go", "c.leaseMilliseconds == 0 && c.Output != nil", "false"},
 	{"CLIENT_DEADLINE_CAP", "regional/lockstate/call.go", "min(t.Sessions.Get(index).TTLMilliseconds, c.leaseMilliseconds)", "t.Sessions.Get(index).TTLMilliseconds"},
-	{"renewal-deadline-cap", "regional/lockstate/renewals.go", "c.response.ValidityMs = c.leaseMilliseconds", "c.response.ValidityMs = c.maxTTLMilliseconds"},
+	{"renewal-deadline-cap", "regional/lockstate/renewals.go", "c.response.ValidityMs = c.leaseMilliseconds", "c.response.ValidityMs = c.view.DurationMs"},
 	{"lease-from-send-time", "regional/leases.go", "clock.Instant(reply.SentAt)", "r.environment.Now()"},
 	{"share-of-remainder", "regional/replica.go", "min(remainder, protocol", "min(context.Drift.Stretch(remainder), protocol"},
 	{"renewal-quorum", "lease/quorum/quorum.go", "int(terms.GetRenewalQuorum())", "max(int(terms.GetRenewalQuorum())-1, 1)"},
@@ -62,7 +62,6 @@ var safetyMutations = []mutation{
 		"if received := r.directory.Current(); received != nil { r.acceptor.SetDirectory(received, now) } else { r.acceptor.SetDirectory(r.state.View(), now) }"},
 	{"ACK_REGION_MAJORITY", "lease/quorum/quorum.go", "selectLatest(set, set.getMajoritySize(),", "selectLatest(set, 1,"},
 	{"CONFIRM_REGION_MAJORITY", "lease/quorum/quorum.go", "> len(s)-s.getMajoritySize()", "> 0"},
-	{"CONFIRM_BY_VOTER", "global/delegation/plan_takeover.go", "return p.reports.hasConfirmed(getAcceptorID(voter),", "return true || p.reports.hasConfirmed(getAcceptorID(voter),"},
 	{"PROMISE_SPANS_EPOCHS", "lease/acceptor/promises.go", "entry.previousDeadline = entry.deadline", "entry = promise{}"},
 	{"BOTH_TERMS", "lease/quorum/quorum.go", " && IntersectsEveryQuorum(lease.PreviousTerms, matches)", ""},
 	{"RETIRE_EXPIRED", "global/delegation/plan_takeover.go", "|| p.havePreviousPromisesExpired(id, lease)", "|| true"},
@@ -76,9 +75,6 @@ var safetyMutations = []mutation{
 	{"OWNERSHIP_RELEASE_APPLIED", "regional/moves.go", "case table.MayUnfreeze:", "case table.MayUnfreeze: if outgoing.isDelivered() { r.reportOwnershipRelease(outgoing, now) }"},
 	{"IMPORT_FULL_TTL", "regional/lockstate/ownership.go", "newTable(arriving.table, &s.sharedState, now)", "newTable(arriving.table, &s.sharedState, 0)"},
 	{"TRANSFER_MOVE_ID", "global/delegation/moves.go", "move == nil || protocol.MoveID(move.Id) != moveID", "move == nil"},
-	{"TRANSFER_PROMISE", "global/delegation/promises.go", "p.PromiseLease(directory.LeaseID(id), now)", "_ = id"},
-	{"TRANSFER_UNREVOKED", "global/delegation/moves.go", "return s.checkUnrevoked(getOwnerLease(namespace), getDestinationLease(namespace))", "return nil"},
-	{"SNAPSHOT_PROMISE", "global/delegation/promises.go", "p.PromiseEveryLease(now) // Guard SNAPSHOT_PROMISE", "//"},
 	{"TABLE_ID", "regional/lockstate/ownership.go", "current.Namespace.TableId == namespace.TableId", "(!namespace.Imported || current.Namespace.TableId == namespace.TableId)"},
 }
 
@@ -95,7 +91,7 @@ var livenessMutations = []mutation{
 // unitTestMutations remove a guard against a message order that scenarios produce
 // rarely or never. The tests of the guard's package must fail instead.
 var unitTestMutations = []mutation{
-	{"validation-drift-shrink", "regional/lockstate/liveness.go", "max(t.getTTL(index)-", "max(clock.Drift(0.1).Stretch(t.getTTL(index))-"},
+	{"validation-drift-shrink", "regional/lockstate/liveness.go", "max(t.getLeastTTL(index)-", "max(clock.Drift(0.1).Stretch(t.getLeastTTL(index))-"},
 	{"deadline-from-send-time", "client/clientcore/namespace_session.go", "max(a.deadline, sentAt.Add(", "max(a.deadline, c.now.Add("},
 	{"request-id-order", "regional/legacytable/commands.go", "request.Id <= owner.LastRequestID", "false"},
 	{"FREEZE_ONCE", "regional/lockstate/freeze.go", "table.AbandonedMoveID = protocol.MoveID(step.MoveId)", ""},

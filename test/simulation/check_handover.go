@@ -13,6 +13,13 @@ func (s *simulation) recordDirectory(next *meridianv1.Directory) {
 	s.countGroupChanges(previous, next)
 	for _, before := range previous.GetNamespaces() {
 		switch after := directory.FindNamespace(next, before.Name); {
+		case before.SuspendedGroup != "" && after.GetGroup() == before.SuspendedGroup && after.TableId == before.TableId:
+			s.countEvent("resumed tables")
+		case after.GetGroup() == "" && after.GetResidualValidity() != nil:
+			// The next two cases check the end of that wait.
+		case before.Group == "" && before.ResidualValidity != nil && after.GetGroup() == "" && next.Recovery == nil:
+			s.countEvent("ended residual validities")
+			s.checkNoHolder(before)
 		case before.Group == "" && after.GetGroup() != "":
 			// A recovering log drops a table first, and then waits for its holders. The
 			// next assignment may be later than the end of the recovery.
@@ -45,7 +52,12 @@ func (s *simulation) checkDroppedTable(namespace *meridianv1.Namespace) {
 	history := s.getHistory(namespace.Name)
 	_, limit := directory.GetTokenRange(namespace)
 	history.tokenFloor = max(history.tokenFloor, int64(limit))
-	for _, g := range history.listProtectedGrants() {
+	s.checkNoHolder(namespace)
+}
+
+func (s *simulation) checkNoHolder(namespace *meridianv1.Namespace) {
+	_, limit := directory.GetTokenRange(namespace)
+	for _, g := range s.getHistory(namespace.Name).listProtectedGrants() {
 		if s.global.hasDiscardedHistory && g.token > int64(limit) {
 			continue // Without a single sequence of directories, the new owner's grants may precede this check.
 		}

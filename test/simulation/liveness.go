@@ -29,6 +29,9 @@ func (s *simulation) waitUntil(check func() error) {
 			drift := s.timing.MaxClockDrift
 			recoveryWait = drift.Stretch(drift.Stretch(protocol.MaxDelegationDuration))
 		}
+		if s.directory.GetLongPrefixValidity() != nil && s.namespacePrefix == protocol.LongPrefix {
+			recoveryWait = s.timing.MaxClockDrift.Stretch(s.timing.MaxClockDrift.Stretch(protocol.MaxLongTTL + protocol.MaxDelegationDuration))
+		}
 		if s.now-startedAt > s.livenessTimeout+recoveryWait {
 			s.failCheck(checkLiveness, "after %s, %v", s.livenessTimeout+recoveryWait, err)
 		}

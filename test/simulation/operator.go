@@ -73,7 +73,7 @@ func newDeletion(name string) *meridianv1.AdminRequest {
 }
 
 func (s *simulation) createNamespace(name string) {
-	creation := &meridianv1.CreateNamespace{Name: name, Region: s.drawRegion(), Policy: s.drawPolicy()}
+	creation := &meridianv1.CreateNamespace{Name: name, Region: s.drawRegion(), Policy: s.drawPolicy(), MaxTtlMs: clock.ToMilliseconds(s.maxTTL)}
 	if s.random.drawBool(0.5) {
 		// Of two regions, at least one is never destroyed.
 		for _, index := range s.random.Perm(len(s.groupSizes))[:2] {

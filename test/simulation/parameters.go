@@ -45,6 +45,9 @@ type parameters struct {
 	clusterAge time.Duration
 	// policies has the policy of each initial namespace.
 	policies []string
+	// namespacePrefix starts the name of every namespace. maxTTL is that of each new one, or 0.
+	namespacePrefix string
+	maxTTL          time.Duration
 
 	timing config.Timing
 	// tuning is zero for the production values of each role.
@@ -146,7 +149,9 @@ func formatSecondGroup(region string) string { return region + secondGroupSuffix
 
 func getGroupRegion(group string) string { return strings.TrimSuffix(group, secondGroupSuffix) }
 
-func formatNamespace(index int) string { return fmt.Sprint("ns", index) }
+func (p *parameters) formatNamespace(index int) string {
+	return fmt.Sprint(p.namespacePrefix, "ns", index)
+}
 
 // buildConfig returns the configuration of the founding members.
 func (p *parameters) buildConfig() *config.Config {
@@ -171,7 +176,7 @@ func (p *parameters) buildConfig() *config.Config {
 		addConfigNode(cfg, config.Node{Name: fmt.Sprint("witness", i), Region: witnessRegion, Voter: true, Witness: true}, false)
 	}
 	for i, policy := range p.policies {
-		cfg.Namespaces = append(cfg.Namespaces, config.Namespace{Name: formatNamespace(i), Group: formatRegion(i), Policy: policy})
+		cfg.Namespaces = append(cfg.Namespaces, config.Namespace{Name: p.formatNamespace(i), Group: formatRegion(i), Policy: policy, MaxTTL: p.maxTTL.String()})
 		if p.hasSharedNodes && i%2 == 0 {
 			cfg.Namespaces[i].Group = formatSecondGroup(formatRegion(i))
 		}

@@ -11,10 +11,9 @@ const CheckKnownIssue = "known issue"
 var (
 	RestoreBesideUnlistedMajority = Scenario{"restore-beside-unlisted-majority", runRestoreBesideUnlistedMajority}
 	RestoreAfterFastClocks        = Scenario{"restore-after-fast-clocks", runRestoreAfterFastClocks}
-	SplitAtOwnershipRelease       = Scenario{"split-at-ownership-release", runSplitAtOwnershipRelease}
 
 	KnownIssues = []Scenario{
-		RestoreBesideUnlistedMajority, RestoreAfterFastClocks, SplitAtOwnershipRelease,
+		RestoreBesideUnlistedMajority, RestoreAfterFastClocks,
 		MachinesWithOneHardwareID,
 		LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 		PowerFailureWithoutIDs, TakeoverAfterGroupRebuild,
@@ -67,20 +66,4 @@ func runRestoreAfterFastClocks(s *simulation) {
 	s.discardGrantHistory()
 	next := s.waitForGrant(s.addContender("a"))
 	s.finishKnownIssue(next.token > previous.token, "%s follows %s", next, previous)
-}
-
-// runSplitAtOwnershipRelease splits the source of a move and one other region from the rest, while
-// the source's ownership release is in flight.
-//
-// Expected: the source's holder keeps its lock.
-func runSplitAtOwnershipRelease(s *simulation) {
-	s.configureScript(3, 1, 1)
-	s.witnessCount, s.timing.DelegationDuration = 2, probeTTL
-	s.startScript()
-	held := s.holdLock("a", probeTTL)
-	s.moveUntilOwnershipRelease()
-	s.requireHeld(held)
-	s.isolateNodes(s.selectRegion("a").with(s.selectRegion("c")))
-	s.runFor(2 * probeTTL)
-	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive the split", held)
 }

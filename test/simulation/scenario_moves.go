@@ -17,12 +17,13 @@ func (s *simulation) moveUntilOwnershipRelease() *rule {
 	return ownershipRelease
 }
 
-// runStaleSource completes a move without the knowledge of the source's region.
+// runStaleSource completes the move of a pinned namespace without the knowledge of the source's region.
 //
 // Expected: the source renews no session after its ownership release, so its holder loses the lock before the next
 // grant.
 func runStaleSource(s *simulation) {
 	s.configureScript(3, 3)
+	s.policies = []string{"pinned"}
 	s.startScript()
 	held := s.holdLock("a", scriptDuration)
 	ownershipRelease := s.moveUntilOwnershipRelease()

@@ -145,7 +145,7 @@ func (s *simulation) startLongHolders() {
 		for namespaceIndex := range s.policies {
 			c := s.addClient(s.listGateways(formatRegion(regionIndex)), s.getLongestTTL())
 			s.pollUntil(4*exchangeTime, func() bool {
-				c.runStep(func() { c.holdWithLongestTTL(formatNamespace(namespaceIndex)) })
+				c.runStep(func() { c.holdWithLongestTTL(s.formatNamespace(namespaceIndex)) })
 				return c.isStopped
 			})
 		}

@@ -57,7 +57,7 @@ func (s *simulation) drawRegion() string { return formatRegion(s.random.IntN(len
 
 // drawNamespace and drawLockName favor low indexes, which creates contention.
 func (s *simulation) drawNamespace() string {
-	return formatNamespace(s.random.IntN(1 + s.random.IntN(len(s.policies))))
+	return s.formatNamespace(s.random.IntN(1 + s.random.IntN(len(s.policies))))
 }
 
 func (s *simulation) drawLockName() string {
@@ -65,7 +65,7 @@ func (s *simulation) drawLockName() string {
 }
 
 func (s *simulation) getLongestTTL() time.Duration {
-	return max(clock.FromMilliseconds(s.directory.GetDurationMs()), protocol.MinSessionTTL)
+	return max(clock.FromMilliseconds(s.directory.GetDurationMs()), protocol.MinSessionTTL, s.maxTTL)
 }
 
 func (s *simulation) drawTTL() time.Duration {

@@ -163,7 +163,7 @@ type Directory struct {
 	Groups     []*Group `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Sorted by name. Includes deleted namespaces, which keep their epoch.
 	Namespaces []*Namespace `protobuf:"bytes,5,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
-	// The delegation duration, which is also the longest session TTL.
+	// The delegation duration, which is also the default of a namespace's longest session TTL.
 	DurationMs uint32 `protobuf:"varint,6,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// The greatest value that duration_ms has had.
 	LongestDurationMs uint32 `protobuf:"varint,7,opt,name=longest_duration_ms,json=longestDurationMs,proto3" json:"longest_duration_ms,omitempty"`
@@ -1426,12 +1426,14 @@ type ResidualValidity struct {
 	DurationMs uint32 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// How much of that has certainly passed, on every client's clock.
 	ElapsedMs uint32 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	// The lease of a move's source, while that may still renew sessions. Until it is unset, no time
-	// counts as elapsed, and the owner expires no session that it has inherited.
-	SourceGroup   string `protobuf:"bytes,4,opt,name=source_group,json=sourceGroup,proto3" json:"source_group,omitempty"`
-	SourcePolicy  Policy `protobuf:"varint,5,opt,name=source_policy,json=sourcePolicy,proto3,enum=meridian.v1.Policy" json:"source_policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The lease of a move's source, while that may still renew sessions. Until it is unset, the
+	// record is not cleared, and the owner expires no session that it has inherited.
+	SourceGroup  string `protobuf:"bytes,4,opt,name=source_group,json=sourceGroup,proto3" json:"source_group,omitempty"`
+	SourcePolicy Policy `protobuf:"varint,5,opt,name=source_policy,json=sourcePolicy,proto3,enum=meridian.v1.Policy" json:"source_policy,omitempty"`
+	// The source's Namespace.lease_overrun_ms.
+	SourceOverrunMs uint32 `protobuf:"varint,6,opt,name=source_overrun_ms,json=sourceOverrunMs,proto3" json:"source_overrun_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ResidualValidity) Reset() {
@@ -1497,6 +1499,13 @@ func (x *ResidualValidity) GetSourcePolicy() Policy {
 		return x.SourcePolicy
 	}
 	return Policy_POLICY_UNSPECIFIED
+}
+
+func (x *ResidualValidity) GetSourceOverrunMs() uint32 {
+	if x != nil {
+		return x.SourceOverrunMs
+	}
+	return 0
 }
 
 // MoveAbort describes the latest aborted move of a namespace.
@@ -1798,7 +1807,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"max_ttl_ms\x18\xc8\x01 \x01(\rR\bmaxTtlMs\x12)\n" +
 	"\x10lease_overrun_ms\x18\xc9\x01 \x01(\rR\x0eleaseOverrunMs\x12K\n" +
 	"\x11residual_validity\x18\xca\x01 \x01(\v2\x1d.meridian.v1.ResidualValidityR\x10residualValidity\x12(\n" +
-	"\x0fsuspended_group\x18\xcb\x01 \x01(\tR\x0esuspendedGroup\"\xc5\x01\n" +
+	"\x0fsuspended_group\x18\xcb\x01 \x01(\tR\x0esuspendedGroup\"\xf1\x01\n" +
 	"\x10ResidualValidity\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
@@ -1806,7 +1815,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x03 \x01(\rR\telapsedMs\x12!\n" +
 	"\fsource_group\x18\x04 \x01(\tR\vsourceGroup\x128\n" +
-	"\rsource_policy\x18\x05 \x01(\x0e2\x13.meridian.v1.PolicyR\fsourcePolicy\"\x96\x01\n" +
+	"\rsource_policy\x18\x05 \x01(\x0e2\x13.meridian.v1.PolicyR\fsourcePolicy\x12*\n" +
+	"\x11source_overrun_ms\x18\x06 \x01(\rR\x0fsourceOverrunMs\"\x96\x01\n" +
 	"\tMoveAbort\x12\x17\n" +
 	"\amove_id\x18\x01 \x01(\x04R\x06moveId\x12+\n" +
 	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12-\n" +

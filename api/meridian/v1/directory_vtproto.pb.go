@@ -402,6 +402,7 @@ func (m *ResidualValidity) CloneVT() *ResidualValidity {
 	r.ElapsedMs = m.ElapsedMs
 	r.SourceGroup = m.SourceGroup
 	r.SourcePolicy = m.SourcePolicy
+	r.SourceOverrunMs = m.SourceOverrunMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1106,6 +1107,9 @@ func (this *ResidualValidity) EqualVT(that *ResidualValidity) bool {
 		return false
 	}
 	if this.SourcePolicy != that.SourcePolicy {
+		return false
+	}
+	if this.SourceOverrunMs != that.SourceOverrunMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2375,6 +2379,11 @@ func (m *ResidualValidity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceOverrunMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceOverrunMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.SourcePolicy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourcePolicy))
 		i--
@@ -3033,6 +3042,9 @@ func (m *ResidualValidity) SizeVT() (n int) {
 	}
 	if m.SourcePolicy != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourcePolicy))
+	}
+	if m.SourceOverrunMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceOverrunMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6076,6 +6088,25 @@ func (m *ResidualValidity) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourcePolicy |= Policy(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceOverrunMs", wireType)
+			}
+			m.SourceOverrunMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceOverrunMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9501,6 +9532,25 @@ func (m *ResidualValidity) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourcePolicy |= Policy(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceOverrunMs", wireType)
+			}
+			m.SourceOverrunMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceOverrunMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

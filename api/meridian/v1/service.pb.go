@@ -30,7 +30,7 @@ const (
 type OpenSessionRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	// From 1000 to the delegation duration. 0 selects 10000.
+	// From 1000 to the namespace's maximum TTL. 0 selects 10000.
 	TtlMs uint32 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Shown to operators, and matched by ReleaseRequest.successor.
 	Label         string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`

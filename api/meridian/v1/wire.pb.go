@@ -2015,7 +2015,7 @@ type SessionState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SessionId uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	Label     string                 `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
-	// The longest validity of a renewal: requested_ttl_ms, or the delegation duration if that is now shorter.
+	// The longest validity of a renewal: requested_ttl_ms, or the namespace's maximum TTL if that is now shorter.
 	TtlMs       uint32 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	ExpiresInMs uint32 `protobuf:"varint,4,opt,name=expires_in_ms,json=expiresInMs,proto3" json:"expires_in_ms,omitempty"`
 	LockCount   uint32 `protobuf:"varint,5,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`

@@ -11,7 +11,7 @@ import { Operation } from "./wire.js";
 
 const DEFAULT_TTL_MS = 10_000;
 const MIN_TTL_MS = 1000;
-/** The longest delegation duration that a cluster can have. */
+/** Exceeds the maximum TTL of every namespace. */
 const MAX_TTL_MS = 86_400_000;
 const MAX_MIN_HOLD_MS = 86_400_000;
 
@@ -26,7 +26,7 @@ export interface AcquireOptions extends CallOptions {
 
 /** Options of Client.createSession. */
 export interface SessionOptions {
-  /** How long locks outlive the last renewal: 10,000 by default, from 1,000 to the cluster's delegation duration. */
+  /** How long locks outlive the last renewal: 10,000 by default, from 1,000 to the namespace's maximum TTL. */
   ttlMs?: number;
   /** Names the session for operators, and as the successor of a release. */
   label?: string;

@@ -80,7 +80,7 @@ func (s *Stream) BindingLifetime() time.Duration {
 	if len(s.bindings) == 0 {
 		return 0
 	}
-	return min(s.longestTTL, protocol.MaxDelegationDuration)
+	return min(s.longestTTL, protocol.MaxLongTTL)
 }
 
 // HandleExit closes the stream and its bound namespace sessions. The caller must have proof

@@ -21,7 +21,7 @@ const (
 	minRetryDelay = 5 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
 	// closeTimeout is the longest TTL. After it, expiry has done the work of a close.
-	closeTimeout = protocol.MaxDelegationDuration
+	closeTimeout = protocol.MaxLongTTL
 )
 
 // closer repeats the CLOSE_SESSION requests of exited processes until they are answered.

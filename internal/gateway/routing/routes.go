@@ -222,7 +222,8 @@ func (r *Router) describeConfirmedNamespace(namespace string, kind peerpb.BatchK
 	// After a mere power failure, holders keep the validity that they were promised.
 	failure, current := r.describeMissingOwner(namespace), r.follower.Current()
 	isNewLog := current.GetRecovery().GetId() == current.GetLogId()
-	failure.SessionsLost = isNewLog || kind != peerpb.BatchKind_BATCH_KIND_RENEW
+	isSuspended := r.routes[namespace].namespace.SuspendedGroup != "" // The table may return.
+	failure.SessionsLost = !isSuspended && (isNewLog || kind != peerpb.BatchKind_BATCH_KIND_RENEW)
 	return failure
 }
 
@@ -235,6 +236,10 @@ func (r *Router) describeMissingOwner(namespace string) *meridianv1.Response {
 	if recovery := r.follower.Current().GetRecovery(); recovery != nil {
 		return newOutageFailure(namespace,
 			"namespace %q has lost its sessions and has no owner yet: %s", namespace, directory.DescribeRecovery(recovery))
+	}
+	if entry := r.routes[namespace].namespace; entry.GetResidualValidity() != nil {
+		return newOutageFailure(namespace, "namespace %q has no owner: %s",
+			namespace, directory.DescribeResidualWait(entry, r.environment.Config().Timing.MaxClockDrift))
 	}
 	return newOutageFailure(namespace,
 		"namespace %q has no owner, because no group in its failover regions is available", namespace)

@@ -36,6 +36,12 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 	if protocol.UsesFastPolicy(call.Request) && state.Version < directory.FastPolicyVersion {
 		return nil, rejectPrecondition(`the policy "fast" can be used only once every node is upgraded`)
 	}
+	if protocol.SetsMaxTTL(call.Request) && !state.HasResidualValidity() {
+		return nil, rejectPrecondition("a namespace can have a maximum TTL only once every node is upgraded")
+	}
+	if rejection := state.checkLongPrefixCreation(call.Request.GetCreateNamespace()); rejection != nil {
+		return nil, rejection
+	}
 	if deletion := call.Request.GetDeleteNamespace(); deletion != nil && !deletion.Force && state.Version < conditionalDeletionVersion {
 		return nil, rejectPrecondition("nothing was deleted: until every node is upgraded, a deletion could end a lock that is granted meanwhile")
 	}
@@ -58,8 +64,8 @@ func validateAdminRequest(request *meridianv1.AdminRequest) error {
 			return errors.New("create_namespace must set region or group")
 		}
 	case *meridianv1.AdminRequest_MoveNamespace:
-		if move := action.MoveNamespace; move.GetRegion() == "" && move.GetGroup() == "" && move.GetPolicy() == meridianv1.Policy_POLICY_UNSPECIFIED {
-			return errors.New("move_namespace must set region, group or policy")
+		if move := action.MoveNamespace; move.GetRegion() == "" && move.GetGroup() == "" && move.GetPolicy() == meridianv1.Policy_POLICY_UNSPECIFIED && !protocol.SetsMaxTTL(request) {
+			return errors.New("move_namespace must set region, group, policy or max_ttl_ms")
 		}
 	case *meridianv1.AdminRequest_AddGroup:
 		if action.AddGroup.GetName() == "" || action.AddGroup.GetRegion() == "" {

@@ -94,6 +94,11 @@ func (t *transition) addTopology(cfg *config.Config) *Rejection {
 
 func (t *transition) addConfiguredNamespace(namespace config.Namespace, p *placement) (err error) {
 	request := &meridianv1.CreateNamespace{Name: namespace.Name, Group: namespace.Group, FailoverRegions: namespace.FailoverRegions}
+	maxTTL, err := namespace.ParseMaxTTL()
+	if err != nil {
+		return err
+	}
+	request.MaxTtlMs = clock.ToMilliseconds(maxTTL)
 	if namespace.Policy != "" {
 		if request.Policy, err = protocol.ParsePolicy(namespace.Policy); err != nil {
 			return err
@@ -143,7 +148,10 @@ func (t *transition) restoreNamespaces(backup *meridianv1.Directory) error {
 		if rejection != nil {
 			return errors.New(rejection.Message)
 		}
-		namespace.UsesDefaultPolicy = saved.UsesDefaultPolicy
+		if rejection := checkMaxTTL(saved.Name, saved.Policy, saved.MaxTtlMs); rejection != nil {
+			return errors.New(rejection.Message)
+		}
+		namespace.UsesDefaultPolicy, namespace.MaxTtlMs = saved.UsesDefaultPolicy, saved.MaxTtlMs
 		namespace.TokenWeight = min(saved.TokenWeight, directory.MaxTokenWeight)
 		namespace.HomeGroup = cmp.Or(p.selectRestoredGroup(directory.FindGroup(backup, saved.HomeGroup)), p.selectRestoredGroup(directory.FindGroup(backup, saved.Group)))
 		p.countNamespace(namespace.HomeGroup)

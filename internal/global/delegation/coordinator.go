@@ -25,6 +25,7 @@ type Coordinator struct {
 	// copyProgressAt has, by source group, the last progress of a table's first copy.
 	copyProgressAt map[string]clock.Instant
 	recoveryTimer  RecoveryTimer
+	residuals      *ResidualTimers
 	// outages has the latest takeover from each group.
 	outages     map[string]outage
 	lapses      map[LeaseID]lapseRecord
@@ -39,6 +40,7 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 	return &Coordinator{
 		reports:         reports,
 		leaderSince:     now,
+		residuals:       &ResidualTimers{},
 		destroyedVoters: conditionTimer[string]{},
 		destroyedGroups: conditionTimer[string]{},
 		renewingLeases:  conditionTimer[LeaseID]{},
@@ -50,6 +52,9 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 		balance:         newBalanceState(),
 	}
 }
+
+// AdoptResidualTimers continues the measurements that the voter has made before its term.
+func (c *Coordinator) AdoptResidualTimers(timers *ResidualTimers) { c.residuals = timers }
 
 // HasCollectedReports reports whether the acceptors have had time to learn of this
 // leader and report. Until then, a lease that does not seem to be renewing may be.
@@ -90,6 +95,7 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 		p.planLongestDuration()
 	}
 	p.planFastLeases()
+	p.planResiduals()
 	p.planTakeovers()
 	if state.Restoring {
 		p.planRestore(cfg)
@@ -115,6 +121,7 @@ func (c *Coordinator) ObserveState(state *State, now clock.Instant) {
 		}
 	}
 	c.destroyedVoters.finishRound()
+	c.residuals.ObserveState(state, now)
 	for _, group := range state.Directory.Groups {
 		if group.Destroyed {
 			c.destroyedGroups.observeKey(group.Name, now)

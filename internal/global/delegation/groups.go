@@ -94,6 +94,7 @@ func (t *transition) removeGroup(name string) *Rejection {
 		return rejection
 	}
 	group.Removing = true
+	t.dropSuspendedTables(name)
 	t.deleteRemovedGroups()
 	return nil
 }
@@ -115,7 +116,7 @@ func (s *State) mayRemoveEssentialGroup(group *meridianv1.Group) (isAllowed bool
 // of expiry may need the group's confirmations, or its attestation.
 func (t *transition) deleteRemovedGroups() {
 	for _, group := range slices.Clone(t.Directory.Groups) {
-		if !group.Removing || t.Version >= deferredRemovalVersion && t.suppliesAcceptors(group) {
+		if !group.Removing || t.Version >= deferredRemovalVersion && t.suppliesAcceptors(group) || t.isAwaitedSource(group.Name) {
 			continue
 		}
 		for _, lease := range group.Leases {

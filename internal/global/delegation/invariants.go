@@ -62,6 +62,8 @@ func (t *transition) assertNamespaceChange(previous *State, before *meridianv1.N
 		violation = "returned to an earlier epoch"
 	case before.Move != nil && after.GetMove().GetId() == before.Move.Id && after.TableId != before.TableId:
 		violation = "kept the move of a table that was replaced"
+	case before.ResidualValidity != nil && after.GetGroup() != "" && after.TableId != before.TableId && !after.Imported:
+		violation = "got an empty table during its residual validity"
 	case destination == source:
 	case destination.Group != "" && after.Epoch == before.Epoch:
 		violation = "changed its owner within an epoch"
@@ -70,6 +72,8 @@ func (t *transition) assertNamespaceChange(previous *State, before *meridianv1.N
 		// The owner's lease has expired.
 	case destination.Group == "" && (isDeleting(before) || t.Directory.Recovery != nil):
 		// The owner has waited out its holders, or the recovery will.
+	case destination.Group == "" && command.GetRegisterLog().GetGroup() == source.Group && after.GetResidualValidity() != nil:
+		// The owner's history has ended.
 	case destination != getDestinationLease(before) || !slices.Contains(t.transferredTo, destination):
 		violation = "left an unexpired lease without a transfer"
 	}

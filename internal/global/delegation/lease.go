@@ -47,10 +47,10 @@ func (t *transition) addLease(group *meridianv1.Group, policy meridianv1.Policy)
 	group.Leases = append(group.Leases, &meridianv1.Lease{Policy: policy, Epoch: t.LeaseEpochFloor + 1, Terms: computeTerms(t.Directory, policy)})
 }
 
-// isLeaseUsed reports whether the lease has a namespace or an incoming move.
+// isLeaseUsed reports whether the lease has a namespace or an incoming move, or may renew the sessions of a completed move.
 func (s *State) isLeaseUsed(id LeaseID) bool {
 	return slices.ContainsFunc(s.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool {
-		return getOwnerLease(namespace) == id || getDestinationLease(namespace) == id
+		return getOwnerLease(namespace) == id || getDestinationLease(namespace) == id || getSourceLease(namespace) == id
 	})
 }
 
@@ -123,10 +123,12 @@ func (t *transition) expireLease(command *ExpireCommand) *Rejection {
 
 	id := LeaseID{group.Name, lease.Policy}
 	for _, namespace := range t.Directory.Namespaces {
+		if getSourceLease(namespace) == id {
+			t.endSourceRenewals(namespace, namespace.ResidualValidity.SourceOverrunMs) // Guard SOURCE_END_OVERRUN.
+		}
 		switch id {
 		case getOwnerLease(namespace):
-			cancelConditionalDeletion(namespace)
-			clearOwner(namespace)
+			t.endOwnership(namespace)
 		case getDestinationLease(namespace):
 			t.recordAbort(namespace, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING)
 		}

@@ -29,7 +29,7 @@ func TestUpgradedLogMayReplaceItsNamespaces(t *testing.T) {
 	const initialVersion = directory.MinimumHoldVersion - 2
 	state := &State{Version: initialVersion, Directory: &meridianv1.Directory{Version: initialVersion}}
 	for _, version := range []uint32{directory.MinimumHoldVersion - 1, directory.MinimumHoldVersion} {
-		require.Nil(t, (&transition{State: state}).upgradeFormat(version))
+		require.Nil(t, (&transition{State: state}).upgradeFormat(version, false))
 		require.Equal(t, version == directory.MinimumHoldVersion, state.Directory.MayReplaceCluster)
 	}
 }

@@ -53,7 +53,16 @@ func (t *transition) moveNamespace(request *meridianv1.MoveNamespace, p *placeme
 			return rejection
 		}
 	}
-	if rejection := t.startRequestedMove(namespace, destination, p); rejection != nil || !setsHomeGroup {
+	maxTTLMilliseconds := namespace.MaxTtlMs
+	if request.MaxTtlMs != nil && t.HasResidualValidity() {
+		maxTTLMilliseconds = *request.MaxTtlMs
+	} else if destination == getDestinationLease(namespace) {
+		maxTTLMilliseconds = namespace.Move.GetMaxTtlMs()
+	}
+	if rejection := checkMaxTTL(namespace.Name, destination.Policy, maxTTLMilliseconds); rejection != nil {
+		return rejection
+	}
+	if rejection := t.startRequestedMove(namespace, destination, maxTTLMilliseconds, p); rejection != nil || !setsHomeGroup {
 		return rejection
 	}
 	// An aborted move must leave the home group, or failback would repeat the move.
@@ -65,18 +74,21 @@ func (t *transition) moveNamespace(request *meridianv1.MoveNamespace, p *placeme
 	return nil
 }
 
-func (t *transition) startRequestedMove(namespace *meridianv1.Namespace, destination LeaseID, p *placement) *Rejection {
+func (t *transition) startRequestedMove(namespace *meridianv1.Namespace, destination LeaseID, maxTTLMilliseconds uint32, p *placement) *Rejection {
 	source := getOwnerLease(namespace)
 	switch {
-	case destination == getDestinationLease(namespace):
+	case destination == getDestinationLease(namespace) && maxTTLMilliseconds == namespace.Move.GetMaxTtlMs():
 		return nil
 	case namespace.Move != nil:
 		return checkNoMovePending(namespace)
-	case destination == source:
+	case destination == source && maxTTLMilliseconds == namespace.MaxTtlMs:
 		namespace.LastAbort = nil
 		return nil
 	case needsOwner(namespace):
-		namespace.Policy = destination.Policy
+		if rejection := checkNoResidual(namespace); rejection != nil {
+			return rejection
+		}
+		namespace.Policy, namespace.MaxTtlMs, namespace.SuspendedGroup = destination.Policy, maxTTLMilliseconds, ""
 		if destination.Group == "" {
 			return nil
 		}
@@ -90,7 +102,11 @@ func (t *transition) startRequestedMove(namespace *meridianv1.Namespace, destina
 			return rejection
 		}
 	}
-	return t.startMove(namespace, destination)
+	rejection := t.startMove(namespace, destination)
+	if rejection == nil {
+		namespace.Move.MaxTtlMs = maxTTLMilliseconds
+	}
+	return rejection
 }
 
 // startAutomaticMove starts a failback, a drain or a balancing move, unless an entry that was
@@ -115,7 +131,10 @@ func (t *transition) startAutomaticMove(command *StartMoveCommand) *Rejection {
 func (t *transition) startMove(namespace *meridianv1.Namespace, destination LeaseID) *Rejection {
 	rejection := cmp.Or(checkNoMovePending(namespace), t.checkEpochAvailable(namespace), t.checkUnrevoked(getOwnerLease(namespace), destination))
 	if rejection == nil {
-		namespace.Move = &meridianv1.Move{Id: uint64(t.index), DestinationGroup: destination.Group, Policy: destination.Policy}
+		namespace.Move = &meridianv1.Move{
+			Id: uint64(t.index), DestinationGroup: destination.Group, Policy: destination.Policy, MaxTtlMs: namespace.MaxTtlMs,
+			RecordsSource: t.mayRecordSource(namespace, destination.Group),
+		}
 	}
 	return rejection
 }
@@ -151,6 +170,9 @@ func (t *transition) recordAbort(namespace *meridianv1.Namespace, cause meridian
 // Owners repeat their reports, so the leader also calls it before it proposes one.
 func (s *State) CheckNamespaceReport(report *peerpb.NamespaceReport) *Rejection {
 	namespace := directory.FindNamespace(s.Directory, report.GetNamespace())
+	if report.GetKind() == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RESUMABLE && report.Group != "" {
+		return s.checkResumption(namespace, report)
+	}
 	if report.GetGroup() == "" || namespace.GetGroup() != report.Group {
 		return rejectPrecondition("group %q does not own namespace %q", report.GetGroup(), report.GetNamespace())
 	}
@@ -159,6 +181,9 @@ func (s *State) CheckNamespaceReport(report *peerpb.NamespaceReport) *Rejection 
 		// Guard TRANSFER_MOVE_ID: after an abort, the source serves again.
 		if rejection := checkMovePending(namespace, protocol.MoveID(report.MoveId)); rejection != nil || isDeleting(namespace) {
 			return rejection
+		}
+		if directory.AwaitsSource(namespace) { // Guard SOURCE_BLOCKS_MOVE.
+			return rejectPrecondition("group %q may still renew the sessions of namespace %q", getSourceLease(namespace).Group, namespace.Name)
 		}
 		// Guard TRANSFER_UNREVOKED: a confirmation that a voter has already sent
 		// does not cover the promise that it makes for this transfer.
@@ -189,7 +214,10 @@ func (t *transition) applyNamespaceReport(report *peerpb.NamespaceReport) *Rejec
 	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_IN_USE:
 		namespace.Move, namespace.LastAbort = nil, &meridianv1.MoveAbort{MoveId: report.MoveId, Cause: meridianv1.AbortCause_ABORT_CAUSE_NAMESPACE_IN_USE}
 		return nil
+	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RESUMABLE:
+		return t.resumeNamespace(namespace)
 	case isDeleting(namespace):
+		namespace.ResidualValidity = nil // The owner has found no lock, or has outwaited it.
 		t.completeDeletion(namespace)
 		return nil
 	default:
@@ -201,6 +229,8 @@ func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejecti
 	if rejection := t.passTokenRange(namespace); rejection != nil {
 		return rejection
 	}
+	t.recordTransfer(namespace)
+	namespace.MaxTtlMs = namespace.Move.MaxTtlMs
 	destination := getDestinationLease(namespace)
 	if destination.Group != namespace.Group {
 		namespace.TableId, namespace.Imported = namespace.Move.Id, true

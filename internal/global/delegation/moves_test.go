@@ -70,10 +70,11 @@ func TestMoveNeedsBothGroupsRenewing(t *testing.T) {
 	require.Contains(t, f.commitAction(proposed.Action).Message, "revoked")
 }
 
-func TestTransferDelaysTheTakeoverOfItsDestination(t *testing.T) {
+func TestTransferDelaysTheTakeoverOfItsDestinationInFormat4(t *testing.T) {
 	for _, policy := range []string{"POLICY_ANY_PEER", "POLICY_PINNED"} {
 		t.Run(policy, func(t *testing.T) {
 			f := newFixture(t)
+			f.useFormat4()
 			f.requireAdminSuccess(`move_namespace {name: "a" region: "b" policy: ` + policy + `}`)
 			f.stoppedGroups = []string{"b"}
 			f.runFor(3 * time.Second)

@@ -22,8 +22,8 @@ const (
 
 // needsOwner reports whether namespace awaits an assignment.
 //
-// Invariant: unless State.Restoring is set, a namespace with no owner has no
-// valid grant, and no group can serve it.
+// Invariant: no group can serve a namespace with no owner. Unless State.Restoring is set,
+// it has no valid grant beyond its residual validity.
 func needsOwner(namespace *meridianv1.Namespace) bool {
 	return namespace.Group == "" && !namespace.Deleted
 }
@@ -43,19 +43,25 @@ func (t *transition) assignEmptyTable(namespace *meridianv1.Namespace, group str
 	if rejection := t.checkLeaseExists(LeaseID{group, namespace.Policy}); rejection != nil {
 		return rejection
 	}
+	if rejection := checkNoResidual(namespace); rejection != nil { // Guard RESIDUAL_BLOCKS_OWNER.
+		return rejection
+	}
 	if rejection := t.startTokenRange(namespace); rejection != nil {
 		return rejection
 	}
-	namespace.Group = group
+	namespace.Group, namespace.SuspendedGroup, namespace.LeaseOverrunMs = group, "", 0
 	namespace.HomeGroup = cmp.Or(namespace.HomeGroup, group)
 	namespace.TableId, namespace.Imported = uint64(t.index), false // Guard TABLE_ID.
 	return nil
 }
 
-// clearOwner ends the ownership of a namespace that has no holder left, which
-// cancels its move or completes its deletion.
+// clearOwner ends the ownership of a namespace that has no holder beyond its residual validity.
+// That cancels its move, or completes its deletion if no holder is left.
 func clearOwner(namespace *meridianv1.Namespace) {
 	if isDeleting(namespace) {
+		if namespace.Group, namespace.SuspendedGroup = "", ""; namespace.ResidualValidity != nil { // Guard RESIDUAL_BLOCKS_DELETE.
+			return
+		}
 		namespace.Deleted, namespace.HomeGroup, namespace.FailoverRegions = true, "", nil
 	}
 	namespace.Group, namespace.Move, namespace.LastAbort = "", nil, nil
@@ -117,6 +123,9 @@ func (t *transition) createNamespace(request *meridianv1.CreateNamespace, p *pla
 	if rejection != nil {
 		return rejection
 	}
+	if t.inheritLongPrefixValidity(namespace); namespace.ResidualValidity != nil {
+		return nil
+	}
 	return t.assignEmptyTable(namespace, namespace.HomeGroup)
 }
 
@@ -127,6 +136,12 @@ func (t *transition) placeNamespace(request *meridianv1.CreateNamespace, p *plac
 	}
 	namespace, rejection := t.insertNamespace(request.Name, request.Policy, request.FailoverRegions)
 	if rejection != nil {
+		return nil, rejection
+	}
+	if t.HasResidualValidity() {
+		namespace.MaxTtlMs = request.MaxTtlMs
+	}
+	if rejection := checkMaxTTL(namespace.Name, namespace.Policy, namespace.MaxTtlMs); rejection != nil {
 		return nil, rejection
 	}
 	if t.Version >= creationIDVersion {
@@ -143,6 +158,8 @@ func (t *transition) deleteNamespace(request *meridianv1.DeleteNamespace) *Rejec
 	switch {
 	case rejection != nil:
 		return rejection
+	case needsOwner(namespace) && namespace.ResidualValidity != nil && !request.Force && !isDeleting(namespace):
+		return checkNoResidual(namespace)
 	case namespace.Move == nil, namespace.Move.RequiresNoLocks && request.Force:
 	case isDeleting(namespace):
 		return nil
@@ -162,7 +179,9 @@ func (t *transition) completeDeletion(namespace *meridianv1.Namespace) {
 }
 
 // clearOwnerForRecovery is clearOwner for a namespace that may have holders until the recovery ends.
+// The recovery awaits every group and outlasts every deadline, so it replaces the residual validity.
 func (t *transition) clearOwnerForRecovery(namespace *meridianv1.Namespace) {
+	namespace.ResidualValidity, namespace.SuspendedGroup = nil, ""
 	cancelConditionalDeletion(namespace)
 	if isDeleting(namespace) && t.Version >= deferredDeletionVersion {
 		namespace.Group = ""
@@ -171,7 +190,7 @@ func (t *transition) clearOwnerForRecovery(namespace *meridianv1.Namespace) {
 	}
 }
 
-// completeDeferredDeletions follows the wait of a recovery.
+// completeDeferredDeletions follows the wait of a recovery, or the end of a residual validity.
 func (t *transition) completeDeferredDeletions() {
 	for _, namespace := range slices.Clone(t.Directory.Namespaces) {
 		if isDeleting(namespace) && needsOwner(namespace) {

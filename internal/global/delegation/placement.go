@@ -96,6 +96,9 @@ const drainedHomeVersion = 4
 // selectNewOwner returns the group for a namespace without an owner, or "". A draining
 // home group qualifies if no failover region accepts namespaces, since the drain would leave it there too.
 func (p *placement) selectNewOwner(namespace *meridianv1.Namespace) string {
+	if namespace.ResidualValidity != nil {
+		return ""
+	}
 	home := directory.FindGroup(p.state.Directory, namespace.HomeGroup)
 	hasCandidate := len(namespace.FailoverRegions) == 0 || slices.ContainsFunc(namespace.FailoverRegions, func(region string) bool {
 		return slices.ContainsFunc(p.state.listGroups(region), acceptsNamespaces)

@@ -16,6 +16,8 @@ type PromiseTable struct {
 	*acceptor.Promises
 	// state is nil until the first snapshot.
 	state *State
+	// Residuals follows state.
+	Residuals ResidualTimers
 }
 
 // NewPromiseTable returns the table of the voter on node, which starts at now.
@@ -28,8 +30,9 @@ func (p *PromiseTable) State() *State { return p.state }
 
 // InstallSnapshot replaces the state.
 func (p *PromiseTable) InstallSnapshot(state *State, now clock.Instant) {
-	p.state = state
-	p.PromiseEveryLease(now) // Guard SNAPSHOT_PROMISE: the snapshot may include a transfer.
+	p.state, p.Residuals = state, ResidualTimers{} // After a rollback, the snapshot may use an index again.
+	p.Residuals.ObserveState(state, now)
+	p.PromiseEveryLease(now) // Guard SNAPSHOT_PROMISE: the snapshot may include a transfer, or a group that was added again.
 	p.SetDirectory(state.Directory, now)
 }
 
@@ -38,6 +41,7 @@ func (p *PromiseTable) Apply(index uint64, command *Command, now clock.Instant) 
 	previous := p.state
 	result := previous.Apply(index, command)
 	p.state = result.State
+	p.Residuals.ObserveState(p.state, now)
 	p.SetDirectory(p.state.Directory, now)
 	for _, id := range result.TransferredTo {
 		// Guard TRANSFER_PROMISE: the holders' deadlines come from another lease.

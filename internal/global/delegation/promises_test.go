@@ -71,6 +71,7 @@ func TestPromiseDurations(t *testing.T) {
 		"restart":  {func(f *fixture) { f.restartVoter("b") }, promiseDuration},
 		"snapshot": {func(f *fixture) { f.voters["b"].InstallSnapshot(f.state, f.now) }, promiseDuration},
 		"transfer, then a shorter renewal": {func(f *fixture) {
+			f.useFormat4()
 			f.releaseOwnership("c")
 			renewLease(f, false)
 		}, promiseDuration},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,8 +41,10 @@ type history struct {
 
 	holderDeadlines map[string]clock.Instant
 	// endedEpochs has the last epoch of each namespace that must not be served.
-	endedEpochs                  map[string]uint64
-	takeoverCount, transferCount int
+	endedEpochs                                   map[string]uint64
+	takeoverCount, transferCount, resumptionCount int
+	// setsMaxTTLs gives namespaces their own maximum TTLs.
+	setsMaxTTLs bool
 }
 
 type leaseEpochKey struct {
@@ -49,7 +52,13 @@ type leaseEpochKey struct {
 	epoch uint64
 }
 
-func TestRandomHistoriesHaveOneOwner(t *testing.T) {
+func TestRandomHistoriesHaveOneOwner(t *testing.T) { runRandomHistories(t, false) }
+
+func TestRandomHistoriesWithMaxTTLsHaveOneOwner(t *testing.T) {
+	require.Positive(t, runRandomHistories(t, true))
+}
+
+func runRandomHistories(t *testing.T, setsMaxTTLs bool) (resumptionCount int) {
 	takeoverCount, transferCount := 0, 0
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -63,17 +72,19 @@ func TestRandomHistoriesHaveOneOwner(t *testing.T) {
 				appliedCounts: map[string]int{}, views: map[string]*meridianv1.Directory{},
 				acks: map[leaseEpochKey]map[quorum.AcceptorID]clock.Instant{}, leaseDeadlines: map[LeaseID]clock.Instant{},
 				isIsolated: map[string]bool{}, isDestroyed: map[string]bool{},
-				holderDeadlines: map[string]clock.Instant{}, endedEpochs: map[string]uint64{},
+				holderDeadlines: map[string]clock.Instant{}, endedEpochs: map[string]uint64{}, setsMaxTTLs: setsMaxTTLs,
 			}
 			for range 600 {
 				h.runStep()
 			}
 			takeoverCount += h.takeoverCount
 			transferCount += h.transferCount
+			resumptionCount += h.resumptionCount
 		})
 	}
 	t.Logf("%d takeovers and %d transfers", takeoverCount, transferCount)
 	require.Positive(t, min(takeoverCount, transferCount))
+	return resumptionCount
 }
 
 func (h *history) isOneIn(count int) bool { return h.random.IntN(count) == 0 }
@@ -138,6 +149,9 @@ func (h *history) injectEvent() {
 		request = fmt.Sprintf(`set_duration {duration_ms: %d}`, 2000+h.random.IntN(8000))
 	case 8, 9:
 		request = fmt.Sprintf(`move_namespace {name: %q region: %q policy: %d}`, name, region, h.random.IntN(4))
+		if h.setsMaxTTLs {
+			request = strings.Replace(request, "}", fmt.Sprintf(` max_ttl_ms: %d}`, selectRandom(h, []int{0, 3000, 12000, 20000})), 1)
+		}
 	case 10, 11:
 		request = selectRandom(h, []string{
 			fmt.Sprintf(`create_namespace {name: %q region: %q}`, name, region), fmt.Sprintf(`add_group {name: %[1]q region: %[1]q}`, region),
@@ -166,17 +180,22 @@ func (h *history) commitCommand(command *Command) {
 	h.coordinator.ObserveState(h.state, h.now)
 	for _, before := range previous.Directory.Namespaces {
 		after := h.findNamespace(before.Name)
-		if before.Group == "" || after.GetEpoch() == before.Epoch && after.Group == before.Group {
-			continue
+		if before.Group != "" {
+			if after.GetEpoch() == before.Epoch && after.Group == before.Group {
+				continue
+			}
+			h.endedEpochs[before.Name] = before.Epoch
+			if command.GetExpire() != nil {
+				h.takeoverCount++
+			}
 		}
-		h.endedEpochs[before.Name] = before.Epoch
-		if result.TransferredTo != nil {
+		switch hasOwner := after.GetGroup() != ""; {
+		case hasOwner && command.GetNamespaceReport() != nil && before.Group != "":
 			h.transferCount++
-			continue
-		}
-		require.LessOrEqual(h.t, h.holderDeadlines[before.Name], h.now, "entry %d (%v) dropped a holder of %s", h.index, command, before.Name)
-		if command.GetExpire() != nil {
-			h.takeoverCount++
+		case hasOwner && after.Group == before.SuspendedGroup && after.TableId == before.TableId:
+			h.resumptionCount++
+		case hasOwner || after.GetResidualValidity() == nil:
+			require.LessOrEqual(h.t, h.holderDeadlines[before.Name], h.now, "entry %d (%v) dropped a holder of %s", h.index, command, before.Name)
 		}
 	}
 }
@@ -233,6 +252,8 @@ func (h *history) runGroup(name string) {
 	}
 	for _, namespace := range h.views[name].Namespaces {
 		switch {
+		case namespace.SuspendedGroup == name && !isIsolated:
+			h.deliverMessage(func() { h.commitCommand(&Command{Action: newResumption(namespace)}) })
 		case namespace.Group != name:
 		case namespace.Move == nil:
 			h.serveNamespace(namespace)
@@ -266,6 +287,7 @@ func (h *history) serveNamespace(namespace *meridianv1.Namespace) {
 	}
 	if deadline > h.now {
 		require.Greater(h.t, namespace.Epoch, h.endedEpochs[namespace.Name], "group %s served an ended epoch of %s", namespace.Group, namespace.Name)
+		deadline = deadline.Add(testDrift.Stretch(clock.FromMilliseconds(namespace.LeaseOverrunMs)))
 		h.holderDeadlines[namespace.Name] = max(h.holderDeadlines[namespace.Name], deadline)
 	}
 }

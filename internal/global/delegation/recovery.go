@@ -203,13 +203,16 @@ func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 	if t.Version >= directory.MinimumHoldVersion && !t.HasNoPredecessor { // Lost entries may have created namespaces.
 		t.Directory.MayReplaceCluster = true
 	}
+	if t.HasResidualValidity() && !t.HasNoPredecessor {
+		t.recordLongPrefixValidity()
+	}
 	t.HasNoPredecessor, t.UnlistedNodes = false, nil
 	t.completeDeferredDeletions()
 	if t.HasTokenCursor() {
 		t.getTokenSupply().coverFirstRanges()
 	}
 	for _, namespace := range t.Directory.Namespaces {
-		if !needsOwner(namespace) || !acceptsNamespaces(directory.FindGroup(t.Directory, namespace.HomeGroup)) ||
+		if !needsOwner(namespace) || namespace.ResidualValidity != nil || !acceptsNamespaces(directory.FindGroup(t.Directory, namespace.HomeGroup)) ||
 			t.checkLeaseExists(LeaseID{namespace.HomeGroup, namespace.Policy}) != nil {
 			continue
 		}

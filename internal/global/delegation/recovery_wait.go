@@ -70,6 +70,9 @@ func (p *planner) planRestore(cfg *config.Config) {
 
 // GetRecoveryWait returns the longest validity of a grant that the log does not know of.
 func (s *State) GetRecoveryWait() time.Duration {
+	if s.mustRecoveryOutlastLongHolders() {
+		return max(protocol.MaxLongTTL, clock.FromMilliseconds(s.Directory.Recovery.GetWaitMs()))
+	}
 	return clock.FromMilliseconds(max(s.Directory.Recovery.GetWaitMs(), s.Directory.LongestDurationMs))
 }
 

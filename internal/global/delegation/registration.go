@@ -88,6 +88,7 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 	}
 	group := directory.FindGroup(t.Directory, registration.Group)
 	group.LogId, group.Founders = registration.LogId, nil
+	t.dropSuspendedTables(group.Name)
 	if t.hasHistoryIDs() {
 		group.HistoryId = registration.HistoryId
 	}
@@ -104,7 +105,7 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 	return nil
 }
 
-// replaceTables gives each namespace of group an empty table and a new epoch. It
+// replaceTables gives each namespace of group an empty table and a new epoch, or no owner during its residual validity. It
 // aborts the group's moves, whose freezes and imports may be lost. A deletion starts
 // again with a new ID, because an ownership release of the old table says nothing about the new one.
 func (t *transition) replaceTables(group string) *Rejection {
@@ -113,6 +114,11 @@ func (t *transition) replaceTables(group string) *Rejection {
 			t.recordAbort(namespace, meridianv1.AbortCause_ABORT_CAUSE_HISTORY_REPLACED)
 		}
 		if namespace.Group != group {
+			continue
+		}
+		if t.recordLeaseEnd(namespace); namespace.ResidualValidity != nil {
+			cancelConditionalDeletion(namespace)
+			clearOwner(namespace)
 			continue
 		}
 		if isDeleting(namespace) {

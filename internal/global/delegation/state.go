@@ -30,7 +30,9 @@ func DecodeState(data []byte) (*State, error) {
 
 // EncodeCommand returns the log entry for command, in the format version of s.
 func (s *State) EncodeCommand(command *Command) ([]byte, error) {
-	return (&Command{Version: s.Version, WallClock: command.WallClock, Action: command.Action}).MarshalVT()
+	logged := &Command{Version: s.Version, WallClock: command.WallClock, Action: command.Action}
+	logged.MayLackLongNamespaces = (command.GetFinishRestore() != nil || command.GetUpgrade() != 0) && s.mayLackLongNamespaces()
+	return logged.MarshalVT()
 }
 
 // DecodeCommand reads a log entry. A voter must stop on an error: if it skipped
@@ -93,7 +95,7 @@ type Result struct {
 	State *State
 	// Rejection is nil if the command succeeded.
 	Rejection *Rejection
-	// TransferredTo has the leases that received a namespace with its holders.
+	// TransferredTo has the leases that received a namespace with its holders, unless the log records residual validity.
 	TransferredTo []LeaseID
 	// Steps has the steps of a MoveBatchCommand that took effect.
 	Steps []*Command
@@ -126,12 +128,16 @@ func (s *State) Apply(index uint64, command *Command) Result {
 	}
 	t.concludeVerification()
 	t.updateTerms()
+	t.updateLeaseOverruns()
 	t.assertInvariants(s, command)
 	// Each term publishes its branch at once, so that a group that is ahead can object.
 	if t.Directory.EqualVT(s.Directory) && t.Directory.BranchId == t.BranchId {
 		t.Directory = s.Directory
 	} else {
 		directory.AdvancePosition(t.Directory, t.BranchId, t.index)
+	}
+	if t.HasResidualValidity() {
+		t.transferredTo = nil
 	}
 	return Result{State: t.State, TransferredTo: t.transferredTo, Steps: t.steps}
 }
@@ -173,7 +179,12 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 	case *Command_LowerLongestDuration:
 		return t.lowerLongestDuration(protocol.DirectoryIndex(action.LowerLongestDuration))
 	case *Command_FinishRestore:
+		t.MayLackLongNamespaces = !t.HasResidualValidity() && (t.MayLackLongNamespaces || command.MayLackLongNamespaces)
 		return t.finishRestore(action.FinishRestore)
+	case *Command_AdvanceResiduals:
+		t.advanceResiduals(action.AdvanceResiduals)
+	case *Command_ConfirmSource:
+		t.confirmSource(action.ConfirmSource)
 	case *Command_StartTerm:
 		t.startTerm(action.StartTerm)
 	case *Command_RecoveryReport:
@@ -187,7 +198,7 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 	case *Command_AddFastLease:
 		t.addFastLease(action.AddFastLease)
 	case *Command_Upgrade:
-		return t.upgradeFormat(action.Upgrade)
+		return t.upgradeFormat(action.Upgrade, command.MayLackLongNamespaces)
 	}
 	return nil
 }

@@ -45,6 +45,7 @@ type observation struct {
 	// directory is nil if directoryErr is set.
 	directory    *meridianv1.Directory
 	directoryErr error
+	drift        clock.Drift
 	// statuses has no entry for a role that did not answer.
 	statuses map[nodeRole]*meridianv1.NodeStatus
 	// age is the time since the nodes were queried, which is long if one of them is unresponsive.
@@ -64,7 +65,7 @@ func collectObservation(ctx context.Context, source Source) (*observation, error
 	if isOverloaded(err) {
 		return nil, fmt.Errorf("get the directory: %w", err)
 	}
-	o := &observation{gateway: gateway, directory: response.GetDirectory(), directoryErr: err}
+	o := &observation{gateway: gateway, directory: response.GetDirectory(), directoryErr: err, drift: clock.Drift(response.GetMaxClockDrift())}
 	queriedAt := time.Now()
 	if o.statuses, err = queryNodes(ctx, source, listTargets(gateway), &meridianv1.GetNodeStatus{}); err != nil {
 		return nil, err

@@ -56,6 +56,8 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		LockCount:         table.GetLockCount(),
 		WaiterCount:       table.GetWaiterCount(),
 		RequestsPerSecond: table.GetRequestsPerSecond(),
+		MaxTTLMs:          clock.ToMilliseconds(directory.GetMaxTTL(b.directory, namespace)),
+		ResidualValidity:  b.describeResidualValidity(namespace),
 	}
 	hasLease := !directory.FindLease(owner, namespace.Policy).GetRevoked()
 	if leader != nil && namespace.Policy != meridianv1.Policy_POLICY_PINNED {
@@ -129,6 +131,9 @@ func (n Namespace) DescribeState() string {
 		predicate = "is being deleted"
 	case StateNoOwner:
 		predicate = "has no owner, because no group in its failover regions is renewing its lease"
+		if n.ResidualValidity != nil {
+			predicate = "has no owner: " + n.ResidualValidity.description
+		}
 	case StateRecovering:
 		predicate = "has no owner until the cluster, which is starting or recovering, has outlasted any earlier grants"
 	case StateNoLease:

@@ -157,6 +157,10 @@ type Namespace struct {
 	RequestsPerSecond uint32 `json:"requests_per_second"`
 	// Takeover is set while the owner does not serve.
 	Takeover *Takeover `json:"takeover,omitempty"`
+	// MaxTTLMs is the longest TTL of a new session.
+	MaxTTLMs uint32 `json:"max_ttl_ms"`
+	// ResidualValidity is set while deadlines from before a change of owner may not have passed.
+	ResidualValidity *ResidualValidity `json:"residual_validity,omitempty"`
 }
 
 // ElectionSet describes the elections that one service spreads over its instances.

@@ -8,6 +8,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lease/quorum"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // Blocker is a reason why a namespace cannot be taken over.
@@ -38,7 +39,7 @@ type Takeover struct {
 	Blocker Blocker `json:"blocker,omitempty"`
 	// MissingRegions cannot confirm the expiry. It is set for BlockerNoConfirmation.
 	MissingRegions []string `json:"missing_regions,omitempty"`
-	// RemainingMs is the time until the promises to the owner expire, unless it renews them.
+	// RemainingMs is the time until the promises to the owner and the deadlines of its clients expire, unless it renews them.
 	RemainingMs uint32 `json:"remaining_ms"`
 	// AwaitsGlobalElection is set while a majority of the voters answers, but has no leader.
 	AwaitsGlobalElection bool `json:"awaits_global_election,omitempty"`
@@ -70,6 +71,7 @@ func (b *builder) predictTakeover(namespace *meridianv1.Namespace) *Takeover {
 	switch takeover.Blocker {
 	case "":
 		takeover.RemainingMs, takeover.AwaitsGlobalElection = b.getTimeToExpiry(id), b.report.Global.Leader == ""
+		takeover.RemainingMs += b.getWaitMilliseconds(clock.FromMilliseconds(namespace.LeaseOverrunMs))
 	case BlockerNoConfirmation:
 		takeover.MissingRegions = b.listUnconfirmingRegions(id.FindIn(b.directory))
 	}

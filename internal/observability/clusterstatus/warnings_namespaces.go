@@ -9,8 +9,15 @@ import (
 
 func (b *builder) checkNamespace(namespace Namespace) {
 	lease := namespace.Group + "/" + namespace.Policy
+	b.checkLongPrefix(namespace)
+	if namespace.ResidualValidity != nil {
+		b.checkResidualValidity(namespace)
+	}
 	switch namespace.State {
 	case StateNoOwner:
+		if namespace.ResidualValidity != nil {
+			break
+		}
 		b.addWarning(SeverityCritical, "no_owner", namespace.Name, namespace.DescribeState(),
 			fmt.Sprintf("restore one of those regions, or run `meridian namespace move %s --to REGION`", namespace.Name))
 	case StateUnregistered:

@@ -22,7 +22,7 @@ func (t *Table) getRenewalPeriod(index lockstore.SessionSlot, drift clock.Drift)
 func (t *Table) isRenewalLate(index lockstore.SessionSlot, c *call) bool {
 	hasDeadline := !c.request.UnlessHolding && (!c.request.SingleUse || t.holdsLock(index))
 	age := c.Now.Sub(t.liveness[index].renewedAt)
-	return hasDeadline && age > protocol.MinSessionTTL && age > t.getRenewalPeriod(index, c.Drift)
+	return hasDeadline && age > protocol.MinSessionTTL && age > t.getRenewalPeriod(index, c.Drift) && !t.mayBeRenewedBySource(index)
 }
 
 // abandonSession makes a session expire as if its last renewal had given it the deadline that has just passed.

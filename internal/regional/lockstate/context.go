@@ -52,6 +52,19 @@ type Context struct {
 	event meridianv1.Response
 }
 
+// getLeaseMilliseconds returns 0 for a suspended table, which no lease covers.
 func (c *Context) getLeaseMilliseconds(table *Table) uint32 {
+	if table.Namespace.SuspendedGroup != "" {
+		return 0
+	}
 	return c.LeaseMilliseconds[table.Namespace.Policy]
+}
+
+// getValidityMilliseconds bounds the validity that a session gets. A takeover outwaits the overrun. Guard VALIDITY_LIMIT.
+func (c *Context) getValidityMilliseconds(table *Table) uint32 {
+	leaseMilliseconds, namespace := c.getLeaseMilliseconds(table), table.Namespace
+	if namespace.MaxTtlMs == 0 || leaseMilliseconds == 0 || table.current == nil {
+		return leaseMilliseconds
+	}
+	return min(leaseMilliseconds+namespace.LeaseOverrunMs, namespace.MaxTtlMs)
 }

@@ -7,6 +7,7 @@ package lockstate
 // for a deletion, the freeze is as final as an ownership release.
 
 import (
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -24,8 +25,12 @@ func (t *Table) HasAbandonedMove() bool {
 	return t.Namespace.Move != nil && protocol.MoveID(t.Namespace.Move.Id) == t.AbandonedMoveID
 }
 
-// MayFreeze is false for a conditional deletion until the log's version lets a freeze check for locks.
+// MayFreeze is false for a conditional deletion until the log's version lets a freeze check for locks,
+// and for a move until the source of the previous one has stopped its renewals.
 func (s *State) MayFreeze(table *Table) bool {
+	if directory.AwaitsSource(table.Namespace) && !directory.IsBeingDeleted(table.Namespace) {
+		return false
+	}
 	return !table.Namespace.Move.GetRequiresNoLocks() || s.version >= conditionalDeletionVersion
 }
 

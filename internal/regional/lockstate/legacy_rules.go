@@ -29,7 +29,7 @@ func newLegacyRules(table *Table, version *uint32) *legacyRules {
 func (r *legacyRules) startCommand(c *call) *legacytable.Command {
 	next := &r.command
 	next.Identity, next.Request, next.Response = c.identity, c.request, &c.response
-	next.MaxTTLMilliseconds, next.Version, next.IsRemote = c.maxTTLMilliseconds, c.version, c.isRemote
+	next.MaxTTLMilliseconds, next.Version, next.IsRemote = c.view.DurationMs, c.version, c.isRemote
 	return next
 }
 

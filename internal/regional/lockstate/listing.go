@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
@@ -54,7 +55,7 @@ func (t *Table) listRecords(c *call) {
 			tentativeCount := t.countTentativeGrants(index)
 			return &meridianv1.SessionState{
 				SessionId: record.ID, Label: label,
-				TtlMs: min(record.TTLMilliseconds, c.maxTTLMilliseconds), RequestedTtlMs: record.TTLMilliseconds,
+				TtlMs: min(record.TTLMilliseconds, clock.ToMilliseconds(directory.GetMaxTTL(c.view, t.Namespace))), RequestedTtlMs: record.TTLMilliseconds,
 				ExpiresInMs: clock.ToMilliseconds(t.getExpiryTime(index, c.Drift).Sub(c.Now)),
 				LockCount:   record.LockCount - tentativeCount, WaiterCount: record.WaiterCount + tentativeCount,
 				Disconnected: record.IsDisconnected && record.WaiterCount > 0, Revoked: record.IsRevoked,

@@ -1,6 +1,7 @@
 package lockstate
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,7 +41,7 @@ func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directo
 		view.Groups = slices.Insert(others, 0, group)
 	}
 	for _, namespace := range full.Namespaces {
-		if namespace.Group == groupName || namespace.Move.GetDestinationGroup() == groupName {
+		if directory.GetTableGroup(namespace) == groupName || namespace.Move.GetDestinationGroup() == groupName {
 			view.Namespaces = append(view.Namespaces, namespace)
 		}
 	}
@@ -62,12 +63,12 @@ func (s *State) setView(view *meridianv1.Directory) error {
 			return fmt.Errorf("namespace %s has the unknown policy %d", namespace.Name, namespace.Policy)
 		}
 	}
-	s.view = &meridianv1.Directory{}
+	s.view, s.fastTiming = &meridianv1.Directory{}, directory.GetLeaseTiming(view, meridianv1.Policy_POLICY_FAST)
 	return s.view.UnmarshalVT(protocol.Marshal(view))
 }
 
 func (s *State) applyDirectory(view *meridianv1.Directory, now clock.Instant) error {
-	previous := s.view
+	previous, previousTiming := s.view, s.fastTiming
 	if view.GetLogId() == previous.LogId && view.GetIndex() <= previous.Index {
 		return nil
 	}
@@ -81,11 +82,13 @@ func (s *State) applyDirectory(view *meridianv1.Directory, now clock.Instant) er
 	previousTables := s.tablesByName
 	s.tables, s.tablesByName = nil, map[string]*Table{}
 	for _, namespace := range s.view.Namespaces {
-		if namespace.Group != s.Group().GetName() {
+		if directory.GetTableGroup(namespace) != s.Group().GetName() {
 			continue
 		}
 		if table := s.selectTable(namespace, previousTables[namespace.Name], now); table != nil {
+			previousEntry := cmp.Or(table.Namespace, namespace)
 			s.addTable(namespace, table)
+			table.rescheduleShortExpiries(previousEntry, previousTiming)
 		}
 	}
 	maps.DeleteFunc(s.imports, func(name string, arriving *tableImport) bool {
@@ -121,6 +124,9 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 	case current != nil && current.Namespace.TableId == namespace.TableId:
 		if current.IsFrozen() && current.FrozenMoveID != protocol.MoveID(namespace.Move.GetId()) {
 			current.endFreeze(now)
+		}
+		if directory.AwaitsSource(current.Namespace) && !directory.AwaitsSource(namespace) {
+			current.recordSourceRenewals(now)
 		}
 		return current
 	case !namespace.Imported:

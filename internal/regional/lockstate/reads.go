@@ -48,7 +48,7 @@ func (t *Table) validateToken(c *call) {
 	}
 	if record := t.Locks.Get(index); record.State != lockstore.StateRevoked {
 		t.liveness[record.Holder].validatedAt = c.Now
-		c.response.ValidityMs = min(clock.ToMilliseconds(t.getCertainValidity(record.Holder, c.Now)), c.leaseMilliseconds)
+		c.response.ValidityMs = min(clock.ToMilliseconds(t.getCertainValidity(record.Holder, c.Now)), c.getLeaseMilliseconds(t))
 	}
 }
 

@@ -3,6 +3,7 @@ package lockstate
 import (
 	"time"
 
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
@@ -54,6 +55,8 @@ type sharedState struct {
 	// version is the format version.
 	version uint32
 	clock   logClock
+	// fastTiming is from the applied directory.
+	fastTiming directory.LeaseTiming
 	// context is that of the entry, the reads or the scan in progress.
 	context *Context
 	// nextSetCheck is when a leader next compares the records of election sets with its registry.

@@ -49,3 +49,16 @@ func NewLongTTLRejection(ttlMilliseconds, maxTTLMilliseconds uint32, namespace s
 	failure.Reason = meridianv1.ErrorReason_ERROR_REASON_TTL_TOO_LONG
 	return failure
 }
+
+// NewMaxTTLRejection is NewLongTTLRejection for a namespace with its own maximum TTL.
+func NewMaxTTLRejection(ttlMilliseconds uint32, namespace *meridianv1.Namespace) *Rejection {
+	failure := NewRejection(
+		meridianv1.Status_STATUS_INVALID_ARGUMENT,
+		"session TTL (%s) exceeds the maximum TTL (%s) of namespace %s",
+		clock.FromMilliseconds(ttlMilliseconds),
+		clock.FromMilliseconds(namespace.MaxTtlMs),
+		namespace.Name,
+	)
+	failure.Reason = meridianv1.ErrorReason_ERROR_REASON_TTL_TOO_LONG
+	return failure
+}

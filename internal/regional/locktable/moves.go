@@ -2,13 +2,15 @@ package locktable
 
 // After its ownership release, the source of a move renews sessions until it learns the outcome. A native client
 // that closes its session at the destination has given it up. But of several callers with one handle, one could close
-// the session while the source still renews it for another. So the source renews a session with a handle only for
+// the session while the source still renews it for another. So the destination does not close a session with a handle
+// while the directory names the source. If a move does not record its source, that renews such a session only for
 // TransferPeriod, and the destination does not close it for that long (spec/closes.pml).
 
 import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
@@ -35,6 +37,11 @@ func (t *Table) Inherit() {
 
 // mayBeRenewedElsewhere reports whether the previous owner may still renew the session. Guard CLOSE_WAITS.
 func (t *Table) mayBeRenewedElsewhere(record *lockstore.Session) bool {
-	return t.Age < t.InheritedUntilAge && record.Incarnation <= uint64(t.InheritedRevision) &&
-		NeedsRenewalInTransfer(record)
+	return record.HasHandle && t.MayBeRenewedBySource(record) ||
+		t.Age < t.InheritedUntilAge && record.Incarnation <= uint64(t.InheritedRevision) && NeedsRenewalInTransfer(record)
+}
+
+// MayBeRenewedBySource reports whether the directory names a previous owner that has the session, and may renew it.
+func (t *Table) MayBeRenewedBySource(record *lockstore.Session) bool {
+	return directory.AwaitsSource(t.Namespace) && record.Incarnation <= uint64(t.InheritedRevision) && !record.IsRevoked
 }

@@ -84,7 +84,9 @@ func (t *Table) attach(sender *Caller, current *meridianv1.Directory) (lockstore
 		)
 		failure.NeedsDirectory = true
 		return 0, failure
-	case attach.TtlMs > current.DurationMs:
+	case t.Namespace.MaxTtlMs != 0 && attach.TtlMs > t.Namespace.MaxTtlMs:
+		return 0, lockstore.NewMaxTTLRejection(attach.TtlMs, t.Namespace)
+	case t.Namespace.MaxTtlMs == 0 && attach.TtlMs > current.DurationMs:
 		return 0, lockstore.NewLongTTLRejection(attach.TtlMs, current.DurationMs, t.Namespace.Name)
 	}
 	if failure := t.checkGrowth(sender.Identity, true); failure != nil {

@@ -19,7 +19,7 @@ from meridian.errors import ClosedError, LockedError, LockLostError, MeridianErr
 DEFAULT_TTL = 10.0
 MIN_TTL = 1
 MAX_TTL = 86_400
-"""The longest delegation duration that a cluster can have."""
+"""Exceeds the maximum TTL of every namespace."""
 
 
 class ClientState:

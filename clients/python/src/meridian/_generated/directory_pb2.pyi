@@ -271,18 +271,20 @@ class Namespace(_message.Message):
     def __init__(self, name: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., epoch: _Optional[int] = ..., table_id: _Optional[int] = ..., imported: bool = ..., home_group: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ..., move: _Optional[_Union[Move, _Mapping]] = ..., deleted: bool = ..., token_floor: _Optional[int] = ..., token_limit: _Optional[int] = ..., token_weight: _Optional[int] = ..., creation_id: _Optional[int] = ..., last_abort: _Optional[_Union[MoveAbort, _Mapping]] = ..., uses_default_policy: bool = ..., max_ttl_ms: _Optional[int] = ..., lease_overrun_ms: _Optional[int] = ..., residual_validity: _Optional[_Union[ResidualValidity, _Mapping]] = ..., suspended_group: _Optional[str] = ...) -> None: ...
 
 class ResidualValidity(_message.Message):
-    __slots__ = ("index", "duration_ms", "elapsed_ms", "source_group", "source_policy")
+    __slots__ = ("index", "duration_ms", "elapsed_ms", "source_group", "source_policy", "source_overrun_ms")
     INDEX_FIELD_NUMBER: _ClassVar[int]
     DURATION_MS_FIELD_NUMBER: _ClassVar[int]
     ELAPSED_MS_FIELD_NUMBER: _ClassVar[int]
     SOURCE_GROUP_FIELD_NUMBER: _ClassVar[int]
     SOURCE_POLICY_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_OVERRUN_MS_FIELD_NUMBER: _ClassVar[int]
     index: int
     duration_ms: int
     elapsed_ms: int
     source_group: str
     source_policy: Policy
-    def __init__(self, index: _Optional[int] = ..., duration_ms: _Optional[int] = ..., elapsed_ms: _Optional[int] = ..., source_group: _Optional[str] = ..., source_policy: _Optional[_Union[Policy, str]] = ...) -> None: ...
+    source_overrun_ms: int
+    def __init__(self, index: _Optional[int] = ..., duration_ms: _Optional[int] = ..., elapsed_ms: _Optional[int] = ..., source_group: _Optional[str] = ..., source_policy: _Optional[_Union[Policy, str]] = ..., source_overrun_ms: _Optional[int] = ...) -> None: ...
 
 class MoveAbort(_message.Message):
     __slots__ = ("move_id", "destination_group", "cause", "count")

@@ -964,7 +964,7 @@ export type SessionState = Message<"meridian.v1.SessionState"> & {
   label: string;
 
   /**
-   * The longest validity of a renewal: requested_ttl_ms, or the delegation duration if that is now shorter.
+   * The longest validity of a renewal: requested_ttl_ms, or the namespace's maximum TTL if that is now shorter.
    *
    * @generated from field: uint32 ttl_ms = 3;
    */

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Options of a session.
  *
- * @param ttl how long locks outlive the last renewal, from 1 s to the cluster's delegation duration
+ * @param ttl how long locks outlive the last renewal, from 1 s to the namespace's maximum TTL
  * @param label names the session for operators, and as the successor of a release
  * @param releaseOnExit lets a host agent free the locks when this process exits; it declares that
  *     no other process, such as a child, works under them

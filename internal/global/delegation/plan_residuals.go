@@ -1,0 +1,105 @@
+package delegation
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// The leader logs the progress of a residual validity that is long, or that has outlasted another leader.
+// Repeated restarts of every voter then cannot prolong it forever.
+const (
+	maxResidualStep      = 10 * time.Second
+	minResidualStepCount = 8
+)
+
+// ResidualTimers measures, by directory index, how much of each residual validity has passed. Every
+// voter keeps them, so that a change of the leader delays nothing. The zero value is ready for use.
+type ResidualTimers struct {
+	byIndex map[uint64]residualTimer
+	// observed is the directory from which byIndex was built.
+	observed *meridianv1.Directory
+}
+
+// residualTimer has the first and the latest observation of the logged progress. The first is free of
+// the delays of later commits, and the latest is better for a voter that has replayed its log.
+type residualTimer struct{ first, latest residualObservation }
+
+type residualObservation struct {
+	elapsed    time.Duration
+	observedAt clock.Instant
+}
+
+// getElapsed needs no correction for a sum of intervals on several clocks, because the drift bound holds for each.
+func (t residualTimer) getElapsed(drift clock.Drift, now clock.Instant) time.Duration {
+	return max(t.first.elapsed+drift.Shrink(now.Sub(t.first.observedAt)), t.latest.elapsed+drift.Shrink(now.Sub(t.latest.observedAt)))
+}
+
+func (s *State) iterateResiduals() iter.Seq[*meridianv1.ResidualValidity] {
+	return func(yield func(*meridianv1.ResidualValidity) bool) {
+		if residual := s.Directory.LongPrefixValidity; residual != nil && !yield(residual) {
+			return
+		}
+		for _, namespace := range s.Directory.Namespaces {
+			if namespace.ResidualValidity != nil && !yield(namespace.ResidualValidity) {
+				return
+			}
+		}
+	}
+}
+
+// ObserveState starts and discards timers. now must be read after state was applied.
+func (t *ResidualTimers) ObserveState(state *State, now clock.Instant) {
+	if t.observed == state.Directory {
+		return
+	}
+	previous := t.byIndex
+	t.byIndex, t.observed = map[uint64]residualTimer{}, state.Directory
+	for residual := range state.iterateResiduals() {
+		observation := residualObservation{clock.FromMilliseconds(residual.ElapsedMs), now}
+		timer, isRunning := previous[residual.Index]
+		if !isRunning {
+			timer = residualTimer{observation, observation}
+		} else if observation.elapsed > timer.latest.elapsed {
+			timer.latest = observation
+		}
+		t.byIndex[residual.Index] = timer
+	}
+}
+
+// planResiduals rounds each value down to one at which something changes, so that a repeated command is recognized.
+func (p *planner) planResiduals() {
+	elapsedByIndex, indexBySource := map[uint64]uint32{}, map[string]uint64{}
+	for residual := range p.state.iterateResiduals() {
+		if source := residual.SourceGroup; source != "" {
+			if p.reports.registeredIndexes[source] >= protocol.DirectoryIndex(residual.Index) { // Guard SOURCE_APPLIED.
+				indexBySource[source] = max(indexBySource[source], residual.Index)
+			}
+			continue
+		}
+		timer := p.residuals.byIndex[residual.Index]
+		elapsed, duration := timer.getElapsed(p.timing.MaxClockDrift, p.now), clock.FromMilliseconds(residual.DurationMs)
+		switch {
+		case elapsed >= duration:
+			elapsed = duration
+		case duration > protocol.MaxValidity, timer.first.observedAt <= p.leaderSince:
+			elapsed = elapsed.Truncate(min(maxResidualStep, duration/minResidualStepCount))
+		default:
+			continue
+		}
+		if milliseconds := clock.ToMilliseconds(elapsed); milliseconds > residual.ElapsedMs {
+			elapsedByIndex[residual.Index] = max(elapsedByIndex[residual.Index], milliseconds)
+		}
+	}
+	for _, index := range slices.Sorted(maps.Keys(elapsedByIndex)) {
+		p.addCommand(&Command_AdvanceResiduals{&ResidualProgress{Index: index, ElapsedMs: elapsedByIndex[index]}})
+	}
+	for _, source := range slices.Sorted(maps.Keys(indexBySource)) {
+		p.addCommand(&Command_ConfirmSource{&SourceProgress{Group: source, Index: indexBySource[source]}})
+	}
+}
