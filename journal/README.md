@@ -98,6 +98,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Release numbers](releases.md)
 - [The cost of renewals and of many namespaces](renewal-cost.md)
 - [A replaced store gives way, and an earlier log stops nobody](replaced-stores.md)
+- [Residual validity, and TTLs that outlast the lease](residual-validity.md)
 - [Two restores that gave two holders](restored-markers-and-memberships.md)
 - [Safety review of the servers and the client core](safety-review.md)
 - [Scenarios, and what they changed in renewals, planned stops and moves](scenarios.md)
