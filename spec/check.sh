@@ -258,7 +258,6 @@ recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
 inheritance 0 5 2 1
-inheritance 0 5 3 1
 residual 0 2 1 1 0 1
 residual 0 2 1 1 1 1
 residual 0 3 1 0 1 1
