@@ -94,6 +94,7 @@ func (s *simulation) runTimedRollingRestart(stop func(n *node, restartAt time.Du
 // Expected: the owner counts on no acknowledgement that the region has forgotten.
 func runForgottenAcknowledgements(s *simulation) {
 	s.configureScript(1, drawItem(s.random, 3, 3, 5), 1)
+	s.policies = []string{drawItem(s.random, "any-peer", "fast")}
 	s.startScript()
 	s.holdLock("a", scriptDuration)
 	_, followers := s.splitMembers(s.groups[1])
