@@ -62,7 +62,7 @@ func (v fastTakeover) run(ctx context.Context, t *trial) error {
 
 // runFastSlowLink stalls all links of the owner at once, so that no relay helps. That region has the global leader.
 func runFastSlowLink(ctx context.Context, t *trial) error {
-	return t.runGlobalFleet(ctx, hotRegion, func(f *electionFleet) error {
+	return t.runGlobalFleet(ctx, hotRegion, func(*electionFleet) error {
 		firstTerm, err := t.readGlobalTerm(ctx)
 		if err != nil {
 			return err
