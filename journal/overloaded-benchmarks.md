@@ -51,4 +51,14 @@ The first row is a client without CPU, which loses its locks as specified. The t
 process runs 2,000 clients and their handshakes, but we have no timestamps from those clients. The original run had a leader change every few seconds, and none of these did.
 It may have met the first bug; that is not shown.
 
+A later trace settled that. Each client kept its last events in memory, and each process timed how long a runnable goroutine waited.
+
+| CPUs; busy loops | Clients that lost a session | Evidence |
+|---|---|---|
+| 5; 28, and 5; 60 | 0 | |
+| 3; 17 to 40, four runs | 10,723 | Every renewal that was answered got `OK`. For 88% of them, a queued renewal or a timer waited over 0.5 s within the generator, and 2.7 s at the median. Only 42 had changed their connection |
+| 3; 17 | 5,724 | A runnable goroutine of a generator waited over 400 ms 163 times, and for up to 14 s. None of a server ever did |
+
+So the generator's process, with 2,000 clients, left some of them without CPU for most of a TTL. They lost their locks as specified. We could not make it lose as few as ten again.
+
 The benchmark now counts lost grants by the cause that their clients report.

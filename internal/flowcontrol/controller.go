@@ -5,11 +5,11 @@
 // of an ordinary client are sparse, and all others are bulk. Each class has a window,
 // which bounds its unanswered cost. Requests that do not fit wait in a backlog, which is
 // fair among identities and then among connections. The bulk window is large, unless
-// another identity sends interactive requests. Then a throttle limits what bulk requests add to
-// their latency. Writes, reads and renewals have separate windows and backlogs, so none can delay another.
+// another identity sends interactive requests. Then a throttle limits what bulk reads add to
+// their latency, and the leader lets them overtake bulk writes. Writes, reads and renewals have separate windows and backlogs, so none can delay another.
 //
 // The package does no I/O. A gateway has one Controller for each group, and a leader has
-// one DemandTracker, whose result it sends to the gateways.
+// one WriteQueue, and one DemandTracker, whose result it sends to the gateways.
 package flowcontrol
 
 import (
@@ -44,6 +44,8 @@ type Run struct {
 	ArrivedAt clock.Instant
 	// IsInteractive is set for the writes and reads of a client's connection that sends mostly sparse runs.
 	IsInteractive bool
+	// source is set in a WriteQueue.
+	source *queuedBatch
 }
 
 // getSize returns what r counts against maxBacklogSize. That bounds a backlog's memory,
@@ -76,6 +78,8 @@ type kindState struct {
 	deliveredCost int
 	// baseLatency is near the lowest latency of the latest batches: it falls at once, and rises slowly.
 	baseLatency time.Duration
+	// bulkLatency is that of the last batch with bulk runs.
+	bulkLatency time.Duration
 }
 
 // NewController returns a controller for a group, which isRemote if it is in another region.
@@ -93,14 +97,14 @@ func (c *Controller) SetDemand(demand Demand) { c.demand = demand }
 // IsShared reports whether several identities use the group.
 func (c *Controller) IsShared() bool { return c.demand.IsShared }
 
-// isThrottled reports whether bulk runs of kind may delay another identity.
-func (c *Controller) isThrottled(kind peerpb.BatchKind) bool {
-	return c.demand.IsShared && (!c.demand.IsUncontended || kind == peerpb.BatchKind_BATCH_KIND_RENEW)
+// IsContended reports whether bulk runs of kind may delay another identity.
+func (c *Controller) IsContended(kind peerpb.BatchKind) bool {
+	return c.demand.isContended() || c.demand.IsShared && kind == peerpb.BatchKind_BATCH_KIND_RENEW
 }
 
-// isPaced reports whether the runs of class wait for the throttle.
-func (c *Controller) isPaced(kind peerpb.BatchKind, class Class) bool {
-	return class == Bulk && c.isThrottled(kind)
+// isThrottled is false for writes, because the leader's WriteQueue lets others overtake them.
+func (c *Controller) isThrottled(kind peerpb.BatchKind) bool {
+	return kind != peerpb.BatchKind_BATCH_KIND_WRITE && c.IsContended(kind)
 }
 
 // Tick must be called every actor.TickInterval.
@@ -111,7 +115,7 @@ func (c *Controller) Tick(now clock.Instant) {
 		state := &c.kinds[kind]
 		state.deliveredCost -= state.deliveredCost / int(deliveryPeriod/actor.TickInterval)
 		clear(state.identityCosts)
-		if kind != peerpb.BatchKind_BATCH_KIND_RENEW { // Renewals wait for ticks, which hide any queue.
+		if kind == peerpb.BatchKind_BATCH_KIND_READ { // Renewals wait for ticks, which hide any queue.
 			state.throttle.adjustRate(c.demand.BulkGatewayCount > 0, c.isThrottled(kind) && !state.backlogs[Bulk].isEmpty())
 		}
 	}
@@ -121,19 +125,23 @@ func (c *Controller) Tick(now clock.Instant) {
 // its window. If not, the caller passes it to Enqueue.
 func (c *Controller) Admit(kind peerpb.BatchKind, run *Run, meter *Meter) bool {
 	state := &c.kinds[kind]
-	run.Class, run.ArrivedAt = c.classifyRun(state, run, meter), c.tickedAt
+	run.Class, run.ArrivedAt = c.classifyRun(kind, run, meter), c.tickedAt
 	run.IsInteractive = kind != peerpb.BatchKind_BATCH_KIND_RENEW && meter.addRun(run) && run.Connection != 0
-	if c.isPaced(kind, run.Class) || !state.backlogs[Sparse].isEmpty() || !state.backlogs[run.Class].isEmpty() || c.getFreeCost(kind, run.Class) <= 0 {
+	// Contended bulk runs pass through the backlog, so that they do not alternate with sparse ones, which get separate batches.
+	if run.Class == Bulk && c.IsContended(kind) || !state.backlogs[Sparse].isEmpty() || !state.backlogs[run.Class].isEmpty() || c.getFreeCost(kind, run.Class) <= 0 {
 		return false
 	}
 	state.unanswered[run.Class] += run.Cost
 	return true
 }
 
-func (c *Controller) classifyRun(state *kindState, run *Run, meter *Meter) Class {
+func (c *Controller) classifyRun(kind peerpb.BatchKind, run *Run, meter *Meter) Class {
+	state := &c.kinds[kind]
 	meter.startTick(c.tickedAt)
+	// A sparse run would take its connection's bulk runs along, past the leader's WriteQueue.
+	waitsAtLeader := kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.IsContended(kind) && c.tickedAt.Sub(meter.bulkAt) < state.bulkLatency
 	switch _, bulkSize := state.backlogs[Bulk].getSizes(&run.Segment); {
-	case bulkSize > 0 || run.Cost > identityAllowance:
+	case bulkSize > 0 || waitsAtLeader || run.Cost > identityAllowance:
 		return Bulk
 	case meter.cost < connectionAllowance:
 		meter.cost += run.Cost
@@ -192,7 +200,7 @@ func (c *Controller) Enqueue(kind peerpb.BatchKind, run Run, hasPriority bool) b
 func (c *Controller) Dequeue(kind peerpb.BatchKind, now clock.Instant) (run Run, isDue bool) {
 	state := &c.kinds[kind]
 	for class := range classCount {
-		isPaced := c.isPaced(kind, class)
+		isPaced := class == Bulk && c.isThrottled(kind)
 		if state.backlogs[class].isEmpty() || c.getFreeCost(kind, class) <= 0 || isPaced && state.throttle.pacedUntil > now {
 			continue
 		}
@@ -233,6 +241,9 @@ func (c *Controller) RecordAnswer(kind peerpb.BatchKind, usage Usage, latency ti
 	state.deliveredCost += usage[Sparse] + usage[Bulk]
 	if latency > 0 {
 		state.baseLatency = min(latency, state.baseLatency+latency/baseLatencySampleCount)
+	}
+	if usage[Bulk] > 0 {
+		state.bulkLatency = latency
 	}
 	c.peak, state.throttle.peakLatency = max(c.peak, latency), max(state.throttle.peakLatency, latency)
 	if usage[Bulk] > 0 && c.probesLink(kind) {
@@ -302,6 +313,8 @@ func (c *Controller) getBulkWindow(kind peerpb.BatchKind) int {
 	groupWindow, maxWindow := fullQueueCost+int(fullRate*delay.Seconds()), maxBulkWindow
 	if c.isThrottled(kind) {
 		groupWindow = c.kinds[kind].throttle.getWindow(delay)
+	} else if c.IsContended(kind) {
+		groupWindow += contendedQueueCost - fullQueueCost
 	}
 	if kind == peerpb.BatchKind_BATCH_KIND_READ {
 		maxWindow = maxBulkReadWindow
@@ -317,7 +330,7 @@ func (c *Controller) getPipelineDelay(kind peerpb.BatchKind) time.Duration {
 	switch {
 	case kind == peerpb.BatchKind_BATCH_KIND_RENEW: // It waits for a tick at the gateway and at the leader.
 		return c.minRoundTrip + 2*actor.TickInterval + c.GetControlInterval()
-	case kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.isThrottled(kind): // Unlike fullQueueCost, throttledQueueCost does not cover a commit.
+	case kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.IsContended(kind): // Unlike fullQueueCost, contendedQueueCost does not cover a commit.
 		return min(max(c.kinds[kind].baseLatency, c.minRoundTrip), c.minRoundTrip+maxCommitDelay)
 	default:
 		return c.minRoundTrip

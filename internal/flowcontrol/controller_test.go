@@ -18,6 +18,7 @@ const write = peerpb.BatchKind_BATCH_KIND_WRITE
 // fixture drives a controller as a router does.
 type fixture struct {
 	*Controller
+	kind   peerpb.BatchKind
 	now    clock.Instant
 	meters map[protocol.ConnectionID]*Meter
 	// sent holds the unanswered runs.
@@ -25,7 +26,7 @@ type fixture struct {
 }
 
 func newFixture(roundTrip time.Duration, demand Demand) *fixture {
-	f := &fixture{Controller: NewController(roundTrip > 0), now: clock.Instant(time.Hour), meters: map[protocol.ConnectionID]*Meter{}}
+	f := &fixture{Controller: NewController(roundTrip > 0), kind: write, now: clock.Instant(time.Hour), meters: map[protocol.ConnectionID]*Meter{}}
 	f.AddRoundTrip(roundTrip)
 	f.SetDemand(demand)
 	f.Tick(f.now)
@@ -40,12 +41,12 @@ func (f *fixture) submitRun(run Run) (isAccepted bool) {
 	if f.meters[run.Connection] == nil {
 		f.meters[run.Connection] = &Meter{}
 	}
-	if f.Admit(write, &run, f.meters[run.Connection]) {
+	if f.Admit(f.kind, &run, f.meters[run.Connection]) {
 		f.sent = append(f.sent, run)
 		return true
 	}
 	defer f.drainBacklog()
-	return f.Enqueue(write, run, false)
+	return f.Enqueue(f.kind, run, false)
 }
 
 func (f *fixture) submitUntilRejected(run Run) {
@@ -55,7 +56,7 @@ func (f *fixture) submitUntilRejected(run Run) {
 }
 
 func (f *fixture) drainBacklog() {
-	for run, isDue := f.Dequeue(write, f.now); isDue; run, isDue = f.Dequeue(write, f.now) {
+	for run, isDue := f.Dequeue(f.kind, f.now); isDue; run, isDue = f.Dequeue(f.kind, f.now) {
 		f.sent = append(f.sent, run)
 	}
 }
@@ -64,7 +65,7 @@ func (f *fixture) drainBacklog() {
 func (f *fixture) answerRuns(latency time.Duration) []Run {
 	answered := f.sent
 	f.sent, f.now = nil, f.now.Add(latency)
-	f.ReleaseUsage(write, sumUsage(answered))
+	f.ReleaseUsage(f.kind, sumUsage(answered))
 	f.drainBacklog()
 	return answered
 }
@@ -77,20 +78,24 @@ func sumUsage(runs []Run) (usage Usage) {
 }
 
 func TestFloodWaitsAtTheGatewayWhileOthersPass(t *testing.T) {
-	f := newFixture(0, Demand{IsShared: true})
-	f.submitUntilRejected(newRun(1, 1, Quantum))
-	require.LessOrEqual(t, sumUsage(f.sent)[Bulk], throttledQueueCost+Quantum)
-	require.LessOrEqual(t, sumUsage(f.sent)[Sparse], identityAllowance+2*Quantum)
+	for kind, bulkWindow := range map[peerpb.BatchKind]int{read: throttledQueueCost, write: contendedQueueCost} {
+		f := newFixture(0, Demand{IsShared: true})
+		f.kind = kind
+		f.submitUntilRejected(newRun(1, 1, Quantum))
+		require.LessOrEqual(t, sumUsage(f.sent)[Bulk], bulkWindow+Quantum)
+		require.LessOrEqual(t, sumUsage(f.sent)[Sparse], identityAllowance+2*Quantum)
 
-	f.sent = nil
-	f.submitRun(newRun(2, 2, 60))
-	f.submitRun(newRun(1, 3, 60))
-	require.Len(t, f.sent, 2, "neither another identity nor another connection waits")
-	require.True(t, f.Enqueue(write, Run{Segment: newRun(1, 1, 60).Segment, Class: Bulk}, true), "the flooding connection can release")
+		f.sent = nil
+		f.submitRun(newRun(2, 2, 60))
+		f.submitRun(newRun(1, 3, 60))
+		require.Len(t, f.sent, 2, "neither another identity nor another connection waits")
+		require.True(t, f.Enqueue(kind, Run{Segment: newRun(1, 1, 60).Segment, Class: Bulk}, true), "the flooding connection can release")
+	}
 }
 
 func TestCostIsSharedAmongIdentitiesAndThenConnections(t *testing.T) {
 	f := newFixture(0, Demand{IsShared: true})
+	f.kind = read
 	for range 300 {
 		for connection := range protocol.ConnectionID(3) {
 			require.True(t, f.submitRun(newRun(1, connection, Quantum)))
@@ -126,10 +131,10 @@ func TestGatewaysDivideTheBulkWindow(t *testing.T) {
 	require.InDelta(t, maxGroupWindow/gatewayCount, sumUsage(f.sent)[Bulk], Quantum)
 }
 
-func TestRemoteFloodOfASharedGroupIsPaced(t *testing.T) {
+func TestRemoteReadFloodOfASharedGroupIsPaced(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
 	f := newFixture(roundTrip, Demand{IsShared: true})
-	f.kinds[write].sharedLinkCost = maxBulkWindow
+	f.kind, f.kinds[read].sharedLinkCost = read, maxBulkWindow
 	for elapsed := time.Duration(0); elapsed < 2*roundTrip; elapsed += time.Millisecond {
 		f.submitUntilRejected(newRun(1, 1, Quantum))
 		require.InDelta(t, throttledQueueCost+minThrottledRate*min(elapsed, roundTrip).Seconds(), sumUsage(f.sent)[Bulk], 2*Quantum)
@@ -239,18 +244,28 @@ func TestFloodsAtOtherGatewaysLeaveRoomForManyRenewals(t *testing.T) {
 	}
 }
 
-func TestSharedGroupReachesItsRateWithSlowCommits(t *testing.T) {
-	const duration = 3 * time.Second
+func TestContendedWriteWindowCoversSlowCommits(t *testing.T) {
 	for _, commitDelay := range []time.Duration{time.Millisecond, 5 * time.Millisecond, maxCommitDelay} {
-		f, deliveredCost := newFixture(0, Demand{IsShared: true}), 0
-		for range duration / commitDelay {
+		f := newFixture(0, Demand{IsShared: true})
+		for range 2 * baseLatencySampleCount {
 			f.submitUntilRejected(newRun(1, 1, Quantum))
-			usage := sumUsage(f.sent)
-			require.LessOrEqual(t, float64(usage[Bulk]), throttledQueueCost+minThrottledRate*commitDelay.Seconds()+Quantum)
-			f.RecordAnswer(write, usage, commitDelay)
+			f.RecordAnswer(write, sumUsage(f.sent), commitDelay)
 			f.answerRuns(commitDelay)
-			deliveredCost += usage[Bulk]
 		}
-		require.InEpsilon(t, minThrottledRate*duration.Seconds(), deliveredCost, 0.1, "commit delay %s", commitDelay)
+		require.InDelta(t, contendedQueueCost+fullRate*commitDelay.Seconds(), sumUsage(f.sent)[Bulk], Quantum, "commit delay %s", commitDelay)
 	}
+}
+
+func TestConnectionWithWritesInTheLeadersQueueStaysBulk(t *testing.T) {
+	const bulkLatency = 5 * actor.TickInterval
+	f := newFixture(0, Demand{IsShared: true})
+	classifyAfter := func(delay time.Duration, cost int) Class {
+		f.RecordAnswer(write, sumUsage(f.answerRuns(delay)), bulkLatency)
+		f.Tick(f.now)
+		f.submitRun(newRun(1, 1, cost))
+		return f.sent[0].Class
+	}
+	require.Equal(t, Bulk, classifyAfter(0, 2*identityAllowance))
+	require.Equal(t, Bulk, classifyAfter(actor.TickInterval, 60))
+	require.Equal(t, Sparse, classifyAfter(bulkLatency, 60))
 }

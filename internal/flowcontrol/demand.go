@@ -30,6 +30,8 @@ type Demand struct {
 	BulkGatewayCount int
 }
 
+func (d Demand) isContended() bool { return d.IsShared && !d.IsUncontended }
+
 // SharingTracker detects that several identities are active. The zero value is ready.
 type SharingTracker struct {
 	lastIdentity                   protocol.IdentityID

@@ -22,6 +22,8 @@ const (
 	usedIDCost = protocol.MaxAcquireIDRanges
 	// deliveryCost is a gateway's work for one response, besides its bytes.
 	deliveryCost = 64
+	// acquireRejectionDivisor lets an identity have about 1.5 million acquires rejected per second, on half of a core.
+	acquireRejectionDivisor = 16
 	// NestedMessageCost is its work to decode and validate a request with protocol.HasNestedMessage.
 	NestedMessageCost = 384
 	// CongestionCheckCost is its work to find that a watch's client is behind.
@@ -60,11 +62,14 @@ const (
 
 // The limits of one group, for one batch kind. The gateways with bulk traffic divide them equally.
 const (
-	// Unless it is throttled, the bulk window is fullQueueCost, which
+	// Unless the group is contended, the bulk window is fullQueueCost, which
 	// saturates the leader, plus what fullRate puts on the link.
 	fullQueueCost = 6 << 20
 	fullRate      = 128 << 20
-	// A throttle keeps the leader's queue below 1 ms, and allows at least
+	// contendedQueueCost replaces fullQueueCost for contended writes. It keeps the leader's WriteQueue from
+	// running empty, and little ahead of a sparse batch on the link.
+	contendedQueueCost = 512 << 10
+	// A throttle of reads or renewals keeps the leader's queue below 1 ms, and allows at least
 	// minThrottledRate, in cost per second.
 	throttledQueueCost = 24 << 10
 	minThrottledRate   = 16 << 20
@@ -126,6 +131,16 @@ func GetRealReadCost(requestCount, requestSize, responseSize, scannedRecordCount
 
 // GetLocalCost returns the cost of requestCount requests of size bytes in all, which a gateway answers itself.
 func GetLocalCost(size, requestCount int) int { return size + requestCount*deliveryCost }
+
+// GetRejectionCost returns the cost of rejecting request, which has size bytes. A client library sends
+// acquires until it gets a rejection, so delaying that would add to the overload. Those of an
+// established session, which are the cheapest to decode, therefore count little.
+func GetRejectionCost(request *meridianv1.Request, size int) int {
+	if request.Operation == meridianv1.Operation_OPERATION_ACQUIRE && request.Attach == nil {
+		return GetLocalCost(size, 1) / acquireRejectionDivisor
+	}
+	return GetLocalCost(size, 1)
+}
 
 // GetResponseCost returns the cost of size bytes that a leader sends to a gateway.
 func GetResponseCost(size int) int { return size / responseBytesPerCost }

@@ -34,7 +34,7 @@ func TestLimitsAreConsistent(t *testing.T) {
 		{"the states for full read windows fit in the data lane", readWindows / StateCost * maxStateSize, protocol.MaxDataLaneSize - appendReserve},
 		{"so do the pages", readWindows / pageCost * (protocol.MaxPageBytes + maxStateSize), protocol.MaxDataLaneSize - appendReserve},
 		{"a slow link's backlog takes a run", Quantum, minLinkWindow / slowBacklogDivisor},
-		{"a shared group has the smaller window", throttledQueueCost, fullQueueCost},
+		{"a shared group has the smaller window", max(throttledQueueCost, contendedQueueCost), fullQueueCost},
 	} {
 		assert.Less(t, relation.lesser, relation.greater, relation.reason)
 	}
@@ -57,10 +57,10 @@ func TestLimitsAreConsistent(t *testing.T) {
 	}
 }
 
-// A throttled flood of these must not keep a leader's queue full, as it would if only their bytes counted.
-func TestThrottleBoundsTheWorkOfSingleUseCancellations(t *testing.T) {
+// A flood of these must not fill a leader's queue for seconds, as it would if only their bytes counted.
+func TestWindowBoundsTheWorkOfSingleUseCancellations(t *testing.T) {
 	const requestSize, largestWork = 48, 30 * time.Microsecond
 	cancellation := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CANCEL, SingleUse: true}
-	countPerSecond := minThrottledRate / GetRequestCost(cancellation, requestSize)
-	assert.Less(t, time.Duration(countPerSecond)*largestWork, time.Second)
+	count := fullQueueCost / GetRequestCost(cancellation, requestSize)
+	assert.Less(t, time.Duration(count)*largestWork, time.Second/4)
 }

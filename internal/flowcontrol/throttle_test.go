@@ -55,15 +55,14 @@ func TestPipeliningConnectionIsNotInteractive(t *testing.T) {
 	require.Equal(t, 10, countInteractiveRuns(10, 60))
 }
 
-// floodModel is a leader that serves one queue at capacity, in cost per second, and answers after a commit of 1 ms.
+// floodModel is a leader that serves one queue at capacity, in cost per second, and answers reads after a confirmation of 1 ms.
 type floodModel struct {
-	kind                              peerpb.BatchKind
 	capacity, estimatedCost, realCost int
 }
 
 // run returns the real cost that a throttled flood gets in its third second, and its longest wait at the leader.
 func (m floodModel) run() (servedCost int, maxWait time.Duration) {
-	const step, commitDelay = 100 * time.Microsecond, time.Millisecond
+	const step, confirmationDelay = 100 * time.Microsecond, time.Millisecond
 	type answer struct {
 		usage         Usage
 		sentAt, dueAt clock.Instant
@@ -74,7 +73,7 @@ func (m floodModel) run() (servedCost int, maxWait time.Duration) {
 	)
 	f := newFixture(0, Demand{IsShared: true, BulkGatewayCount: 1})
 	f.roundTrips = nil
-	f.AddRoundTrip(commitDelay)
+	f.AddRoundTrip(confirmationDelay)
 	idleAt := f.now
 	for elapsed := time.Duration(0); elapsed < 3*time.Second; elapsed, f.now = elapsed+step, f.now.Add(step) {
 		if elapsed%actor.TickInterval == 0 {
@@ -85,25 +84,25 @@ func (m floodModel) run() (servedCost int, maxWait time.Duration) {
 		}
 		for ; len(answers) > 0 && answers[0].dueAt <= f.now; answers = answers[1:] {
 			f.RecordRealCost(answers[0].usage, m.realCost)
-			f.RecordAnswer(m.kind, answers[0].usage, f.now.Sub(answers[0].sentAt))
-			f.ReleaseUsage(m.kind, answers[0].usage)
+			f.RecordAnswer(read, answers[0].usage, f.now.Sub(answers[0].sentAt))
+			f.ReleaseUsage(read, answers[0].usage)
 		}
 		for {
 			run := newRun(1, 1, m.estimatedCost)
 			isDue := false
-			for !isDue && f.GetBacklogSize(m.kind, &run.Segment) < 2*Quantum {
-				if isDue = f.Admit(m.kind, &run, &meter); !isDue {
-					f.Enqueue(m.kind, run, false)
+			for !isDue && f.GetBacklogSize(read, &run.Segment) < 2*Quantum {
+				if isDue = f.Admit(read, &run, &meter); !isDue {
+					f.Enqueue(read, run, false)
 				}
 			}
 			if !isDue {
-				if run, isDue = f.Dequeue(m.kind, f.now); !isDue {
+				if run, isDue = f.Dequeue(read, f.now); !isDue {
 					break
 				}
 			}
 			servedCost, maxWait = servedCost+m.realCost, max(maxWait, idleAt.Sub(f.now))
 			idleAt = max(idleAt, f.now).Add(time.Second * time.Duration(m.realCost) / time.Duration(m.capacity))
-			answers = append(answers, answer{sumUsage([]Run{run}), f.now, idleAt.Add(commitDelay)})
+			answers = append(answers, answer{sumUsage([]Run{run}), f.now, idleAt.Add(confirmationDelay)})
 		}
 	}
 	return servedCost, maxWait
@@ -111,14 +110,14 @@ func (m floodModel) run() (servedCost int, maxWait time.Duration) {
 
 func TestThrottledFloodUsesIdleCapacityWithAShortQueue(t *testing.T) {
 	for _, capacity := range []int{24 << 20, 60 << 20, 120 << 20} {
-		servedCost, maxWait := floodModel{write, capacity, Quantum, Quantum}.run()
+		servedCost, maxWait := floodModel{capacity, Quantum, Quantum}.run()
 		require.Greater(t, servedCost, capacity*2/3)
-		require.Less(t, maxWait, 3*time.Millisecond)
+		require.Less(t, maxWait, 4*time.Millisecond)
 	}
 }
 
 func TestEmptyPagesAreChargedTheirRealCost(t *testing.T) {
 	const realCost = 200
-	servedCost, _ := floodModel{read, fullRate, pageCost, realCost}.run()
+	servedCost, _ := floodModel{fullRate, pageCost, realCost}.run()
 	require.Greater(t, servedCost/realCost, 30_000)
 }

@@ -40,8 +40,8 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 		queue = &leader.renewals
 	}
 	switch isWrite := batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE; {
-	case isWrite && r.canQueueBatch(batch, leader.pendingSize):
-		r.queueBatch(batch)
+	case isWrite && r.canQueueBatch(batch, leader.pendingSize+leader.writes.Size()):
+		r.queueWrites(batch)
 	case !isWrite && r.canQueueBatch(batch, queue.size):
 		queue.waiting, queue.size = append(queue.waiting, batch), queue.size+len(batch.Segments)
 	default:
@@ -60,6 +60,21 @@ func (r *Replica) canQueueBatch(batch *peerpb.Batch, queuedSize int) bool {
 func (r *Replica) isLocalGateway(name string) bool {
 	gateway := r.environment.Config().FindNode(name)
 	return gateway != nil && gateway.Region == r.environment.Node().Region
+}
+
+func (r *Replica) queueWrites(batch *peerpb.Batch) {
+	leader, now := r.leadership, r.environment.Now()
+	if batch.HasBulk {
+		leader.writes.SetDemand(leader.demand.GetDemand(now))
+	}
+	leader.writes.AddBatch(batch, now, r.queueBatch)
+}
+
+// queueWaitingWrites must be called before each decision to propose an entry.
+func (r *Replica) queueWaitingWrites() {
+	if writes := &r.leadership.writes; writes.Size() > 0 {
+		writes.LogWaitingWrites(r.environment.Now(), r.queueBatch)
+	}
 }
 
 func (r *Replica) queueBatch(batch *peerpb.Batch) {

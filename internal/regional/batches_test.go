@@ -30,3 +30,13 @@ func TestRemoteGatewaysCannotDisplaceLocalBatches(t *testing.T) {
 		require.Equal(t, flowcontrol.LocalQueueLimit-flowcontrol.RemoteQueueLimit, fillQueue("local"), kind)
 	}
 }
+
+func TestFewLargeBulkBatchesOutweighManySparseOnes(t *testing.T) {
+	var p placement
+	for range 10 {
+		p.countBatch(&peerpb.Batch{Segments: make([]byte, 1000)})
+	}
+	require.False(t, p.isMostlyBulk())
+	p.countBatch(&peerpb.Batch{Segments: make([]byte, 64<<10), HasBulk: true})
+	require.True(t, p.isMostlyBulk(), "a flood must cause no handover")
+}

@@ -26,6 +26,7 @@ const (
 type proposal struct {
 	commandCount int
 	proposedAt   clock.Instant
+	entry        flowcontrol.LoggedEntry
 }
 
 // leadership is what a replica keeps only for one term as leader.
@@ -36,6 +37,7 @@ type leadership struct {
 	version        uint32
 	versionReports replication.VersionReports
 
+	writes          flowcontrol.WriteQueue
 	pendingCommands []*statepb.Command
 	pendingSize     int
 	// deferredUntil is 0 unless deferWaiters has delayed pendingCommands.
@@ -134,10 +136,12 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 	if !r.state.MayNeedReclaim() {
 		r.leadership.reclaims = reclaimPacer{}
 	}
+	r.queueWaitingWrites()
 	for leader := r.leadership; r.isEntryDue(); hasProposed = true {
-		count, size := 0, 0
+		count, size, bulkSize := 0, 0, 0
 		for ; count < len(leader.pendingCommands) && size < fullEntrySize; count++ {
 			size += leader.pendingCommands[count].SizeVT()
+			bulkSize += flowcontrol.GetBulkSize(leader.pendingCommands[count].GetBatch())
 		}
 		commands := leader.pendingCommands[:count:count]
 		if r.state.MayNeedReclaim() {
@@ -150,7 +154,8 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 		}
 		clear(leader.pendingCommands[:count])
 		leader.pendingCommands, leader.pendingSize = leader.pendingCommands[count:], leader.pendingSize-size
-		leader.recordProposal(count, r.environment.Now())
+		leader.recordProposal(count, bulkSize, r.environment.Now())
+		r.queueWaitingWrites()
 	}
 	return hasProposed
 }
@@ -174,14 +179,15 @@ func (r *Replica) isAwaitingSync() bool {
 	return len(leader.proposals) > 0 && r.member.IsWriting() && r.environment.Now().Sub(leader.pacer.SentAt()) < maxSyncWait
 }
 
-func (l *leadership) recordProposal(commandCount int, now clock.Instant) {
-	l.proposals, l.deferredUntil = append(l.proposals, proposal{commandCount, now}), 0
+func (l *leadership) recordProposal(commandCount, bulkSize int, now clock.Instant) {
+	l.proposals, l.deferredUntil = append(l.proposals, proposal{commandCount, now, l.writes.RecordProposal(bulkSize)}), 0
 	l.pacer.AddBatch(commandCount, now)
 }
 
 func (l *leadership) finishOldestProposal(now clock.Instant) {
 	if len(l.proposals) > 0 {
 		l.pacer.RemoveBatch(l.proposals[0].commandCount, now.Sub(l.proposals[0].proposedAt))
+		l.writes.RecordApply(l.proposals[0].entry, now.Sub(l.proposals[0].proposedAt))
 		l.proposals = slices.Delete(l.proposals, 0, 1)
 	}
 }

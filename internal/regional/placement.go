@@ -6,6 +6,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/consensus/replication"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/peerdelay"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -37,8 +38,8 @@ type placement struct {
 	// membership is that of the meter's peers.
 	membership *peerpb.Membership
 
-	// The counts of batches cover the current window.
-	batchCount, bulkBatchCount int
+	// These cover the current window. A batch weighs more with its size, since few bulk batches can outweigh many sparse ones.
+	batchCount, totalWeight, bulkWeight int
 	// isBusy is set if this replica led in the last window, with mostly sparse traffic.
 	isBusy   bool
 	evidence float64
@@ -48,8 +49,9 @@ type placement struct {
 }
 
 func (p *placement) countBatch(batch *peerpb.Batch) {
-	if p.batchCount++; batch.HasBulk {
-		p.bulkBatchCount++
+	weight := 1 + len(batch.Segments)/flowcontrol.Quantum
+	if p.batchCount, p.totalWeight = p.batchCount+1, p.totalWeight+weight; batch.HasBulk {
+		p.bulkWeight += weight
 	}
 }
 
@@ -73,7 +75,7 @@ func (p *placement) tick(now clock.Instant) {
 		p.isBusy = p.batchCount >= busyBatchCount && !p.isMostlyBulk()
 		p.expireLeaderRecord(now)
 		p.checkLeaderSpeed(now)
-		p.batchCount, p.bulkBatchCount = 0, 0
+		p.batchCount, p.totalWeight, p.bulkWeight = 0, 0, 0
 	}
 	isBusy, interval := p.isBusy, peerdelay.ProbeInterval
 	for _, report := range p.meter.ListReports(now) {
@@ -95,7 +97,7 @@ func (p *placement) expireLeaderRecord(now clock.Instant) {
 	}
 }
 
-func (p *placement) isMostlyBulk() bool { return 2*p.bulkBatchCount > p.batchCount }
+func (p *placement) isMostlyBulk() bool { return 2*p.bulkWeight > p.totalWeight }
 
 func (p *placement) checkLeaderSpeed(now clock.Instant) {
 	if !p.member.IsLeader() || !p.member.IsHistoryProven() || p.handedOverAt != 0 && now.Sub(p.handedOverAt) < handoverRetryDelay {

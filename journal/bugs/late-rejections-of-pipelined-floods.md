@@ -8,4 +8,7 @@ a rejected connection more slowly while another identity needs its processor.
 **Attempt.** Without that pause, the p99 on three cores fell from 1.7 s to 1.1 s, in one run each, and the other identity had no protection. A delay of 100 ms with
 that many requests in flight needs about ten million answers per second. Only the sender can bound its requests, as the [client libraries do](../overload.md).
 
+**Fixed for clients that pause.** They waited too, because the gateway charged their accepted releases as rejections ([details](../write-queue.md#rejections)).
+For this flood, the p99 on five shared cores was 311 ms after that fix, 139 ms with an eighth of the charge, and 470 ms with no pause, in one run each.
+
 `TestOverloadIsRejectedPromptly` is the expected failure.

@@ -109,3 +109,20 @@ func TestLowerTermOfTheLeaderIsAcceptedOnlyInReplyToALaterQuery(t *testing.T) {
 	require.Len(t, copies, 1)
 	require.EqualValues(t, 1, copies[0].GetBatch().LinkEpoch)
 }
+
+func TestSparseWriteOfAContendedGroupJoinsAndAwaitsNoBulkBatch(t *testing.T) {
+	f := newFixture(t)
+	flooder, other := f.connect(), f.connect()
+	f.receiveLeaderInfo(&peerpb.LeaderInfo{IsShared: true})
+	flooder.send(slices.Repeat([]*meridianv1.Request{newAcquire("east")}, floodSize)...)
+	batches := f.takeBatches()
+	require.False(t, batches[0].GetBatch().HasBulk, "the flood's sparse runs have their own batch")
+	require.True(t, batches[1].GetBatch().HasBulk)
+	f.answerBatches(batches[:1], nil)
+	for range 20 { // More than the pacer lets be unanswered.
+		other.send(newAcquire("east"))
+		batches = f.takeBatches()
+		require.Len(t, f.decodeBatches(batches), 1)
+		require.False(t, batches[0].GetBatch().HasBulk)
+	}
+}

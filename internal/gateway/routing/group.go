@@ -65,6 +65,11 @@ func (b *batch) isUnansweredWrite() bool {
 	return b.message != nil && b.message.Kind == peerpb.BatchKind_BATCH_KIND_WRITE
 }
 
+// isPaced is false for a batch of only bulk writes. Sparse ones overtake it, so they must not wait for its answer.
+func (b *batch) isPaced() bool {
+	return b.message.Kind != peerpb.BatchKind_BATCH_KIND_WRITE || !b.message.HasBulk || b.usage[flowcontrol.Sparse] > 0
+}
+
 func (b *batch) getExpiryTime() clock.Instant {
 	return b.createdAt.Add(flowcontrol.RequestTimeout - b.backlogDelay)
 }
@@ -82,7 +87,10 @@ func (g *group) isLocal() bool { return g.region == g.router.region }
 // appendRun adds a run that the flow controller has admitted to the next batch.
 func (g *group) appendRun(kind peerpb.BatchKind, run *flowcontrol.Run) {
 	queue := &g.queues[kind]
-	if queue.open.usage[flowcontrol.Sparse]+queue.open.usage[flowcontrol.Bulk]+run.Cost > flowcontrol.MaxBatchCost {
+	openCost := queue.open.usage[flowcontrol.Sparse] + queue.open.usage[flowcontrol.Bulk]
+	// The leader lets only a batch without bulk runs overtake others.
+	mixesClasses := openCost > queue.open.usage[run.Class] && kind == peerpb.BatchKind_BATCH_KIND_WRITE && g.flow.IsContended(kind)
+	if mixesClasses || openCost+run.Cost > flowcontrol.MaxBatchCost {
 		g.sealBatch(kind)
 	}
 	if len(queue.segments) > 0 && queue.lastConnection == run.Connection && queue.lastIdentity == run.Identity {
@@ -163,7 +171,9 @@ func (g *group) createBatch(kind peerpb.BatchKind) {
 	}}
 	sealed.message.HasMarkedRenewals = kind == peerpb.BatchKind_BATCH_KIND_RENEW
 	queue.segments, queue.open = queue.segments[:0], batchContent{}
-	queue.pacer.AddBatch(sealed.requestCount, sealed.createdAt)
+	if sealed.isPaced() {
+		queue.pacer.AddBatch(sealed.requestCount, sealed.createdAt)
+	}
 	g.batches = append(g.batches, sealed)
 	router.batches[sealed.message.Id] = sealed
 	router.counters.batchCount++
@@ -240,7 +250,9 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 
 func (g *group) finishBatch(batch *batch) {
 	g.flow.ReleaseUsage(batch.message.Kind, batch.usage)
-	g.queues[batch.message.Kind].pacer.RemoveBatch(batch.requestCount, g.router.environment.Now().Sub(batch.createdAt))
+	if batch.isPaced() {
+		g.queues[batch.message.Kind].pacer.RemoveBatch(batch.requestCount, g.router.environment.Now().Sub(batch.createdAt))
+	}
 	delete(g.router.batches, batch.message.Id)
 	batch.message = nil
 }

@@ -36,10 +36,10 @@ func (r *Router) admitOrReject(
 	)
 	r.rejections = r.rejections[:0]
 	forEachRequest(segment.Items, func(request *meridianv1.Request, item []byte) {
-		cost += flowcontrol.GetLocalCost(len(item), 1)
 		if admit(request, item) || request.Operation == meridianv1.Operation_OPERATION_DISCONNECT {
 			return
 		}
+		cost += flowcontrol.GetRejectionCost(request, len(item))
 		if request.Namespace != namespace {
 			namespace, failure = request.Namespace, describeFailure(request.Namespace)
 		}

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -96,6 +97,11 @@ func ListFloods() []Flood {
 	return []Flood{
 		{"acquires", func(s *stream, request *meridianv1.Request) { s.fillCycle(request, nil) }},
 		{"large-values", func(s *stream, request *meridianv1.Request) { s.fillCycle(request, largestValue) }},
+		{"new-sessions", func(s *stream, request *meridianv1.Request) {
+			s.fillCommand(request, meridianv1.Operation_OPERATION_ACQUIRE)
+			request.SessionId, request.AcquireId, request.SingleUse = rand.Uint64()|1, 1, true
+			request.Name = "flood/once/" + strconv.FormatUint(request.SessionId, 36)
+		}},
 		{"stale-releases", func(s *stream, request *meridianv1.Request) {
 			s.fillCommand(request, meridianv1.Operation_OPERATION_RELEASE)
 			request.Token = 1

@@ -1,0 +1,77 @@
+package flowcontrol
+
+import "time"
+
+const (
+	minLogWindow = 8 << 10
+	maxLogWindow = 2 << 20
+	// The window is spread over logWindowEntryCount entries, so that the leader applies one while the next commits.
+	logWindowEntryCount = 3
+	// Bulk writes may multiply an entry's latency by loadedLatencyFactor. A higher one gives
+	// larger entries and so more throughput, and delays the sparse writes more.
+	loadedLatencyFactor = 3
+	// A sample moves logWindow.normalLatency toward itself by 1/normalLatencyDivisor of that.
+	normalLatencyDivisor = 16
+	// During a flood, the log is drained for one such sample after every probeEntryCount entries.
+	probeEntryCount = 256
+)
+
+// logWindow bounds the bulk writes that a leader has logged and not yet applied. Its size follows the
+// latency of entries, so it suits any disk, network and kind of request (journal/write-queue.md).
+type logWindow struct {
+	size int
+	// pendingSize is taken for the next entry, and unappliedSize is in proposed ones.
+	pendingSize, unappliedSize int
+	// normalLatency follows the median of the entries that no bulk writes delayed.
+	normalLatency time.Duration
+	// loadedEntryCount is the number of entries since the last of those.
+	loadedEntryCount int
+}
+
+// LoggedEntry describes an entry between its proposal and its apply.
+type LoggedEntry struct {
+	bulkSize int
+	// isUnloaded is set if the entry and those before it have too few bulk writes to delay it.
+	isUnloaded bool
+}
+
+// isProbing reports whether the window is at its minimum, so that entries show the normal latency.
+func (w *logWindow) isProbing() bool {
+	return w.loadedEntryCount >= probeEntryCount || w.size <= minLogWindow
+}
+
+// getFreeSize returns the bytes that the next entry may add.
+func (w *logWindow) getFreeSize() int {
+	size := w.size
+	if w.isProbing() {
+		size = minLogWindow
+	}
+	return min(size-w.unappliedSize, size/logWindowEntryCount) - w.pendingSize
+}
+
+func (w *logWindow) recordProposal(bulkSize int) LoggedEntry {
+	w.pendingSize, w.unappliedSize = w.pendingSize-bulkSize, w.unappliedSize+bulkSize
+	isMinimal := w.isProbing() && w.unappliedSize <= minLogWindow+maxQueuedRunSize
+	return LoggedEntry{bulkSize: bulkSize, isUnloaded: w.unappliedSize == 0 || isMinimal}
+}
+
+// recordApply lets the window grow only if isLimiting, which says that writes wait for it.
+func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration, isLimiting bool) {
+	w.unappliedSize -= entry.bulkSize
+	if w.loadedEntryCount++; entry.isUnloaded {
+		w.loadedEntryCount = 0
+	}
+	switch {
+	case entry.isUnloaded && w.normalLatency == 0:
+		w.normalLatency = latency
+	case entry.isUnloaded && latency > w.normalLatency:
+		w.normalLatency += w.normalLatency/normalLatencyDivisor + 1
+	case latency < w.normalLatency:
+		w.normalLatency -= w.normalLatency / normalLatencyDivisor
+	}
+	if target := loadedLatencyFactor * w.normalLatency; entry.bulkSize > 0 && (isLimiting || latency > target) {
+		// The bounds keep one stalled entry from emptying the window.
+		ratio := min(max(float64(target)/float64(max(latency, 1)), 0.5), 2)
+		w.size = min(max(w.size+int(float64(w.size)*(ratio-1)/averagingDivisor), minLogWindow), maxLogWindow)
+	}
+}
