@@ -133,3 +133,4 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Flow control that uses an idle leader](work-conserving-flow-control.md)
 - [A ReplicaSet and a Secret for each node](workload-per-node.md)
 - [Making the write path fast](write-path-speed.md)
+- [Sparse writes overtake bulk ones at the leader](write-queue.md)
