@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"sync"
 	"time"
 )
@@ -55,6 +56,9 @@ func (t *Transport) sharesConnectionsWith(p *peer) bool {
 
 // run closes the connection when it fails, and returns the reader's error.
 func (c *connection) run() error {
+	if socket := c.stream.socket; c.link.peer.region == c.link.transport.region { // For checkForExitLocked at the peer.
+		socket.exitPriority.Raise(socket.Conn.(*net.TCPConn))
+	}
 	stopHandshake := c.startSession()
 	defer stopHandshake()
 	c.link.transport.startGoroutine(func() {

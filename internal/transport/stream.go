@@ -157,8 +157,9 @@ func (s *stream) close() {
 // batchingSocket joins the writes of crypto/tls, which makes one for each 16 KiB record.
 type batchingSocket struct {
 	net.Conn
-	direct *netio.Socket
-	reader io.Reader
+	exitPriority netio.ExitPriority
+	direct       *netio.Socket
+	reader       io.Reader
 	// mutex guards batch, because crypto/tls also writes alerts while it reads.
 	mutex sync.Mutex
 	// batch is nil outside beginBatch and endBatch.
@@ -217,4 +218,9 @@ func (s *batchingSocket) flushLocked() error {
 	}
 	*s.batch = (*s.batch)[:0]
 	return err
+}
+
+func (s *batchingSocket) Close() error {
+	s.exitPriority.Release()
+	return s.Conn.Close()
 }

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/platform/netio"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/transport/datagram"
@@ -68,15 +69,16 @@ type Options struct {
 
 // Transport is a node's endpoint. Its methods are safe for concurrent use.
 type Transport struct {
-	cluster      string
-	generation   uint32
-	name, region string
-	processID    string
-	credentials  *pki.Credentials
-	logger       *slog.Logger
-	deliver      func(*peerpb.Envelope)
-	reportExit   func(node string)
-	listener     net.Listener
+	cluster          string
+	generation       uint32
+	name, region     string
+	processID        string
+	credentials      *pki.Credentials
+	logger           *slog.Logger
+	deliver          func(*peerpb.Envelope)
+	reportExit       func(node string)
+	listener         net.Listener
+	listenerPriority netio.ExitPriority
 	// endpoint is nil if the UDP port is not available.
 	endpoint *datagram.Endpoint
 
@@ -120,6 +122,7 @@ func Start(options Options) (*Transport, error) {
 		reportExit: options.ReportExit, processID: releasePrefix + rand.Text(),
 		scheduling: schedulingMeter{isDisabled: options.ignoresSchedulingDelay},
 	}
+	t.listenerPriority.Raise(listener.(*net.TCPListener))
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if t.endpoint, err = datagram.Listen(listener.Addr().String()); err == nil {
 		t.startGoroutine(t.endpoint.Serve)
@@ -173,6 +176,7 @@ func (t *Transport) Close() {
 	t.startMutex.Lock()
 	t.cancel()
 	t.startMutex.Unlock()
+	t.listenerPriority.Release()
 	t.listener.Close()
 	if t.endpoint != nil {
 		t.endpoint.Close()
