@@ -53,7 +53,7 @@ A shorter timeout gains what it removes, but starts a reconnect storm exactly wh
 
 The standby removes the wait for handshakes, and is the only design that could meet the target with three gateways at the peak. But a failure then costs about four handshakes per displaced
 client, against a limit of 1.2, because the clients whose standby has failed dial too. Every healthy second pays for its pings and memory. A [host agent](../docs/operating/agent.md) removes
-the same wait with one connection per machine, and more gateways divide it.
+the same wait with one connection per machine, and more gateways divide it. [A later design](standby-connections.md) has a standby.
 
 **A lagging gateway doubled the handshakes.** Up to a fifth of a fleet's gateways send their clients away for a small lag. A client that dialed one completed a handshake on that slow machine, put the connection aside,
 and dialed again while its requests waited. With 20 displaced machines, some machine nearly always did. Such a gateway now serves the client and redirects it afterwards. This was found by reading, as a
