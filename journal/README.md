@@ -114,6 +114,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Where a sparse acquire's time goes](sparse-path.md)
 - [Revocations that commit late](stale-revocations.md)
 - [A standard CRL for gRPC and HTTP callers](standard-crl.md)
+- [Standby connections](standby-connections.md)
 - [Host affinity, steering and leader placement](steering.md)
 - [Snapshots and moves in bounded memory](streamed-snapshots.md)
 - [The tail at high rates](tail-latency.md)
