@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -42,8 +42,8 @@ enum Application {
     @Override
     AutoCloseable start(Session session, String namespace, String name, Work work) {
       FencedLock lock = new MeridianLocks(session, namespace).get(name);
-      Future<Void> loop =
-          ServerFixture.startThread(
+      FutureTask<Void> loop =
+          new FutureTask<>(
               () -> {
                 while (true) {
                   lock.lockInterruptibly();
@@ -56,6 +56,7 @@ enum Application {
                   }
                 }
               });
+      new Thread(loop).start();
       return () -> loop.cancel(true);
     }
   },
