@@ -1,0 +1,183 @@
+"""A lock driver for OpenStack's tooz, which loads it for URLs such as meridian://HOST:PORT/NAMESPACE."""
+
+import contextlib
+import dataclasses
+import threading
+import uuid
+from collections.abc import Iterator
+from typing import Any
+
+import tooz
+from oslo_utils.netutils import SplitResult
+from tooz import coordination, locking, utils
+
+import meridian
+from meridian._clock import read_clock
+from meridian._core.session import DEFAULT_TTL
+
+_DEFAULT_STOP_TIMEOUT = 0.5
+_MAX_PROBE_COUNT = 3
+_TLS_OPTIONS = ("ca_file", "cert_file", "key_file")
+_OPTIONS = ("ttl", "stop_timeout", *_TLS_OPTIONS)
+
+
+@contextlib.contextmanager
+def _translate_errors() -> Iterator[None]:
+    try:
+        yield
+    except meridian.UnavailableError as error:
+        raise coordination.ToozConnectionError(str(error)) from error
+    except (meridian.MeridianError, ValueError) as error:
+        raise tooz.ToozError(str(error)) from error
+
+
+def _decode_name(name: bytes | str) -> str:
+    return name if isinstance(name, str) else name.decode()
+
+
+class MeridianDriver(coordination.CoordinationDriver):
+    """Provides exclusive locks. The client renews them itself, so it needs no heartbeat."""
+
+    CHARACTERISTICS = (
+        coordination.Characteristics.DISTRIBUTED_ACROSS_THREADS,
+        coordination.Characteristics.DISTRIBUTED_ACROSS_PROCESSES,
+        coordination.Characteristics.DISTRIBUTED_ACROSS_HOSTS,
+        coordination.Characteristics.LINEARIZABLE,
+    )
+
+    def __init__(self, member_id: bytes, parsed_url: SplitResult, options: dict[str, Any]) -> None:
+        super().__init__(member_id, parsed_url, options)
+        self._client: meridian.Client | None = None
+        self._session: meridian.Session | None = None
+        self.namespace = parsed_url.path.removeprefix("/")
+        if not self.namespace or "/" in self.namespace:
+            raise tooz.ToozError(f"the URL's path ({parsed_url.path!r}) must be /NAMESPACE")
+        options = utils.collapse(options)
+        if unknown := sorted(options.keys() - _OPTIONS):
+            raise tooz.ToozError(f"the options {unknown} are not among {list(_OPTIONS)}")
+        tls_paths = [options[name] for name in _TLS_OPTIONS if name in options]
+        if len(tls_paths) not in (0, len(_TLS_OPTIONS)):
+            raise tooz.ToozError(f"the options {list(_TLS_OPTIONS)} must be set together")
+        with _translate_errors():
+            self._ttl = float(options.get("ttl", DEFAULT_TTL))
+            self.stop_timeout = float(options.get("stop_timeout", _DEFAULT_STOP_TIMEOUT))
+            endpoints = parsed_url.netloc
+            self._config = meridian.Config(endpoints.split(",")) if endpoints else meridian.Config.from_environment()
+        if not self.stop_timeout >= 0:
+            raise tooz.ToozError(f"stop_timeout ({self.stop_timeout}) must be at least 0")
+        if tls_paths:
+            self._config = dataclasses.replace(self._config, tls=meridian.TlsFiles(*tls_paths))
+
+    def get_lock(self, name: bytes | str) -> "MeridianLock":
+        with _translate_errors():
+            return MeridianLock(self, _decode_name(name))
+
+    def get_session(self) -> meridian.Session:
+        if self._session is None:
+            raise tooz.ToozError("the coordinator is not started")
+        return self._session
+
+    def _start(self) -> None:
+        with _translate_errors(), contextlib.ExitStack() as stack:
+            client = stack.enter_context(meridian.Client.connect(self._config))
+            session = client.create_session(ttl=self._ttl, label=_decode_name(self._member_id))
+            self._check_stop_timeout(session)
+            self._client, self._session = client, session
+            stack.pop_all()
+
+    def _stop(self) -> None:
+        client, self._client, self._session = self._client, None, None
+        if client is not None:
+            with contextlib.suppress(meridian.UnavailableError):  # The locks then expire.
+                client.close()
+
+    def _check_stop_timeout(self, session: meridian.Session) -> None:
+        """A renewal is due after at most a third of the validity, so half leaves it time to arrive."""
+        for _ in range(_MAX_PROBE_COUNT):
+            with session.try_acquire(f"{self.namespace}/validity-probe/{uuid.uuid4()}") as grant:
+                limit = grant.get_remaining() / 2
+            if self.stop_timeout <= limit:
+                return
+        raise tooz.ToozError(
+            f"stop_timeout ({self.stop_timeout} s) must be at most {limit:.2f} s, half of a grant's validity in "
+            f"namespace {self.namespace}; or else ttl and the namespace's lease must both exceed "
+            f"{2 * self.stop_timeout} s"
+        )
+
+
+class MeridianLock(locking.Lock):
+    """An exclusive lock with a fencing token. It is not reentrant, and any thread may release it."""
+
+    def __init__(self, driver: MeridianDriver, name: str) -> None:
+        super().__init__(name.encode())
+        self.path = f"{driver.namespace}/{name}"
+        """Identifies the lock to a fence."""
+        self._driver = driver
+        # Held until the release, so that a holder that has lost its grant cannot read its successor's token.
+        self._mutex = threading.Lock()
+        self._grants: list[meridian.Grant] = []  # At most one. A pop lets only one thread release it.
+        self._is_lost = False
+
+    @property
+    def token(self) -> int:
+        """The fencing token. Raises ToozError unless is_still_owner()."""
+        if grant := self._find_valid_grant():
+            return grant.token
+        raise tooz.ToozError(f"the lock {self.path} is not held")
+
+    def is_still_owner(self) -> bool:
+        """Returns whether the grant outlasts stop_timeout. False is final, until the next acquisition."""
+        return self._find_valid_grant() is not None
+
+    def acquire(self, blocking: bool | float = True, shared: bool = False, timeout: float | None = None) -> bool:
+        if shared:
+            raise tooz.NotImplemented("Meridian has no shared locks")
+        is_blocking, timeout = utils.convert_blocking(blocking, timeout)
+        timeout = timeout if is_blocking else 0
+        started_at = read_clock()
+        if not self._mutex.acquire(timeout=-1 if timeout is None else min(max(0, timeout), threading.TIMEOUT_MAX)):
+            return False
+        try:
+            with _translate_errors():
+                grant = self._acquire_grant(None if timeout is None else timeout - (read_clock() - started_at))
+        except BaseException as error:
+            self._mutex.release()
+            if isinstance(error, TimeoutError):
+                return False
+            raise
+        self._is_lost = False
+        self._grants.append(grant)
+        return True
+
+    def release(self) -> bool:
+        """Returns False if the lock was not held, or was lost."""
+        was_owner = self.is_still_owner()
+        try:
+            grant = self._grants.pop()
+        except IndexError:
+            return False
+        try:
+            with contextlib.suppress(meridian.MeridianError):  # It continues in the background, or the grant expires.
+                grant.release()
+        finally:
+            self._mutex.release()
+        return was_owner
+
+    def _acquire_grant(self, timeout: float | None) -> meridian.Grant:
+        is_waiting = timeout is None or timeout > 0
+        grant = self._driver.get_session().acquire(self.path, timeout=timeout, wait_for_availability=is_waiting)
+        if grant.get_remaining() > self._driver.stop_timeout:
+            return grant
+        with contextlib.suppress(meridian.MeridianError):
+            grant.release()
+        raise meridian.UnavailableError(
+            f"the grant of {self.path} was released, because it did not outlast "
+            f"stop_timeout ({self._driver.stop_timeout} s)"
+        )
+
+    def _find_valid_grant(self) -> meridian.Grant | None:
+        for grant in self._grants:
+            if not self._is_lost and grant.get_remaining() > self._driver.stop_timeout:
+                return grant
+            self._is_lost = True
+        return None
