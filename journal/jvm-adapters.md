@@ -36,3 +36,19 @@ no `OnRevokedEvent` reached the listener of the closed context. A registry canno
 | A re-entry after a loss throws | `lossIsFinalAndExcludesLocalThreadsUntilTheUnlock` |
 | `unlock` throws after a loss | `cutOffHolderStopsBeforeItsSuccessorStarts` |
 | The minimum hold | `lockAtLeastForOutlastsTheHolder` |
+
+## Measurements
+
+On the five-region dev cluster with 3 CPUs, each of the four applications of `FaultTest` held a lock in `us-east`, with a rival in `eu-central` and a TTL of 4 s.
+Then `us-east` was partitioned. The four agreed within 0.1 s, in one run:
+
+| Policy | The holder had stopped after | The rival started after |
+|---|---|---|
+| `any-peer` | 14.4 s | 19.0 s |
+| `fast` | 2.9 s | 4.6 s |
+
+An uncontended acquisition and release on a test server took a median of 0.85 to 1.17 ms with `Session`, and 0.82 to 1.07 ms through the three adapters (4 runs of 3,000, on shared CPUs).
+
+## tooz
+
+Python cannot interrupt a thread, so its driver applies the stop timeout in `is_still_owner()`, the only check that tooz offers. Work that never calls it is stopped only by a fence.

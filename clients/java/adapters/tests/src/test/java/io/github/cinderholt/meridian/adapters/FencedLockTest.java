@@ -9,6 +9,7 @@ import io.github.cinderholt.meridian.Grant;
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.Session;
+import io.github.cinderholt.meridian.SessionOptions;
 import io.github.cinderholt.meridian.locks.FencedLock;
 import io.github.cinderholt.meridian.locks.MeridianLocks;
 import java.time.Duration;
@@ -200,6 +201,19 @@ class FencedLockTest extends ServerFixture {
     assertFails(Code.NOT_FOUND, () -> new MeridianLocks(session, "missing"));
     assertFails(Code.INVALID_ARGUMENT, () -> new MeridianLocks(session, "test/prefix"));
     assertFails(Code.INVALID_ARGUMENT, () -> new MeridianLocks(session, NAMESPACE).get(""));
+  }
+
+  @Test
+  void longTtlPermitsALongStopTimeout() {
+    String namespace = "long." + name;
+    runCommand(ENDPOINT, "namespace", "create", namespace, "--max-ttl=5m");
+    Session holder = client.createSession(SessionOptions.DEFAULT.withTtl(Duration.ofMinutes(5)));
+    FencedLock lock = new MeridianLocks(holder, namespace, Duration.ofMinutes(2)).get("lock");
+    assertTrue(lock.tryLock());
+    assertTrue(lock.isHeldByCurrentThread());
+    lock.unlock();
+    assertFails(
+        Code.INVALID_ARGUMENT, () -> new MeridianLocks(holder, namespace, Duration.ofMinutes(3)));
   }
 
   @Test
