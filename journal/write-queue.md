@@ -60,7 +60,10 @@ a neighbor's median from 10 to 17 ms on five cores. So only acquires of establis
 ## A flood of new sessions
 
 Single-use acquires, each with a new session of 1 s, ran for 28 s at about 100,000 per second on five shared cores. Another identity had no failure, and a dead holder's lock passed on after 1.23 to 1.26 s, as without the
-flood. Its median rose from 1 to about 30 ms, with the throttle too. Two of five such runs, one of them with the throttle, had an election on a busy machine; we did not find out why.
+flood. Its median rose from 1 to about 30 ms, with the throttle too. Two of five such runs, one of them with the throttle, had an election.
+
+The probable cause was one slice with a record for each session, which `append` copied on all replicas at the same entry. In two runs, 42 commands took over 50 ms, and the slowest 490 ms.
+With that slice in pages, one did, at 64 ms.
 
 By reading the code, that flood has two further effects. It reaches a table's 2,097,152 tombstones within a minute, and so displaces those of other identities early. And tombstones count toward
 the group's size but toward no identity's share. Neither was tested or changed.

@@ -14,14 +14,14 @@ import (
 
 // getRenewalPeriod returns for how long after renewedAt the session's client has a deadline, if no clock drifts.
 func (t *Table) getRenewalPeriod(index lockstore.SessionSlot, drift clock.Drift) time.Duration {
-	return drift.Shrink(t.getExpiryTime(index, drift).Sub(t.liveness[index].renewedAt))
+	return drift.Shrink(t.getExpiryTime(index, drift).Sub(t.liveness.get(index).renewedAt))
 }
 
 // isRenewalLate reports whether the deadline has passed that the RENEW of c would extend.
 // A gRPC or HTTP session without locks has no deadline that its caller must observe.
 func (t *Table) isRenewalLate(index lockstore.SessionSlot, c *call) bool {
 	hasDeadline := !c.request.UnlessHolding && (!c.request.SingleUse || t.holdsLock(index))
-	age := c.Now.Sub(t.liveness[index].renewedAt)
+	age := c.Now.Sub(t.liveness.get(index).renewedAt)
 	return hasDeadline && age > protocol.MinSessionTTL && age > t.getRenewalPeriod(index, c.Drift) && !t.mayBeRenewedBySource(index)
 }
 
@@ -32,7 +32,7 @@ func (t *Table) abandonSession(c *call) {
 	if index == 0 || t.Sessions.Get(index).Identity != c.identity {
 		return
 	}
-	known := &t.liveness[index]
+	known := t.liveness.get(index)
 	deadline := c.Now.Add(c.Drift.Stretch(protocol.MaxAbandonmentLead)) // Guard ABANDONMENT_LEAD
 	countedAt := deadline.Add(-min(t.getTTL(index), t.getRenewalPeriod(index, c.Drift)))
 	// Whoever has validated a token may rely on that for up to a TTL. Guard ABANDONMENT_KEEPS_VALIDATIONS

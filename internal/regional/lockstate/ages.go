@@ -43,7 +43,7 @@ func (s *State) ListAges(cursor *peerpb.SessionCursor, isLeader bool, now clock.
 	ageCount, slotCount := 0, 0
 	for _, table := range s.tables[first:] {
 		var ages *peerpb.SessionAges
-		for ; int(index) < len(table.liveness); index++ {
+		for ; int(index) < table.liveness.length; index++ {
 			if slotCount++; ageCount == maxAgesPerPage || slotCount > maxSlotsPerPage {
 				return page, &peerpb.SessionCursor{Namespace: table.Namespace.Name, Slot: uint32(index)}
 			}
@@ -63,7 +63,7 @@ func (s *State) ListAges(cursor *peerpb.SessionCursor, isLeader bool, now clock.
 }
 
 func (t *Table) getListedAge(index lockstore.SessionSlot, isLeader bool, now clock.Instant) (age time.Duration, isListed bool) {
-	known := &t.liveness[index]
+	known := t.liveness.get(index)
 	age = now.Sub(known.recordedAt)
 	if isLeader {
 		age = min(age, now.Sub(known.renewedAt))
@@ -79,7 +79,7 @@ func (t *Table) getListedAge(index lockstore.SessionSlot, isLeader bool, now clo
 // ApplyLeaderAges takes the leader's answer to a query that this follower sent at askedAt.
 func (s *State) ApplyLeaderAges(page []*peerpb.SessionAges, askedAt, now clock.Instant) {
 	s.visitAges(page, now, func(table *Table, index lockstore.SessionSlot, renewedAt clock.Instant) {
-		table.liveness[index].lowerRecord(renewedAt, askedAt)
+		table.liveness.get(index).lowerRecord(renewedAt, askedAt)
 	})
 }
 
@@ -94,7 +94,7 @@ func (p *sessionLiveness) lowerRecord(renewedAt, coveredUntil clock.Instant) {
 func (s *State) CountVoterAges(page []*peerpb.SessionAges, voterIndex, voterCount int, now clock.Instant) {
 	records := make([]clock.Instant, voterCount)
 	s.visitAges(page, now, func(table *Table, index lockstore.SessionSlot, recordedAt clock.Instant) {
-		known := &table.liveness[index]
+		known := table.liveness.get(index)
 		if !known.isInherited {
 			return
 		}
@@ -112,7 +112,7 @@ func (s *State) CountVoterAges(page []*peerpb.SessionAges, voterIndex, voterCoun
 
 // getVoterRecords returns the recordedAt of each other voter, or clock.Never if it has not answered.
 func (t *Table) getVoterRecords(index lockstore.SessionSlot, otherVoterCount int) []clock.Instant {
-	for len(t.voterRecords) < len(t.liveness)*otherVoterCount {
+	for len(t.voterRecords) < t.liveness.length*otherVoterCount {
 		t.voterRecords = append(t.voterRecords, clock.Never)
 	}
 	return t.voterRecords[int(index)*otherVoterCount:][:otherVoterCount]

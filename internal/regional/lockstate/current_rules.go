@@ -183,7 +183,7 @@ func (r *currentRules) sendEvents() {
 // sendToAcquisition uses the connection of the acquisition's last ACQUIRE. A native client has only one
 // connection, which a renewal may name more recently. A converted waiter has no connection of its own.
 func (r *currentRules) sendToAcquisition(key lockstore.WaiterKey, last lockstore.Sender, event *meridianv1.Response) {
-	route := r.table.liveness[key.Session].route
+	route := r.table.liveness.get(key.Session).route
 	if last.Gateway != 0 && (last.IsSingleUse || route.Gateway == 0) {
 		route = Route{r.table.getContext().GetGatewayID(r.records.Gateways[last.Gateway]), last.Connection}
 	}

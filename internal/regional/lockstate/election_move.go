@@ -106,7 +106,7 @@ func (t *Table) pruneRevokedGrants() {
 
 // getValidityEnd follows, on a leader, every validity that was given for the revoked grant of holder.
 func (t *Table) getValidityEnd(revoked *revokedGrant, holder lockstore.SessionSlot) clock.Instant {
-	return t.boundValidity(revoked, t.liveness[holder].validatedAt, t.getTTL(holder))
+	return t.boundValidity(revoked, t.liveness.get(holder).validatedAt, t.getTTL(holder))
 }
 
 // boundValidity takes an instant that follows every validation of a revoked grant, and the longest validity.

@@ -106,7 +106,7 @@ func (t *Table) checkAbsentSets(registry *electionset.Registry, now clock.Instan
 // member.
 func (t *Table) hasSilentHolder(since clock.Instant) bool {
 	for index, record := range t.Sessions.Iterate(0, t.Sessions.GetCapacity()) {
-		if record.LockCount > 0 && !record.HasEnded && t.liveness[index].renewedAt <= since {
+		if record.LockCount > 0 && !record.HasEnded && t.liveness.get(index).renewedAt <= since {
 			return true
 		}
 	}

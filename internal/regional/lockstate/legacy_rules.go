@@ -19,7 +19,7 @@ func newLegacyRules(table *Table, version *uint32) *legacyRules {
 	r := &legacyRules{table: table}
 	r.records = legacytable.New(table.Store, version, legacytable.Host{
 		SendEvent: func(index lockstore.SessionSlot, event *meridianv1.Response) {
-			table.sendEvent(index, table.liveness[index].route, event)
+			table.sendEvent(index, table.liveness.get(index).route, event)
 		},
 		ScheduleCheck: table.scheduleCheck, StartPlaceholderExpiry: r.startPlaceholderExpiry,
 	})
@@ -132,7 +132,7 @@ func (r *legacyRules) startPlaceholderExpiry(index lockstore.LockSlot, formerHol
 	revoked, placeholder := t.getRevokedGrant(index), t.Locks.Get(index).Holder
 	validatedAt := t.getValidityEnd(revoked, formerHolder).Add(-context.Drift.Stretch(t.getTTL(formerHolder)))
 	t.resetLiveness(placeholder, context.Now)
-	known := &t.liveness[placeholder]
+	known := t.liveness.get(placeholder)
 	known.renewedAt, known.validatedAt = validatedAt, validatedAt
 	known.recordedAt = min(revoked.appliedAt, context.Now) // A follower sees no validations.
 }

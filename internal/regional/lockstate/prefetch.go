@@ -70,7 +70,7 @@ func (d *decodedRequest) prefetchRecords() {
 
 func (t *Table) prefetchSession(index lockstore.SessionSlot) {
 	cpucache.Prefetch(t.Sessions.Get(index))
-	cpucache.Prefetch(&t.liveness[index])
+	cpucache.Prefetch(t.liveness.get(index))
 }
 
 func (d *decodedRequest) prefetchNeighbors() {

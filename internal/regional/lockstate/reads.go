@@ -47,7 +47,7 @@ func (t *Table) validateToken(c *call) {
 		return
 	}
 	if record := t.Locks.Get(index); record.State != lockstore.StateRevoked {
-		t.liveness[record.Holder].validatedAt = c.Now
+		t.liveness.get(record.Holder).validatedAt = c.Now
 		c.response.ValidityMs = min(clock.ToMilliseconds(t.getCertainValidity(record.Holder, c.Now)), c.getLeaseMilliseconds(t))
 	}
 }

@@ -14,7 +14,7 @@ func TestDelayedRenewalDoesNotRouteEventsToTheOldConnection(t *testing.T) {
 		renewal := buildRenewal(2, incarnation)
 		renewal.Id = requestID
 		require.NotZero(t, f.read(renewal).Renewals[0])
-		return f.getTable().liveness[f.getTable().FindSession(2)].route
+		return f.getTable().liveness.get(f.getTable().FindSession(2)).route
 	}
 	f.connection, f.lastRequestID = 2, 100
 	f.answerProbe(2)

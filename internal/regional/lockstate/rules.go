@@ -69,7 +69,7 @@ func (t *Table) selectRules(version *uint32) {
 	}
 	t.legacy, t.current = nil, newCurrentRules(t)
 	t.rules = t.current
-	for index := range t.liveness {
-		t.scheduleCheck(lockstore.SessionSlot(index), 0)
+	for index := range lockstore.SessionSlot(t.liveness.length) {
+		t.scheduleCheck(index, 0)
 	}
 }

@@ -23,7 +23,7 @@ type Table struct {
 	transferTimes
 
 	// liveness and checkTimes are indexed by session slot.
-	liveness   []sessionLiveness
+	liveness   livenessPages
 	checkTimes []clock.Instant
 	// voterRecords has, on a leader, what each other voter has recorded for each session (ages.go).
 	voterRecords []clock.Instant

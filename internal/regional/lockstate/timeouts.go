@@ -73,7 +73,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 }
 
 func (t *Table) checkSession(index lockstore.SessionSlot, context *Context, due *timeouts) {
-	record, known := t.Sessions.Get(index), &t.liveness[index]
+	record, known := t.Sessions.Get(index), t.liveness.get(index)
 	t.checkTimes[index] = clock.Never
 	switch {
 	case record.ID == 0 || record.HasEnded:
@@ -95,7 +95,7 @@ func (t *Table) checkUnexpiredSession(index lockstore.SessionSlot, context *Cont
 	nextCheckTime := t.getExpiryTime(index, context.Drift)
 	if probeTime := nextCheckTime.Add(-probeLeadTime); context.Now < probeTime {
 		nextCheckTime = probeTime
-	} else if known := &t.liveness[index]; !known.hasProbedWaiters {
+	} else if known := t.liveness.get(index); !known.hasProbedWaiters {
 		known.hasProbedWaiters = true
 		t.probeWaiters(index, context.Now)
 	}
@@ -107,7 +107,7 @@ func (t *Table) probeWaiters(holder lockstore.SessionSlot, now clock.Instant) {
 	for lockIndex := range t.IterateHeldLocks(t.Sessions.Get(holder).UrgentLocks) {
 		for index := range t.IterateLockQueue(lockIndex) {
 			owner := t.Waiters.Get(index).Session
-			known := &t.liveness[owner]
+			known := t.liveness.get(owner)
 			known.earliestStaleTime = now.Add(probeLeadTime + staleTimeout)
 			t.rules.probeWaiter(index, t.Sessions.Get(owner).IsStale || now.Sub(known.heardAt) >= staleTimeout)
 		}
@@ -116,7 +116,7 @@ func (t *Table) probeWaiters(holder lockstore.SessionSlot, now clock.Instant) {
 
 // checkBecameStale reports whether a waiting session must be logged as stale.
 func (t *Table) checkBecameStale(index lockstore.SessionSlot, now clock.Instant) bool {
-	record, known := t.Sessions.Get(index), &t.liveness[index]
+	record, known := t.Sessions.Get(index), t.liveness.get(index)
 	if record.WaiterCount == 0 || record.IsStale {
 		return false
 	}
