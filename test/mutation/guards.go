@@ -7,7 +7,7 @@ func init() {
 		{"locked-uses-acquire-id", "regional/legacytable/commands.go", "c.Version >= lockedEndsIDVersion", "false"},
 		{"proclaim-sequence", "regional/legacytable/commands.go", "request.ValueSequence > held.ValueSequence", "true"},
 		{"kill-on-watchdog-exit", "cli/supervisor/kill_on_exit_linux.go", ", {unix.F_SETFL, unix.O_ASYNC}", ""},
-		{"revoked-certificate", "platform/pki/revocation.go", "l.getSerials()[serial] || l.getSerials()[uniqueSerial]", "false"},
+		{"revoked-certificate", "platform/pki/revocation_list.go", "cmp.Or(idsBySerial[serial], idsBySerial[uniqueSerial])", `idsBySerial[""]`},
 		{"reissue-revokes", "cli/certs.go", "if !o.reissue || o.keepPrevious || o.isAuthorityNew {", "if true {"},
 		{"peer-revocations", "platform/pki/credentials.go", "return c.revocations.addLearnedIDs(ids)", "return nil, nil"},
 		{"verified-whole-chain", "platform/pki/verified.go", "range chain {", "range chain[:1] {"},
