@@ -12,11 +12,11 @@ func init() {
 		{"DELETE_WAITS_RESIDUAL", "regional/moves.go", "table.Namespace.ResidualValidity != nil", "false"},
 		{"SOURCE_BLOCKS_EXPIRY", "regional/lockstate/liveness.go", "if t.mayBeRenewedBySource(index) {", "if false {"},
 		{"SOURCE_END_FULL_TTL", "regional/lockstate/ownership.go", "current.recordSourceRenewals(now)", ""},
-		{"source-blocks-close", "regional/locktable/moves.go", "record.HasHandle && t.MayBeRenewedBySource(record)", "false"},
 		{"source-blocks-forced-release", "regional/lockstate/call.go", "index != 0 && t.mayBeRenewedBySource(", "false && t.mayBeRenewedBySource("},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"renewals-until-outcome", "regional/lockstate/transfer.go", "table.Namespace.Move.GetRecordsSource()", "false"},
+		{"source-blocks-close", "regional/locktable/moves.go", "record.HasHandle && t.MayBeRenewedBySource(record)", "false"},
 		{"resumption", "regional/moves.go", "r.getLeaseRemainder(table.Namespace.Policy, now) > 0", "false"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
@@ -41,7 +41,7 @@ func init() {
 		{"SOURCE_APPLIED", "global/delegation/plan_residuals.go", ">= protocol.DirectoryIndex(residual.Index)", ">= 0"},
 
 		// Residual validity replaces these from global format 5 on, which the simulator always has.
-		{"registration-after-transfer", "global/leader.go", "l.mayHaveTransferredHolders(registration.Group, registration.ExpiredTransfersIndex)", "false"},
+		{"registration-after-transfer", "global/transfers.go", "namespace.Imported && isRecent", "false && isRecent"},
 		{"expired-transfers-index", "regional/history.go", "now.Sub(importedAt)", "now.Sub(min(importedAt, r.fence.since))"},
 		{"CONFIRM_BY_VOTER", "global/delegation/plan_takeover.go", "return p.reports.hasConfirmed(getAcceptorID(voter),", "return true || p.reports.hasConfirmed(getAcceptorID(voter),"},
 		{"TRANSFER_PROMISE", "global/delegation/promises.go", "p.PromiseLease(directory.LeaseID(id), now)", "_ = id"},

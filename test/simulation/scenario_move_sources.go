@@ -19,8 +19,9 @@ func init() {
 		Scenario{"handle-behind-split-at-transfer", runHandleBehindSplitAtTransfer})
 }
 
-func (s *simulation) startSplitScript() {
-	s.configureScript(3, 1, 1)
+// startSplitScript needs four regions for both sides of the split to serve.
+func (s *simulation) startSplitScript(regionCount int) {
+	s.configureScript([]int{3, 1, 1, 1}[:regionCount]...)
 	s.witnessCount, s.timing.DelegationDuration = 2, probeTTL
 	s.startScript()
 }
@@ -40,7 +41,7 @@ func (s *simulation) transferBehindSplit() {
 //
 // Expected: the holder on the source's side keeps its lock.
 func runSplitAtOwnershipRelease(s *simulation) {
-	s.startSplitScript()
+	s.startSplitScript(3)
 	held := s.holdLock("a", probeTTL)
 	s.moveUntilOwnershipRelease()
 	s.requireHeld(held)
@@ -54,9 +55,10 @@ func runSplitAtOwnershipRelease(s *simulation) {
 //
 // Expected: the holder keeps its lock, during the split and after it.
 func runSplitAtTransfer(s *simulation) {
-	s.startSplitScript()
+	s.startSplitScript(4)
 	held := s.holdLock("a", probeTTL)
 	s.transferBehindSplit()
+	s.runFor(time.Second)
 	waiter, isForced := s.addWaiter("b"), false
 	query := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Namespace: held.Namespace, Name: held.Name, Token: held.Token()}
 	forcer := s.addClient(s.listGateways("b"))
@@ -76,7 +78,7 @@ func runSplitAtTransfer(s *simulation) {
 //
 // Expected: once its lease has expired, the destination expires the holder.
 func runSourceLostAtTransfer(s *simulation) {
-	s.startSplitScript()
+	s.startSplitScript(4)
 	s.livenessTimeout += 2 * probeTTL
 	held := s.holdLock("a", probeTTL)
 	s.transferBehindSplit()
@@ -91,7 +93,7 @@ func runSourceLostAtTransfer(s *simulation) {
 //
 // Expected: the next grant follows the last deadline from the source.
 func runHolderLostWithOutcome(s *simulation) {
-	s.startSplitScript()
+	s.startSplitScript(4)
 	held := s.holdLock("a", probeTTL)
 	s.transferBehindSplit()
 	waiter := s.addWaiter("b")
@@ -106,7 +108,7 @@ func runHolderLostWithOutcome(s *simulation) {
 //
 // Expected: the source renews it throughout, and the close is not confirmed until the split has ended.
 func runHandleBehindSplitAtTransfer(s *simulation) {
-	s.startSplitScript()
+	s.startSplitScript(4)
 	source, destination := s.listGateways("a")[0], s.listGateways("b")[0]
 	opened := s.executeHTTPCall(source, &meridianv1.Request{
 		Operation: meridianv1.Operation_OPERATION_OPEN_SESSION, Namespace: scriptNamespace, SessionId: 1,
