@@ -13,8 +13,11 @@ A move also delayed the takeover of every namespace of its destination, through 
 | Who measures the wait? | The leader; every voter; every voter, with progress in the log | The third. With timers in memory only, voters that restart more often than the wait never ended it (`reboot-beside-restarting-voters`). Progress is logged only for a long wait, or one that has outlasted a leader |
 | What if the voters return to format 4? | Every upgrade makes new `long.` namespaces wait 6.1 min; a mark that only a recovery by this release sets | The mark. Release 0.6.0 ignores it, so the upgrade entry carries the leader's value, and no voter diverges |
 
+**Measured.** On the development cluster, with three cores and one run, a cut-off region's ordinary namespace served again after 19 s, and one with a maximum TTL of 1 min after 75 s.
+
 **Wrong guesses.** The first timer kept only a voter's first observation of a record. After a restart that is the replayed entry, with no progress, so the logged progress was never used.
 The gateway reported every session of a namespace without an owner as lost, which would have made a client abandon a release that the resumed table still needed.
+The first scenarios of an unconfirmed move had three regions, so the destination had no lease in the split, and two guards could be removed unnoticed. They now have four.
 
 **Costs.** A move adds up to two global entries, which the namespaces of a batch share. A `long.` namespace is unavailable for 6.1 min after each global recovery, and after `init` without `--first-cluster`.
 
