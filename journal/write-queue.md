@@ -31,6 +31,8 @@ The scenario's flood had shared an identity and a process with the measured traf
 | The mean normal latency plus 2 ms, and all rejections cost an eighth | 231, 412 | 48, 66 | 11; 29, 23; 111 | 110, 1,005 |
 | The same, plus 8 ms | 603 | 65 | 22; 45 | 221 |
 
+The chosen build combines the third row with the cheaper rejections below. That combination was not measured on 32 cores.
+
 **Goodput and the other traffic's latency cannot both meet their targets on these servers.** With a window of 46 KiB, the leader's thread was already busy for 9.7 of
 10 s. Only 4.3 s of that applied requests, and 1 s answered the pollers. The rest is the cost of many small entries. Larger entries amortize it, but each pass of the
 leader, of a follower and of a gateway then takes 1 to 2 ms, and a sparse request meets several. The overload also has a larger table, and 1,000 pollers, which the capacity run lacks.
