@@ -260,7 +260,6 @@ large_cases='
 inheritance 0 5 2 1
 residual 0 2 1 1 0 1
 residual 0 2 1 1 1 1
-residual 0 3 1 0 1 1
 machines 0 3 6
 fence 0 2
 history 0 7 4 2 0

@@ -33,10 +33,20 @@ func init() {
 
 const longNamespace = protocol.LongPrefix + scriptNamespace
 
+// useLongPrefix replaces the policy fast, which rejects maxTTL.
+func (s *simulation) useLongPrefix(maxTTL time.Duration) {
+	s.namespacePrefix, s.maxTTL = protocol.LongPrefix, maxTTL
+	for i, policy := range s.policies {
+		if policy == "fast" {
+			s.policies[i] = "majority"
+		}
+	}
+}
+
 func (s *simulation) runRandomLongTTLs() {
 	s.maxTTL = drawItem[time.Duration](s.random, 4, 8, 16) * time.Second
 	if s.random.drawBool(0.1) {
-		s.namespacePrefix, s.maxTTL = protocol.LongPrefix, 30*time.Second
+		s.useLongPrefix(30 * time.Second)
 	}
 	// A residual validity can follow a dead holder's session, or the renewals by a move's source.
 	drift := s.timing.MaxClockDrift
@@ -61,7 +71,7 @@ func (s *simulation) cutOwnerBeyondItsLease() {
 }
 
 func (s *simulation) runRandomLongMistakes() {
-	s.namespacePrefix, s.maxTTL = protocol.LongPrefix, drawItem(s.random, 2*time.Minute, protocol.MaxLongTTL)
+	s.useLongPrefix(drawItem(s.random, 2*time.Minute, protocol.MaxLongTTL))
 	s.livenessTimeout += s.timing.MaxClockDrift.Stretch(s.timing.MaxClockDrift.Stretch(s.maxTTL))
 	s.runRandomMistakes()
 }
