@@ -64,6 +64,19 @@ Linux first frees a dead process's memory, and then releases its sockets from th
 
 Peer sockets are the oldest, so followers learned of a leader's exit last, and standbys doubled that delay. The peer listener and the connections within a region now have a duplicate at a high descriptor.
 With 2,800 clients on four busy CPUs, the gaps were 191, 160, 137; 136, 176, 142 ms against 181, 238, 292; 135, 156, 210. In another run, followers learned of the exit after 27 to 39 ms, and had a leader after 39 to 67.
+The gain at the peak has not been measured.
+
+## What remains
+
+These runs at the peak have the probe, but not the high descriptors.
+
+| Scenario | Withheld, s | Gaps, ms | Slowest acquire, ms |
+|---|---|---|---|
+| `leader-kill` | 40; 54 | 138, 193, 187; 193, 165, 161 | 246, 377, 475; 295, 344, 377 |
+| `planned-restart` | 3 | 17, 23, 24 | 63, 57, 45 |
+
+The slowest acquire of a planned restart comes 2 to 3 s after the signal, and each kill has a second rise of 100 to 200 ms at that time. The handshakes of redirects and of new standbys fall into
+those seconds, and so does the server's return. No run separates them. A lower rate of handshakes is the next thing to try, at the price of a longer time without a standby.
 
 ## Slow endpoints
 
