@@ -31,6 +31,20 @@ remaining 0.1 to 0.2 waits are the ordinary update, once per timer tick. With a 
 | A direct write drops the cached pages of its range, so a restart reads what was written | `iomap_dio_complete`. Should that ever fail, the marker detects the missing records |
 | Rewriting a block with the same leading bytes cannot damage them | The buffered write rewrote the same 4 KiB page |
 
+## Wrong guess: every kernel keeps that promise
+
+The first assumption was checked against one current kernel. Released kernels have broken it for direct writes that extend a file or allocate a block:
+
+| Fix in Linux | What a power loss could undo after the call had returned |
+|---|---|
+| `91562895f803`, in 6.7 | The new size of a file on ext4 |
+| `6b65028e2b51`, in 6.17 | A write to a newly allocated extent, on a disk with FUA or without a write-back cache |
+| `0929d8580071`, in 4.20 | A write to an unwritten extent, on a disk with FUA |
+
+The log extends its file from each start until a spare segment is ready, which is when members vote, and whenever a spare is late. A lost record would look like a torn one,
+so a member would forget an acknowledged entry or vote without noticing. Such writes are now buffered and followed by `fdatasync`. They needed a metadata write anyway.
+An overwrite pays one `lseek` for the size. A list of kernel versions was rejected, because distributions backport both the bugs and the fixes. We ran none of those kernels.
+
 ## Options
 
 | Option | Verdict |

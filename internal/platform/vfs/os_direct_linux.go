@@ -2,15 +2,16 @@ package vfs
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 
 	"golang.org/x/sys/unix"
 )
 
-// directFile makes WriteBlocks one system call: pwritev2 with RWF_DSYNC, on a descriptor with O_DIRECT.
+// directFile overwrites blocks with one call: pwritev2 with RWF_DSYNC, on a descriptor with O_DIRECT.
 // That is one command on a disk that has forced unit access (FUA) or no volatile cache.
 //
-// Its other methods use the page cache. The kernel writes and drops the cached pages of a range before it
+// Everything else uses the page cache. The kernel writes and drops the cached pages of a range before it
 // writes that range directly, and no two calls are concurrent.
 type directFile struct {
 	osFile
@@ -34,7 +35,7 @@ func enableDirectWrites(file osFile) File {
 func (*directFile) BlockSize() int { return MaxBlockSize }
 
 func (f *directFile) WriteBlocks(data []byte, offset int64) error {
-	if !f.isUnsupported && len(data) > 0 {
+	if !f.isUnsupported && len(data) > 0 && f.containsOffset(offset+int64(len(data))-1) { // Guard DIRECT_OVERWRITE_ONLY
 		count, err := f.writeDirectly(data, offset)
 		switch {
 		case err == nil && count == len(data):
@@ -48,6 +49,13 @@ func (f *directFile) WriteBlocks(data []byte, offset int64) error {
 		}
 	}
 	return writeAndSync(f, data, offset)
+}
+
+// containsOffset reports whether the file has a byte at offset. Several released kernels complete a direct write
+// that extends a file before the new size or extent is durable, despite RWF_DSYNC (journal/direct-log-writes.md).
+func (f *directFile) containsOffset(offset int64) bool {
+	size, err := unix.Seek(int(f.Fd()), 0, io.SeekEnd) // Unlike fstat, it reads no times.
+	return err == nil && offset < size
 }
 
 func (f *directFile) writeDirectly(data []byte, offset int64) (int, error) {

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -25,17 +26,35 @@ func fillBlocks(value byte, size int) []byte {
 	return append(AllocateBlocks(size), bytes.Repeat([]byte{value}, size)...)
 }
 
-func TestDirectAndBufferedCallsSeeEachOther(t *testing.T) {
-	file := createDirectFile(t)
-	writeText(t, file, string(fillBlocks('a', 2*MaxBlockSize)), 0)
-	require.NoError(t, file.Sync())
-	require.NoError(t, file.WriteBlocks(fillBlocks('b', 2*MaxBlockSize), MaxBlockSize))
+func hasDirectFlag(t *testing.T, file *directFile) bool {
 	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
 	require.NoError(t, err)
-	require.NotZero(t, flags&unix.O_DIRECT)
+	return flags&unix.O_DIRECT != 0
+}
+
+func TestWriteThatExtendsTheFileUsesThePageCache(t *testing.T) {
+	file := createDirectFile(t)
+	isWrittenDirectly := func(firstBlock, blockCount int) bool {
+		require.NoError(t, file.WriteBlocks(fillBlocks('a', blockCount*MaxBlockSize), int64(firstBlock*MaxBlockSize)))
+		return hasDirectFlag(t, file)
+	}
+	require.False(t, isWrittenDirectly(0, 1))
+	require.True(t, isWrittenDirectly(0, 1))
+	require.False(t, isWrittenDirectly(0, 2))
+	require.True(t, isWrittenDirectly(1, 1))
+	require.NoError(t, errors.Join(file.Truncate(2*MaxBlockSize-1), file.Sync())) // As after a restart.
+	require.False(t, isWrittenDirectly(1, 1))
+}
+
+func TestDirectAndBufferedCallsSeeEachOther(t *testing.T) {
+	file := createDirectFile(t)
+	writeText(t, file, string(fillBlocks('a', 3*MaxBlockSize)), 0)
+	require.NoError(t, file.Sync())
+	require.NoError(t, file.WriteBlocks(fillBlocks('b', 2*MaxBlockSize), MaxBlockSize))
+	require.True(t, hasDirectFlag(t, file))
 
 	boundary := make([]byte, 2)
-	_, err = file.ReadAt(boundary, MaxBlockSize-1)
+	_, err := file.ReadAt(boundary, MaxBlockSize-1)
 	require.NoError(t, err)
 	require.Equal(t, "ab", string(boundary))
 	require.NoError(t, file.WriteBlocks(fillBlocks('c', MaxBlockSize), MaxBlockSize))
@@ -47,7 +66,9 @@ func TestDirectAndBufferedCallsSeeEachOther(t *testing.T) {
 // A misaligned length stands in for a disk whose sectors exceed MaxBlockSize.
 func TestRejectedDirectWriteUsesThePageCache(t *testing.T) {
 	file := createDirectFile(t)
+	require.NoError(t, file.WriteBlocks(fillBlocks('z', 3), 0))
 	require.NoError(t, file.WriteBlocks(fillBlocks('a', 3), 0))
+	require.True(t, file.isUnsupported)
 	require.Equal(t, "aaa", readText(t, OS, file.Name()))
 	require.NoError(t, os.Remove(file.Name()))
 	require.ErrorIs(t, file.WriteBlocks(fillBlocks('b', MaxBlockSize), 0), ErrDeleted)

@@ -68,7 +68,7 @@ type File interface {
 	Sync() error
 	// BlockSize returns the alignment that WriteBlocks requires: a power of two up to MaxBlockSize.
 	BlockSize() int
-	// WriteBlocks is WriteAt and Sync for a file that has no unsynced change, past the page cache
+	// WriteBlocks is WriteAt and Sync for a file that has no unsynced change and no hole, past the page cache
 	// where that is possible. offset and the length and address of data must be multiples of BlockSize.
 	// After a power loss during the call, each byte has its old or its new value.
 	WriteBlocks(data []byte, offset int64) error
