@@ -19,7 +19,7 @@ SMOKE_TESTS := Tutorial LockFeatures ElectionSets PrefixWatch Agent Security Bad
 RACE_PACKAGES := ./client ./fence/... $(addprefix ./internal/,actor cli consensus/storage devcluster/wanproxy gateway gateway/access platform/pki platform/vfs server/httpapi transport)
 
 .NOTPARALLEL:
-.PHONY: build lint generate indexes release bench-build bench-compare bench-scenarios check-faults simulate mutation
+.PHONY: build lint generate indexes pgo-profile release bench-build bench-compare bench-scenarios check-faults simulate mutation
 .PHONY: test-quick test-merge test
 .PHONY: $(addprefix test-,unit spec race smoke e2e faults rehearsal conformance known-issues packaging bench)
 
@@ -105,6 +105,9 @@ generate: $(NODE_MODULES) $(VIRTUALENV)
 
 indexes:
 	go run ./scripts/indexes
+
+pgo-profile: bench-build
+	scripts/record-profile.sh
 
 bench-build:
 	cd bench && go build -o ../bin/meridian-bench ./cmd/meridian-bench
