@@ -48,6 +48,9 @@ type Environment interface {
 	// RunInBackground calls work, which may block on the disk, on another
 	// thread, and then calls done with its result on the actor's thread.
 	RunInBackground(work func() error, done func(error))
+	// Yield lets the messages and background work so far proceed before the actor's Flush ends.
+	// It may cost a thread's wake-up, so it is for the parts of a long computation.
+	Yield()
 	// ScheduleFlush makes a Flush follow within about delay. One that was scheduled
 	// for an earlier time replaces it, so each Flush that defers work calls it again.
 	ScheduleFlush(delay time.Duration)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -29,9 +30,10 @@ type LoopOptions struct {
 	Config func() *config.Config
 	Logger *slog.Logger
 	Ticker *Ticker
-	// Send must not block.
-	Send func(*peerpb.Envelope)
-	Fail func(error)
+	// Send may hold an envelope until FlushOutput, which ends each pass. Neither may block.
+	Send        func(*peerpb.Envelope)
+	FlushOutput func()
+	Fail        func(error)
 }
 
 // input is a message or a callback.
@@ -118,6 +120,13 @@ func (l *Loop) requestPass() {
 // Deliver passes envelope to the actor, which may run before Deliver returns.
 func (l *Loop) Deliver(envelope *peerpb.Envelope) { l.submitInput(input{envelope: envelope}) }
 
+// Enqueue is Deliver for an envelope whose pass would keep the caller from its socket for too long.
+func (l *Loop) Enqueue(envelope *peerpb.Envelope) {
+	if l.claimActor(func() { l.addInputLocked(input{envelope: envelope}) }) {
+		handOff(l)
+	}
+}
+
 // Post runs callback on the actor's thread, followed by Flush, possibly before it
 // returns. It never drops callback; the caller bounds how many are outstanding.
 func (l *Loop) Post(callback func()) { l.submitInput(input{callback: callback}) }
@@ -182,9 +191,7 @@ func (l *Loop) runPass() {
 	l.handleInputs()
 	if next := l.releaseActor(); next != nil {
 		next.handleInputs()
-		if last := next.releaseActor(); last != nil {
-			last.handoff <- struct{}{}
-		}
+		handOff(next.releaseActor())
 	}
 }
 
@@ -212,29 +219,39 @@ func (l *Loop) handleInputs() {
 	}
 	if !l.failed {
 		l.actor.Flush()
+		l.options.FlushOutput()
 	}
 }
 
 // releaseActor ends a pass. It returns nil, or a recipient that the caller has thereby claimed.
 func (l *Loop) releaseActor() (next *Loop) {
-	for _, recipient := range l.recipients {
-		switch {
-		case !recipient.claimForMailbox():
-		case next == nil:
-			next = recipient
-		default:
-			recipient.handoff <- struct{}{}
-		}
-	}
-	clear(l.recipients)
-	l.recipients = l.recipients[:0]
-
+	next = l.claimRecipient()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isBusy = len(l.mailbox) > 0 || l.isPassRequested || l.isStopping; l.isBusy {
 		l.handoff <- struct{}{}
 	}
 	return next
+}
+
+// claimRecipient returns nil, or one idle recipient that the caller must run. It starts the others.
+func (l *Loop) claimRecipient() (claimed *Loop) {
+	for _, recipient := range l.recipients {
+		if recipient.claimForMailbox() {
+			handOff(claimed)
+			claimed = recipient
+		}
+	}
+	clear(l.recipients)
+	l.recipients = l.recipients[:0]
+	return claimed
+}
+
+// handOff makes the goroutine of Run take the next pass of claimed, unless that is nil.
+func handOff(claimed *Loop) {
+	if claimed != nil {
+		claimed.handoff <- struct{}{}
+	}
 }
 
 // Node implements Environment. Only Config has the current AdditionalGroups.
@@ -273,6 +290,16 @@ func (l *Loop) RunInBackground(work func() error, done func(error)) {
 		err := work()
 		l.Post(func() { done(err) })
 	})
+}
+
+// Yield implements Environment.
+func (l *Loop) Yield() {
+	l.options.FlushOutput()
+	handOff(l.claimRecipient())
+	// Go queues a woken goroutine behind its waker, and another thread takes about 0.1 ms to steal it.
+	if l.background.hasUnstartedJob() {
+		runtime.Gosched()
+	}
 }
 
 // ScheduleFlush implements Environment.

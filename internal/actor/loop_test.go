@@ -26,7 +26,7 @@ func (a *countingActor) Flush()                   { a.flushedCount, a.flushCount
 
 // newTestLoop returns a loop whose ticker never wakes it.
 func newTestLoop() *Loop {
-	return NewLoop(LoopOptions{Config: func() *config.Config { return &config.Config{} }, Fail: func(error) {}, Ticker: &Ticker{startedAt: time.Now()}})
+	return NewLoop(LoopOptions{Config: func() *config.Config { return &config.Config{} }, Fail: func(error) {}, FlushOutput: func() {}, Ticker: &Ticker{startedAt: time.Now()}})
 }
 
 // startLoop returns once loop is idle. synctest fails the test if Run never returns.
@@ -202,9 +202,9 @@ func TestForwardedEnvelopeIsReceivedAfterTheSendersPass(t *testing.T) {
 			}
 			require.Zero(t, first.receivedCount)
 		})
-		require.Equal(t, 2, first.flushedCount, "the first recipient needs no other goroutine")
+		require.Equal(t, 1, second.flushedCount, "the last recipient needs no other goroutine")
 		synctest.Wait()
-		require.Equal(t, []int{1, 1}, []int{second.flushedCount, own.flushedCount})
+		require.Equal(t, []int{2, 1}, []int{first.flushedCount, own.flushedCount})
 	})
 }
 
@@ -230,5 +230,33 @@ func TestActorsThatAnswerEachOtherReleaseTheCaller(t *testing.T) {
 		synctest.Wait()
 		first.Deliver(&peerpb.Envelope{}) // It would otherwise never return.
 		isDone.Store(true)
+	})
+}
+
+func TestYieldReleasesOutputWithinThePass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, recipient, outputFlushCount := newTestLoop(), newTestLoop(), 0
+		startLoop(t, sender)
+		counter, _ := startLoop(t, recipient)
+		sender.options.FlushOutput = func() { outputFlushCount++ }
+		sender.Post(func() {
+			sender.Forward(recipient, &peerpb.Envelope{})
+			sender.Yield()
+			synctest.Wait()
+			require.Equal(t, []int{1, 1}, []int{outputFlushCount, counter.flushedCount})
+		})
+		require.Equal(t, 2, outputFlushCount)
+	})
+}
+
+func TestEnqueueDoesNotWaitForThePass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, hasReturned := newTestLoop(), make(chan struct{})
+		counter, _ := startLoop(t, loop)
+		loop.options.FlushOutput = func() { <-hasReturned }
+		loop.Enqueue(&peerpb.Envelope{})
+		close(hasReturned)
+		synctest.Wait()
+		require.Equal(t, 1, counter.flushedCount)
 	})
 }

@@ -56,7 +56,7 @@ func startFixture(t testing.TB, idleTimeout time.Duration) *fixture {
 	logger := slog.New(slog.DiscardHandler)
 	ticker, tickerErr := actor.StartTicker(t.Context())
 	require.NoError(t, tickerErr)
-	f.loop = actor.NewLoop(actor.LoopOptions{Ticker: ticker, Node: testNode, Config: func() *config.Config { return f.config }, Logger: logger, Send: f.answerEnvelope})
+	f.loop = actor.NewLoop(actor.LoopOptions{Ticker: ticker, Node: testNode, Config: func() *config.Config { return f.config }, Logger: logger, FlushOutput: func() {}, Send: f.answerEnvelope})
 	f.gateway, err = Start(Options{Loop: f.loop, Config: f.config, Node: testNode, Credentials: credentials, Logger: logger, IdleTimeout: idleTimeout})
 	require.NoError(t, err)
 	f.loop.Deliver(&peerpb.Envelope{Body: &peerpb.Envelope_Directory{Directory: &meridianv1.Directory{

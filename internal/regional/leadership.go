@@ -16,6 +16,8 @@ import (
 const (
 	// fullEntrySize is the size at which an entry takes no more commands.
 	fullEntrySize = 128 << 10
+	// An entry of minOverlappingEntrySize is worth its messages, so it does not wait for the leader's log write.
+	minOverlappingEntrySize = 4 << 10
 	// maxSyncWait bounds the time between entries while the leader's disk is slow.
 	maxSyncWait = 2 * time.Millisecond
 	// maxUnappliedEntries bounds the pipeline of full entries. Smaller ones are paced.
@@ -171,12 +173,13 @@ func (r *Replica) isEntryDue() bool {
 	}
 }
 
-// isAwaitingSync reports whether an entry would only queue behind the log write in progress. All commands
+// isAwaitingSync reports whether a small entry would only queue behind the log write in progress. All commands
 // that arrive during that write then share one entry, and one message to each follower. A slow disk
 // delays no entry once the followers have committed the earlier ones.
 func (r *Replica) isAwaitingSync() bool {
 	leader := r.leadership
-	return len(leader.proposals) > 0 && r.member.IsWriting() && r.environment.Now().Sub(leader.pacer.SentAt()) < maxSyncWait
+	return leader.pendingSize < minOverlappingEntrySize && len(leader.proposals) > 0 && r.member.IsWriting() &&
+		r.environment.Now().Sub(leader.pacer.SentAt()) < maxSyncWait
 }
 
 func (l *leadership) recordProposal(commandCount, bulkSize int, now clock.Instant) {

@@ -36,17 +36,6 @@ type role struct {
 	close func() error
 }
 
-// flushingActor ends each flush of an actor with the writes of its outbox.
-type flushingActor struct {
-	actor.Actor
-	outbox *transport.Outbox
-}
-
-func (a flushingActor) Flush() {
-	a.Actor.Flush()
-	a.outbox.Flush()
-}
-
 func (s *Server) listRoles() []*role { return *s.roles.Load() }
 
 // newRole returns a role that queues its input until it is opened and started.
@@ -58,8 +47,9 @@ func (s *Server) newRole(kind meridianv1.Role, group string) *role {
 	}
 	r.loop = actor.NewLoop(actor.LoopOptions{
 		Role: kind, Group: group, Node: s.node.Name, Config: s.drift.getEffectiveConfig, Logger: logger, Ticker: s.ticker,
-		Fail: func(err error) { s.handleFailure(r, err) },
-		Send: func(envelope *peerpb.Envelope) { s.sendEnvelope(r, envelope) },
+		Fail:        func(err error) { s.handleFailure(r, err) },
+		Send:        func(envelope *peerpb.Envelope) { s.sendEnvelope(r, envelope) },
+		FlushOutput: func() { r.outbox.Flush() },
 	})
 	return r
 }
@@ -163,7 +153,7 @@ func (r *role) setMember(opened memberActor, err error) error {
 func (r *role) start(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	running.Go(func() { r.loop.Run(ctx, flushingActor{r.actor, r.outbox}) })
+	running.Go(func() { r.loop.Run(ctx, r.actor) })
 	r.stop = func() {
 		cancel()
 		running.Wait()

@@ -21,6 +21,7 @@ import (
 	"github.com/cinderholt/meridian/internal/observability/metrics"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional"
 	"github.com/cinderholt/meridian/internal/server/httpapi"
 	"github.com/cinderholt/meridian/internal/transport"
 )
@@ -161,6 +162,8 @@ func (s *Server) dispatchEnvelope(envelope *peerpb.Envelope, sender *actor.Loop)
 		case recipient.kind != envelope.ToRole || recipient.group != "" && !actor.IsForGroup(envelope, s.node, recipient.group):
 		case sender != nil:
 			sender.Forward(recipient.loop, envelope)
+		case recipient.group != "" && envelope.SizeVT() >= regional.LongEntrySize:
+			recipient.loop.Enqueue(envelope) // The connection also carries the gateway's batches and replies.
 		default:
 			recipient.loop.Deliver(envelope)
 		}

@@ -139,6 +139,9 @@ func (r *role) RunInBackground(work func() error, done func(error)) {
 	}
 }
 
+// Yield does nothing, because no message or job waits for the end of a step.
+func (*role) Yield() {}
+
 func (r *role) ScheduleFlush(delay time.Duration) {
 	if now := r.Now(); now >= r.flushAt || now.Add(delay) < r.flushAt {
 		r.flushAt = now.Add(delay)

@@ -80,6 +80,9 @@ func (e *Environment) Fail(err error) {
 	e.OnFail(err)
 }
 
+// Yield implements actor.Environment.
+func (*Environment) Yield() {}
+
 // ScheduleFlush implements actor.Environment. It only sets FlushAt.
 func (e *Environment) ScheduleFlush(delay time.Duration) { e.FlushAt = e.now.Add(delay) }
 
