@@ -55,3 +55,15 @@ An overwrite pays one `lseek` for the size. A list of kernel versions was reject
 | Several writes in flight | Not built. Recovery tells a torn write from corruption only because each record follows a durable one, and two writes would share a block |
 
 The crash test now runs with blocks of 1, 512 and 4,096 bytes. No test has cut the power of a real disk, and we had no disk with FUA, on which an append should be one command instead of two.
+
+## On a whole server
+
+The variants alternated every second in one run of `hot-peak`, in which the host withheld 11 s. [The handoffs](deferred-waiters.md#results) are three separate runs.
+
+| Write; check | A follower's mean sync, µs | Acquire p50, ms | Handoffs/s |
+|---|---|---|---|
+| Buffered; `fstat` | 664 | 4.65 | 857, 881, 983 |
+| Buffered; `statx` | 564 | 4.50 | 995, 970, 1,009 |
+| **Direct; `statx`** | 554 | 4.36 | 945, 1,001, 962 |
+
+**On this disk the direct write by itself gains nothing that exceeds the noise.** It stays for disks with FUA, where its gain is reasoned and not measured.
