@@ -20,6 +20,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The cost of renewals and sparse requests, and the tail at peak](client-cost-and-tail.md)
 - [What the client does when an outcome is unknown](client-uncertain-outcomes.md)
 - [Ending a command before its lock's deadline](command-supervision.md)
+- [Shortening the commit cycle](commit-cycle.md)
 - [A request that only queues starts no log write](deferred-waiters.md)
 - [Delayed calls and floods](delayed-calls-and-floods.md)
 - [Checking the delegation rules](delegation-checks.md)
