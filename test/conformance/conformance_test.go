@@ -71,6 +71,7 @@ var scenarios = map[string]func(*fixture){
 	"ReconnectKeepsState":              checkReconnectKeepsState,
 	"PrefixWatchResumes":               checkPrefixWatchResumes,
 	"GatewayReportsStaleWatch":         checkGatewayReportsStaleWatch,
+	"PushedStatesConfirmNoWatch":       checkPushedStatesConfirmNoWatch,
 	"CutOffWatchesAreStale":            checkCutOffWatchesAreStale,
 	"FailoverKeepsLocks":               checkFailoverKeepsLocks,
 	"StalledSocketIsReplaced":          checkStalledSocketIsReplaced,

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +24,8 @@ type interceptor struct {
 	// expectedRequests maps an operation to the *interceptedRequest of its next request.
 	expectedRequests sync.Map
 	dropsAcquires    atomic.Bool
+	// requestGate stalls all requests while it is locked.
+	requestGate sync.RWMutex
 	// dropsGrantsBySocket has a bool for each client socket.
 	dropsGrantsBySocket sync.Map
 }
@@ -74,6 +77,8 @@ func (i *interceptor) interceptNextRequest(operation meridianv1.Operation) *inte
 }
 
 func (i *interceptor) consumeRequest(clientSocket net.Conn, item []byte) (isConsumed bool) {
+	i.requestGate.RLock()
+	defer i.requestGate.RUnlock()
 	request := &meridianv1.Request{}
 	if request.UnmarshalVT(item) != nil {
 		return false
@@ -117,6 +122,18 @@ func (r *interceptedRequest) sendResponse(response *meridianv1.Response) {
 	r.waitForArrival()
 	response.Id = r.id
 	writeFrame(r.socket, protocol.AppendItem(nil, response))
+}
+
+// repeatResponse sends response every 20 ms until stop is called.
+func (r *interceptedRequest) repeatResponse(response *meridianv1.Response) (stop func()) {
+	r.sendResponse(response)
+	ctx, stop := context.WithCancel(r.t.Context())
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			writeFrame(r.socket, protocol.AppendItem(nil, response))
+		}
+	}()
+	return stop
 }
 
 // relayItems copies the items that consumeItem declines, until source ends.

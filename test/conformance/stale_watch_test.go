@@ -1,6 +1,9 @@
 package conformance_test
 
 import (
+	"sync"
+	"time"
+
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -49,4 +52,31 @@ func checkCutOffWatchesAreStale(f *fixture) {
 	for operation, watch := range watches {
 		require.False(f.t, watch.callMethod(operation).requireSuccess().result.Stale)
 	}
+}
+
+// checkPushedStatesConfirmNoWatch covers a stall from the client to the gateway, which holds up the next poll of a prefix.
+func checkPushedStatesConfirmNoWatch(f *fixture) {
+	gateway := f.startInterceptor()
+	request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_WATCH)
+	lockWatch := f.sendQuery(command.Watch, f.path).requireSuccess()
+	firstRead := lockWatch.callMethod(command.ReadWatch) // Some clients send the request only then.
+	stopPushing := request.repeatResponse(&meridianv1.Response{State: &meridianv1.LockState{Revision: 1}})
+	defer stopPushing()
+	prefixWatch := f.sendQuery(command.WatchPrefix, f.path).requireSuccess()
+	if firstRead.requireSuccess().result.Stale {
+		readUntilCurrent(lockWatch, command.ReadWatch)
+	}
+	readUntilCurrent(prefixWatch, command.ReadPrefix)
+
+	gateway.requestGate.Lock()
+	resumeRequests := sync.OnceFunc(gateway.requestGate.Unlock)
+	defer resumeRequests()
+	stalledAt := time.Now()
+	for _, read := range []*call{prefixWatch.callMethod(command.ReadPrefix), lockWatch.callMethod(command.ReadWatch)} {
+		require.True(f.t, read.requireSuccess().result.Stale)
+	}
+	require.Less(f.t, time.Since(stalledAt), 9*time.Second, "the bound in docs/using/watches.md")
+	resumeRequests()
+	readUntilCurrent(lockWatch, command.ReadWatch)
+	readUntilCurrent(prefixWatch, command.ReadPrefix)
 }

@@ -27,11 +27,15 @@ type prefixWatch struct {
 	lastHeld map[string]*meridianv1.LockState
 }
 
-// startPrefixWatch replaces the watch whenever an error ends it.
 func (c *client) startPrefixWatch() {
+	c.followPrefix(c.simulation.drawNamespace(), drawItem(c.simulation.random, "", "", "x", "a/"))
+}
+
+// followPrefix starts a random watch whenever an error ends the previous one.
+func (c *client) followPrefix(namespace, prefix string) {
 	s := c.simulation
-	w := &prefixWatch{started: c.startRead(s.drawNamespace()), table: prefixlog.Table{}, lastHeld: map[string]*meridianv1.LockState{}}
-	w.Namespace, w.Prefix, c.prefixWatch = w.started.namespace, drawItem(s.random, "", "", "x", "a/"), w
+	w := &prefixWatch{started: c.startRead(namespace), table: prefixlog.Table{}, lastHeld: map[string]*meridianv1.LockState{}}
+	w.Namespace, w.Prefix, c.prefixWatch = namespace, prefix, w
 	var handleUpdate clientcore.HandlerFunc
 	handleUpdate = func(err error) {
 		if err != nil {

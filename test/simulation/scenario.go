@@ -73,6 +73,9 @@ var Directed = []Scenario{
 	{"repeated-elections", runRepeatedElections},
 	{"renewal-during-expiry", runRenewalDuringExpiry},
 
+	{"stalled-poll", runStalledPoll},
+	{"lagging-responses", runLaggingResponses},
+
 	{"slow-gateway", runSlowGateway},
 	{"isolated-gateway", runIsolatedGateway},
 	{"slow-leader", runSlowLeader},

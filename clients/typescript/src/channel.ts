@@ -33,8 +33,6 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   readonly suspendedCalls = new Map<string, Set<{ transmit(): void }>>();
   /** Names this process while the connection is to a host agent. */
   processName: RequestFields["process"];
-  /** Counts the responses and events of all connections. */
-  responseCount = 0;
   readonly #lifetime = new AbortController();
   readonly #transmissions = new Map<bigint, { handler: ResponseHandler; sentAt: number }>();
   readonly #dialer: Dialer;
@@ -131,7 +129,6 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
       this.#scheduleReturnToAgent(connection);
     }
     connection.on("response", (response) => {
-      this.responseCount++;
       const transmission = this.#transmissions.get(response.id);
       transmission?.handler(response, transmission.sentAt);
       if (response.event === Event.REDIRECT) void this.#followRedirect(response.gatewayAddress);

@@ -6,17 +6,20 @@ import { type LockState, Operation, type PrefixUpdate, type RequestFields, type 
 
 /** How long a watch may take to resume before it is stale. */
 const INTERRUPTION_TIMEOUT_MS = 2000;
-/** How long the connection may have no input before every watch is stale. A PING is sent after half of it. */
-const INACTIVITY_TIMEOUT_MS = 3000;
-const INACTIVITY_CHECK_INTERVAL_MS = 250;
+const LAG_CHECK_INTERVAL_MS = 250;
+/** Ages of WatchMonitor.confirmedAt. With the check interval, they are at most 1 s and 3 s. */
+const PING_DELAY_MS = 750;
+const MAX_LAG_MS = 2750;
 
-/** The watches of one client. It detects an unresponsive connection, which no gateway can report. */
+/** The watches of one client. It detects a connection that is stalled or slow in either direction. */
 export class WatchMonitor {
   readonly watches = new Set<Watch>();
+  /** No watch is current while this is set. */
+  isLagging = false;
   #ticker: NodeJS.Timeout | undefined;
-  #responseCount = 0;
-  #heardAt = 0;
-  #hasPinged = false;
+  /** The latest send time of an answered PING or watch request. Pushed input proves no round trip. */
+  #confirmedAt = -Infinity;
+  #pingedAt = -Infinity;
 
   constructor(readonly channel: Channel) {
     channel.on("connect", () => this.watches.forEach((watch) => watch.recordInterruption()));
@@ -24,31 +27,33 @@ export class WatchMonitor {
 
   addWatch(watch: Watch): void {
     if (this.watches.add(watch).size > 1) return;
-    this.#startPeriod();
-    this.#ticker = setInterval(() => this.#checkInactivity(), INACTIVITY_CHECK_INTERVAL_MS);
+    this.#ticker = setInterval(() => this.#checkLag(), LAG_CHECK_INTERVAL_MS);
   }
 
   removeWatch(watch: Watch): void {
     if (this.watches.delete(watch) && this.watches.size === 0) clearInterval(this.#ticker);
   }
 
-  #startPeriod(): void {
-    this.#responseCount = this.channel.responseCount;
-    this.#heardAt = readClock();
-    this.#hasPinged = false;
+  confirmRoundTrip(sentAt: number): void {
+    this.#confirmedAt = Math.max(this.#confirmedAt, sentAt);
+    this.#updateLag();
   }
 
-  #checkInactivity(): void {
-    const inactivityMs = readClock() - this.#heardAt;
-    if (this.#responseCount !== this.channel.responseCount) {
-      this.#startPeriod();
-    } else if (inactivityMs >= INACTIVITY_TIMEOUT_MS) {
-      this.#startPeriod();
-      for (const watch of this.watches) watch.handleInactivity();
-    } else if (inactivityMs >= INACTIVITY_TIMEOUT_MS / 2 && !this.#hasPinged) {
-      this.#hasPinged = true;
-      this.channel.sendRequest({ operation: Operation.PING });
-    }
+  #updateLag(): void {
+    const isLagging = readClock() - this.#confirmedAt >= MAX_LAG_MS;
+    if (isLagging === this.isLagging) return;
+    this.isLagging = isLagging;
+    for (const watch of this.watches) watch.handleLagChange();
+  }
+
+  #checkLag(): void {
+    this.#updateLag();
+    if (!this.channel.isConnected || readClock() - Math.max(this.#confirmedAt, this.#pingedAt) < PING_DELAY_MS) return;
+    this.#pingedAt = readClock();
+    this.channel.sendRequest({ operation: Operation.PING }, (response, sentAt) => {
+      this.channel.removeHandler(response.id);
+      this.confirmRoundTrip(sentAt);
+    });
   }
 }
 
@@ -63,6 +68,8 @@ export class Watch {
   readonly #handleAbort = () => this.fail(this.options.signal?.reason);
   /** False from an update of a prefix until the application waits for the next one. */
   #isRequested = false;
+  /** Whether the gateway pushes each change of the lock, and has not reported it as stale. */
+  #isSubscribed = false;
   #hasChanged = false;
   #pollAnsweredAt = 0;
   #interruptionTimer: NodeJS.Timeout | undefined;
@@ -82,7 +89,7 @@ export class Watch {
     options.signal?.addEventListener("abort", this.#handleAbort);
     this.#call = new Call(channel, {
       buildRequest: () => buildRequest(this.update?.cursor ?? ""),
-      handleResponse: (response) => this.#handleResponse(response),
+      handleResponse: (response, sentAt) => this.#handleResponse(response, sentAt),
       handleUnavailable: (error) => {
         if (!this.#isEstablished && !options.waitForAvailability) this.fail(error);
       },
@@ -115,15 +122,13 @@ export class Watch {
   }
 
   recordInterruption(): void {
+    this.#isSubscribed = false;
     if (this.#isEstablished)
       this.#interruptionTimer ??= setTimeout(() => this.#setStale(true), INTERRUPTION_TIMEOUT_MS);
   }
 
-  /** Sends the request again, so that no delayed response makes the watch current. */
-  handleInactivity(): void {
-    if (!this.#isEstablished || this.isStale) return;
-    this.#setStale(true);
-    if (this.#isRequested) this.#call.transmit();
+  handleLagChange(): void {
+    if (this.monitor.isLagging ? this.#isEstablished : this.#isSubscribed) this.#setStale(this.monitor.isLagging);
   }
 
   finish(): void {
@@ -145,11 +150,12 @@ export class Watch {
     this.#notifyReader?.();
   }
 
-  #handleResponse(response: Response): void {
+  #handleResponse(response: Response, sentAt: number): void {
     if (response.status !== Status.OK) {
       this.fail(createResponseError(response));
       return;
     }
+    this.monitor.confirmRoundTrip(sentAt);
     clearTimeout(this.#interruptionTimer);
     this.#interruptionTimer = undefined;
     if (response.state && response.state.revision >= (this.state?.revision ?? 0n)) this.state = response.state;
@@ -160,6 +166,7 @@ export class Watch {
       this.#pollAnsweredAt = readClock();
       this.#call.finish();
     }
-    this.#setStale(response.stale);
+    this.#isSubscribed = Boolean(this.state) && !response.stale;
+    this.#setStale(response.stale || this.monitor.isLagging);
   }
 }

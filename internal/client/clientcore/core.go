@@ -150,7 +150,7 @@ func (c *Core) SetConnected(now clock.Instant) {
 		c.SetDisconnected(errNotConnected)
 	}
 	c.Advance(now)
-	c.disconnectCause = nil
+	c.disconnectCause, c.watches.pingID = nil, 0
 	c.rebindNamespaceSessions()
 	for _, call := range append(c.parked.collect(), c.awaiting.collect()...) {
 		c.transmit(call)
@@ -183,7 +183,6 @@ func (c *Core) SetDisconnected(cause error) {
 // replace the connection.
 func (c *Core) Receive(now clock.Instant, items []byte) error {
 	c.Advance(now)
-	c.watches.recordInput(c.now)
 	for len(items) > 0 {
 		item, rest, err := protocol.CutItem(items)
 		if err == nil {
@@ -214,6 +213,9 @@ func (c *Core) dispatchResponse(response *meridianv1.Response) {
 	} else if renewal, ok := c.renewals[response.Id]; ok {
 		delete(c.renewals, response.Id)
 		c.handleRenewalResponse(renewal, response)
+	} else if response.Id == c.watches.pingID {
+		c.watches.pingID = 0
+		c.confirmRoundTrip(c.watches.pingedAt)
 	}
 }
 

@@ -34,9 +34,11 @@ func (w *PrefixWatch) sendPoll() {
 	if w.core.transmit(&w.call); !w.isEstablished {
 		return
 	}
-	if w.core.watches.calls.moveToBack(&w.call); w.core.disconnectCause == nil {
-		w.park() // The response is not due before the next change.
-	} else {
+	isConnected := w.core.disconnectCause == nil
+	if w.core.watches.addWatch(&w.watchCall); isConnected {
+		w.park() // The watch monitor detects a poll that does not reach the gateway.
+	}
+	if !isConnected || w.core.watches.isLagging {
 		w.recordInterruption()
 	}
 }
@@ -72,6 +74,9 @@ func (w *PrefixWatch) markStale() {
 	w.Update = w.buildEmptyUpdate()
 	w.Cancel(nil)
 }
+
+// handleLagEnd leaves the flag to the response to the poll.
+func (*PrefixWatch) handleLagEnd() {}
 
 func (w *PrefixWatch) handleUnavailable(err error) bool {
 	return w.retryOrFinish(err, w.WaitForAvailability)

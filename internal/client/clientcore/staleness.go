@@ -11,6 +11,8 @@ import (
 const (
 	// interruptionTimeout is how long a watch may take to resume before it is stale.
 	interruptionTimeout = 2 * time.Second
+	// watchPingDelay is the age of watchMonitor.confirmedAt that causes a PING.
+	watchPingDelay = time.Second
 	// minWatchCheckInterval bounds the rate of passes over all watches.
 	minWatchCheckInterval = 100 * time.Millisecond
 )
@@ -20,6 +22,8 @@ type watchCall struct {
 	call
 	// isEstablished is set by the first state or update.
 	isEstablished, isStale bool
+	// isStaleAtGateway is the flag of the last OK.
+	isStaleAtGateway bool
 	// staleAt is 0 unless the watch is interrupted.
 	staleAt clock.Instant
 }
@@ -28,15 +32,22 @@ type watchOperation interface {
 	getWatchCall() *watchCall
 	// markStale tells the application that the watch, which was current, is stale.
 	markStale()
+	// handleLagEnd follows a timely round trip on a connection that was lagging.
+	handleLagEnd()
 }
 
 // watchMonitor detects the watches that no gateway can report as stale.
 type watchMonitor struct {
 	// calls has the established watches.
 	calls callList
-	// heardAt is the time of the last input. hasPinged is set if a PING has followed it.
-	heardAt   clock.Instant
-	hasPinged bool
+	// confirmedAt is the latest send time of an answered PING or watch request. The gateway has read every earlier
+	// request, and all that it wrote before then has arrived. The arrival time of pushed input proves neither.
+	confirmedAt clock.Instant
+	// isLagging is set while confirmedAt is protocol.MaxWatchLag old. No watch is current then.
+	isLagging bool
+	// pingID is 0 unless the PING that was sent at pingedAt is unanswered.
+	pingID   uint64
+	pingedAt clock.Instant
 	// checkAt is 0 unless a watch may be interrupted.
 	checkAt clock.Instant
 }
@@ -45,7 +56,8 @@ func (w *watchCall) getWatchCall() *watchCall { return w }
 
 // acceptResponse takes an OK.
 func (w *watchCall) acceptResponse(response *meridianv1.Response) {
-	w.isStale, w.staleAt = response.Stale, 0
+	w.core.confirmRoundTrip(w.sentAt)
+	w.isStale, w.isStaleAtGateway, w.staleAt = response.Stale || w.core.watches.isLagging, response.Stale, 0
 	w.isEstablished = w.isEstablished || response.State != nil || response.PrefixUpdate != nil
 }
 
@@ -78,23 +90,41 @@ func (w *watchCall) sendUnwatch() {
 	}
 }
 
-func (m *watchMonitor) recordInput(now clock.Instant) { m.heardAt, m.hasPinged = now, false }
-
-func (m *watchMonitor) getInactivityDeadline() clock.Instant {
-	if m.hasPinged {
-		return m.heardAt.Add(protocol.MaxWatchLag)
+// addWatch takes an established watch. Without watches, nothing has kept isLagging up to date.
+func (m *watchMonitor) addWatch(watch *watchCall) {
+	if m.calls.head == nil {
+		m.isLagging = watch.core.now >= m.getLagDeadline()
 	}
-	return m.heardAt.Add(protocol.MaxWatchLag / 2)
+	m.calls.moveToBack(&watch.call)
 }
 
+func (m *watchMonitor) getLagDeadline() clock.Instant { return m.confirmedAt.Add(protocol.MaxWatchLag) }
+
 func (m *watchMonitor) getNextDeadline() clock.Instant {
-	switch {
-	case m.calls.head == nil:
-		return clock.Never
-	case m.checkAt == 0:
-		return m.getInactivityDeadline()
-	default:
-		return min(m.checkAt, m.getInactivityDeadline())
+	deadline := clock.Never
+	if m.calls.head == nil {
+		return deadline
+	}
+	if m.pingID == 0 {
+		deadline = m.confirmedAt.Add(watchPingDelay)
+	}
+	if !m.isLagging {
+		deadline = min(deadline, m.getLagDeadline())
+	}
+	if m.checkAt != 0 {
+		deadline = min(deadline, m.checkAt)
+	}
+	return deadline
+}
+
+// confirmRoundTrip takes the send time of a request that a gateway has answered.
+func (c *Core) confirmRoundTrip(sentAt clock.Instant) {
+	monitor, wasLagging := &c.watches, c.watches.isLagging
+	monitor.confirmedAt = max(monitor.confirmedAt, sentAt)
+	if monitor.isLagging = c.now >= monitor.getLagDeadline(); wasLagging && !monitor.isLagging {
+		for _, call := range monitor.calls.collect() {
+			call.operation.(watchOperation).handleLagEnd()
+		}
 	}
 }
 
@@ -107,14 +137,13 @@ func (c *Core) interruptWatches() {
 // checkWatches must be called at watchMonitor.getNextDeadline.
 func (c *Core) checkWatches() {
 	monitor := &c.watches
-	isUnresponsive := c.now.Sub(monitor.heardAt) >= protocol.MaxWatchLag
-	if isUnresponsive {
-		monitor.recordInput(c.now) // Starts the next period.
-	} else if c.now >= monitor.getInactivityDeadline() {
-		monitor.hasPinged = true
+	if monitor.pingID == 0 && c.now >= monitor.confirmedAt.Add(watchPingDelay) {
 		c.SendPing()
+		monitor.pingID, monitor.pingedAt = c.lastRequestID, c.now
 	}
-	if !isUnresponsive && (monitor.checkAt == 0 || c.now < monitor.checkAt) {
+	startsLagging := !monitor.isLagging && c.now >= monitor.getLagDeadline()
+	monitor.isLagging = monitor.isLagging || startsLagging
+	if !startsLagging && (monitor.checkAt == 0 || c.now < monitor.checkAt) {
 		return
 	}
 	nextStaleAt := clock.Never
@@ -122,7 +151,7 @@ func (c *Core) checkWatches() {
 		operation := call.operation.(watchOperation)
 		switch watch := operation.getWatchCall(); {
 		case watch.isStale:
-		case isUnresponsive || watch.staleAt != 0 && watch.staleAt <= c.now:
+		case startsLagging || watch.staleAt != 0 && watch.staleAt <= c.now:
 			watch.isStale = true
 			operation.markStale()
 		case watch.staleAt != 0:

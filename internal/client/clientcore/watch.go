@@ -59,11 +59,13 @@ func (w *Watch) signalChange() {
 	}
 }
 
-// markStale sends the watch again if it has been answered, so that no delayed response makes it current.
-func (w *Watch) markStale() {
-	if w.signalChange(); w.staleAt == 0 {
-		w.sendUnwatch()
-		w.core.transmit(&w.call)
+func (w *Watch) markStale() { w.signalChange() }
+
+// handleLagEnd restores the gateway's flag, since every state that the gateway has pushed has arrived.
+func (w *Watch) handleLagEnd() {
+	if w.staleAt == 0 && !w.isStaleAtGateway {
+		w.isStale = false
+		w.signalChange()
 	}
 }
 
@@ -81,7 +83,7 @@ func (w *Watch) handleResponse(response *meridianv1.Response) {
 	}
 	if w.acceptResponse(response); w.isEstablished {
 		w.park()
-		w.core.watches.calls.moveToBack(&w.call)
+		w.core.watches.addWatch(&w.watchCall)
 		w.signalChange()
 	}
 }

@@ -77,3 +77,27 @@ func TestWatchIsStaleAfterInactivityOrALongInterruption(t *testing.T) {
 		h.True(watch.TakeState().GetStale() && prefix.Update.Stale)
 	}
 }
+
+func TestOnlyATimelyRoundTripEndsTheLagOfAWatch(t *testing.T) {
+	for _, test := range []struct {
+		lastResponse *meridianv1.Response
+		isStale      bool
+	}{{&meridianv1.Response{}, false}, {&meridianv1.Response{Stale: true}, true}, {&meridianv1.Response{Status: statusUnavailable, RetryAfterMs: 1000}, true}} {
+		h, watch := newHarness(t), &Watch{Namespace: "orders", Name: "a"}
+		h.core.StartWatch(watch, nil)
+		id := h.expectRequest(meridianv1.Operation_OPERATION_WATCH).Id
+		for token := range int64(6) {
+			h.deliverResponse(&meridianv1.Response{Id: id, State: &meridianv1.LockState{Revision: token, Token: token}})
+			h.Equal(token >= 3, watch.TakeState().Stale, "after %d s of pushed states", token)
+			h.advanceTime(time.Second)
+		}
+		h.deliverResponse(&meridianv1.Response{Id: h.expectRequest(meridianv1.Operation_OPERATION_PING).Id})
+		h.Nil(watch.TakeState(), "the PING was answered after 5 s")
+
+		ping := h.expectRequest(meridianv1.Operation_OPERATION_PING)
+		test.lastResponse.Id = id
+		h.deliverResponse(test.lastResponse)
+		h.deliverResponse(&meridianv1.Response{Id: ping.Id})
+		h.Equal(test.isStale, watch.TakeState() == nil, "after {%v}", test.lastResponse)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/gateway"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -25,9 +27,9 @@ type connection struct {
 	local  localConnection
 	closed chan struct{}
 
-	// sendMutex makes requests reach the gateway in the order of their IDs.
-	sendMutex sync.Mutex
-	ids       *requestIDAllocator
+	// sendLock makes requests reach the gateway in the order of their IDs. Its holder may block, so a context ends the wait.
+	sendLock *semaphore.Weighted
+	ids      *requestIDAllocator
 
 	mailboxMutex sync.Mutex
 	mailboxes    map[uint64]mailbox
@@ -38,12 +40,16 @@ type connection struct {
 // mailbox holds the latest unread response to one request.
 type mailbox chan *meridianv1.Response
 
+func newConnection(local localConnection) *connection {
+	return &connection{local: local, closed: make(chan struct{}), sendLock: semaphore.NewWeighted(1), ids: newRequestIDAllocator(), mailboxes: map[uint64]mailbox{}}
+}
+
 func (s *Service) openConnection(identity, address string, acquisitions *acquisitionTable) (*connection, error) {
 	local, err := s.gateway.OpenLocalConnection(identity, address)
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{local: local, closed: make(chan struct{}), ids: newRequestIDAllocator(), mailboxes: map[uint64]mailbox{}}
+	c := newConnection(local)
 	go c.receiveResponses(s.lifetime, acquisitions)
 	return c, nil
 }
@@ -109,11 +115,10 @@ func (c *connection) deliverResponse(response *meridianv1.Response) {
 // a success, the caller must call removeMailbox.
 func (c *connection) sendRequest(ctx context.Context, request *meridianv1.Request) (mailbox, error) {
 	responses := make(mailbox, 1)
-	c.sendMutex.Lock()
-	defer c.sendMutex.Unlock()
-	if ctx.Err() != nil {
+	if c.sendLock.Acquire(ctx, 1) != nil {
 		return nil, getContextError(ctx)
 	}
+	defer c.sendLock.Release(1)
 	id, err := c.ids.allocateID(request, time.Now())
 	if err != nil {
 		return nil, err
@@ -132,8 +137,8 @@ func (c *connection) sendRequest(ctx context.Context, request *meridianv1.Reques
 // raiseLastID makes the later IDs of the session of request exceed sessionLastID
 // by lead. A stored session's last ID may exceed protocol.MaxRequestID.
 func (c *connection) raiseLastID(request *meridianv1.Request, sessionLastID uint64, lead time.Duration) {
-	c.sendMutex.Lock()
-	defer c.sendMutex.Unlock()
+	_ = c.sendLock.Acquire(context.Background(), 1) // It fails only with its context.
+	defer c.sendLock.Release(1)
 	c.ids.raiseLastID(request, min(sessionLastID, protocol.MaxRequestID)+uint64(lead.Microseconds()))
 }
 

@@ -38,7 +38,7 @@ func startCalls(t *testing.T, roundTrip time.Duration, callCount uint64) *script
 	o := &scriptedOwner{roundTrip: roundTrip, responses: make(chan []*meridianv1.Response, 1000), state: make(chan *ownerState, 1)}
 	o.errs = make(chan error, callCount)
 	o.state <- &ownerState{acquireTimes: map[uint64][]time.Time{}}
-	sessions := &connection{local: o, closed: make(chan struct{}), ids: newRequestIDAllocator(), mailboxes: map[uint64]mailbox{}}
+	sessions := newConnection(o)
 	acquisitions := newAcquisitionTable()
 	o.caller = &Caller{identity: &identity{sessions: sessions, acquisitions: acquisitions, poller: newPoller(sessions, acquisitions)}}
 	go sessions.receiveResponses(t.Context(), acquisitions)

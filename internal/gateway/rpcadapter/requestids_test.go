@@ -45,7 +45,7 @@ func TestRaisedSessionDoesNotAffectAnother(t *testing.T) {
 		protocol.MaxRequestID:     meridianv1.Status_STATUS_FAILED_PRECONDITION,
 		math.MaxUint64:            meridianv1.Status_STATUS_FAILED_PRECONDITION,
 	} {
-		c, raised := &connection{ids: newRequestIDAllocator()}, &meridianv1.Request{SessionId: 1, Namespace: "orders"}
+		c, raised := newConnection(nil), &meridianv1.Request{SessionId: 1, Namespace: "orders"}
 		c.raiseLastID(raised, lastID, 0)
 		_, err := c.ids.allocateID(raised, startTime)
 		require.Equal(t, expected, getStatus(err))

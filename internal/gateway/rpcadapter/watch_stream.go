@@ -32,7 +32,8 @@ type watchStream struct {
 	connection    *connection
 	view          watchView
 	hasHeartbeats bool
-	isEstablished bool
+	// isCurrent is set while the caller has a message, and the last OK was not stale.
+	isEstablished, isCurrent bool
 	// heartbeat runs from sentAt, the time of the last message, if hasHeartbeats is set.
 	heartbeat *time.Timer
 	sentAt    clock.Instant
@@ -48,7 +49,7 @@ func runWatch(ctx context.Context, view watchView, hasHeartbeats bool) error {
 	s.heartbeat.Stop()
 	for {
 		s.outageEnded = s.connection.getOutageEndSignal()
-		response, err := s.followRequest(ctx, view.buildRequest())
+		response, err := s.followRequestWithTimeout(ctx, view.buildRequest())
 		if err == nil && response.Status != meridianv1.Status_STATUS_OK {
 			err = s.waitAfterRejection(ctx, response)
 		}
@@ -56,6 +57,21 @@ func runWatch(ctx context.Context, view watchView, hasHeartbeats bool) error {
 			return err
 		}
 	}
+}
+
+// followRequestWithTimeout treats a current watch's overdue poll as rejected. No change is pushed while the
+// gateway does not read the connection, and heartbeats do not show that.
+func (s *watchStream) followRequestWithTimeout(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
+	if !s.isCurrent || request.Operation != meridianv1.Operation_OPERATION_POLL_PREFIX {
+		return s.followRequest(ctx, request)
+	}
+	pollContext, cancel := context.WithTimeout(ctx, protocol.MaxWatchLag)
+	defer cancel()
+	response, err := s.followRequest(pollContext, request)
+	if err != nil && pollContext.Err() != nil && ctx.Err() == nil {
+		return &meridianv1.Response{Status: meridianv1.Status_STATUS_UNAVAILABLE}, nil
+	}
+	return response, err
 }
 
 // followRequest sends request once, and returns its last response.
@@ -72,8 +88,9 @@ func (s *watchStream) followRequest(ctx context.Context, request *meridianv1.Req
 			s.rejectionCount, err = 0, s.updateView(response)
 		}
 		if err != nil || !isOK {
-			// Send fails only on a closed connection, which has no watches.
-			_ = s.connection.local.Send(context.WithoutCancel(ctx), &meridianv1.Request{Id: request.Id, Operation: meridianv1.Operation_OPERATION_UNWATCH, WatchId: request.Id})
+			// Send may block, which must not delay the stale flag. It fails only on a closed connection, which has no watches.
+			unwatch := &meridianv1.Request{Id: request.Id, Operation: meridianv1.Operation_OPERATION_UNWATCH, WatchId: request.Id}
+			go func() { _ = s.connection.local.Send(context.WithoutCancel(ctx), unwatch) }()
 			return response, err
 		}
 		if request.Operation == meridianv1.Operation_OPERATION_POLL_PREFIX {
@@ -131,6 +148,7 @@ func (s *watchStream) updateView(response *meridianv1.Response) error {
 	if s.isEstablished = s.isEstablished || hasSent; hasSent && s.hasHeartbeats {
 		s.scheduleHeartbeat()
 	}
+	s.isCurrent = s.isEstablished && !response.Stale
 	return err
 }
 

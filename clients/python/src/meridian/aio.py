@@ -9,7 +9,7 @@ from meridian._core.grant import Grant
 from meridian._core.listing import LOCKS, SESSIONS, WAITERS, Listing, SessionState, WaiterState
 from meridian._core.read import LockState, Read
 from meridian._core.session import DEFAULT_TTL, ClientState, Session, wait_for_all
-from meridian._core.watch import InactivityMonitor, LockWatchCall, PrefixUpdate, PrefixWatchCall, Watch
+from meridian._core.watch import LagMonitor, LockWatchCall, PrefixUpdate, PrefixWatchCall, Watch
 from meridian._elector.async_campaign import CampaignCallbacks, Leadership
 from meridian._elector.config import ElectorConfig
 from meridian._elector.elector import CampaignCallback, Elector, ElectorState
@@ -48,7 +48,7 @@ class Client:
     def __init__(self, state: ClientState, link: Link) -> None:
         """Use Client.connect."""
         self._state, self._link = state, link
-        self._inactivity_monitor = InactivityMonitor(state.channel)
+        self._inactivity_monitor = LagMonitor(state.channel)
         self._electors: set[ElectorState] = set()
 
     @classmethod

@@ -46,7 +46,6 @@ class Channel:
         self.directory_position = (0, 0)
         """The latest log ID and index that the current connection has reported. They date each attach."""
         self.disconnect_cause = ""
-        self.response_count = 0
         self._write_request: Callable[[wire.Request], None] | None = None
         self._transmissions: dict[int, tuple[ResponseHandler, float]] = {}
         self._last_id = PING_ID
@@ -110,7 +109,6 @@ class Channel:
         return self._transmissions.pop(request_id, None) is not None
 
     def handle_response(self, response: wire.Response) -> None:
-        self.response_count += 1
         if response.directory_index:
             self.directory_position = (response.directory_log_id, response.directory_index)
         if transmission := self._transmissions.get(response.id):

@@ -21,10 +21,10 @@ INTERRUPTION_TIMEOUT = 2.0
 POLL_AHEAD_DELAY = 0.5
 """With the gateway's wait of 1 s, the response still comes within INTERRUPTION_TIMEOUT."""
 MAX_UNREAD_SIZE = 256 << 10
-INACTIVITY_TICK = 0.25
-# The tick that has input is not counted, so these are at most 1.5 s and 3 s.
-PING_TICKS = 5
-STALE_TICKS = 11
+LAG_CHECK_INTERVAL = 0.25
+# Ages of the last confirmation. With the check interval, they are at most 1 s and 3 s.
+PING_DELAY = 0.75
+MAX_LAG = 2.75
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,38 +45,52 @@ class PrefixUpdate:
 Item = TypeVar("Item", LockState, PrefixUpdate)
 
 
-class InactivityMonitor:
-    """Marks a client's established watches stale when its connection is unresponsive."""
+class LagMonitor:
+    """Marks a client's watches stale while its connection is stalled or slow in either direction."""
 
     def __init__(self, channel: Channel) -> None:
         self.channel = channel
         self.watches: set[WatchCall[Any]] = set()
-        self._is_running = False
+        self.is_lagging = self._is_running = False
+        self._confirmed_at = self._pinged_at = -math.inf
 
     def add_watch(self, watch: "WatchCall[Any]") -> None:
         self.watches.add(watch)
         if not self._is_running:
-            self._check_inactivity(-1, 0)
+            self._check_lag()
 
-    def _check_inactivity(self, previous_response_count: int, unresponsive_ticks: int) -> None:
+    def confirm_round_trip(self, sent_at: float) -> None:
+        """Takes the send time of an answered request. The arrival time of pushed input proves no round trip."""
+        self._confirmed_at = max(self._confirmed_at, sent_at)
+        self._update_lag()
+
+    def _update_lag(self) -> None:
+        is_lagging = read_clock() - self._confirmed_at >= MAX_LAG
+        if is_lagging != self.is_lagging:
+            self.is_lagging = is_lagging
+            for watch in self.watches:
+                if is_lagging or watch.is_subscribed:
+                    watch.set_stale(is_lagging)
+
+    def _check_lag(self) -> None:
         self._is_running = bool(self.watches)
         if not self._is_running:
             return
-        response_count = self.channel.response_count
-        unresponsive_ticks = unresponsive_ticks + 1 if response_count == previous_response_count else 0
-        self.channel.loop.call_later(INACTIVITY_TICK, self._check_inactivity, response_count, unresponsive_ticks)
-        if unresponsive_ticks == PING_TICKS:
-            self.channel.send_request(wire.Request(operation=wire.OPERATION_PING))
-        elif unresponsive_ticks == STALE_TICKS:
-            for watch in self.watches:
-                watch.set_stale(True)
-                watch.transmit()
+        self.channel.loop.call_later(LAG_CHECK_INTERVAL, self._check_lag)
+        self._update_lag()
+        if read_clock() - max(self._confirmed_at, self._pinged_at) >= PING_DELAY:
+            self._pinged_at = read_clock()
+            self.channel.send_request(wire.Request(operation=wire.OPERATION_PING), self._handle_pong)
+
+    def _handle_pong(self, response: wire.Response, sent_at: float) -> None:
+        self.channel.remove_handler(response.id)
+        self.confirm_round_trip(sent_at)
 
 
 class WatchCall(Call, Generic[Item]):
     """What both kinds of watch share. It stores one item, which covers all that the application has not taken."""
 
-    def __init__(self, monitor: InactivityMonitor, names: LockNames, wait_for_availability: bool) -> None:
+    def __init__(self, monitor: LagMonitor, names: LockNames, wait_for_availability: bool) -> None:
         super().__init__(monitor.channel)
         self._monitor, self._names, self._wait_for_availability = monitor, names, wait_for_availability
         self._pending: Item | None = None
@@ -84,6 +98,8 @@ class WatchCall(Call, Generic[Item]):
         self._repetition: Item | None = None
         """What to deliver if only the stale flag changes, with the flag as it was last delivered."""
         self._is_stale = self._is_requested = False
+        self.is_subscribed = False
+        """Whether the gateway pushes each change of a lock, and has not reported it as stale."""
         self._interruption_timer: asyncio.TimerHandle | None = None
         self._error: MeridianError | None = None
         self._changed = asyncio.Event()
@@ -164,8 +180,9 @@ class WatchCall(Call, Generic[Item]):
 
     def handle_response(self, response: wire.Response, sent_at: float) -> None:
         if response.status == wire.STATUS_OK:
+            self._monitor.confirm_round_trip(sent_at)
             self._monitor.add_watch(self)
-            self.set_stale(response.stale)
+            self.set_stale(response.stale or self._monitor.is_lagging)
             self._store_item(response)
         else:
             self.handle_fatal_error(create_response_error(response))
@@ -187,6 +204,7 @@ class WatchCall(Call, Generic[Item]):
             super().transmit()
 
     def _record_interruption(self) -> None:
+        self.is_subscribed = False
         if self._is_requested and not self._interruption_timer:
             self._interruption_timer = self.channel.loop.call_later(INTERRUPTION_TIMEOUT, self.set_stale, True)
 
@@ -201,7 +219,7 @@ class LockWatchCall(WatchCall[LockState]):
         self.channel.send_request(wire.Request(operation=wire.OPERATION_UNWATCH, watch_id=request_id))
 
     def _store_item(self, response: wire.Response) -> None:
-        state, last = response.state, self._repetition
+        state, last, self.is_subscribed = response.state, self._repetition, not response.stale
         if response.HasField("state") and state.revision >= self._revision:
             is_repeated = last and (last.held, last.token, last.value) == (state.held, state.token, state.value)
             self._revision, self._pending = state.revision, None if is_repeated else LockState.from_message(state)

@@ -18,7 +18,7 @@ import io.github.cinderholt.meridian.Watch;
 import io.github.cinderholt.meridian.internal.core.Channel;
 import io.github.cinderholt.meridian.internal.core.ClientSession;
 import io.github.cinderholt.meridian.internal.core.ClientState;
-import io.github.cinderholt.meridian.internal.core.InactivityMonitor;
+import io.github.cinderholt.meridian.internal.core.LagMonitor;
 import io.github.cinderholt.meridian.internal.core.LockWatch;
 import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.PagedListing;
@@ -43,7 +43,7 @@ public final class ConnectedClient implements MeridianClient {
   private final ClientState state = new ClientState();
   private final Channel channel = state.getChannel();
   private final Scheduler scheduler = channel.getScheduler();
-  private final InactivityMonitor inactivityMonitor = new InactivityMonitor(channel);
+  private final LagMonitor lagMonitor = new LagMonitor(channel);
   private final Set<SetMember> electors = new HashSet<>();
   private final Watchdog watchdog = new Watchdog(scheduler, this::repairState);
   private final Link link;
@@ -109,12 +109,12 @@ public final class ConnectedClient implements MeridianClient {
 
   @Override
   public Watch<LockState> watch(String path, CallOptions options) {
-    return startCall(() -> new LockWatch(inactivityMonitor, path).start(options));
+    return startCall(() -> new LockWatch(lagMonitor, path).start(options));
   }
 
   @Override
   public Watch<PrefixUpdate> watchPrefix(String pathPrefix, CallOptions options) {
-    return startCall(() -> new PrefixWatch(inactivityMonitor, pathPrefix).start(options));
+    return startCall(() -> new PrefixWatch(lagMonitor, pathPrefix).start(options));
   }
 
   @Override
@@ -149,7 +149,7 @@ public final class ConnectedClient implements MeridianClient {
   private void repairState(Throwable failure) {
     state.resetSessions(failure);
     List.copyOf(electors).forEach(SetMember::checkGrants);
-    inactivityMonitor.restartTimer();
+    lagMonitor.restartTimer();
     link.reconnect(failure.toString());
   }
 

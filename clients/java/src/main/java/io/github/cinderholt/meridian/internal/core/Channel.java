@@ -56,7 +56,6 @@ public final class Channel {
 
   private String disconnectCause = "";
   private long lastId = PING_ID;
-  private long responseCount;
 
   public Scheduler getScheduler() {
     return scheduler;
@@ -110,7 +109,6 @@ public final class Channel {
   }
 
   public void handleResponse(Response response) {
-    responseCount++;
     if (response.getDirectoryIndex() != 0) {
       positionSource = response;
     }
@@ -138,10 +136,6 @@ public final class Channel {
 
   ProcessName getProcessName() {
     return processName;
-  }
-
-  long getResponseCount() {
-    return responseCount;
   }
 
   void checkCapacity() {

@@ -13,7 +13,7 @@ public final class LockWatch extends WatchCall<LockState> {
   private Wire.LockState latest;
   private LockState delivered;
 
-  public LockWatch(InactivityMonitor monitor, String path) {
+  public LockWatch(LagMonitor monitor, String path) {
     super(monitor);
     names = LockNames.parsePath(path);
   }
@@ -31,6 +31,7 @@ public final class LockWatch extends WatchCall<LockState> {
 
   @Override
   boolean storeItem(Response response) {
+    isSubscribed = !response.getStale();
     Wire.LockState state = response.getState();
     if (response.hasState() && (latest == null || state.getRevision() >= latest.getRevision())) {
       latest = state;

@@ -27,7 +27,7 @@ public final class PrefixWatch extends WatchCall<PrefixUpdate> {
   private PrefixUpdate delivered;
   private Scheduler.Timer pollTimer;
 
-  public PrefixWatch(InactivityMonitor monitor, String pathPrefix) {
+  public PrefixWatch(LagMonitor monitor, String pathPrefix) {
     super(monitor);
     prefix = LockNames.parsePath(pathPrefix);
   }

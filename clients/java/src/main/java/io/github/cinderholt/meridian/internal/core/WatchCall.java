@@ -23,7 +23,10 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
 
   boolean isStale;
 
-  private final InactivityMonitor monitor;
+  /** Whether the gateway pushes each change of a lock, and has not reported it as stale. */
+  boolean isSubscribed;
+
+  private final LagMonitor monitor;
   private final Condition changed = scheduler.createCondition();
   private final Outcome<Void> establishment = new Outcome<>(scheduler);
   private boolean survivesOutage;
@@ -32,7 +35,7 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
   private Scheduler.Timer interruptionTimer;
   private MeridianException endCause;
 
-  WatchCall(InactivityMonitor monitor) {
+  WatchCall(LagMonitor monitor) {
     super(monitor.channel);
     this.monitor = monitor;
   }
@@ -119,8 +122,9 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
   @Override
   protected final void handleResponse(Response response, long sentAt) {
     if (response.getStatus() == Status.STATUS_OK) {
+      monitor.confirmRoundTrip(sentAt);
       monitor.addWatch(this);
-      setStale(response.getStale());
+      setStale(response.getStale() || monitor.isLagging());
       if (storeItem(response)) {
         survivesOutage = true;
         establishment.succeed(null);
@@ -171,6 +175,7 @@ public abstract class WatchCall<T> extends Call implements Watch<T> {
   }
 
   private void recordInterruption() {
+    isSubscribed = false;
     if (isRequested && interruptionTimer == null) {
       interruptionTimer = scheduler.schedule(INTERRUPTION_TIMEOUT_MS, () -> setStale(true));
     }
