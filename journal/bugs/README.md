@@ -142,6 +142,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The command line of 0.5.0 reported an aborted deletion as done](previous-cli-reports-aborted-deletion.md)
 - [A move's source renewed a session that was closed at the next owner](previous-owner-renewed-a-closed-session.md)
 - [A previous owner reported a live session as expired](previous-owner-reports-expiry.md)
+- [Pushed states kept a stalled watch current](pushed-input-kept-watches-current.md)
 - [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
 - [The blocking Python `connect` hung at exit, and can leak its thread](python-connect-at-exit-or-interrupt.md)
 - [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
