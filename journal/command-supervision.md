@@ -117,9 +117,15 @@ With a controlling terminal, the command now joins the supervisor's group, and t
 
 On macOS, covering only the command's own process would have been less code, but would have let its children outlive the lock.
 
-**Ctrl-C reaches both processes.** Forwarding it would deliver it twice, and many programs skip their cleanup at a second SIGINT. Go does not report a signal's sender, and a
-witness in the group is the observer again. So in the foreground, SIGINT and SIGQUIT count as the keyboard's. The cost is that `kill -INT` of `meridian lock` alone is then ignored.
-A command that has left that group, as `timeout` does, still gets them.
+**Ctrl-C reaches both processes.** Forwarding it would deliver it twice, and many programs skip their cleanup at a second SIGINT. Go does not report a signal's sender.
+
+| Option | Result |
+|---|---|
+| In the foreground, take SIGINT and SIGQUIT for the keyboard's | Built first. A test runner in a terminal that sends its child SIGINT then waited forever, although 0.6.0 promises forwarding. `kill %1` arrived twice |
+| Read the sender with `signalfd` | Go unblocks SIGINT in each new thread |
+| Ask an idle process in the group whether it got that signal within 1 s | Chosen. It costs one process, only in a terminal, and covers every signal. If it fails, a signal is duplicated |
+
+Unlike the earlier observer, that witness relays nothing. A command that has left the group, as `timeout` does, gets every signal forwarded.
 
 **Dying of SIGINT.** Doing so after any SIGINT would end a script whose `psql` handled one an hour earlier. It applies only if the command died of it, or if it arrived after the command.
 

@@ -23,30 +23,20 @@ type callerGroup struct {
 
 // findCallerGroup returns the zero value without a terminal, or if the group's leader is outside this PID namespace.
 func findCallerGroup() callerGroup {
-	if _, err := getForegroundGroup(); err != nil || unix.Getpgrp() == 0 {
+	if !hasControllingTerminal() || unix.Getpgrp() == 0 {
 		return callerGroup{}
 	}
 	return callerGroup{ID: unix.Getpgrp(), EarlierMembers: listEarlierMembers(unix.Getpgrp())}
 }
 
-// getForegroundGroup fails without a controlling terminal.
-func getForegroundGroup() (int, error) {
+func hasControllingTerminal() bool {
 	descriptor, err := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return 0, err
-	}
-	defer unix.Close(descriptor)
-	return unix.IoctlGetInt(descriptor, unix.TIOCGPGRP)
-}
-
-// isKeyboardSignal reports whether the terminal can have sent received to all of g. Go does not reveal a
-// signal's sender, and many programs take a second SIGINT as an order to skip their cleanup.
-func (g callerGroup) isKeyboardSignal(received syscall.Signal) bool {
-	if g.ID == 0 || received != unix.SIGINT && received != unix.SIGQUIT {
 		return false
 	}
-	foreground, err := getForegroundGroup()
-	return err == nil && foreground == g.ID
+	defer unix.Close(descriptor)
+	_, err = unix.IoctlGetInt(descriptor, unix.TIOCGPGRP)
+	return err == nil
 }
 
 // signalCommandMembers sends a signal to the command's processes in g, and reports whether there is one.

@@ -15,11 +15,11 @@ import (
 const watchdogName = "lock-watchdog-v1"
 
 // instruction is a message from the supervisor to the watchdog. It sets either
-// Signal and IsFromKeyboard, or the other fields. The end of the stream means that the lease is lost.
+// Signal and HasReachedCallerGroup, or the other fields. The end of the stream means that the lease is lost.
 type instruction struct {
 	Signal syscall.Signal
-	// IsFromKeyboard says that the members of CallerGroup already have Signal.
-	IsFromKeyboard bool
+	// HasReachedCallerGroup says that the members of CallerGroup already have Signal.
+	HasReachedCallerGroup bool
 	// Deadline is absolute, so time spent in the pipe cannot extend it.
 	Deadline clock.Instant
 	TTL      time.Duration

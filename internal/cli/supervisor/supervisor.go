@@ -4,7 +4,7 @@
 //
 //	supervisor --> reaper --> watchdog --> command
 //
-// With a controlling terminal, the command is in the supervisor's group instead: see callerGroup.
+// With a controlling terminal, the command is in the supervisor's group instead: see callerGroup and witness.
 //
 // The supervisor is the caller of Run, which renews the lease, and sends deadlines and
 // signals to the watchdog. The watchdog is another instance of the same executable, and
@@ -105,6 +105,8 @@ func Run(options Options) (ExitStatus, error) {
 	}
 	inheritedChildren := listInheritedChildren()
 	caller := findCallerGroup()
+	witness := startWitness(caller)
+	defer witness.stop()
 	reaper := newChild(reaperName)
 	reaper.Env = append(os.Environ(), options.Environment...)
 	instructions, events, err := startConnectedChild(reaper)
@@ -114,7 +116,8 @@ func Run(options Options) (ExitStatus, error) {
 	defer instructions.Close()
 	defer events.Close()
 
-	last := superviseWatchdog(options, reaper.Process, caller, instructions, receiveMessages[event](events))
+	last := superviseWatchdog(options, reaper.Process, caller, &witness, instructions, receiveMessages[event](events))
+	witness.stop()
 	waitErr := reaper.Wait()
 	switch {
 	case last.Outcome == nil:
@@ -135,7 +138,7 @@ func Run(options Options) (ExitStatus, error) {
 // superviseWatchdog sends deadlines and signals until the watchdog and the reaper end, and
 // returns the last event. A failed write is ignored: either the lease is lost,
 // or the watchdog has ended and events is about to close.
-func superviseWatchdog(options Options, reaper *os.Process, caller callerGroup, instructions *os.File, events <-chan event) event {
+func superviseWatchdog(options Options, reaper *os.Process, caller callerGroup, witness *witness, instructions *os.File, events <-chan event) event {
 	encoder := json.NewEncoder(instructions)
 	current := instruction{TTL: options.TTL, CallerGroup: caller, IgnoreInterrupt: wasInterruptIgnored}
 	extendDeadline := func() {
@@ -169,7 +172,7 @@ func superviseWatchdog(options Options, reaper *os.Process, caller callerGroup, 
 		case received := <-options.Signals:
 			options.ObserveSignal(received)
 			sent := received.(syscall.Signal)
-			_ = encoder.Encode(instruction{Signal: sent, IsFromKeyboard: caller.isKeyboardSignal(sent)})
+			_ = encoder.Encode(instruction{Signal: sent, HasReachedCallerGroup: witness.hasReceived(sent)})
 		case received, isOpen := <-events:
 			if !isOpen {
 				return last

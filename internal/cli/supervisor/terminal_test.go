@@ -186,3 +186,21 @@ func TestInterruptFromTheCommandDoesNotReachTheCallingScript(t *testing.T) {
 	const command = `timeout -s INT 1h sh -c "trap \"\" INT; sleep 1; kill -ALRM \$PPID; sleep 2"`
 	runInTerminal(t, [][2]string{{`PS1='code=$? '; sh -c 'trap "exit 9" INT; $SUPERVISE ` + command + `; exit $?'` + "\n", "code=124"}})
 }
+
+// A script without job control shares the foreground group with the supervisor, as a test runner or a container's first process does.
+func TestSignalToAForegroundSupervisorAloneIsForwarded(t *testing.T) {
+	t.Parallel()
+	for name, expectedCode := range map[string]string{"INT": "130", "QUIT": "131", "TERM": "143"} {
+		t.Run(name, func(t *testing.T) {
+			command := `sh -c "ulimit -c 0; kill -` + name + ` $$; exec sleep 50"`
+			runInTerminal(t, [][2]string{{`PS1='code=$? '; sh -c 'exec $SUPERVISE ` + command + `'` + "\n", "code=" + expectedCode}})
+		})
+	}
+}
+
+func TestCommandGetsOneSignalForEachThatItsJobGets(t *testing.T) {
+	runInTerminal(t, [][2]string{
+		{"$SUPERVISE " + os.Args[0] + " " + countInterruptsArgument + " &\n", "42started"},
+		{"kill -INT %1\n", "count=1"},
+	})
+}

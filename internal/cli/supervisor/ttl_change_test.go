@@ -22,7 +22,7 @@ func TestRaisedTTLArrivesWithItsDeadline(t *testing.T) {
 	events := make(chan event)
 	go func() {
 		defer instructions.Close()
-		superviseWatchdog(Options{Lease: lease, TTL: testTTL, TTLChanges: changes}, self, callerGroup{}, instructions, events)
+		superviseWatchdog(Options{Lease: lease, TTL: testTTL, TTLChanges: changes}, self, callerGroup{}, &witness{}, instructions, events)
 	}()
 	for _, ttl := range []time.Duration{time.Minute, time.Hour, 100 * time.Hour} {
 		lease.deadline.Store(int64(clock.Now().Add(ttl)))

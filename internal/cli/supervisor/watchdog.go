@@ -19,11 +19,12 @@ import (
 const pollInterval = 20 * time.Millisecond
 
 // RunWatchdogIfRequested returns at once, unless Run started this process as a
-// watchdog, reaper, launcher or pipe holder. Then it does that job and exits.
+// watchdog, reaper, launcher, pipe holder or witness. Then it does that job and exits.
 func RunWatchdogIfRequested() {
 	runReaperIfRequested()
 	runLauncherIfRequested()
 	runPipeHolderIfRequested()
+	runWitnessIfRequested()
 	if len(os.Args) != 3 || os.Args[0] != watchdogName {
 		return
 	}
@@ -153,7 +154,7 @@ func (w *watchdog) enforceDeadlines(statuses <-chan ExitStatus) outcome {
 		case w.launcher.isReady:
 			w.launcher.executeCommand()
 		}
-		if forwarded.IsFromKeyboard {
+		if forwarded.HasReachedCallerGroup {
 			signalGroup(w.group, forwarded.Signal) // The command may have left the caller's group, as timeout(1) does.
 		} else if forwarded.Signal != 0 {
 			w.signalCommand(forwarded.Signal)
