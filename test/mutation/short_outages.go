@@ -13,6 +13,7 @@ func init() {
 		{"pending-requests-follow-owner", routing + "routes.go", "if previousOwners[group] {", "if false {"},
 		{"cut-off-member-keeps-rank", "regional/electionset/catalog.go", " || e.isOutranked(m)", ""},
 		{"event-only-in-outage", routing + "outages.go", " && r.isUnavailable(failure.Namespace)", ""},
+		{"outage-ends-at-new-rights", routing + "outages.go", "!t.haveRightsChanged && ", ""},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"abandonment-shortens-session", "regional/lockstate/reads.go", "t.abandonSession(c)", ""},

@@ -40,6 +40,8 @@ type outageTable struct {
 	active      []*outage
 	byNamespace map[string]*outage
 	resumptions []resumption
+	// haveRightsChanged ends every outage at the next tick, so that each waiting call is authorized again.
+	haveRightsChanged bool
 	// callsPerTick is the rate at which resumptions drains.
 	callsPerTick int
 }
@@ -95,7 +97,7 @@ func (r *Router) tickOutages() {
 	t := &r.outages
 	previousCount := len(t.resumptions)
 	t.active = slices.DeleteFunc(t.active, func(current *outage) bool {
-		if r.isUnavailable(current.namespace) && r.needsConfirmation(current.namespace) == current.needsConfirmation {
+		if !t.haveRightsChanged && r.isUnavailable(current.namespace) && r.needsConfirmation(current.namespace) == current.needsConfirmation {
 			return false
 		}
 		for _, connection := range slices.Sorted(maps.Keys(current.rejectionCounts)) {
@@ -104,6 +106,7 @@ func (r *Router) tickOutages() {
 		delete(t.byNamespace, current.namespace)
 		return true
 	})
+	t.haveRightsChanged = false
 	if len(t.resumptions) > previousCount {
 		callCount := 0
 		for _, due := range t.resumptions {

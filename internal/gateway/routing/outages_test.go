@@ -25,6 +25,7 @@ func TestEndOfAnOutageIsAnnouncedToTheRejectedConnections(t *testing.T) {
 		"the owner returns": func(f *fixture) { f.declareLeader("west-1", 1, int64(f.now)) },
 		"takeover":          func(f *fixture) { f.publishOwners(map[string]string{"west": "east"}) },
 		"deletion":          func(f *fixture) { f.publishOwners(nil) },
+		"new access rules":  func(f *fixture) { f.router.ReauthorizeWatches() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

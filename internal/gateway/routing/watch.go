@@ -46,6 +46,7 @@ type watch struct {
 
 // ReauthorizeWatches ends the watches for which ConnectionOptions.CanRead is false.
 func (r *Router) ReauthorizeWatches() {
+	r.outages.haveRightsChanged = true // A watch that awaits EVENT_AVAILABLE is not in connection.watches.
 	for _, connection := range listByKey(r.connections) {
 		for _, watch := range listByKey(connection.watches) {
 			if failure := connection.checkReadRight(watch.subscription.key.namespace); failure != nil {
