@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -79,4 +80,17 @@ func TestAbandonmentNeedsTheIdentityAndTheIncarnation(t *testing.T) {
 	f.read(buildAbandonment(incarnation))
 	f.identity--
 	require.NotZero(t, f.read(buildRenewal(1, incarnation)).Renewals[0])
+}
+
+func TestAbandonedSessionKeepsItsAllowanceAtTheEndOfTheResidualValidity(t *testing.T) {
+	f := newFixture(t)
+	f.applySettings(&meridianv1.Namespace{Policy: meridianv1.Policy_POLICY_FAST, ResidualValidity: &meridianv1.ResidualValidity{DurationMs: 15_000}})
+	granted := f.acquire(1, "a")
+	f.advanceClock(testTTL - time.Second)
+	f.read(buildRenewal(1, granted.Incarnation))
+	f.advanceClock(directory.DefaultFastDuration - protocol.MaxAbandonmentLead)
+	f.read(buildAbandonment(granted.Incarnation))
+	expiryTime := f.context.Now.Add(f.context.Drift.Stretch(directory.DefaultFastDuration) - directory.DefaultFastDuration + protocol.MaxAbandonmentLead)
+	f.applySettings(&meridianv1.Namespace{Policy: meridianv1.Policy_POLICY_FAST})
+	f.requireExpiryAt(expiryTime)
 }
