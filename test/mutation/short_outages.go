@@ -7,6 +7,7 @@ func init() {
 		{"ABANDONMENT_LEAD", abandonment, "c.Drift.Stretch(protocol.MaxAbandonmentLead)", "0"},
 		{"ABANDONMENT_KEEPS_VALIDATIONS", abandonment, "max(countedAt, known.validatedAt)", "countedAt"},
 		{"abandonment-of-own-identity", abandonment, " || t.Sessions.Get(index).Identity != c.identity", ""},
+		{"abandonment-at-least-ttl", abandonment, "t.getLeastTTL(index)", "t.getExpiryTTL(index)"},
 		{"abandonment-ends-validations", "regional/lockstate/liveness.go", "known.isExpiring || known.isAbandoned || ", "known.isExpiring || "},
 		{"abandonment-at-deadline", "client/clientcore/namespace_session.go", " && a.deadline <= c.now.Add(protocol.MaxAbandonmentLead)", ""},
 		{"late-renewal", "regional/lockstate/renewals.go", "isLate := t.isRenewalLate(index, c)", "isLate := false"},

@@ -81,6 +81,9 @@ final class NamespaceSession {
   /** The deadline less the margin. Before confirmation it is provisional, and covers no grant. */
   private volatile long endsAt = NEVER;
 
+  /** {@link #endsAt} without the time that {@link EndStages} has reserved. */
+  private long abandonAt;
+
   private final EndStages endStages = new EndStages();
   private long renewAt = NEVER;
   private long extendedAt = BootClock.now();
@@ -166,7 +169,12 @@ final class NamespaceSession {
       Request.Builder request =
           Request.newBuilder().setOperation(Operation.OPERATION_ABANDON_SESSION);
       request.setNamespace(namespace).setSessionId(sessionId).setIncarnation(incarnation);
-      channel.sendRequest(request, null);
+      long reservedMs = abandonAt - BootClock.now();
+      if (reservedMs > 0) { // The server would take the early end for the deadline.
+        channel.getScheduler().schedule(reservedMs, () -> channel.sendRequest(request, null));
+      } else {
+        channel.sendRequest(request, null);
+      }
     }
     Scheduler.Timer.cancel(timer);
     session.removeNamespaceSession(this);
@@ -328,6 +336,7 @@ final class NamespaceSession {
     extendedAt = Math.max(extendedAt, sentAt);
     long validityMs = getValidityMs(response);
     long reservedMs = endStages.getReservedMs(validityMs, BootClock.now() - sentAt);
+    abandonAt = Math.max(abandonAt, sentAt + validityMs - EXPIRY_MARGIN_MS);
     endsAt = Math.max(endsAt, sentAt + validityMs - EXPIRY_MARGIN_MS - reservedMs);
   }
 

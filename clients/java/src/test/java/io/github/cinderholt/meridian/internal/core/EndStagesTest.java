@@ -1,11 +1,21 @@
 package io.github.cinderholt.meridian.internal.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.github.cinderholt.meridian.CallOptions;
+import io.github.cinderholt.meridian.SessionOptions;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import meridian.v1.Wire.Operation;
+import meridian.v1.Wire.Request;
+import meridian.v1.Wire.Response;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class EndStagesTest {
   private final CompletableFuture<Void> notice = new CompletableFuture<>();
@@ -40,5 +50,33 @@ class EndStagesTest {
     addNotices(20_000);
     assertEquals(200, new EndStages().getReservedMs(3000, 1600));
     assertEquals(0, new EndStages().getReservedMs(3000, 2000));
+  }
+
+  @Test
+  @Timeout(60)
+  void sessionIsAbandonedOnlyAfterTheReservedTime() throws Exception {
+    final int validityMs = 3000;
+    final int maxAbandonmentLeadMs = 50;
+    addNotices(20_000);
+    ClientState client = new ClientState();
+    Channel channel = client.getChannel();
+    Scheduler scheduler = channel.getScheduler();
+    BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+    scheduler.runLocked(
+        () -> channel.setConnected(requests::add, null, Response.getDefaultInstance()));
+    Response.Builder response =
+        Response.newBuilder().setToken(5).setIncarnation(7).setValidityMs(validityMs);
+    ClientSession session = new ClientSession(client, SessionOptions.DEFAULT);
+
+    final long earliestDeadline = BootClock.now() + validityMs;
+    session.acquireAsync(List.of("test/a"), CallOptions.DEFAULT);
+    response.setId(requests.take().getId());
+    scheduler.runLocked(() -> channel.handleResponse(response.build()));
+    Request request = requests.take();
+    while (request.getOperation() != Operation.OPERATION_ABANDON_SESSION) {
+      request = requests.take();
+    }
+    long leadMs = earliestDeadline - BootClock.now();
+    assertTrue(leadMs <= maxAbandonmentLeadMs, "the lead is " + leadMs + " ms");
   }
 }
