@@ -405,7 +405,10 @@ func testAgentFrozenGateway(t *testing.T, c *testCluster) {
 			require.NoError(t, c.Resume(node.Name))
 		}
 	}
-	require.Greater(t, strings.Count(a.stderr.String(), "connected to a gateway"), 1)
+	// The agent logs a connection asynchronously, so the line can follow that connection's first response.
+	waitUntil(t, func(t *assert.CollectT) {
+		require.Greater(t, strings.Count(a.stderr.String(), "connected to a gateway"), 1)
+	})
 	require.NoError(t, c.WaitUntilReady(c.ctx))
 	successor := a.startSuccessor()
 	killProcess(holder)
