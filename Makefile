@@ -37,9 +37,9 @@ test-merge: build clients-build
 
 test: build clients-build
 	@scripts/run-lanes.sh \
-		'6 test-e2e test-faults test-bench' \
-		'5 clients-test test-conformance test-known-issues test-packaging test-spec' \
-		'5 test-unit test-race test-rehearsal'
+		'6 test-e2e test-faults test-bench test-spec' \
+		'5 clients-test test-conformance test-known-issues test-packaging test-race' \
+		'5 test-unit test-rehearsal'
 
 test-unit:
 	@go test $(TEST_FLAGS) $(UNIT_PACKAGES)
