@@ -67,6 +67,21 @@ It gains perhaps 5 to 10%, as [before](pipelined-throughput.md), and is kept. A 
 
 No change alters what a commit means, so none needed a model.
 
+## Against 0.6.0
+
+Three alternating pairs of whole runs. **The host withheld too much time for the latencies to be compared.** The later build also has all other
+changes since that release. Standby connections probably explain its RSS; that was not isolated.
+
+| | 0.6.0 | This work |
+|---|---|---|
+| Withheld, s | 198, 29, 105 | 104, 73, 164 |
+| `hot-peak` p50; p99, ms | 15.5, 5.4, 9.3; 42, 15, 33 | 6.7, 6.3, 11.2; 19, 17, 28 |
+| Its remote p99, ms | 247, 227, 238 | 233, 231, 240 |
+| Its server cores | 7.4, 8.1, 7.8 | 7.9, 8.1, 7.6 |
+| Its greatest RSS, MiB | 295, 264, 296 | 351, 348, 349 |
+| One namespace, thousand operations/s | 1,236; 1,266; 1,297 | 1,464; 1,277; 1,458 |
+| Handoffs/s | 760, 673, 696 | 1,017; 963; 1,089 |
+
 ## What remains
 
 | Stage of the median, near the kept build | ms |
