@@ -21,7 +21,7 @@ RACE_PACKAGES := ./client ./fence/... $(addprefix ./internal/,actor cli consensu
 .NOTPARALLEL:
 .PHONY: build lint generate indexes pgo-profile release bench-build bench-compare bench-scenarios check-faults simulate mutation
 .PHONY: test-quick test-merge test
-.PHONY: $(addprefix test-,unit spec race smoke e2e faults rehearsal conformance known-issues packaging bench)
+.PHONY: $(addprefix test-,unit spec race smoke e2e faults rehearsal conformance known-issues packaging kubelock bench)
 
 build:
 	go build -o bin/meridian ./cmd/meridian
@@ -38,7 +38,7 @@ test-merge: build clients-build
 test: build clients-build
 	@scripts/run-lanes.sh \
 		'6 test-e2e test-faults test-bench test-spec' \
-		'5 clients-test test-conformance test-known-issues test-packaging test-race' \
+		'5 clients-test test-conformance test-known-issues test-packaging test-kubelock test-race' \
 		'5 test-unit test-rehearsal'
 
 test-unit:
@@ -67,6 +67,10 @@ test-known-issues:
 test-packaging:
 	go test $(CLUSTER_TEST_FLAGS) $(PACKAGING_PACKAGES)
 
+# These tests mostly wait for timeouts, so more of them run at once than there are CPUs.
+test-kubelock: build
+	cd clients/kubelock && MERIDIAN_BINARY=$(CURDIR)/bin/meridian go test $(TEST_FLAGS) -count 1 -parallel 32 ./...
+
 test-bench:
 	cd bench && go test $(CLUSTER_TEST_FLAGS) ./...
 
@@ -82,6 +86,7 @@ lint: page-lint shell-lint clients-lint
 	go vet ./...
 	$(TOOL) golangci-lint run --allow-parallel-runners ./...
 	cd bench && go vet ./... && $(TOOL) golangci-lint run --allow-parallel-runners ./...
+	cd clients/kubelock && go vet ./... && $(TOOL) golangci-lint run --allow-parallel-runners ./...
 
 PAGE := internal/observability/webui
 CHECK_TYPESCRIPT := $(filter typescript,$(CLIENT_LANGUAGES))

@@ -37,7 +37,8 @@ var layers = [][]string{
 	{"client/meridiantest", "internal/pod", "internal/testserver"},
 	{"internal/cli"},
 	{"cmd/...", "internal/testutil/..."},
-	{"clients/benchmark", "examples/...", "scripts/...", "test/..."},
+	{"clients/kubelock"},
+	{"clients/benchmark", "clients/kubelock/example", "clients/kubelock/managerlock", "examples/...", "scripts/...", "test/..."},
 	{"bench/..."},
 }
 
