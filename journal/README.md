@@ -55,6 +55,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [An independent model-run check of `init`, second logs and token ranges](init-and-token-ranges-check.md)
 - [The Java and Python clients](java-and-python-clients.md)
 - [Adapters for Java's Lock, Spring Integration and ShedLock](jvm-adapters.md)
+- [A lock for client-go's leader election](kubernetes-lock.md)
 - [Machine IDs and keys in a pod](kubernetes-machine-ids.md)
 - [Packaging: Kubernetes, systemd and the test server](kubernetes.md)
 - [Lease acceptors](lease-acceptors.md)
