@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The Java and Python fences run the files in sql/. test/repository compares the other file with Schema.
+// The other fences run the files in sql/. test/repository compares the other file with Schema.
 func TestOtherLanguagesRunTheSameCheck(t *testing.T) {
 	statement, err := os.ReadFile("sql/raise_mark.sql")
 	require.NoError(t, err)

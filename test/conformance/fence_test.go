@@ -33,6 +33,7 @@ var fenceDrivers = map[string]map[string][]string{
 		"ascii":    {"../../clients/python/.venv/bin/python", "../../clients/python/tools/fence_driver.py", "ascii"},
 		"asyncio":  {"../../clients/python/.venv/bin/python", "../../clients/python/tools/fence_driver.py", "asyncio"},
 	},
+	"typescript": {"pg": {"node", "../../clients/typescript/dist/tools/fence-driver.js"}},
 }
 
 func getJavaFenceDriver(autosave string) []string {
@@ -43,6 +44,7 @@ func getJavaFenceDriver(autosave string) []string {
 // executes each input line: "create", "check LOCK TOKEN", "advance LOCK TOKEN",
 // "autocommit", or SQL. It answers with OK, the client's error code, or an SQLSTATE.
 // Python's also takes "pipeline LOCK TOKEN", a check behind a pending statement.
+// TypeScript's takes checks on a "pool", behind a "pending" COMMIT, and with a "timeout".
 type fenceDriver struct {
 	t      *testing.T
 	input  io.Writer
@@ -83,6 +85,26 @@ func runFenceScenario(t *testing.T, arguments ...string) {
 		d.requireResult("pipeline l 1", "INVALID_ARGUMENT")
 		d.executeLines("BEGIN", "pipeline l 1", "ROLLBACK")
 	}
+	if arguments[0] == "node" {
+		d.checkNodePostgresMisuseIsRejected()
+	}
+}
+
+// This closes the driver's connection.
+func (d *fenceDriver) checkNodePostgresMisuseIsRejected() {
+	d.executeLines("ROLLBACK")
+	d.requireResult("advance l 1e18", "INVALID_ARGUMENT")
+	d.requireResult("pool l 1", "INVALID_ARGUMENT")
+	d.executeLines("BEGIN")
+	d.requireResult("pending l 1", "INVALID_ARGUMENT")
+
+	transaction, err := d.database.Begin(d.t.Context())
+	require.NoError(d.t, err)
+	require.NoError(d.t, pgfence.Check(d.t.Context(), transaction, "contended", 3))
+	d.executeLines("BEGIN")
+	d.requireResult("timeout contended 1", "Error: Query read timeout")
+	require.NoError(d.t, transaction.Rollback(d.t.Context()))
+	d.requireResult("INSERT INTO ledger VALUES (3)", "Error: Client was closed and is not queryable")
 }
 
 func (d *fenceDriver) checkOnlyTheFixedTableIsUsed() {

@@ -16,7 +16,11 @@ func TestFencesOfAllLanguagesRunTheSameCode(t *testing.T) {
 	// Schema is a constant, so its package cannot embed the file.
 	require.Equal(t, pgfence.Schema+"\n", readFiles(t, ".sql")["fence/pgfence/sql/schema.sql"])
 
-	// A bundler would omit the Lua file from a TypeScript program.
+	// A bundler would omit the SQL and Lua files from a TypeScript program.
+	for _, name := range []string{"schema", "raise_mark"} {
+		statement := readFiles(t, ".sql")["fence/pgfence/sql/"+name+".sql"]
+		require.Contains(t, readFiles(t, ".ts")["clients/typescript/src/postgres-fence-sql.ts"], "String.raw`"+statement+"`;")
+	}
 	script := readFiles(t, ".lua")["fence/redisfence/lua/fence.lua"]
 	require.Contains(t, readFiles(t, ".ts")["clients/typescript/src/redis-fence-script.ts"], "String.raw`"+script+"`;")
 }
