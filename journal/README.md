@@ -127,6 +127,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [One trust set, and no request before a peer's revocation list](trust-set.md)
 - [Policies in a cluster that grows](two-regions.md)
 - [The TypeScript client's clock and callbacks](typescript-client.md)
+- [The PostgreSQL fence for TypeScript](typescript-postgres-fence.md)
 - [A regional log that may have lost commits](unproven-history.md)
 - [Replacing the private vocabulary](vocabulary.md)
 - [Frozen waiters, and remote waiters that time out](waiter-liveness.md)
