@@ -179,6 +179,9 @@ func (v *Voter) Tick() {
 // Flush implements actor.Actor.
 func (v *Voter) Flush() {
 	v.member.Flush()
+	if v.member.TakeSupersession() { // A prefix of the log can have an epoch whose expiry the other process has confirmed.
+		v.acceptor.InterruptPromises()
+	}
 	if v.member.SyncCatchUp(v.acceptor.IsCaughtUp()) {
 		v.acceptor.MarkCaughtUp()
 	}

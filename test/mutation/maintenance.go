@@ -8,6 +8,7 @@ func init() {
 		{"RESTRICT_ANSWER", inheritance, "entry.answeredAt = now", "entry.answeredAt = 0"},
 		{"restricted-acknowledgement", "regional/leases.go", "case index < len(reply.Leases):", "case index < len(reply.Leases)+len(reply.RestrictedLeases):"},
 		{"EXTEND_UNBROKEN", "regional/acknowledgements.go", "now < min(a.Latest, a.sentAt.Add(protocol.MaxValidity))", "now > a.sentAt.Add(-protocol.MaxValidity)"},
+		{"superseded-voter-catch-up", "global/voter.go", "v.acceptor.InterruptPromises()", ""},
 		{"RETIRE_RENEWED", "global/delegation/plan_takeover.go", "p.reports.renewedEpochs[id] == lease.Epoch", "true"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{

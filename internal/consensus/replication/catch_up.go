@@ -19,6 +19,15 @@ func (m *Member) resumeCatchUp() {
 	}
 }
 
+// TakeSupersession reports whether the member has found, since the last call, that another process may have acted under its name.
+// The member applies no new entry until it has recovered again, which takes more than one Flush.
+func (m *Member) TakeSupersession() (mayBeSuperseded bool) {
+	if mayBeSuperseded, m.marker.mayBeSuperseded = m.marker.mayBeSuperseded, false; mayBeSuperseded {
+		m.marker.isResumingCatchUp = false
+	}
+	return mayBeSuperseded
+}
+
 // SyncCatchUp must precede each report of the member's acceptor. It records isCaughtUp for
 // the next process, and reports whether the acceptor may count as caught up.
 func (m *Member) SyncCatchUp(isCaughtUp bool) bool {

@@ -87,6 +87,11 @@ func (p *Promises) PromiseEveryLease(now clock.Instant) { p.allPromisedAt, p.rep
 // restartPromises follows a time in which another process may have been this acceptor.
 func (p *Promises) restartPromises(now clock.Instant) {
 	p.allPromisedAt = now
+	p.InterruptPromises()
+}
+
+// InterruptPromises stops acknowledgements until the next catch-up, because another process may have confirmed an expiry.
+func (p *Promises) InterruptPromises() {
 	p.RequireCatchUp() // That process may have confirmed a revocation that this one has not applied.
 	for id, entry := range p.byLease {
 		entry.isInterrupted = true // Guard ACTIVATION_INTERRUPTS.
