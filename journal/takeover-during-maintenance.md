@@ -102,3 +102,11 @@ The window after the rebuild has shrunk from 18 s to about one. A removed voter 
 **A group with stalled disks.** A confirmation must outlive the process that sent it. Without a write, a group that confirms and is then killed has the same disks as one that never heard of the revocation,
 and that one must keep renewing a peer behind a split. So no rule that uses only disks and process memory is safe. The marker could hold the confirmation, if every recovery rule passed it on as it does incarnations,
 and the global leader checked that a majority held it at one instant. That was not built: a stalled group is itself taken over as a lost region, and two lost regions block `any-peer` anyway.
+
+## Found by an independent check
+
+| Bug | Cause | Fix |
+|---|---|---|
+| Two holders | A superseded witness [acknowledged from a prefix of the log](bugs/returning-witness-acknowledged-a-confirmed-epoch.md) | It catches up again |
+| A second drain blocked every takeover, without a warning | Where only one more region could leave the terms, the first by name did. That brought back a region that was drained earlier, and stopped | Regions that have left stay out. Recording the order of drains would need a new field, and the terms already show it |
+| Raising the fast duration revoked a healthy lease | The lapse was the promise's end less the *new* terms' allowance for drift, which can exceed the whole earlier promise | It uses the shorter of both terms |

@@ -19,6 +19,8 @@ func init() {
 		{"omit-drained-region", "global/delegation/terms.go", "omitDrainedRegions(current, terms)", ""},
 		{"keep-three-regions", "global/delegation/drains.go", "len(quorum.ListSets(terms)) > minAnyPeerRegionCount", "len(quorum.ListSets(terms)) > 1"},
 		{"keep-draining-owner", "global/delegation/drains.go", " && isDrained(current, group.Region)", ""},
+		{"keep-first-drained-region", "global/delegation/drains.go", "countNamingLeases(current, a) - countNamingLeases(current, b)", "0"},
+		{"lapse-under-previous-terms", "lease/acceptor/suspension.go", "cmp.Or(lease.PreviousTerms, lease.Terms)", "cmp.Or(lease.Terms)"},
 		{"suspend-renewals", "global/delegation/coordinator.go", "p.planSuspensions()", ""},
 		{"forget-old-lapses", "global/delegation/lapses.go", " || p.renewingLeases.hasHeld(id, p.timing.FailbackHoldDown, p.now)", ""},
 		{"RETIRE_DURATION", "global/delegation/plan_takeover.go", "lease.Terms.GetDurationMs() >= lease.PreviousTerms.DurationMs", "true"},

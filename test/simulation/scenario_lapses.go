@@ -3,12 +3,13 @@ package simulation
 import (
 	"time"
 
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 func init() {
 	LongDirected = append(LongDirected, Scenario{"repeated-lapses", runRepeatedLapses}, Scenario{"occasional-lapses", runOccasionalLapses},
-		Scenario{"crossed-one-way-cuts", runCrossedOneWayCuts})
+		Scenario{"crossed-one-way-cuts", runCrossedOneWayCuts}, Scenario{"raised-durations", runRaisedDurations})
 }
 
 // startLapseScript uses the default timing and exact clocks, under which a cut of 17 s ends the lease but not its promises.
@@ -66,4 +67,26 @@ func runCrossedOneWayCuts(s *simulation) {
 	s.dropMessages(owner, allNodes.without(owner).without(s.selectRegion("b")), allKinds)
 	s.dropMessages(allNodes.without(owner).without(s.selectRegion("c")), owner, allKinds)
 	s.startTakeoverTimer()()
+}
+
+// runRaisedDurations raises the duration twice, each time so far that its allowance for drift exceeds the previous promise.
+//
+// Expected: neither change counts as a lapse, so the lease is not revoked, and the holder keeps the lock.
+func runRaisedDurations(s *simulation) {
+	s.configureOutages(3)
+	s.policies = []string{drawItem(s.random, "any-peer", "fast")}
+	s.timing.DelegationDuration, s.timing.FailbackHoldDown, s.timing.MaxClockDrift = scriptDuration, time.Minute, clock.Drift(0.3)
+	s.startScript()
+	held := s.holdLock("a", scriptDuration)
+	for _, duration := range []time.Duration{10 * time.Second, time.Minute} {
+		s.setDuration(duration)
+		s.runFor(scriptDuration)
+		s.setFastDuration(duration)
+		for end := s.now + scriptDuration; s.now < end; s.runFor(exchangeTime) {
+			lease := directory.FindLease(directory.FindGroup(s.directory, "a"), s.getScriptNamespace().Policy)
+			s.expectCondition(!lease.Revoked, "the lease is not revoked")
+		}
+	}
+	s.runFor(25 * time.Second) // A suspension would have lasted until the end of the first raised promise.
+	s.requireHeld(held)
 }

@@ -28,6 +28,7 @@ func init() {
 		Scenario{"takeover-beside-drained-region", runTakeoverBesideDrainedRegion},
 		Scenario{"undrained-region", runUndrainedRegion},
 		Scenario{"split-during-drain", runSplitDuringDrain},
+		Scenario{"drain-beside-stopped-region", runDrainBesideStoppedRegion},
 		Scenario{"drain-of-third-region", runDrainOfThirdRegion},
 		Scenario{"renewed-shorter-duration", runRenewedShorterDuration})
 	LongDirected = append(LongDirected,
@@ -298,6 +299,24 @@ func runDrainOfThirdRegion(s *simulation) {
 	s.isolateNodes(s.selectRegion("b"))
 	s.runFor(3 * scriptDuration)
 	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runDrainBesideStoppedRegion drains and stops one of four regions. It then drains another, which keeps running, and cuts off the owner.
+//
+// Expected: the stopped region does not return to the terms in place of the running one, so the takeover is on time.
+func runDrainBesideStoppedRegion(s *simulation) {
+	s.configureScript(1, 1, 1, 1)
+	s.witnessCount = 1
+	s.startScript()
+	regions := drawItem(s.random, []string{"c", "d"}, []string{"d", "c"})
+	s.drainRegion(regions[0])
+	for _, n := range s.listRegionNodes(regions[0]) {
+		n.kill(s.faultsEndAt)
+	}
+	s.setDraining(regions[1], true)
+	s.runFor(changeOfTermsTime)
+	s.isolateOwner()()
 	s.finishScript()
 }
 

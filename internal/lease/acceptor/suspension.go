@@ -5,6 +5,7 @@ package acceptor
 // To refuse a renewal is always safe.
 
 import (
+	"cmp"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -17,8 +18,9 @@ import (
 const revocationTimeout = 2 * time.Second
 
 // getLapseInstant returns when a promise to lease that ends at deadline has run for the lease's duration.
+// The promise may be from the previous terms, whose allowance for drift is less if the duration has risen.
 func (p *Promises) getLapseInstant(lease *meridianv1.Lease, deadline clock.Instant) clock.Instant {
-	duration := clock.FromMilliseconds(lease.Terms.GetDurationMs())
+	duration := clock.FromMilliseconds(min(lease.Terms.GetDurationMs(), cmp.Or(lease.PreviousTerms, lease.Terms).GetDurationMs()))
 	return deadline.Add(duration - p.getDrift().Stretch(duration))
 }
 
