@@ -15,6 +15,8 @@ const (
 	toleratedOutage = 2 * time.Second
 	// takeoverMargin is what a takeover may take beyond the delegation duration and drift.
 	takeoverMargin = 3 * time.Second
+	// fastDuration replaces the delegation duration under the policy fast.
+	fastDuration = 3500 * time.Millisecond
 	// reroutingTime is how long a connection between regions may take to find or leave a relay.
 	reroutingTime = 6 * time.Second
 
@@ -125,26 +127,30 @@ func (o *availabilityOracle) updateLeaseCertainty(b *obligation, namespace *meri
 			b.isLeaseCertain, b.lostOwner = false, owner
 		}
 	case isOwnerLost && namespace.Policy == meridianv1.Policy_POLICY_PINNED:
-	case s.now >= max(o.getTakeoverDeadline(), b.lastMoveAt+reroutingTime):
+	case s.now >= max(o.getTakeoverDeadline(namespace.Policy), b.lastMoveAt+reroutingTime):
 		o.checkTakeover(b, namespace, isOwnerLost)
 	}
 }
 
-// getTakeoverDeadline returns when the survivors must serve every namespace, or never.
-func (o *availabilityOracle) getTakeoverDeadline() time.Duration {
+// getTakeoverDeadline returns when the survivors must serve every namespace with policy, or never.
+func (o *availabilityOracle) getTakeoverDeadline(policy meridianv1.Policy) time.Duration {
 	s := o.simulation
 	if o.survivors == 0 {
 		return never
 	}
-	// A start counts as a promise, so each region needs one majority that has run for that long.
+	duration := s.timing.DelegationDuration
+	if policy == meridianv1.Policy_POLICY_FAST {
+		duration = min(duration, fastDuration)
+	}
+	// A start counts as a promise. A voter's has the delegation duration under every policy, and a replica can inherit an earlier one.
 	start, deadline := o.survivorsSince, o.globalLeaderLostAt+takeoverMargin
 	for _, site := range o.sites {
 		if site.nodes&o.survivors != 0 {
-			start = max(start, o.getMajorityStart(site.group, site), o.getMajorityStart(s.global, site))
-			deadline = max(deadline, o.getSettledTime(site, site.reachable)+serviceTimeout)
+			start = max(start, o.getMajorityTime(site.group, site, o.getPromisedAt))
+			deadline = max(deadline, o.getSettledTime(site, site.reachable)+serviceTimeout, o.getMajorityStart(s.global, site)+s.getPromiseTime()+takeoverMargin)
 		}
 	}
-	return max(deadline, start+s.getPromiseTime()+takeoverMargin)
+	return max(deadline, start+s.getPromiseTimeOf(duration)+takeoverMargin)
 }
 
 func (o *availabilityOracle) checkTakeover(b *obligation, namespace *meridianv1.Namespace, isOwnerLost bool) {

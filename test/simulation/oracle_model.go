@@ -11,7 +11,9 @@ const (
 	// A machine that has lost its memory must have caught up after this long with a quorum of its group.
 	regionalCatchUpTime = 3 * time.Second
 	globalCatchUpTime   = 15 * time.Second
-	never               = time.Duration(1 << 61)
+	// inheritanceTime is how long a restarted replica and its peers must run together before it has their promises.
+	inheritanceTime = time.Second
+	never           = time.Duration(1 << 61)
 )
 
 // condition records since when something has been true without interruption.
@@ -39,6 +41,8 @@ type machineModel struct {
 	// up holds while one process runs, is not paused, and is on the network.
 	up       condition
 	bootedAt time.Duration
+	// promisedAt is the start of the promise that its replica assumes: up.since, until it inherits an earlier one.
+	promisedAt time.Duration
 	// isBehind is set for each role from a reboot until the machine must have caught up.
 	isBehind   [roleVoter + 1]bool
 	canCatchUp [roleVoter + 1]condition
@@ -109,6 +113,9 @@ func (m *faultModel) update() {
 		}
 	}
 	for _, site := range m.sites {
+		if site.group != nil {
+			m.inheritPromises(site.group)
+		}
 		if site.group != nil && site.group.hasMajority(func(n *node) bool { return n.startedAt > max(m.simulation.now-toleratedOutage, 0) }) {
 			site.majorityRestartedAt = m.simulation.now
 		}
@@ -129,11 +136,29 @@ func (m *faultModel) updateMachines() {
 		if machine.bootedAt != n.bootedAt || n.Witness && !machine.up.holds {
 			machine.bootedAt, machine.isBehind[roleReplica], machine.isBehind[roleVoter] = n.bootedAt, true, true
 		}
+		if isUp && !machine.up.holds {
+			machine.promisedAt = s.now
+		}
 		if machine.up.update(isUp, s.now); isUp {
 			m.upNodes |= newNodeSet(n)
 		}
 	}
 }
+
+// inheritPromises applies to restarted replicas. One that was paused or cut off may have acknowledged delayed renewals at its return.
+func (m *faultModel) inheritPromises(g *group) {
+	isSettled := func(n *node) bool {
+		return m.isCurrent(n, roleReplica) && m.simulation.now-m.machines[n.index].up.since >= inheritanceTime
+	}
+	for _, n := range g.nodes {
+		if machine := &m.machines[n.index]; isSettled(n) && machine.up.since-n.startedAt <= oracleInterval {
+			isPeer := func(peer *node) bool { return peer != n && isSettled(peer) }
+			machine.promisedAt = min(machine.promisedAt, selectMajorityTime(g, isPeer, m.getPromisedAt))
+		}
+	}
+}
+
+func (m *faultModel) getPromisedAt(n *node) time.Duration { return m.machines[n.index].promisedAt }
 
 func (m *faultModel) updateLinks() {
 	for _, site := range m.sites {
@@ -185,17 +210,26 @@ func (m *faultModel) isCurrent(n *node, kind meridianv1.Role) bool {
 // getMajorityStart returns since when one majority of g has been up and is
 // reachable from site, or never.
 func (m *faultModel) getMajorityStart(g *group, site *siteModel) time.Duration {
-	starts := make([]time.Duration, 0, 32)
+	return m.getMajorityTime(g, site, func(n *node) time.Duration { return m.machines[n.index].up.since })
+}
+
+func (m *faultModel) getMajorityTime(g *group, site *siteModel, getTime func(*node) time.Duration) time.Duration {
+	return selectMajorityTime(g, func(n *node) bool { return site.reachable.contains(n) && m.isCurrent(n, g.role) }, getTime)
+}
+
+// selectMajorityTime returns the earliest time that bounds those of a majority of g whose members all match, or never.
+func selectMajorityTime(g *group, matches func(*node) bool, getTime func(*node) time.Duration) time.Duration {
+	times := make([]time.Duration, 0, 32)
 	for _, n := range g.nodes {
-		if site.reachable.contains(n) && m.isCurrent(n, g.role) {
-			starts = append(starts, m.machines[n.index].up.since)
+		if matches(n) {
+			times = append(times, getTime(n))
 		}
 	}
-	if len(starts) <= len(g.nodes)/2 {
+	if len(times) <= len(g.nodes)/2 {
 		return never
 	}
-	slices.Sort(starts)
-	return starts[len(g.nodes)/2]
+	slices.Sort(times)
+	return times[len(g.nodes)/2]
 }
 
 func (m *faultModel) hasQuorum(g *group, site *siteModel) bool {
@@ -254,9 +288,13 @@ func (m *faultModel) findSurvivors() nodeSet {
 
 // getPromiseTime returns the delegation duration plus drift, on the slowest server's clock.
 func (s *simulation) getPromiseTime() time.Duration {
+	return s.getPromiseTimeOf(s.timing.DelegationDuration)
+}
+
+func (s *simulation) getPromiseTimeOf(duration time.Duration) time.Duration {
 	rate := 1.0
 	for _, n := range s.nodes {
 		rate = min(rate, n.clock.rate)
 	}
-	return time.Duration(float64(s.timing.MaxClockDrift.Stretch(s.timing.DelegationDuration)) / rate)
+	return time.Duration(float64(s.timing.MaxClockDrift.Stretch(duration)) / rate)
 }

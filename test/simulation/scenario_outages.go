@@ -38,8 +38,9 @@ var (
 	machineOutages = []outageFault{
 		{"no machine fault", func(*outage) {}},
 		{"one machine down in each site", (*outage).stopOneMachinePerSite},
-		{"one machine restarting in each site", func(o *outage) { o.restartMachines(1) }},
+		{"one machine restarting in each site", func(o *outage) { o.restartMachines(1, o.oracle.sites...) }},
 		{"rolling restarts", (*outage).restartAllMachines},
+		{"rolling restart in one region", (*outage).restartOneRegion},
 		{"restarted majority", func(o *outage) {
 			o.restartMajority(drawItem(o.random, o.groups[0], o.global, drawItem(o.random, o.groups...)))
 		}},
@@ -184,12 +185,17 @@ func (o *outage) stopOneMachinePerSite() {
 	}
 }
 
-func (o *outage) restartAllMachines() { o.restartMachines(len(o.nodes)) }
+func (o *outage) restartAllMachines() { o.restartMachines(len(o.nodes), o.oracle.sites...) }
 
-// restartMachines restarts up to machineCount machines of each site in turn, again and again.
-func (o *outage) restartMachines(machineCount int) {
+// restartOneRegion spares region a, which owns the first namespace.
+func (o *outage) restartOneRegion() {
+	o.restartMachines(len(o.nodes), o.oracle.findSite(formatRegion(1+o.random.IntN(len(o.groupSizes)-1))))
+}
+
+// restartMachines restarts up to machineCount machines of each of sites in turn, again and again.
+func (o *outage) restartMachines(machineCount int, sites ...*siteModel) {
 	end := o.end
-	for _, site := range o.oracle.sites {
+	for _, site := range sites {
 		nodes := o.selectNodes(site.nodes.contains)
 		order, restartCount := o.random.Perm(len(nodes))[:min(machineCount, len(nodes))], 0
 		o.pollUntil(o.random.drawDuration(3*time.Second, 7*time.Second), func() bool {

@@ -5,39 +5,69 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
 
-// coverageTimeout outlasts a recovery of the global log.
-const coverageTimeout = 2 * time.Minute
+const (
+	// coverageTimeout outlasts a recovery of the global log.
+	coverageTimeout      = 2 * time.Minute
+	transferPollInterval = time.Second
+)
 
 // RunWithTransfer is Run, but fails unless a move, a change of policy or a takeover has completed meanwhile,
-// and the namespaces grant afterwards.
+// and the namespaces grant afterwards. The faults can abort every move, so they are extended until one has completed.
 // The directory must show that, because a planned move keeps its range of tokens, and so leaves no trace in a history.
 func RunWithTransfer(ctx context.Context, config Config) error {
 	previous, err := config.listNamespaces(ctx)
 	if err != nil {
 		return err
 	}
-	if err := Run(ctx, config); err != nil {
+	var hasTransferred atomic.Bool
+	observeNamespaces := func(ctx context.Context) error {
+		current, err := config.listNamespaces(ctx)
+		if hasTransfer(previous, current) {
+			hasTransferred.Store(true)
+		}
 		return err
 	}
-	current, err := config.listNamespaces(ctx)
+	pollCtx, stopPolling := context.WithCancel(ctx)
+	var poller sync.WaitGroup
+	poller.Go(func() {
+		for !hasTransferred.Load() && pollCtx.Err() == nil {
+			_ = observeNamespaces(pollCtx) // The faults can outlast coverageTimeout.
+			retry.Sleep(pollCtx, transferPollInterval)
+		}
+	})
+	needsExtension := config.NeedsExtension
+	config.NeedsExtension = func() bool { return !hasTransferred.Load() || needsExtension() }
+	err = Run(ctx, config)
+	stopPolling()
+	poller.Wait()
 	if err != nil {
 		return err
 	}
-	for _, before := range previous {
-		if slices.ContainsFunc(current, func(after *meridianv1.Namespace) bool {
-			return after.Name == before.Name && (after.TableId != before.TableId || after.Policy != before.Policy)
-		}) {
-			config.Workload.RequireGrantsBefore(ctx, time.Now().Add(coverageTimeout))
-			return nil
-		}
+	if err := observeNamespaces(ctx); err != nil {
+		return err
 	}
-	return errors.New("coverage: no namespace has changed its table or its policy during the faults")
+	if !hasTransferred.Load() {
+		return errors.New("coverage: no namespace has changed its table or its policy during the faults")
+	}
+	config.Workload.RequireGrantsBefore(ctx, time.Now().Add(coverageTimeout))
+	return nil
+}
+
+func hasTransfer(previous, current []*meridianv1.Namespace) bool {
+	return slices.ContainsFunc(previous, func(before *meridianv1.Namespace) bool {
+		return slices.ContainsFunc(current, func(after *meridianv1.Namespace) bool {
+			return after.Name == before.Name && (after.TableId != before.TableId || after.Policy != before.Policy)
+		})
+	})
 }
 
 func (c Config) listNamespaces(ctx context.Context) (namespaces []*meridianv1.Namespace, _ error) {
