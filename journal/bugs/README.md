@@ -188,6 +188,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A replica that missed a restore still blocks its group if another was destroyed](returned-replica-beside-a-destroyed-one.md)
 - [A replica of 0.5.0 that missed a restore blocks its group](returned-replica-of-the-previous-release.md)
 - [A voter that missed a restore stops the only replica of its group](returned-voter-with-the-only-replica.md)
+- [A returning witness acknowledged an epoch that its successor had confirmed](returning-witness-acknowledged-a-confirmed-epoch.md)
 - [`election-set revoke --to` let another instance lead](revocation-ignores-successor.md)
 - [Serial numbers of several issuers](revocation-issuers.md)
 - [A leader change dropped a revocation, or prolonged a forced release](revocations-across-leader-changes.md)
