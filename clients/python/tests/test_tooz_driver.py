@@ -3,12 +3,14 @@ import re
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import tooz
 from tooz import coordination
 
+import meridian
 from meridian.testing import TestServer
 from tests.polling import wait_until
 
@@ -91,6 +93,36 @@ def test_cut_off_holder_is_no_owner_before_its_deadline(start_coordinator):
     with pytest.raises(tooz.ToozError, match="is not held"):
         _ = lock.token
     assert not lock.release()
+
+
+def test_stop_keeps_the_lock_until_its_holder_has_stopped(url, start_coordinator):
+    coordinator = coordination.get_coordinator(f"{url}?stop_timeout=4", b"holder")
+    coordinator.start()
+    lock = coordinator.get_lock(b"stopped")
+    rival = start_coordinator(url).get_lock(b"stopped")
+    assert lock.acquire()
+    with ThreadPoolExecutor() as executor:
+        stop = executor.submit(coordinator.stop)
+        wait_until(lambda: not lock.is_still_owner())
+        assert not rival.acquire(timeout=0.2)
+        assert not lock.release()
+        stop.result()
+    assert rival.acquire(blocking=False)
+
+
+def test_stop_fails_an_acquisition_that_is_granted_during_it(url, server):
+    coordinator = coordination.get_coordinator(f"{url}?stop_timeout=4", b"holder")
+    coordinator.start()
+    lock = coordinator.get_lock(b"granted-late")
+    assert lock.acquire()
+    with ThreadPoolExecutor() as executor, meridian.Client.connect(server.config) as client:
+        waiter = executor.submit(coordinator.get_lock(b"granted-late").acquire)
+        wait_until(lambda: client.get("test/granted-late").waiter_count == 1)
+        executor.submit(coordinator.stop)
+        wait_until(lambda: not lock.is_still_owner())
+        lock.release()
+        with pytest.raises(tooz.ToozError):
+            waiter.result()
 
 
 def test_timeout_returns_false(url, start_coordinator):

@@ -49,6 +49,8 @@ class MeridianDriver(coordination.CoordinationDriver):
         super().__init__(member_id, parsed_url, options)
         self._client: meridian.Client | None = None
         self._session: meridian.Session | None = None
+        self._held_locks: set[MeridianLock] = set()
+        self._lock_removed = threading.Condition()
         self.namespace = parsed_url.path.removeprefix("/")
         if not self.namespace or "/" in self.namespace:
             raise tooz.ToozError(f"the URL's path ({parsed_url.path!r}) must be /NAMESPACE")
@@ -77,6 +79,20 @@ class MeridianDriver(coordination.CoordinationDriver):
             raise tooz.ToozError("the coordinator is not started")
         return self._session
 
+    def is_running(self) -> bool:
+        return self._session is not None
+
+    def add_held_lock(self, lock: "MeridianLock") -> None:
+        """Makes stop() wait for the lock's release. Raises ToozError if stop() has begun."""
+        with self._lock_removed:
+            self.get_session()
+            self._held_locks.add(lock)
+
+    def remove_held_lock(self, lock: "MeridianLock") -> None:
+        with self._lock_removed:
+            self._held_locks.discard(lock)
+            self._lock_removed.notify_all()
+
     def _start(self) -> None:
         with _translate_errors(), contextlib.ExitStack() as stack:
             client = stack.enter_context(meridian.Client.connect(self._config))
@@ -86,7 +102,11 @@ class MeridianDriver(coordination.CoordinationDriver):
             stack.pop_all()
 
     def _stop(self) -> None:
-        client, self._client, self._session = self._client, None, None
+        with self._lock_removed:
+            client, self._client, self._session = self._client, None, None
+            # The close frees every lock, and a holder works for stop_timeout after its last check.
+            self._lock_removed.wait_for(lambda: not self._held_locks, self.stop_timeout)
+            self._held_locks.clear()
         if client is not None:
             with contextlib.suppress(meridian.UnavailableError):  # The locks then expire.
                 client.close()
@@ -140,6 +160,7 @@ class MeridianLock(locking.Lock):
         try:
             with _translate_errors():
                 grant = self._acquire_grant(None if timeout is None else timeout - (read_clock() - started_at))
+            self._driver.add_held_lock(self)  # If it fails, the client's close frees the lock.
         except BaseException as error:
             self._mutex.release()
             if isinstance(error, TimeoutError):
@@ -160,6 +181,7 @@ class MeridianLock(locking.Lock):
             with contextlib.suppress(meridian.MeridianError):  # It continues in the background, or the grant expires.
                 grant.release()
         finally:
+            self._driver.remove_held_lock(self)
             self._mutex.release()
         return was_owner
 
@@ -177,7 +199,7 @@ class MeridianLock(locking.Lock):
 
     def _find_valid_grant(self) -> meridian.Grant | None:
         for grant in self._grants:
-            if not self._is_lost and grant.get_remaining() > self._driver.stop_timeout:
+            if not self._is_lost and self._driver.is_running() and grant.get_remaining() > self._driver.stop_timeout:
                 return grant
             self._is_lost = True
         return None

@@ -208,6 +208,10 @@ public final class ClientSession implements Session {
 
   private Outcome<Void> closeNamespaceSession(NamespaceSession namespaceSession) {
     MeridianException cause = createClosedError();
+    List<Outcome<Void>> delays =
+        namespaceSession.dependents.stream()
+            .flatMap(dependent -> dependent.startCloseDelay().stream())
+            .toList();
     namespaceSession.notifyDependents(dependent -> dependent.handleSessionClose(cause));
     Outcome<Void> result = new Outcome<>(scheduler);
     Cleanup cleanup =
@@ -227,7 +231,11 @@ public final class ClientSession implements Session {
     if (!namespaceSession.hasSentCommand()) {
       namespaceSession.end(cause);
     }
-    cleanup.start();
+    if (!delays.isEmpty()) {
+      // Without a dependent, the namespace session could end as idle, and send no close.
+      namespaceSession.dependents.add(cleanup);
+    }
+    Outcome.combine(scheduler, delays).addListener((value, error) -> cleanup.start());
     return result;
   }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,6 +34,10 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   private volatile MeridianException endCause;
   private volatile boolean isNoticeCounted;
   private Outcome<Void> release;
+  private Duration stopTimeout = Duration.ZERO;
+
+  /** Null unless the session's close has waited for this grant's release. */
+  private Outcome<Void> closeDelay;
 
   HeldGrant(NamespaceSession namespaceSession, LockNames names, long token) {
     this.namespaceSession = namespaceSession;
@@ -88,6 +93,14 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   /** Returns false only if the namespace session is valid. Needs no mutex. */
   public boolean mayHaveExpired() {
     return namespaceSession.getEndCause() != null || namespaceSession.getRemainingMs() == 0;
+  }
+
+  /**
+   * Makes the session's close keep its locks until this grant is released, for at most {@code
+   * timeout}. The close still ends the grant at once. Takes the mutex.
+   */
+  public void setStopTimeout(Duration timeout) {
+    scheduler.runLocked(() -> stopTimeout = timeout);
   }
 
   /** Calls {@code listener} under the mutex. */
@@ -153,8 +166,19 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
     end(cause);
   }
 
+  @Override
+  public Optional<Outcome<Void>> startCloseDelay() {
+    if (!stopTimeout.isZero()) {
+      closeDelay = new Outcome<Void>(scheduler).limitTime(stopTimeout);
+    }
+    return Optional.ofNullable(closeDelay);
+  }
+
   /** Like {@link #releaseTo}, for callers that hold the mutex. */
   public Outcome<Void> startRelease(String successor) {
+    if (closeDelay != null) {
+      closeDelay.succeed(null);
+    }
     if (release == null) {
       Request.Builder request = names.createRequest(Operation.OPERATION_RELEASE).setToken(token);
       Cleanup cleanup =

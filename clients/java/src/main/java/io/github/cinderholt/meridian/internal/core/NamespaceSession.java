@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import meridian.v1.Wire.Attach;
@@ -40,6 +41,11 @@ final class NamespaceSession {
 
     /** Runs before CLOSE_SESSION is sent. */
     default void handleSessionClose(MeridianException cause) {}
+
+    /** Returns an outcome that must complete before CLOSE_SESSION is sent. */
+    default Optional<Outcome<Void>> startCloseDelay() {
+      return Optional.empty();
+    }
   }
 
   final long sessionId = RANDOM.nextLong() | 1;

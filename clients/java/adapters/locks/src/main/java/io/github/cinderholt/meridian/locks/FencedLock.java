@@ -6,6 +6,7 @@ import io.github.cinderholt.meridian.locks.internal.Interrupts;
 import io.github.cinderholt.meridian.locks.internal.LockSource;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
@@ -23,6 +24,9 @@ public class FencedLock implements Lock {
   private final LocalLocks localLocks;
   private final String path;
   private final boolean delaysRelease;
+
+  /** The latest hold that was acquired through this view, if it delays its release. */
+  private volatile Hold delayedHold;
 
   FencedLock(LockSource source, LocalLocks localLocks, String path) {
     this.source = source;
@@ -128,7 +132,7 @@ public class FencedLock implements Lock {
         return;
       }
       // After a loss, waiting for the release would use up the time that the caller has to stop.
-      hold.scheduleRelease(hold.getStopTimeout());
+      hold.scheduleRelease(delaysRelease ? hold.getStopTimeout() : Duration.ZERO);
       if (stopCause != null) {
         throw stopCause;
       }
@@ -147,6 +151,12 @@ public class FencedLock implements Lock {
     return "FencedLock[" + path + "]";
   }
 
+  /** Completes once this view neither holds a grant nor delays the release of one. */
+  protected final CompletableFuture<Void> getDelayedRelease() {
+    Hold hold = delayedHold;
+    return hold == null ? CompletableFuture.completedFuture(null) : hold.getReleaseStart();
+  }
+
   private boolean acquire(LocalLocks.Entry entry, long timeoutNanos) throws InterruptedException {
     long startedAt = System.nanoTime();
     if (!entry.mutex.tryLock(timeoutNanos, TimeUnit.NANOSECONDS)) {
@@ -159,6 +169,9 @@ public class FencedLock implements Lock {
             ? source.tryAcquire(path, Duration.ZERO)
             : source.acquire(path, NO_VALUE, timeoutNanos - waitedNanos);
     entry.hold = hold.orElse(null);
+    if (delaysRelease && hold.isPresent()) {
+      delayedHold = entry.hold;
+    }
     return hold.isPresent();
   }
 

@@ -2,6 +2,7 @@ package io.github.cinderholt.meridian.spring;
 
 import io.github.cinderholt.meridian.locks.FencedLock;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.springframework.integration.support.locks.DistributedLock;
 
@@ -9,6 +10,10 @@ import org.springframework.integration.support.locks.DistributedLock;
 public final class FencedDistributedLock extends FencedLock implements DistributedLock {
   FencedDistributedLock(FencedLock original, boolean delaysRelease) {
     super(original, delaysRelease);
+  }
+
+  CompletableFuture<Void> getInitiatorRelease() {
+    return getDelayedRelease();
   }
 
   @Override

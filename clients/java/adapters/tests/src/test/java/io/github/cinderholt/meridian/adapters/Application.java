@@ -23,7 +23,6 @@ import java.util.function.LongSupplier;
 import net.javacrumbs.shedlock.core.LockProvider;
 import net.javacrumbs.shedlock.spring.annotation.EnableSchedulerLock;
 import net.javacrumbs.shedlock.spring.annotation.SchedulerLock;
-import org.springframework.context.SmartLifecycle;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.MapPropertySource;
@@ -68,9 +67,7 @@ enum Application {
           new LockRegistryLeaderInitiator(registry, new DefaultCandidate("id", name));
       // It exceeds the TTL, so the revocation cannot depend on the initiator's polling.
       initiator.setHeartBeatMillis(60_000);
-      startContext(initiator, () -> registry.obtain(name).getToken(), work);
-      // Its stop does not wait, so a context that is closing could drop the OnRevokedEvent.
-      return initiator::stop;
+      return startContext(() -> registry.obtain(name).getToken(), work, registry, initiator);
     }
   },
   MERIDIAN_INITIATOR {
@@ -78,7 +75,7 @@ enum Application {
     AutoCloseable start(Session session, String namespace, String name, Work work) {
       MeridianLeaderInitiator initiator =
           new MeridianLeaderInitiator(session, namespace, new DefaultCandidate("id", name));
-      return startContext(initiator, () -> initiator.getContext().getToken(), work);
+      return startContext(() -> initiator.getContext().getToken(), work, initiator);
     }
   },
   SHEDLOCK {
@@ -183,10 +180,11 @@ enum Application {
         .runScript(List.of(path), token, script, List.of("ledger"), List.of("" + token));
   }
 
-  private static AutoCloseable startContext(
-      SmartLifecycle initiator, LongSupplier token, Work work) {
+  private static AutoCloseable startContext(LongSupplier token, Work work, Object... beans) {
     AnnotationConfigApplicationContext context = new AnnotationConfigApplicationContext();
-    context.registerBean(SmartLifecycle.class, () -> initiator);
+    for (Object bean : beans) {
+      context.registerBean(bean.getClass().getName(), Object.class, () -> bean);
+    }
     context.addApplicationListener(
         event -> {
           if (event instanceof OnGrantedEvent) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.github.cinderholt.meridian.CallOptions;
+import io.github.cinderholt.meridian.MeridianClient;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.SessionOptions;
 import io.github.cinderholt.meridian.fence.ValkeyServer;
@@ -90,6 +91,23 @@ class FaultTest extends ServerFixture {
     }
     assertEquals("first stop", events.take());
     assertEquals("waiter granted", events.take());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void holderStopsBeforeItsClosedClientFreesTheLock(Application application) throws Exception {
+    try (MeridianClient holder = MeridianClient.connect(SERVER.getConfig());
+        AutoCloseable first =
+            application.start(holder.createSession(), NAMESPACE, name, createWork("first"))) {
+      takeStart("first");
+      session
+          .acquireAsync(List.of(path), CallOptions.DEFAULT)
+          .thenRun(() -> events.add("waiter granted"));
+      waitUntil(() -> client.get(path).waiterCount() == 1);
+      holder.close();
+      assertEquals("first stop", events.take());
+      assertEquals("waiter granted", events.take());
+    }
   }
 
   @ParameterizedTest

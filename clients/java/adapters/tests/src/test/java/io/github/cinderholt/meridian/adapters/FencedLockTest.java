@@ -12,11 +12,13 @@ import io.github.cinderholt.meridian.Session;
 import io.github.cinderholt.meridian.SessionOptions;
 import io.github.cinderholt.meridian.locks.FencedLock;
 import io.github.cinderholt.meridian.locks.MeridianLocks;
+import java.nio.channels.spi.AbstractInterruptibleChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FencedLockTest extends ServerFixture {
   private int unguardedCount;
+
+  /** Like a FileChannel on a stalled disk: an interruption returns only after the write. */
+  private static final class StalledChannel extends AbstractInterruptibleChannel {
+    final CompletableFuture<Void> writeStart = new CompletableFuture<>();
+    final CompletableFuture<Void> writeEnd = new CompletableFuture<>();
+
+    void write() {
+      begin();
+      writeStart.complete(null);
+      writeEnd.join();
+    }
+
+    @Override
+    protected void implCloseChannel() {
+      writeEnd.join();
+    }
+  }
 
   private FencedLock createLock() {
     return new MeridianLocks(session, NAMESPACE).get(name);
@@ -183,6 +202,47 @@ class FencedLockTest extends ServerFixture {
     session.close();
     end.join();
     assertFalse(Thread.interrupted());
+  }
+
+  @Test
+  void blockedInterruptionDelaysNoOtherHolder() throws Exception {
+    MeridianLocks locks = new MeridianLocks(session, NAMESPACE);
+    StalledChannel channel = new StalledChannel();
+    startThread(
+        () -> {
+          locks.get(name + "-writer").lock();
+          channel.write();
+          return null;
+        });
+    channel.writeStart.join();
+    try {
+      locks.get(name).lock();
+      startThread(Executors.callable(session::close));
+      assertThrows(InterruptedException.class, () -> Thread.sleep(20_000));
+    } finally {
+      channel.writeEnd.complete(null);
+    }
+  }
+
+  @Test
+  void closeKeepsTheLockUntilTheUnlock() throws Exception {
+    FencedLock lock = new MeridianLocks(session, NAMESPACE, Duration.ofSeconds(4)).get(name);
+    lock.lock();
+    Future<?> closure = startThread(Executors.callable(session::close));
+    assertThrows(InterruptedException.class, () -> Thread.sleep(Long.MAX_VALUE));
+    assertTrue(client.get(path).held());
+    assertThrows(MeridianException.class, lock::unlock);
+    closure.get();
+    assertFalse(client.get(path).held());
+  }
+
+  @Test
+  void closeFreesALockThatIsNeverUnlocked() throws Exception {
+    // It exceeds the time after which a session without grants is idle, and sends no close.
+    FencedLock lock = new MeridianLocks(session, NAMESPACE, Duration.ofSeconds(4)).get(name);
+    assertTrue(startThread(lock::tryLock).get());
+    session.close();
+    assertFalse(client.get(path).held());
   }
 
   @Test

@@ -52,8 +52,8 @@ abstract class ServerFixture {
     return future;
   }
 
-  /** Runs a command of the program meridian against the server. */
-  static void runCommand(String endpoint, String... arguments) {
+  /** Runs a command of the program meridian against the server, and returns its output. */
+  static String runCommand(String endpoint, String... arguments) {
     String binary = System.getenv().getOrDefault("MERIDIAN_BINARY", "meridian");
     ProcessBuilder builder = new ProcessBuilder(binary, "--endpoints=" + endpoint);
     builder.command().addAll(1, List.of(arguments));
@@ -61,6 +61,7 @@ abstract class ServerFixture {
       Process process = builder.redirectErrorStream(true).start();
       String output = new String(process.getInputStream().readAllBytes());
       assertEquals(0, process.onExit().join().exitValue(), output);
+      return output;
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import net.javacrumbs.shedlock.core.DefaultLockingTaskExecutor;
 import net.javacrumbs.shedlock.core.LockConfiguration;
 import net.javacrumbs.shedlock.core.LockExtender;
@@ -70,6 +72,20 @@ class ShedLockTest extends ServerFixture {
     provider.lock(configure(HOUR, Duration.ofSeconds(1))).orElseThrow().unlock();
     waitUntil(() -> tryLock(provider).isPresent());
     assertTrue(System.nanoTime() - startedAt >= TimeUnit.SECONDS.toNanos(1));
+  }
+
+  /** The expected failure of docs/known-issues/lock-at-least-for-ends-before-the-next-run.md. */
+  @Test
+  void lockAtLeastForEndsBeforeTheNextRun() {
+    Duration period = Duration.ofMinutes(15);
+    createProvider().lock(configure(period, Duration.ofMinutes(14))).orElseThrow().unlock();
+    String state = runCommand(ENDPOINT, "get", "--json", path);
+    Matcher retention = Pattern.compile("\"retained_ms\": ?(\\d+)").matcher(state);
+    assertTrue(retention.find(), state);
+    assertThrows(
+        AssertionError.class,
+        () -> assertTrue(Long.parseLong(retention.group(1)) < period.toMillis()),
+        "unexpected pass: make this an ordinary test, and delete its page in docs/known-issues");
   }
 
   @Test

@@ -3,11 +3,14 @@ package io.github.cinderholt.meridian.locks.internal;
 import io.github.cinderholt.meridian.Grant;
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
+import io.github.cinderholt.meridian.internal.core.Scheduler;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A grant, and the thread that works under it. Once only the stop timeout remains, the hold stops:
@@ -19,10 +22,16 @@ public final class Hold {
 
   private final Grant grant;
   private final Duration stopTimeout;
+  private final AtomicReference<MeridianException> stopCause = new AtomicReference<>();
+  private final CompletableFuture<Void> releaseStart = new CompletableFuture<>();
 
-  // The monitor guards these, so that no interruption follows detachThread.
-  private Thread thread = Thread.currentThread();
-  private MeridianException stopCause;
+  /** Held during an interruption, so that none follows detachThread. */
+  private final Object interruptionLock = new Object();
+
+  /** Null after the interruption, or after detachThread. */
+  private volatile Thread thread = Thread.currentThread();
+
+  /** Guarded by the monitor. */
   private Future<?> nextCheck;
 
   private Hold(Grant grant, Duration stopTimeout) {
@@ -57,32 +66,51 @@ public final class Hold {
   }
 
   /** Returns why the work must stop, or null. It reads the clock, so it is right after a pause. */
-  public synchronized MeridianException getStopCause() {
-    if (stopCause == null && grant.getRemaining().compareTo(stopTimeout) <= 0) {
+  public MeridianException getStopCause() {
+    if (stopCause.get() == null && grant.getRemaining().compareTo(stopTimeout) <= 0) {
       String format = "the grant of %s has ended, or has less than stopTimeout (%d ms) remaining";
       String detail = format.formatted(grant.getPath(), stopTimeout.toMillis());
       stop(new MeridianException(Code.LOCK_LOST, detail));
     }
-    return stopCause == null ? null : new MeridianException(stopCause);
+    MeridianException cause = stopCause.get();
+    if (cause == null) {
+      return null;
+    }
+    if (Thread.currentThread() == thread) {
+      deliverInterruption(); // A late one could abort the cleanup that the result starts.
+    }
+    return new MeridianException(cause);
   }
 
   /** Interrupts the thread, unless the hold has stopped before. It keeps the grant. */
-  public synchronized void stop(MeridianException cause) {
-    if (stopCause == null) {
-      stopCause = cause;
-      if (thread != null) {
-        thread.interrupt();
-      }
+  public void stop(MeridianException cause) {
+    if (!stopCause.compareAndSet(null, cause) || thread == null) {
+      return;
+    }
+    if (Thread.currentThread() == thread) {
+      deliverInterruption();
+    } else {
+      // An interruption waits for the thread's current operation on a FileChannel.
+      Scheduler.startInterruption(this::deliverInterruption);
     }
   }
 
   /** Prevents any later interruption, and returns the cause of an earlier stop, or null. */
-  public synchronized MeridianException detachThread() {
-    thread = null;
-    if (nextCheck != null) {
-      nextCheck.cancel(false);
+  public MeridianException detachThread() {
+    synchronized (interruptionLock) {
+      thread = null;
+    }
+    synchronized (this) {
+      if (nextCheck != null) {
+        nextCheck.cancel(false);
+      }
     }
     return getStopCause();
+  }
+
+  /** Completes when a release that {@link #scheduleRelease} has delayed starts. */
+  public CompletableFuture<Void> getReleaseStart() {
+    return releaseStart;
   }
 
   /** Waits for the release, so that the next attempt finds the lock free. */
@@ -101,7 +129,21 @@ public final class Hold {
 
   /** Releases the grant after {@code delay}, without blocking. */
   public void scheduleRelease(Duration delay) {
-    schedule(delay, grant::releaseAsync);
+    schedule(
+        delay,
+        () -> {
+          grant.releaseAsync();
+          releaseStart.complete(null);
+        });
+  }
+
+  private void deliverInterruption() {
+    synchronized (interruptionLock) {
+      if (thread != null) {
+        thread.interrupt();
+        thread = null;
+      }
+    }
   }
 
   private synchronized void checkPeriodically() {

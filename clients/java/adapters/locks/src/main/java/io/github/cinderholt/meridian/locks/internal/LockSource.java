@@ -6,6 +6,7 @@ import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.Session;
 import io.github.cinderholt.meridian.internal.core.Arguments;
+import io.github.cinderholt.meridian.internal.core.HeldGrant;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
@@ -96,6 +97,10 @@ public final class LockSource {
 
   /** The namespace's policy can change, and an isolated owner's grants become shorter. */
   private Optional<Hold> startHold(Grant grant) {
+    // This precedes the check, so that a concurrent close either fails the check or waits.
+    if (grant instanceof HeldGrant held) {
+      held.setStopTimeout(stopTimeout);
+    }
     if (grant.getRemaining().compareTo(stopTimeout) > 0) {
       return Optional.of(Hold.start(grant, stopTimeout));
     }
