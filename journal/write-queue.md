@@ -58,6 +58,9 @@ a neighbor's median from 10 to 17 ms on five cores. So only acquires of establis
 - **Learning the normal latency only between floods.** It then never follows a disk that becomes slower or faster. The log is now drained briefly after every 256 entries.
 - **A sparse write can wait behind its connection's bulk writes.** A closed loop that had been slowed to its sparse allowance then never left the queue. It looked interactive, kept
   its own group contended, and ran at 150,000 to 190,000 operations/s. Its late batches also filled the gateway's pacer. A sparse write now takes the waiting ones along.
+- **A fixed minimum of 8 KiB.** When every sync suddenly took 100 ms, the window stayed there for 12 s, until the normal latency had followed. A pipelining neighbor of a flood
+  completed 24 to 454 cycles per second meanwhile, its releases included, and about 2,500 afterwards. The minimum now grows by 2 MiB per second of the last latency beyond 20 ms. That neighbor then had at least 507, and 1,431
+  after 5 s (one run each, on five shared cores). Without the 20 ms, the minimum raised the latency of a modeled leader that applies only 4 MiB per second.
 
 ## A flood of new sessions
 

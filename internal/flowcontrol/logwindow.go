@@ -5,6 +5,8 @@ import "time"
 const (
 	minLogWindow = 8 << 10
 	maxLogWindow = 2 << 20
+	// minBulkRate, in bytes per second, takes under 2% of a leader's time, so it cannot be the cause of a high latency.
+	minBulkRate = 2 << 20
 	// The window is spread over logWindowEntryCount entries, so that the leader applies one while the next commits.
 	logWindowEntryCount = 3
 	// Bulk writes may multiply an entry's latency by loadedLatencyFactor. A higher one gives
@@ -26,6 +28,8 @@ type logWindow struct {
 	normalLatency time.Duration
 	// loadedEntryCount is the number of entries since the last of those.
 	loadedEntryCount int
+	// lastLatency is that of the last applied entry.
+	lastLatency time.Duration
 }
 
 // LoggedEntry describes an entry between its proposal and its apply.
@@ -35,29 +39,34 @@ type LoggedEntry struct {
 	isUnloaded bool
 }
 
+// getMinSize allows about minBulkRate at once if commits take longer than maxCommitDelay. normalLatency needs dozens of them to follow.
+func (w *logWindow) getMinSize() int {
+	return min(minLogWindow+int(minBulkRate*max(w.lastLatency-maxCommitDelay, 0).Seconds()), maxLogWindow)
+}
+
 // isProbing reports whether the window is at its minimum, so that entries show the normal latency.
 func (w *logWindow) isProbing() bool {
-	return w.loadedEntryCount >= probeEntryCount || w.size <= minLogWindow
+	return w.loadedEntryCount >= probeEntryCount || w.size <= w.getMinSize()
 }
 
 // getFreeSize returns the bytes that the next entry may add.
 func (w *logWindow) getFreeSize() int {
 	size := w.size
 	if w.isProbing() {
-		size = minLogWindow
+		size = w.getMinSize()
 	}
 	return min(size-w.unappliedSize, size/logWindowEntryCount) - w.pendingSize
 }
 
 func (w *logWindow) recordProposal(bulkSize int) LoggedEntry {
 	w.pendingSize, w.unappliedSize = w.pendingSize-bulkSize, w.unappliedSize+bulkSize
-	isMinimal := w.isProbing() && w.unappliedSize <= minLogWindow+maxQueuedRunSize
+	isMinimal := w.isProbing() && w.unappliedSize <= w.getMinSize()+maxQueuedRunSize
 	return LoggedEntry{bulkSize: bulkSize, isUnloaded: w.unappliedSize == 0 || isMinimal}
 }
 
 // recordApply lets the window grow only if isLimiting, which says that writes wait for it.
 func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration, isLimiting bool) {
-	w.unappliedSize -= entry.bulkSize
+	w.unappliedSize, w.lastLatency = w.unappliedSize-entry.bulkSize, latency
 	if w.loadedEntryCount++; entry.isUnloaded {
 		w.loadedEntryCount = 0
 	}

@@ -199,3 +199,23 @@ func TestFloodKeepsTheLeaderBusyWithABoundedLatency(t *testing.T) {
 		require.Less(t, maxLatency, (loadedLatencyFactor+2)*commitDelay+time.Second*2*minLogWindow/time.Duration(model.capacity), "%+v", model)
 	}
 }
+
+func TestQueueDrainsBeforeRetransmissionsWhenCommitsBecomeSlow(t *testing.T) {
+	for _, commitDelay := range []time.Duration{maxCommitDelay, 100 * time.Millisecond, 400 * time.Millisecond} {
+		f := newQueueFixture()
+		f.countAppliedRequests(t, 10) // The normal latency is 1 ms.
+		for f.Size() < 2*contendedQueueCost {
+			f.addBatch(true, 1000, 10)
+		}
+		for deadline := f.now.Add(MinRetransmissionTimeout); f.now < deadline; f.now = f.now.Add(commitDelay) {
+			var entries [logWindowEntryCount]LoggedEntry
+			for index := range entries {
+				_, entries[index] = f.proposeEntry()
+			}
+			for _, entry := range entries {
+				f.RecordApply(entry, commitDelay)
+			}
+		}
+		require.Zero(t, f.Size(), "commit delay %s", commitDelay)
+	}
+}
