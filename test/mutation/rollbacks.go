@@ -38,6 +38,7 @@ func init() {
 		{"RECORDED_MAJORITY", "regional/history.go", " || !r.hasRecordedMajority()", ""},
 		{"RECORD_REGISTERED", "regional/acceptor.go", "r.leadership != nil && r.isRegistered()", "r.leadership != nil"},
 		{"renewal-before-election", "global/delegation/registration.go", "c.reports.hasValidRenewal(registration.Group, now)", "false"},
+		{"round-awaits-non-member", "consensus/recovery/rounds.go", "m.isActive && local.IsLeader && ", "false && "},
 		{"abandoned-report", "consensus/recovery/machine.go", "m.recoverFromAbandonedReport(local, now)", ""},
 		{"unresponsive-reported-voter", "consensus/recovery/abandoned.go", "!member.IsLearner && ", "false && "},
 		{"PROOF_MAJORITY", "consensus/recovery/history.go", "!m.getNewestMembership(local).HasMajority(hasProof)", "m.getNewestMembership(local).HasMajority(func(node string) bool { return !hasProof(node) })"},

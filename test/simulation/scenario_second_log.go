@@ -141,6 +141,10 @@ func runRollbackToSoleVoter(s *simulation) {
 	s.addVoters(addedVoters)
 	logID := s.directory.LogId
 	s.rollBackDisks(s.global.nodes, image, true)
+	s.pollUntil(repairInterval, func() bool { // The sole voter need not be in the majority that has correct wall clocks.
+		s.repairWallClocks()
+		return false
+	})
 	s.runFor(s.getRecoveryTime())
 	s.expectCondition(s.directory.LogId != logID && s.directory.Recovery == nil, "a new log has recovered")
 	s.waitForGrant(s.addContender("a"))

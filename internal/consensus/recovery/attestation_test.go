@@ -153,3 +153,18 @@ func TestYieldedMemberResumesOnlyOnceItsPreferredLeaderIsAttested(t *testing.T) 
 	require.True(t, m.IsActive())
 	require.False(t, m.IsHistoryProven())
 }
+
+func TestLeaderAccountsForANonMemberThatAnswersAfterTheMembers(t *testing.T) {
+	m := newTestMember("a", "b", "c")
+	m.runWithReplies(2*MissingMemberTimeout, "b", "c")
+	require.True(t, m.IsActive())
+	m.local.IsLeader, m.local.HasLeader = true, true
+	m.options.ListConfiguredNodes = func() []string { return []string{"a", "b", "c", "spare"} }
+	m.runWithReplies(2*MissingMemberTimeout, "b", "c")
+	require.False(t, m.HasAccountedForEveryNode(m.local, m.now))
+
+	nonce := m.round.nonce
+	m.runWithReplies(testTimeout/10, "b", "c")
+	m.ReceiveReply(m.local, m.now, "spare", Reply{Nonce: nonce, Proof: ProofNone})
+	require.True(t, m.HasAccountedForEveryNode(m.local, m.now))
+}
