@@ -23,6 +23,7 @@ export reopening_parameters='MAX_EPOCH'
 export transfers_parameters='TTL'
 export queue_parameters='FAULTS'
 export holds_parameters='HOLD'
+export abandonment_parameters='TTL LEAST_TTL ALLOWANCE'
 export closes_parameters='TTL'
 export tokens_parameters='MAX_CLOCK'
 export residual_parameters='MAX_TTL REBOOTS RECOVERIES OPEN_RENEWALS DELETIONS'
@@ -161,6 +162,17 @@ revocation REVOCATION_OUTLASTS_VALIDITY 3
 revocation REVOCATION_INHERITS_VALIDITY 3
 revocation REVOCATION_RETAINS_GRANT     3
 revocation REVOCATION_LOGS_FINAL_END    3
+abandonment 0                             5 4 0
+abandonment 0                             4 3 2
+abandonment ABANDONMENT_AT_DEADLINE       4 4 0
+abandonment ABANDONMENT_LEAD              4 4 0
+abandonment ABANDONMENT_LEAST_TTL         5 4 0
+abandonment ABANDONMENT_INCARNATION       4 4 0
+abandonment ABANDONMENT_KEEPS_VALIDATIONS 4 4 0
+abandonment ABANDONMENT_ENDS_VALIDATIONS  4 4 0
+abandonment ABANDONMENT_NEW_LEADER        4 4 0
+abandonment ABANDONMENT_ENDS_SESSION      4 4 0
+abandonment LATE_RENEWAL_NO_VALIDITY      3 3 2
 closes 0             2
 closes CLOSE_WAITS   2
 closes HANDLE_PERIOD 2

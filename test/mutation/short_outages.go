@@ -6,6 +6,7 @@ func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"ABANDONMENT_LEAD", abandonment, "c.Drift.Stretch(protocol.MaxAbandonmentLead)", "0"},
 		{"ABANDONMENT_KEEPS_VALIDATIONS", abandonment, "max(countedAt, known.validatedAt)", "countedAt"},
+		{"LATE_RENEWAL_NO_VALIDITY", "regional/lockstate/renewals.go", "c.response.Renewals[i] = 0, ", "c.response.Renewals[i] = c.leaseMilliseconds, "},
 		{"abandonment-of-own-identity", abandonment, " || t.Sessions.Get(index).Identity != c.identity", ""},
 		{"abandonment-at-least-ttl", abandonment, "t.getLeastTTL(index)", "t.getExpiryTTL(index)"},
 		{"abandonment-ends-validations", "regional/lockstate/liveness.go", "known.isExpiring || known.isAbandoned || ", "known.isExpiring || "},

@@ -34,7 +34,8 @@ func (t *Table) abandonSession(c *call) {
 	}
 	known := t.liveness.get(index)
 	deadline := c.Now.Add(c.Drift.Stretch(protocol.MaxAbandonmentLead)) // Guard ABANDONMENT_LEAD
-	countedAt := deadline.Add(-t.getLeastTTL(index))                    // The expiry TTL may fall to that value meanwhile.
+	// The TTL by which it expires may fall before then. Guard ABANDONMENT_LEAST_TTL
+	countedAt := deadline.Add(-t.getLeastTTL(index))
 	// Whoever has validated a token may rely on that for up to a TTL. Guard ABANDONMENT_KEEPS_VALIDATIONS
 	known.renewedAt = min(known.renewedAt, max(countedAt, known.validatedAt))
 	known.isAbandoned = true
