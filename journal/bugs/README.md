@@ -222,6 +222,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Revoking one identity revoked its intermediate](skipped-pem-blocks.md)
 - [Elections on slow disks](slow-disk-elections.md)
 - [Slow links without datagram copies](slow-links-without-copies.md)
+- [A configured voter that had not joined blocked a global recovery](slow-non-member-blocked-a-recovery.md)
 - [A leader change makes a revocation take over one TTL](slow-revocation-after-a-leader-change.md)
 - [New seeds exceeded the simulator's liveness timeout](slow-seeds-of-the-simulator.md)
 - [Three small defects of the clients and of gRPC](small-client-defects.md)
