@@ -114,7 +114,7 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
 			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "" && !r.isOfflineUpgrade,
 			HasFullRestart: r.isOfflineUpgrade, HasReboots: r.hasReboots, StartsWithReboots: r.startsWithReboots, HasClusterRollback: r.hasClusterRollback,
-			NeedsExtension: func() bool { return needsExtension(writer) },
+			NeedsExtension: func() bool { return needsExtension(writer) }, HasEnoughGrants: func() bool { return hasEnoughGrants(writer) },
 		})
 	})
 	if err == nil {
@@ -128,12 +128,14 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 	return errors.Join(err, findCrashes(cluster), checkFiles(r.output, defaultMinGrantCount, options, historyPath))
 }
 
-// needsExtension reports whether the faults have prevented some kind of operation. Too few grants are a failure instead.
+func hasEnoughGrants(writer *history.Writer) bool {
+	counts, _ := writer.CountRecords()
+	return counts[history.FormatCountName(history.Acquire, history.OK)] >= defaultMinGrantCount
+}
+
+// needsExtension reports whether the faults have prevented some kind of operation.
 func needsExtension(writer *history.Writer) bool {
 	counts, callerKinds := writer.CountRecords()
-	if counts[history.FormatCountName(history.Acquire, history.OK)] < defaultMinGrantCount {
-		return false
-	}
 	for name, minCount := range workload.GetMinLoadCounts(defaultMinGrantCount, callerKinds) {
 		if counts[name] < minCount {
 			return true

@@ -51,8 +51,10 @@ type Config struct {
 	// NeedsExtension reports whether the load lacks some kind of operation. Meanwhile, faults also start
 	// after Duration, for up to maxExtension.
 	NeedsExtension func() bool
-	Clock          history.Clock
-	WriteRecord    func(*history.Record)
+	// HasEnoughGrants is a precondition of every extension, which could otherwise hide a cluster that grants too little.
+	HasEnoughGrants func() bool
+	Clock           history.Clock
+	WriteRecord     func(*history.Record)
 	// HasRollingRestart makes a rolling restart precede the process faults. It
 	// overlaps the other sequences, and completes even after Duration.
 	HasRollingRestart bool
@@ -142,7 +144,7 @@ func (c Config) runSequences(ctx context.Context, random *rand.Rand, deadline ti
 const maxExtension = 3 * time.Minute
 
 func (c Config) getRemainingTime(deadline time.Time) time.Duration {
-	if !c.NeedsExtension() {
+	if !c.HasEnoughGrants() || !c.NeedsExtension() {
 		return time.Until(deadline)
 	}
 	return time.Until(deadline.Add(maxExtension))
