@@ -136,10 +136,12 @@ func TestWitnessWithEmptyDiskRejoinsWithoutChangingTheTerms(t *testing.T) {
 	c.runFor(30 * time.Second)
 	require.Len(t, c.requestLeases("d", "witness-2", "d").Leases, 1)
 	c.runFor(15 * time.Second) // These groups report no renewals, so each of the two new epochs waits for the earlier promises.
-	for id, lease := range directory.IterateLeases(c.nodes["witness-2"].voter.Directory()) {
-		require.True(t, lease.Terms.EqualVT(id.FindIn(expected).Terms), id)
-		require.Nil(t, lease.PreviousTerms, id)
+	actual := c.nodes["witness-2"].voter.Directory().CloneVT()
+	actual.Index = expected.Index
+	for id, lease := range directory.IterateLeases(actual) {
+		lease.Epoch = id.FindIn(expected).Epoch
 	}
+	require.True(t, expected.EqualVT(actual), "only the index and the lease epochs may differ:\n%v\n%v", expected, actual)
 	require.False(t, c.nodes["witness-2"].voter.Member().IsStoreForeign())
 }
 
