@@ -8,6 +8,9 @@
 | tooz's `stop()` freed a lock just after `is_still_owner()` had promised `stop_timeout` | The same rule, in the driver | `test_stop_keeps_the_lock_until_its_holder_has_stopped` |
 | A closed Spring context dropped the revocation of Spring's own initiator | The registry is a lifecycle bean, whose stop waits for that initiator's delayed release | `closedHolderStopsBeforeAWaiterIsGranted`, which now closes the context |
 | One thread interrupted all holders, and an interruption blocks while its target writes to a stalled `FileChannel` | The pool that interrupts campaigns also interrupts holders | `blockedInterruptionDelaysNoOtherHolder` |
+| The registry searched only 24 frames for Spring's initiator, so behind proxies it released before the revocation | It searches the whole stack | `springInitiatorIsRecognizedBehindDecorators` |
+
+The same test found that a second ShedLock extension could shorten the `lockAtLeastFor` of the first. The later end now counts.
 
 **Cost.** A close takes up to one stop timeout longer if a holder has not unlocked.
 

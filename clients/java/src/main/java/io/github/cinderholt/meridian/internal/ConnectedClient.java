@@ -169,7 +169,10 @@ public final class ConnectedClient implements MeridianClient {
     List<Outcome<Void>> closures =
         new ArrayList<>(electors.stream().map(SetMember::getTermination).toList());
     closures.addAll(state.startClose(electors.stream().map(SetMember::getSession).toList()));
-    return Outcome.combine(scheduler, closures).limitTime(CLOSE_TIMEOUT);
+    Outcome<Void> closure = Outcome.combine(scheduler, closures);
+    // A holder's stop timeout can exceed CLOSE_TIMEOUT.
+    state.combineCloseDelays().addListener((value, error) -> closure.limitTime(CLOSE_TIMEOUT));
+    return closure;
   }
 
   private <T> T startCall(Supplier<T> start) {

@@ -212,6 +212,7 @@ public final class ClientSession implements Session {
         namespaceSession.dependents.stream()
             .flatMap(dependent -> dependent.startCloseDelay().stream())
             .toList();
+    delays.forEach(client::addCloseDelay);
     namespaceSession.notifyDependents(dependent -> dependent.handleSessionClose(cause));
     Outcome<Void> result = new Outcome<>(scheduler);
     Cleanup cleanup =

@@ -14,6 +14,9 @@ public final class ClientState {
   /** Those with namespace sessions. Any other needs no close, and may be garbage collected. */
   final Set<ClientSession> activeSessions = new HashSet<>();
 
+  /** The unfinished waits of closing sessions for their holders to stop. */
+  private final Set<Outcome<Void>> closeDelays = new HashSet<>();
+
   private MeridianException closeCause;
 
   public Channel getChannel() {
@@ -36,6 +39,11 @@ public final class ClientState {
         .toList();
   }
 
+  /** Returns an outcome that completes once no closing session waits for a holder. */
+  public Outcome<Void> combineCloseDelays() {
+    return Outcome.combine(channel.getScheduler(), List.copyOf(closeDelays));
+  }
+
   /** Ends the namespace sessions that are left, which the server then expires. */
   public void finishClose() {
     renewer.close(closeCause);
@@ -44,6 +52,11 @@ public final class ClientState {
   /** Ends all grants after {@code failure}. The server expires them, and acquisitions restart. */
   public void resetSessions(Throwable failure) {
     renewer.reset(new MeridianException(Code.LOCK_LOST, "the client was reset after " + failure));
+  }
+
+  void addCloseDelay(Outcome<Void> delay) {
+    closeDelays.add(delay);
+    delay.addListener((value, error) -> closeDelays.remove(delay));
   }
 
   void checkOpen() {

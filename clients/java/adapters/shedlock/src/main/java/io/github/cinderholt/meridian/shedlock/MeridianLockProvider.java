@@ -99,7 +99,7 @@ public class MeridianLockProvider implements ExtensibleLockProvider {
       hold.get().release();
       return Optional.empty();
     }
-    return hold.map(acquired -> new TaskLock(configuration, acquired, minHoldEnd, Duration.ZERO));
+    return hold.map(acquired -> new TaskLock(configuration, acquired, minHoldEnd, minHoldEnd));
   }
 
   private final class TaskLock extends AbstractSimpleLock {
@@ -113,11 +113,11 @@ public class MeridianLockProvider implements ExtensibleLockProvider {
     /** Null with {@link Overrun#KEEP_LOCK}. */
     private final Future<?> overrunTimer;
 
-    TaskLock(LockConfiguration configuration, Hold hold, long minHoldEnd, Duration extension) {
+    TaskLock(LockConfiguration configuration, Hold hold, long minHoldEnd, long extensionEnd) {
       super(configuration);
       this.hold = hold;
       this.minHoldEnd = minHoldEnd;
-      extensionEnd = System.nanoTime() + extension.toNanos();
+      this.extensionEnd = extensionEnd;
       overrunTimer =
           overrun == Overrun.KEEP_LOCK
               ? null
@@ -143,7 +143,9 @@ public class MeridianLockProvider implements ExtensibleLockProvider {
     @Override
     protected Optional<SimpleLock> doExtend(LockConfiguration extended) {
       cancelOverrunTimer();
-      return Optional.of(new TaskLock(extended, hold, minHoldEnd, extended.getLockAtLeastFor()));
+      long requestedEnd = System.nanoTime() + extended.getLockAtLeastFor().toNanos();
+      long laterEnd = requestedEnd - extensionEnd > 0 ? requestedEnd : extensionEnd;
+      return Optional.of(new TaskLock(extended, hold, minHoldEnd, laterEnd));
     }
 
     /** The inherited method invalidates this lock even if it fails, and so prevents the unlock. */

@@ -18,9 +18,6 @@ import org.springframework.integration.support.locks.LockRegistry;
 
 /** The locks of one namespace. A lock that is not in use takes no memory. */
 public class MeridianLockRegistry implements LockRegistry<FencedDistributedLock>, SmartLifecycle {
-  /** Covers the frames of a proxy or a decorator around this registry. */
-  private static final int MAX_CALLER_DEPTH = 24;
-
   private final MeridianLocks locks;
   private final Duration stopTimeout;
 
@@ -99,9 +96,7 @@ public class MeridianLockRegistry implements LockRegistry<FencedDistributedLock>
     return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
         .walk(
             frames ->
-                frames
-                    .limit(MAX_CALLER_DEPTH)
-                    .anyMatch(
-                        frame -> frame.getDeclaringClass() == LockRegistryLeaderInitiator.class));
+                frames.anyMatch(
+                    frame -> frame.getDeclaringClass() == LockRegistryLeaderInitiator.class));
   }
 }

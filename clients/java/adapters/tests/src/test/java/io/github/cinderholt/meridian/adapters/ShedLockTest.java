@@ -95,6 +95,7 @@ class ShedLockTest extends ServerFixture {
         () -> {
           long token = provider.getToken(name);
           LockExtender.extendActiveLock(HOUR, HOUR);
+          LockExtender.extendActiveLock(HOUR, Duration.ZERO); // This must not shorten the first.
           assertEquals(token, provider.getToken(name));
         };
     new DefaultLockingTaskExecutor(provider).executeWithLock(task, configure(HOUR, Duration.ZERO));

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;
 import org.springframework.integration.aggregator.AggregatingMessageHandler;
 import org.springframework.integration.aggregator.DefaultAggregatingMessageGroupProcessor;
@@ -31,6 +32,7 @@ import org.springframework.integration.leader.Context;
 import org.springframework.integration.leader.DefaultCandidate;
 import org.springframework.integration.support.MessageBuilder;
 import org.springframework.integration.support.leader.LockRegistryLeaderInitiator;
+import org.springframework.integration.support.locks.LockRegistry;
 
 class SpringIntegrationTest extends ServerFixture {
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
@@ -117,6 +119,26 @@ class SpringIntegrationTest extends ServerFixture {
     initiator.getContext().yield();
     assertEvents("first revoked false false", "waiter granted");
     initiator.stop();
+  }
+
+  /** Adds {@code depth} frames to the call stack, as the interceptors of a proxy do. */
+  private static Lock obtainAtDepth(MeridianLockRegistry registry, Object key, int depth) {
+    return depth == 0 ? registry.obtain(key) : obtainAtDepth(registry, key, depth - 1);
+  }
+
+  @Test
+  void springInitiatorIsRecognizedBehindDecorators() throws Exception {
+    MeridianLockRegistry registry =
+        new MeridianLockRegistry(session, NAMESPACE, Duration.ofSeconds(4));
+    LockRegistry<Lock> decorator = key -> obtainAtDepth(registry, key, 100);
+    LockRegistryLeaderInitiator initiator =
+        new LockRegistryLeaderInitiator(decorator, createCandidate("first", () -> null));
+    initiator.start();
+    assertEvents("first granted");
+    initiator.stop();
+    assertTrue(events.take().startsWith("first revoked"));
+    assertTrue(client.get(path).held());
+    client.close(); // It must not time out while it waits for the delayed release.
   }
 
   @Test
