@@ -104,3 +104,11 @@ func TestRefusedAddressIsRetriedBesideASlowOne(t *testing.T) {
 		})
 	}
 }
+
+func TestPreviousAddressIsDialedLast(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		l := f.connect()
+		updateLink(l, l.connection.closeSocket)
+		f.requireGateways(l, "1 -1")
+	})
+}

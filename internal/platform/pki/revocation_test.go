@@ -116,3 +116,16 @@ func TestOwnFileAppliesBeyondTheLimitOnLearnedRevocations(t *testing.T) {
 	require.ErrorContains(t, err, "revoked in line 1")
 	require.Len(t, server.ListRevocations(), maxLearnedRevocations+1)
 }
+
+func TestRevocationIsForwardedWhileAndAfterItsFileIsMalformed(t *testing.T) {
+	directory := createDirectory(t)
+	revokeByName(t, directory, "client")
+	server, path := loadNode(t, directory), GetRevocationPath(directory)
+	original := readFile(t, path)
+	require.NoError(t, os.WriteFile(path, []byte("not a list"), 0o600))
+	require.Error(t, server.Reload())
+	require.Len(t, server.ListRevocations(), 1)
+	require.NoError(t, os.WriteFile(path, original, 0o600))
+	require.NoError(t, server.Reload())
+	require.Len(t, server.ListRevocations(), 1)
+}
