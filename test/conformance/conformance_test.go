@@ -72,6 +72,7 @@ var scenarios = map[string]func(*fixture){
 	"PrefixWatchResumes":               checkPrefixWatchResumes,
 	"GatewayReportsStaleWatch":         checkGatewayReportsStaleWatch,
 	"PushedStatesConfirmNoWatch":       checkPushedStatesConfirmNoWatch,
+	"PushedStatesDelayNoFailover":      checkPushedStatesDelayNoFailover,
 	"CutOffWatchesAreStale":            checkCutOffWatchesAreStale,
 	"FailoverKeepsLocks":               checkFailoverKeepsLocks,
 	"StalledSocketIsReplaced":          checkStalledSocketIsReplaced,

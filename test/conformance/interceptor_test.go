@@ -26,6 +26,8 @@ type interceptor struct {
 	dropsAcquires    atomic.Bool
 	// requestGate stalls all requests while it is locked.
 	requestGate sync.RWMutex
+	// stalledSocket has the net.Conn that gets no responses from the gateway, which still keeps it open.
+	stalledSocket atomic.Value
 	// dropsGrantsBySocket has a bool for each client socket.
 	dropsGrantsBySocket sync.Map
 }
@@ -95,7 +97,7 @@ func (i *interceptor) consumeRequest(clientSocket net.Conn, item []byte) (isCons
 func (i *interceptor) consumeResponse(clientSocket net.Conn, item []byte) (isConsumed bool) {
 	dropsGrants, _ := i.dropsGrantsBySocket.Load(clientSocket)
 	response := &meridianv1.Response{}
-	return dropsGrants.(bool) && response.UnmarshalVT(item) == nil && response.Token != 0
+	return i.stalledSocket.Load() == clientSocket || dropsGrants.(bool) && response.UnmarshalVT(item) == nil && response.Token != 0
 }
 
 // dropGrants discards every response with a token on the open connections. Probes

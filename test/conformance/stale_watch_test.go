@@ -80,3 +80,14 @@ func checkPushedStatesConfirmNoWatch(f *fixture) {
 	readUntilCurrent(lockWatch, command.ReadWatch)
 	readUntilCurrent(prefixWatch, command.ReadPrefix)
 }
+
+func checkPushedStatesDelayNoFailover(f *fixture) {
+	gateway := f.startInterceptor()
+	request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_WATCH)
+	firstRead := f.sendQuery(command.Watch, f.path).requireSuccess().callMethod(command.ReadWatch)
+	defer request.repeatResponse(&meridianv1.Response{State: &meridianv1.LockState{Revision: 1}})()
+	firstRead.requireSuccess()
+
+	gateway.stalledSocket.Store(request.socket)
+	f.sendQuery(command.Get, f.path).requireSuccess()
+}

@@ -10,5 +10,6 @@ func init() {
 		{"watch-stale-while-lagging", "client/clientcore/staleness.go", "response.Stale || w.core.watches.isLagging", "response.Stale"},
 		{"lag-end-keeps-interruption", "client/clientcore/watch.go", "w.staleAt == 0 && ", ""},
 		{"lag-end-keeps-gateway-flag", "client/clientcore/watch.go", " && !w.isStaleAtGateway", ""},
+		{"agent-pushes-are-no-answers", "agent/multiplexer/multiplexer.go", "id > stream.maxAnsweredID", "id >= stream.maxAnsweredID"},
 	}...)
 }

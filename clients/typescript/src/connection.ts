@@ -111,7 +111,7 @@ export class Connection extends EventEmitter<ConnectionEvents> {
       } else if (!isOk && (response.id === 0n || !this.#liveness)) {
         this.socket.destroy(createResponseError(response));
       } else if (this.#liveness) {
-        if (response.id !== 0n) this.#liveness.recordResponse(isOk && response.id === PING_ID);
+        this.#liveness.recordResponse(response.id, isOk && response.id === PING_ID);
         this.emit("response", response);
       } else {
         this.#finishHandshake(response);

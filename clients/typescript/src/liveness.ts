@@ -5,6 +5,8 @@ const PING_TICKS = 2;
 const MIN_TIMEOUT_TICKS = 3;
 const MAX_TIMEOUT_TICKS = 40;
 const SUSPECT_TICKS = 80;
+/** How long pushed input can replace the answer to a request. A PING is sent after half of it. */
+const ANSWER_TIMEOUT_TICKS = 60;
 const BUSY_DURATION_MS = 5000;
 const IDLE_PING_INTERVAL_MS = 2000;
 
@@ -21,6 +23,9 @@ export class LivenessMonitor {
   #unansweredCount = 0;
   #unresponsiveTicks = 0;
   #ticksSinceRequest = 0;
+  #maxAnsweredId = 0n;
+  /** Counts from the first other response after the last answer. It is -1 until then. */
+  #pushedTicks = -1;
   #timeoutTicks = MIN_TIMEOUT_TICKS;
   #busyUntil = 0;
   #isIdle = true;
@@ -44,11 +49,20 @@ export class LivenessMonitor {
   }
 
   /** The answer to a PING covers the earlier requests, because some are never answered. */
-  recordResponse(isPong: boolean): void {
+  recordResponse(id: bigint, isPong: boolean): void {
+    if (!isPong && id <= this.#maxAnsweredId) {
+      this.#pushedTicks = Math.max(this.#pushedTicks, 0);
+      return;
+    }
+    const wasInputIgnored = this.#pushedTicks >= ANSWER_TIMEOUT_TICKS;
+    this.#pushedTicks = -1;
+    if (wasInputIgnored) this.recordInput();
+    if (!isPong) this.#maxAnsweredId = id;
     this.#unansweredCount = isPong ? 0 : Math.max(0, this.#unansweredCount - 1);
   }
 
   recordInput(): void {
+    if (this.#pushedTicks >= ANSWER_TIMEOUT_TICKS) return;
     const doubledDelayTicks = 2 * (this.#unresponsiveTicks - PING_TICKS + 1);
     if (doubledDelayTicks > MIN_TIMEOUT_TICKS) {
       this.#timeoutTicks = Math.min(doubledDelayTicks, MAX_TIMEOUT_TICKS);
@@ -75,6 +89,7 @@ export class LivenessMonitor {
       return;
     }
     this.#timer?.refresh();
+    if (this.#pushedTicks >= 0 && ++this.#pushedTicks === ANSWER_TIMEOUT_TICKS / 2) this.handlers.sendPing();
     const isPingDue = ++this.#unresponsiveTicks === PING_TICKS;
     if (isPingDue && performance.now() >= this.#busyUntil) this.#timeoutTicks = MIN_TIMEOUT_TICKS;
     if (isPingDue || ++this.#ticksSinceRequest * TICK_MS >= IDLE_PING_INTERVAL_MS) this.handlers.sendPing();

@@ -1,7 +1,6 @@
 package multiplexer
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -38,12 +37,9 @@ func (l *latencySampler) observeRequest(now clock.Instant, streamID, requestID u
 	}
 }
 
-// observeResponse takes an encoded response that starts with idTag.
-func (l *latencySampler) observeResponse(now clock.Instant, streamID uint64, message []byte) {
-	if streamID == l.streamID {
-		if id, _ := binary.Uvarint(message[1:]); id == l.requestID {
-			l.addSample(now.Sub(l.sentAt))
-		}
+func (l *latencySampler) observeResponse(now clock.Instant, streamID, requestID uint64) {
+	if streamID == l.streamID && requestID == l.requestID {
+		l.addSample(now.Sub(l.sentAt))
 	}
 }
 

@@ -8,6 +8,7 @@
 package multiplexer
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -48,6 +49,7 @@ type Multiplexer struct {
 	output                            []byte
 	closer                            closer
 	latency                           latencySampler
+	hasReceivedAnswer                 bool
 	// totalSize is the memory of all streams' output and bindings (memory.go).
 	totalSize int
 	// costRefilledAt is when the token bucket that all processes share is full again (window.go).
@@ -106,7 +108,7 @@ func (m *Multiplexer) SetCertificateRejected() { m.isCertificateRejected = true 
 // Receive distributes the payload of a ResponseFrame, which it does not retain, to the
 // streams. After an error, the driver must replace the connection.
 func (m *Multiplexer) Receive(now clock.Instant, items []byte) error {
-	m.now = max(m.now, now)
+	m.now, m.hasReceivedAnswer = max(m.now, now), false
 	stream := m.streams[m.responseStreamID]
 	for len(items) > 0 {
 		message, rest, err := protocol.CutItem(items)
@@ -116,7 +118,11 @@ func (m *Multiplexer) Receive(now clock.Instant, items []byte) error {
 		item := items[:len(items)-len(rest)]
 		items = rest
 		if stream != nil && len(message) > 0 && message[0] == idTag { // Most responses need no decoding.
-			m.latency.observeResponse(m.now, stream.id, message)
+			id, _ := binary.Uvarint(message[1:])
+			if id > stream.maxAnsweredID {
+				stream.maxAnsweredID, m.hasReceivedAnswer = id, true
+			}
+			m.latency.observeResponse(m.now, stream.id, id)
 			stream.deliver(item)
 			continue
 		}
@@ -146,6 +152,7 @@ func (m *Multiplexer) handleResponse(message, item []byte) error {
 	}
 	switch stream := m.streams[m.responseStreamID]; {
 	case m.responseStreamID == ownStreamID:
+		m.hasReceivedAnswer = m.hasReceivedAnswer || response.Id != 0 && response.StreamId == 0
 		m.closer.handleResponse(m.now, &response)
 	case stream == nil: // It has been closed.
 	case response.StreamId != 0:
@@ -173,6 +180,9 @@ func (m *Multiplexer) TakeOutput(spare []byte) (items []byte) {
 
 // CountAwaitedResponses covers only closes. A client that awaits a response sends its own PING.
 func (m *Multiplexer) CountAwaitedResponses() int { return len(m.closer.unanswered) }
+
+// HasReceivedAnswer reports whether the last Receive had the response to a later request of some stream.
+func (m *Multiplexer) HasReceivedAnswer() bool { return m.hasReceivedAnswer }
 
 // SendPing sends a PING, whose response is ignored.
 func (m *Multiplexer) SendPing() {

@@ -259,3 +259,18 @@ func TestNeighborsCostBarelyDelaysProcessWithLargeResponses(t *testing.T) {
 	require.NoError(t, m.Receive(0, encodeItems(&meridianv1.Response{StreamId: watcher.id, StreamAcknowledged: true})))
 	require.Less(t, watcher.process.getOpenTime().Sub(m.Now()), protocol.MinSessionTTL/2)
 }
+
+func TestPushedStatesAreNoAnswers(t *testing.T) {
+	m := New(1)
+	m.SetConnected(1)
+	stream := openStream(m, nil)
+	hasAnswer := func(streamID uint64, response *meridianv1.Response) bool {
+		require.NoError(t, m.Receive(1, encodeItems(&meridianv1.Response{StreamId: streamID}, response)))
+		return m.HasReceivedAnswer()
+	}
+	state := &meridianv1.Response{Id: 2, State: &meridianv1.LockState{}}
+	require.True(t, hasAnswer(stream.id, state))
+	require.False(t, hasAnswer(stream.id, state))
+	require.False(t, hasAnswer(stream.id, &meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC}))
+	require.True(t, hasAnswer(ownStreamID, &meridianv1.Response{Id: ignoredRequestID}))
+}

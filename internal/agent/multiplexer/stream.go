@@ -29,6 +29,7 @@ type Stream struct {
 	isClosed, isUsed bool
 	hasLostGateway   bool
 	window           streamWindow
+	maxAnsweredID    uint64
 	// bindings outlive the connection, because a closed socket is no proof of an exit.
 	bindings   map[namespaceSessionKey]*meridianv1.Attach
 	longestTTL time.Duration

@@ -54,6 +54,10 @@ type Core struct {
 	request  meridianv1.Request
 	response meridianv1.Response
 
+	// maxAnsweredID is the highest ID of any response. hasReceivedAnswer is set if the last frame has raised it.
+	maxAnsweredID     uint64
+	hasReceivedAnswer bool
+
 	// callsByID has the calls whose latest transmission can still be answered.
 	callsByID map[uint64]*call
 	// awaiting has the calls that wait for a response or a connection, by dueAt.
@@ -183,6 +187,7 @@ func (c *Core) SetDisconnected(cause error) {
 // replace the connection.
 func (c *Core) Receive(now clock.Instant, items []byte) error {
 	c.Advance(now)
+	c.hasReceivedAnswer = false
 	for len(items) > 0 {
 		item, rest, err := protocol.CutItem(items)
 		if err == nil {
@@ -205,6 +210,9 @@ func (c *Core) Receive(now clock.Instant, items []byte) error {
 func (c *Core) dispatchResponse(response *meridianv1.Response) {
 	if response.DirectoryIndex != 0 {
 		c.directoryPosition = protocol.GetDirectoryPosition(response)
+	}
+	if response.Id > c.maxAnsweredID {
+		c.maxAnsweredID, c.hasReceivedAnswer = response.Id, true
 	}
 	if response.Id == 0 {
 		c.handleEvent(response)
@@ -232,6 +240,10 @@ func (c *Core) TakeOutput(spare []byte) []byte {
 
 // CountAwaitedResponses returns the number of calls whose request is unanswered.
 func (c *Core) CountAwaitedResponses() int { return c.awaiting.length }
+
+// HasReceivedAnswer reports whether the last Receive has shown that a later request has reached the gateway.
+// Events and pushed states do not.
+func (c *Core) HasReceivedAnswer() bool { return c.hasReceivedAnswer }
 
 // SendPing sends a PING. The core uses only the directory position of its response.
 func (c *Core) SendPing() {

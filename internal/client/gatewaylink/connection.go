@@ -139,7 +139,9 @@ func (l *Link) readResponses(connection *connection) {
 			l.endUpdate()
 			return
 		}
-		connection.liveness.recordReceive(l.core.Now(), l.core.CountAwaitedResponses() > 0)
+		if connection.liveness.recordReceive(l.core.Now(), l.core.HasReceivedAnswer(), l.core.CountAwaitedResponses() > 0) {
+			l.core.SendPing()
+		}
 		if isRedirected {
 			l.startRedirect(address)
 		}

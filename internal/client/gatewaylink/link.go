@@ -22,6 +22,7 @@ type Core interface {
 	HasOutput() bool
 	TakeOutput(spare []byte) []byte
 	CountAwaitedResponses() int
+	HasReceivedAnswer() bool
 	SendPing()
 	TakeRedirect() (address string, isRedirected bool)
 }

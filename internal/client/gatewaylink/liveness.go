@@ -1,6 +1,7 @@
 package gatewaylink
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	// disconnectTimeout is the further inactivity after which the connection is
 	// closed although no new one has answered.
 	disconnectTimeout = 4 * time.Second
+	// answerTimeout is how long pushed input can replace the answer to a request. A PING is sent after half of it.
+	answerTimeout = 3 * time.Second
 )
 
 type livenessState uint8
@@ -39,6 +42,9 @@ type liveness struct {
 	// deadline ends state, unless that is livenessIdle.
 	deadline   clock.Instant
 	lastSentAt clock.Instant
+	// unansweredSince is the time of the first request after the last answer, or 0. hasPingedForAnswer is reset with it.
+	unansweredSince    clock.Instant
+	hasPingedForAnswer bool
 	// pingedAt is when the state last became livenessPinging.
 	pingedAt clock.Instant
 	// busyPingTimeout replaces minPingTimeout until busyUntil.
@@ -51,24 +57,35 @@ type liveness struct {
 }
 
 func (l *liveness) recordSend(now clock.Instant) {
-	l.lastSentAt = now
+	l.lastSentAt, l.unansweredSince = now, cmp.Or(l.unansweredSince, now)
 	if l.state == livenessIdle {
 		l.state, l.deadline = livenessAwaiting, now.Add(pingDelay)
 	}
 }
 
-func (l *liveness) recordReceive(now clock.Instant, isResponseExpected bool) {
-	if l.state >= livenessPinging {
-		l.finishPing(now)
-	}
+// recordReceive takes a frame. Without an answer, it does not show that requests reach the gateway.
+func (l *liveness) recordReceive(now clock.Instant, hasAnswer, isResponseExpected bool) (needsPing bool) {
 	if l.finishProbe != nil {
 		l.finishProbe()
 		l.finishProbe = nil
 	}
+	if hasAnswer {
+		l.unansweredSince, l.hasPingedForAnswer = 0, false
+	}
+	switch answerDelay := now.Sub(cmp.Or(l.unansweredSince, now)); {
+	case answerDelay >= answerTimeout/2 && !l.hasPingedForAnswer:
+		l.hasPingedForAnswer, needsPing = true, true
+	case answerDelay >= answerTimeout:
+		return false
+	}
+	if l.state >= livenessPinging {
+		l.finishPing(now)
+	}
 	l.state = livenessIdle
-	if isResponseExpected {
+	if isResponseExpected || l.hasPingedForAnswer {
 		l.state, l.deadline = livenessAwaiting, now.Add(pingDelay)
 	}
+	return needsPing
 }
 
 func (l *liveness) finishPing(now clock.Instant) {

@@ -150,10 +150,7 @@ class Connection(asyncio.Protocol):
         elif not self._liveness:
             self._finish_handshake(response)
         else:
-            if request_id == PING_ID and response.status == wire.STATUS_OK:
-                self._liveness.unanswered_count = 0
-            elif request_id and self._liveness.unanswered_count:
-                self._liveness.unanswered_count -= 1
+            self._liveness.record_response(request_id, request_id == PING_ID and response.status == wire.STATUS_OK)
             if self.on_response:
                 self.on_response(response)
 

@@ -10,6 +10,8 @@ MIN_TIMEOUT_TICKS = 3
 """How long a PING may be unanswered. After a slow answer, the gateway gets twice its delay for BUSY_DURATION."""
 MAX_TIMEOUT_TICKS = 40
 SUSPECT_TICKS = 80
+ANSWER_TIMEOUT_TICKS = 60
+"""How long pushed input can replace the answer to a request. A PING is sent after half of it."""
 BUSY_DURATION = 5.0
 IDLE_PING_INTERVAL = 2.0
 
@@ -29,6 +31,9 @@ class LivenessMonitor:
         """Estimates the responses due. A PING's response resets it, because some requests are never answered."""
         self._connection, self._loop = connection, asyncio.get_running_loop()
         self._unresponsive_ticks = self._ticks_since_request = 0
+        self._max_answered_id = 0
+        self._pushed_ticks = -1
+        """Counts from the first other response after the last answer. It is -1 until then."""
         self._is_idle = True
         self._timer: asyncio.TimerHandle
         self._timeout_ticks = MIN_TIMEOUT_TICKS
@@ -45,7 +50,23 @@ class LivenessMonitor:
             self._is_idle, self._timer = False, self._loop.call_later(TICK, self._handle_tick)
         self._ticks_since_request = 0
 
+    def record_response(self, request_id: int, is_pong: bool) -> None:
+        if not is_pong and request_id <= self._max_answered_id:
+            self._pushed_ticks = max(self._pushed_ticks, 0)
+            return
+        was_input_ignored, self._pushed_ticks = self._pushed_ticks >= ANSWER_TIMEOUT_TICKS, -1
+        if was_input_ignored:
+            self.record_input()
+        if is_pong:
+            self.unanswered_count = 0
+        else:
+            self._max_answered_id = request_id
+            if self.unanswered_count:
+                self.unanswered_count -= 1
+
     def record_input(self) -> None:
+        if self._pushed_ticks >= ANSWER_TIMEOUT_TICKS:
+            return
         timeout_ticks = 2 * (self._unresponsive_ticks - PING_TICKS + 1)
         if timeout_ticks > MIN_TIMEOUT_TICKS:
             self._timeout_ticks = min(timeout_ticks, MAX_TIMEOUT_TICKS)
@@ -66,6 +87,10 @@ class LivenessMonitor:
         self._timer = self._loop.call_later(TICK, self._handle_tick)
         self._unresponsive_ticks += 1
         self._ticks_since_request += 1
+        if self._pushed_ticks >= 0:
+            self._pushed_ticks += 1
+        if self._pushed_ticks == ANSWER_TIMEOUT_TICKS // 2:
+            self._connection.send_ping()
         if self._unresponsive_ticks == PING_TICKS and self._loop.time() >= self._busy_until:
             self._timeout_ticks = MIN_TIMEOUT_TICKS
         if self._unresponsive_ticks == PING_TICKS or self._ticks_since_request * TICK >= IDLE_PING_INTERVAL:

@@ -296,9 +296,7 @@ final class Connection {
     } else if (firstPong == null) {
       finishHandshake(response);
     } else {
-      if (response.getId() != 0) {
-        liveness.recordResponse(isOk && response.getId() == Channel.PING_ID);
-      }
+      liveness.recordResponse(response.getId(), isOk && response.getId() == Channel.PING_ID);
       if (listener != null) {
         listener.handleResponse(response);
       }

@@ -24,6 +24,9 @@ final class LivenessMonitor {
   private static final long BUSY_DURATION_MS = 5000;
   private static final long IDLE_PING_INTERVAL_MS = 2000;
 
+  /** How long pushed input can replace the answer to a request. A PING is sent after half of it. */
+  private static final int ANSWER_TIMEOUT_TICKS = 60;
+
   private final Connection connection;
   private final Scheduler scheduler;
   private Scheduler.Timer timer;
@@ -31,6 +34,10 @@ final class LivenessMonitor {
   /** Estimates the responses due. */
   private int unansweredCount;
 
+  /** Counts from the first other response after the last answer. It is -1 until then. */
+  private int pushedTicks = -1;
+
+  private long maxAnsweredId;
   private int unresponsiveTicks;
   private int ticksSinceRequest;
   private int timeoutTicks = MIN_TIMEOUT_TICKS;
@@ -63,11 +70,24 @@ final class LivenessMonitor {
   }
 
   /** The answer to a PING covers the earlier requests, because some are never answered. */
-  void recordResponse(boolean isPong) {
+  void recordResponse(long id, boolean isPong) {
+    if (!isPong && id <= maxAnsweredId) {
+      pushedTicks = Math.max(pushedTicks, 0);
+      return;
+    }
+    boolean wasInputIgnored = pushedTicks >= ANSWER_TIMEOUT_TICKS;
+    pushedTicks = -1;
+    if (wasInputIgnored) {
+      recordInput();
+    }
+    maxAnsweredId = Math.max(maxAnsweredId, id);
     unansweredCount = isPong ? 0 : Math.max(0, unansweredCount - 1);
   }
 
   void recordInput() {
+    if (pushedTicks >= ANSWER_TIMEOUT_TICKS) {
+      return;
+    }
     int doubledDelayTicks = 2 * (unresponsiveTicks - PING_TICKS + 1);
     if (doubledDelayTicks > MIN_TIMEOUT_TICKS) {
       timeoutTicks = Math.min(doubledDelayTicks, MAX_TIMEOUT_TICKS);
@@ -94,6 +114,9 @@ final class LivenessMonitor {
     timer = scheduler.schedule(TICK_MS, this::handleTick);
     unresponsiveTicks++;
     ticksSinceRequest++;
+    if (pushedTicks >= 0 && ++pushedTicks == ANSWER_TIMEOUT_TICKS / 2) {
+      connection.sendPing();
+    }
     if (unresponsiveTicks == PING_TICKS && BootClock.now() >= busyUntil) {
       timeoutTicks = MIN_TIMEOUT_TICKS;
     }
