@@ -88,7 +88,7 @@ func newCandidate(t *testing.T, path string, options kubelock.Options) *candidat
 }
 
 func (c *candidate) runWork(ctx context.Context) {
-	token, _ := c.lock.Token()
+	token, _ := c.lock.Token(ctx)
 	c.started <- token
 	<-ctx.Done()
 	time.Sleep(stopDuration)

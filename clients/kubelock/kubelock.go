@@ -84,12 +84,13 @@ func (l *Lock) WithCancelOnLoss(parent context.Context) context.Context {
 	return ctx
 }
 
-// Token returns the term's fencing token. It reads the clock, and fails with client.ErrNotHeld
-// unless the lock is held. Pass the token with each write to a guarded resource.
-func (l *Lock) Token() (int64, error) {
+// Token returns the term's fencing token, for each write to a guarded resource. It reads the clock, and fails with
+// client.ErrNotHeld unless the lock is held. ctx must be the work's: client-go does not wait for the work,
+// so Token also fails once ctx has ended, and never gives it the token of a later term.
+func (l *Lock) Token(ctx context.Context) (int64, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.term == nil || !l.term.grant.Valid() {
+	if ctx.Err() != nil || l.term == nil || !l.term.grant.Valid() {
 		return 0, fmt.Errorf("%w: %s does not lead %s", client.ErrNotHeld, l.options.Identity, l.path)
 	}
 	return l.term.grant.Token(), nil

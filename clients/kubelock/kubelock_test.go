@@ -45,7 +45,7 @@ func TestCutOffLeaderStopsBeforeItsSuccessorStarts(t *testing.T) {
 			require.Empty(t, leader.stopped)
 			leader.proxy.CutLinks()
 			requireSuccession(t, leader, standby)
-			_, err := leader.lock.Token()
+			_, err := leader.lock.Token(t.Context())
 			require.ErrorIs(t, err, client.ErrNotHeld)
 		})
 	}
@@ -115,6 +115,26 @@ func TestGrantEndsWithoutARelease(t *testing.T) {
 	requireSuccession(t, standby, leader)
 }
 
+func TestEndedWorkGetsNoTokenOfALaterTerm(t *testing.T) {
+	t.Parallel()
+	leader := newCandidate(t, createElection(t, "fast"), leaderOptions)
+	workContexts, stopped := make(chan context.Context, 2), make(chan struct{}, 2)
+	config := leader.lock.NewConfig(leaderelection.LeaderCallbacks{
+		OnStartedLeading: func(ctx context.Context) { workContexts <- ctx },
+		OnStoppedLeading: func() { stopped <- struct{}{} },
+	})
+	_, cancel := leader.startElector(config)
+	endedContext := receiveValue(t, workContexts)
+	cancel()
+	receiveValue(t, stopped)
+
+	leader.startElector(config)
+	_, err := leader.lock.Token(receiveValue(t, workContexts))
+	require.NoError(t, err)
+	_, err = leader.lock.Token(endedContext)
+	require.ErrorIs(t, err, client.ErrNotHeld)
+}
+
 func TestStandbysQueueAndReportEachLeader(t *testing.T) {
 	t.Parallel()
 	path := createElection(t, "default")
@@ -160,7 +180,7 @@ func TestNoReleaseFollowsAFailedRenewal(t *testing.T) {
 			cancel()
 		}
 		require.NoError(t, lock.Update(t.Context(), resourcelock.LeaderElectionRecord{}))
-		_, err := lock.Token()
+		_, err := lock.Token(t.Context())
 		require.NoError(t, err, cause)
 	}
 }
@@ -174,7 +194,7 @@ func TestContextEndsWhileTheGrantIsValid(t *testing.T) {
 	leader.proxy.CutLinks()
 	receiveValue(t, ctx.Done())
 	require.ErrorIs(t, context.Cause(ctx), client.ErrLockLost)
-	_, err := leader.lock.Token()
+	_, err := leader.lock.Token(t.Context())
 	require.NoError(t, err)
 	require.ErrorIs(t, leader.lock.Update(t.Context(), record), client.ErrLockLost)
 }

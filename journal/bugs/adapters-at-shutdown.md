@@ -11,6 +11,7 @@
 | The registry searched only 24 frames for Spring's initiator, so behind proxies it released before the revocation | It searches the whole stack | `springInitiatorIsRecognizedBehindDecorators` |
 
 The same test found that a second ShedLock extension could shorten the `lockAtLeastFor` of the first. The later end now counts.
+And `kubelock` gave slow work the token of a later term, if the elector ran again. `Token` now takes the work's context, and fails once that has ended.
 
 **Cost.** A close takes up to one stop timeout longer if a holder has not unlocked.
 

@@ -45,7 +45,7 @@ func runElection(path, identity string) error {
 
 	leaderelection.RunOrDie(ctx, lock.NewConfig(leaderelection.LeaderCallbacks{
 		OnStartedLeading: func(ctx context.Context) {
-			if token, err := lock.Token(); err == nil {
+			if token, err := lock.Token(ctx); err == nil {
 				fmt.Println("leading", token)
 				<-ctx.Done()
 				fmt.Println("stopped", token)
