@@ -38,6 +38,10 @@ export class Connection extends EventEmitter<ConnectionEvents> {
   directoryPosition = { directoryLogId: 0n, directoryIndex: 0n };
   /** Set once the first PING is answered. */
   #liveness: LivenessMonitor | undefined;
+  /** Counts the PINGs with PING_ID, which are answered in order. */
+  #unansweredPingCount = 0;
+  /** pingCount counts the unanswered PINGs up to and including that of the probe. */
+  #probe: { pingCount: number; onAnswer: () => void } | undefined;
 
   constructor(
     readonly socket: Socket,
@@ -75,10 +79,10 @@ export class Connection extends EventEmitter<ConnectionEvents> {
     this.sendRequest({ id: PING_ID, operation: Operation.PING, standby: true });
   }
 
-  /** Sends a PING, and calls onInput at the next input. */
-  sendProbe(onInput: () => void): void {
-    this.socket.once("data", onInput);
+  /** Sends a PING, and calls onAnswer at the answer to that PING. */
+  sendProbe(onAnswer: () => void): void {
     this.#sendPing();
+    this.#probe = { pingCount: this.#unansweredPingCount, onAnswer };
   }
 
   sendActivation(): void {
@@ -90,7 +94,13 @@ export class Connection extends EventEmitter<ConnectionEvents> {
     this.socket.destroy();
   }
 
+  #recordPong(): void {
+    this.#unansweredPingCount = Math.max(this.#unansweredPingCount - 1, 0);
+    if (this.#probe && --this.#probe.pingCount === 0) this.#probe.onAnswer();
+  }
+
   #sendPing(): void {
+    this.#unansweredPingCount++;
     this.sendRequest({ id: PING_ID, operation: Operation.PING });
   }
 
@@ -112,6 +122,7 @@ export class Connection extends EventEmitter<ConnectionEvents> {
         this.socket.destroy(createResponseError(response));
       } else if (this.#liveness) {
         this.#liveness.recordResponse(response.id, isOk && response.id === PING_ID);
+        if (response.id === PING_ID) this.#recordPong();
         this.emit("response", response);
       } else {
         this.#finishHandshake(response);
@@ -133,6 +144,7 @@ export class Connection extends EventEmitter<ConnectionEvents> {
 
   #finishHandshake(pong: Response): void {
     this.#role = "active";
+    this.#unansweredPingCount = 0;
     this.standbySpreadMs = pong.standbySpreadMs;
     this.isDegraded = pong.gatewayDegraded;
     this.region = pong.message;

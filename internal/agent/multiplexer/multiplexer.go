@@ -50,6 +50,9 @@ type Multiplexer struct {
 	closer                            closer
 	latency                           latencySampler
 	hasReceivedAnswer                 bool
+	// unansweredPingCount counts own PINGs, which share an ID and are answered in order.
+	// pingCountThroughProbe counts those up to and including the PING of the last SendProbe.
+	unansweredPingCount, pingCountThroughProbe int
 	// totalSize is the memory of all streams' output and bindings (memory.go).
 	totalSize int
 	// costRefilledAt is when the token bucket that all processes share is full again (window.go).
@@ -98,7 +101,7 @@ func (m *Multiplexer) SetDisconnected(cause error) {
 	}
 	m.output, m.requestStreamID, m.responseStreamID = m.output[:0], 0, 0
 	m.closer.requeueUnanswered()
-	m.latency = latencySampler{}
+	m.latency, m.unansweredPingCount = latencySampler{}, 0
 }
 
 // SetCertificateRejected follows SetDisconnected if TLS authentication has failed at every gateway.
@@ -153,6 +156,9 @@ func (m *Multiplexer) handleResponse(message, item []byte) error {
 	switch stream := m.streams[m.responseStreamID]; {
 	case m.responseStreamID == ownStreamID:
 		m.hasReceivedAnswer = m.hasReceivedAnswer || response.Id != 0 && response.StreamId == 0
+		if response.Id == ignoredRequestID && response.StreamId == 0 {
+			m.unansweredPingCount, m.pingCountThroughProbe = max(m.unansweredPingCount-1, 0), max(m.pingCountThroughProbe-1, 0)
+		}
 		m.closer.handleResponse(m.now, &response)
 	case stream == nil: // It has been closed.
 	case response.StreamId != 0:
@@ -186,8 +192,18 @@ func (m *Multiplexer) HasReceivedAnswer() bool { return m.hasReceivedAnswer }
 
 // SendPing sends a PING, whose response is ignored.
 func (m *Multiplexer) SendPing() {
+	m.unansweredPingCount++
 	m.sendOwnRequest(&meridianv1.Request{Id: ignoredRequestID, Operation: meridianv1.Operation_OPERATION_PING})
 }
+
+// SendProbe sends a PING whose answer HasPendingProbe reports. It replaces any earlier probe.
+func (m *Multiplexer) SendProbe() {
+	m.SendPing()
+	m.pingCountThroughProbe = m.unansweredPingCount
+}
+
+// HasPendingProbe reports whether the PING of the last SendProbe is unanswered.
+func (m *Multiplexer) HasPendingProbe() bool { return m.pingCountThroughProbe > 0 }
 
 func (m *Multiplexer) sendOwnRequest(request *meridianv1.Request) {
 	m.selectStream(ownStreamID)

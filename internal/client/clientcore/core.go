@@ -57,6 +57,8 @@ type Core struct {
 	// maxAnsweredID is the highest ID of any response. hasReceivedAnswer is set if the last frame has raised it.
 	maxAnsweredID     uint64
 	hasReceivedAnswer bool
+	// probeID is 0 unless the PING of the last SendProbe is unanswered.
+	probeID uint64
 
 	// callsByID has the calls whose latest transmission can still be answered.
 	callsByID map[uint64]*call
@@ -221,6 +223,8 @@ func (c *Core) dispatchResponse(response *meridianv1.Response) {
 	} else if renewal, ok := c.renewals[response.Id]; ok {
 		delete(c.renewals, response.Id)
 		c.handleRenewalResponse(renewal, response)
+	} else if response.Id == c.probeID {
+		c.probeID = 0
 	} else if response.Id == c.watches.pingID {
 		c.watches.pingID = 0
 		c.confirmRoundTrip(c.watches.pingedAt)
@@ -250,6 +254,15 @@ func (c *Core) SendPing() {
 	c.request = meridianv1.Request{Operation: meridianv1.Operation_OPERATION_PING}
 	c.sendRequest(&c.request)
 }
+
+// SendProbe sends a PING whose answer HasPendingProbe reports. It replaces any earlier probe.
+func (c *Core) SendProbe() {
+	c.SendPing()
+	c.probeID = c.lastRequestID
+}
+
+// HasPendingProbe reports whether the PING of the last SendProbe is unanswered.
+func (c *Core) HasPendingProbe() bool { return c.probeID != 0 }
 
 // sendRequest gives request the next ID, so IDs rise in wire order.
 func (c *Core) sendRequest(request *meridianv1.Request) uint64 {

@@ -139,6 +139,10 @@ func (l *Link) readResponses(connection *connection) {
 			l.endUpdate()
 			return
 		}
+		if finishProbe := connection.liveness.finishProbe; finishProbe != nil && !l.core.HasPendingProbe() {
+			connection.liveness.finishProbe = nil
+			finishProbe()
+		}
 		if connection.liveness.recordReceive(l.core.Now(), l.core.HasReceivedAnswer(), l.core.CountAwaitedResponses() > 0) {
 			l.core.SendPing()
 		}

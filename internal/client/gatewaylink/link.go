@@ -24,6 +24,8 @@ type Core interface {
 	CountAwaitedResponses() int
 	HasReceivedAnswer() bool
 	SendPing()
+	SendProbe()
+	HasPendingProbe() bool
 	TakeRedirect() (address string, isRedirected bool)
 }
 

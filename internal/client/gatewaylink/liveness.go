@@ -52,7 +52,7 @@ type liveness struct {
 	busyUntil       clock.Instant
 	// cancelDial, if set, ends the search for this connection's replacement.
 	cancelDial func()
-	// finishProbe, if set, runs at the next input.
+	// finishProbe, if set, runs at the answer to the PING of Core.SendProbe.
 	finishProbe func()
 }
 
@@ -65,10 +65,6 @@ func (l *liveness) recordSend(now clock.Instant) {
 
 // recordReceive takes a frame. Without an answer, it does not show that requests reach the gateway.
 func (l *liveness) recordReceive(now clock.Instant, hasAnswer, isResponseExpected bool) (needsPing bool) {
-	if l.finishProbe != nil {
-		l.finishProbe()
-		l.finishProbe = nil
-	}
 	if hasAnswer {
 		l.unansweredSince, l.hasPingedForAnswer = 0, false
 	}

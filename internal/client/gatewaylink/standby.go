@@ -113,7 +113,7 @@ func (l *Link) probeConnection() {
 			l.scheduleStandbyStep(0, l.dialStandby)
 		}
 	}
-	l.core.SendPing()
+	l.core.SendProbe()
 	l.hooks.FinishUpdate()
 }
 

@@ -122,6 +122,23 @@ func TestSlowGatewayPostponesTheStandby(t *testing.T) {
 	})
 }
 
+func TestAnswerToAnEarlierPingDoesNotFinishTheProbe(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		l := f.connect()
+		sendPing := func() {
+			l.core.SendPing()
+			l.Flush()
+		}
+		updateLink(l, sendPing) // DESCRIBE_HOST precedes the first request, and would delay a slow gateway further.
+		f.setState(0, gatewaySlow)
+		updateLink(l, sendPing)
+		time.Sleep(95 * time.Millisecond) // The answer arrives 5 ms after the probe is sent.
+		updateLink(l, l.probeConnection)
+		time.Sleep(time.Second)
+		require.Len(f.t, f.listHandshakes(), 1)
+	})
+}
+
 func TestStandbyWithARevokedCertificateIsNotActivated(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		directory := f.t.TempDir()

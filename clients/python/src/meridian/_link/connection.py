@@ -31,6 +31,10 @@ class Connection(asyncio.Protocol):
         """Runs after a change of is_suspect or close_cause."""
         self.on_standby_pong: Callable[[wire.Response], None] | None = None
         self._finish_probe: Callable[[Connection], None] | None = None
+        self._unanswered_ping_count = 0
+        """Counts the PINGs with PING_ID, which are answered in order."""
+        self._ping_count_through_probe = 0
+        """Counts the unanswered PINGs up to and including that of the probe."""
         self.close_cause: OSError | None = None
         self.has_input = False
         self.handshake_ended = asyncio.Event()
@@ -60,6 +64,7 @@ class Connection(asyncio.Protocol):
             self._flush_frame()
 
     def send_ping(self) -> None:
+        self._unanswered_ping_count += 1
         self.send_request(_PING)
 
     def stop_monitor(self) -> None:
@@ -69,10 +74,10 @@ class Connection(asyncio.Protocol):
         self._liveness, self._is_standby = None, True
         self.handshake_ended.set()
 
-    def send_probe(self, on_input: Callable[["Connection"], None]) -> None:
-        """Sends a PING, and calls on_input at the next input."""
-        self._finish_probe = on_input
+    def send_probe(self, on_answer: Callable[["Connection"], None]) -> None:
+        """Sends a PING, and calls on_answer at the answer to that PING."""
         self.send_ping()
+        self._finish_probe, self._ping_count_through_probe = on_answer, self._unanswered_ping_count
 
     def send_standby_ping(self) -> None:
         self._write_request(_STANDBY_PING)
@@ -127,9 +132,6 @@ class Connection(asyncio.Protocol):
         self.has_input = True
         if self._liveness:
             self._liveness.record_input()
-        if finish_probe := self._finish_probe:
-            self._finish_probe = None
-            finish_probe(self)
         try:
             responses = self._reader.decode_chunk(self._decrypt_input(self._tls, data) if self._tls else data)
         except OSError as error:
@@ -151,8 +153,16 @@ class Connection(asyncio.Protocol):
             self._finish_handshake(response)
         else:
             self._liveness.record_response(request_id, request_id == PING_ID and response.status == wire.STATUS_OK)
+            if request_id == PING_ID:
+                self._record_pong()
             if self.on_response:
                 self.on_response(response)
+
+    def _record_pong(self) -> None:
+        self._unanswered_ping_count = max(self._unanswered_ping_count - 1, 0)
+        self._ping_count_through_probe -= 1
+        if self._finish_probe and self._ping_count_through_probe == 0:
+            self._finish_probe(self)
 
     def _handle_standby_response(self, response: wire.Response) -> None:
         """Before the first response with standby set, the rest of the connection's earlier use may arrive."""
@@ -167,6 +177,7 @@ class Connection(asyncio.Protocol):
 
     def _finish_handshake(self, pong: wire.Response) -> None:
         self.first_pong, self._liveness, self._is_standby = pong, LivenessMonitor(self), False
+        self._unanswered_ping_count = 0
         self.handshake_ended.set()
 
     def _decrypt_input(self, tls: TlsSession, ciphertext: bytes) -> bytes:

@@ -62,6 +62,12 @@ final class Connection {
   private boolean isStandby;
   private Runnable finishProbe;
 
+  /** Counts the PINGs with {@link Channel#PING_ID}, which are answered in order. */
+  private int unansweredPingCount;
+
+  /** Counts the unanswered PINGs up to and including that of the probe. */
+  private int pingCountThroughProbe;
+
   Connection(Scheduler scheduler, SocketAddress address, Credentials credentials)
       throws IOException {
     this.scheduler = scheduler;
@@ -96,10 +102,11 @@ final class Connection {
     unwritten.add(STANDBY_PING);
   }
 
-  /** Sends a PING, and runs {@code onInput} at the next input. */
-  void sendProbe(Runnable onInput) {
-    finishProbe = onInput;
+  /** Sends a PING, and runs {@code onAnswer} at the answer to that PING. */
+  void sendProbe(Runnable onAnswer) {
     sendPing();
+    finishProbe = onAnswer;
+    pingCountThroughProbe = unansweredPingCount;
   }
 
   void sendActivation() {
@@ -152,6 +159,7 @@ final class Connection {
   }
 
   void sendPing() {
+    unansweredPingCount++;
     sendRequest(PING);
   }
 
@@ -236,16 +244,16 @@ final class Connection {
       public int read(byte[] buffer, int offset, int length) throws IOException {
         int count = super.read(buffer, offset, length);
         if (firstPong != null && count > 0) {
-          scheduler.runLocked(Connection.this::recordInput);
+          scheduler.runLocked(() -> liveness.recordInput());
         }
         return count;
       }
     };
   }
 
-  private void recordInput() {
-    liveness.recordInput();
-    if (finishProbe != null) {
+  private void recordPong() {
+    unansweredPingCount = Math.max(unansweredPingCount - 1, 0);
+    if (finishProbe != null && --pingCountThroughProbe == 0) {
       finishProbe.run();
       finishProbe = null;
     }
@@ -297,6 +305,9 @@ final class Connection {
       finishHandshake(response);
     } else {
       liveness.recordResponse(response.getId(), isOk && response.getId() == Channel.PING_ID);
+      if (response.getId() == Channel.PING_ID) {
+        recordPong();
+      }
       if (listener != null) {
         listener.handleResponse(response);
       }
@@ -322,6 +333,7 @@ final class Connection {
   private void finishHandshake(Response pong) {
     liveness = new LivenessMonitor(this, scheduler);
     isStandby = false;
+    unansweredPingCount = 0;
     firstPong = pong;
     handshakeEnded.countDown();
   }
