@@ -46,6 +46,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A distant HTTP waiter with calls at two gateways is skipped](distant-waiter-at-two-gateways.md)
 - [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
 - [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)
+- [The answer to an earlier request finished the standby probe](earlier-answer-finished-the-probe.md)
 - [ABANDON_SESSION could shorten a holder's time to stop](early-abandonment.md)
 - [Membership commands succeeded too early](early-membership-success.md)
 - [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
