@@ -10,7 +10,7 @@ A move also delayed the takeover of every namespace of its destination, through 
 | What does a long session get? | Its whole TTL whenever the lease runs; the lease's remainder plus a fixed overrun | The overrun. A takeover then takes 1.22 times the maximum TTL, instead of that plus 18.3 s (calculated: 73 s against 92 s for a minute). A maximum below the duration costs nothing, with no special case |
 | Can the overrun be derived from the duration? | Yes; a field | A field. An owner may have any earlier duration, so the value may fall only with a change of owner |
 | Who has the namespace during the wait? | A new owner that answers nothing; nobody; nobody, but the last owner may resume | The third. Without resumption, a cut of 20 s stops a namespace for 6 min and ends every holder, which defeats the purpose. It needs no new state in the table: a suspended table has no lease |
-| Who measures the wait? | The leader; every voter; every voter, with progress in the log | The third. With timers in memory only, voters that restart more often than the wait never ended it (`reboot-beside-restarting-voters`). Progress is logged only for a long wait, or one that has outlasted a leader |
+| Who measures the wait? | The leader; every voter; every voter, with progress in the log | The third. With timers in memory only, voters that restart more often than the wait never ended it (`reboot-beside-restarting-voters`). Progress is logged only for a long wait, or one that began before or soon after an election |
 | What if the voters return to format 4? | Every upgrade makes new `long.` namespaces wait 6.1 min; a mark that only a recovery by this release sets | The mark. Release 0.6.0 ignores it, so the upgrade entry carries the leader's value, and no voter diverges |
 
 **Measured.** On the development cluster, with three cores and one run, a cut-off region's ordinary namespace served again after 19 s, and one with a maximum TTL of 1 min after 75 s.
@@ -30,7 +30,7 @@ The first scenarios of an unconfirmed move had three regions, so the destination
 | Block the expiry only of sessions that hold a lock | Unsafe. A waiter's expiry can be proposed, and its grant logged first. The client then relies on the source's deadline |
 | Start the whole residual validity when the source's lease expires | Safe, but it doubled the takeover after a change of policy to `fast`, to 35 s. The expiry now adds only the source's overrun |
 | Send each session's age with the confirmation | Not built. It would save the time of the confirmation, under a second, in a dead holder's expiry after a move |
-| Apply the rule to `pinned` too | Rejected. That lease never expires, so a lost source would stop expiries until an attestation. The 3 s rules therefore stay, for that policy and for upgrades |
+| Apply the rule to `pinned` too | Rejected at first, because a lost source stops expiries until an attestation. [Chosen later](bugs/pinned-source-and-unupgraded-resumption.md). The 3 s rules stay only for upgrades |
 | Refuse the next move until the confirmation | Rejected for its start: an operator's second move would fail. The table just does not freeze until then |
 
 The cost is that of the earlier entry: while a split hides the outcome from a running source, the destination expires no inherited session, and confirms no forced release or HTTP close of one.

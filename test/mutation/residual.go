@@ -29,6 +29,7 @@ func init() {
 		{"RESIDUAL_BLOCKS_OWNER", residual, "if namespace.ResidualValidity == nil {", "if true {"},
 		{"RESIDUAL_BLOCKS_DELETE", "global/delegation/namespaces.go", `"", ""; namespace.ResidualValidity != nil`, `"", ""; false`},
 		{"RESUME_LAST_OWNER", residual, "namespace.GetSuspendedGroup() != report.Group ||", ""},
+		{"RESUME_UPGRADED", residual, " && t.observesResidualValidity(namespace.Group)", ""},
 		{"RESUME_SAME_HISTORY", "global/delegation/registration.go", "t.dropSuspendedTables(group.Name)", ""},
 		{"RESIDUAL_AT_CREATION", longPrefix, "t.Directory.LongPrefixValidity.CloneVT()", "nil"},
 		{"OLD_FORMAT_WAITS", "global/delegation/recovery_wait.go", "s.mustRecoveryOutlastLongHolders()", "false"},

@@ -19,7 +19,11 @@ func (s *simulation) recordDirectory(next *meridianv1.Directory) {
 			// The next two cases check the end of that wait.
 		case before.Group == "" && before.ResidualValidity != nil && after.GetGroup() == "" && next.Recovery == nil:
 			s.countEvent("ended residual validities")
-			s.checkNoHolder(before)
+			if after.GetSuspendedGroup() == "" {
+				s.checkDroppedTable(before)
+			} else {
+				s.checkNoHolder(before)
+			}
 		case before.Group == "" && after.GetGroup() != "":
 			// A recovering log drops a table first, and then waits for its holders. The
 			// next assignment may be later than the end of the recovery.

@@ -125,6 +125,9 @@ func (s *simulation) sendEnvelope(from *node, envelope *peerpb.Envelope) {
 		s.failCheck(checkNoFailure, "%s sent a message to the unknown node %q", from, envelope.To)
 	}
 	s.addToFingerprint(uint64(s.now) ^ uint64(kind)<<40 ^ uint64(from.index)<<8 ^ uint64(to.index))
+	if s.hidesGroupUpgrades {
+		hideGroupUpgrade(envelope)
+	}
 	if s.encodesMessages {
 		decoded := &peerpb.Envelope{}
 		s.requireNoError(decoded.UnmarshalVT(protocol.Marshal(envelope)))
@@ -134,6 +137,15 @@ func (s *simulation) sendEnvelope(from *node, envelope *peerpb.Envelope) {
 		s.network.observeMessage(from, to, kind)
 	}
 	s.sendPacket(from, from.selectRelay(to), to, kind, envelope.Lane, func() { to.receiveEnvelope(envelope) })
+}
+
+func hideGroupUpgrade(envelope *peerpb.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *peerpb.Envelope_AcceptorReport:
+		body.AcceptorReport.SupportsFastLease = false
+	case *peerpb.Envelope_RecoveryReport:
+		body.RecoveryReport.SupportsFastLease = false
+	}
 }
 
 // sendPacket calls receive when the packet reaches the socket of to. via is the node

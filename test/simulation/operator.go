@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -73,7 +74,10 @@ func newDeletion(name string) *meridianv1.AdminRequest {
 }
 
 func (s *simulation) createNamespace(name string) {
-	creation := &meridianv1.CreateNamespace{Name: name, Region: s.drawRegion(), Policy: s.drawPolicy(), MaxTtlMs: clock.ToMilliseconds(s.maxTTL)}
+	creation := &meridianv1.CreateNamespace{Name: name, Region: s.drawRegion(), Policy: s.drawPolicy()}
+	if strings.HasPrefix(name, s.namespacePrefix) {
+		creation.MaxTtlMs = clock.ToMilliseconds(s.maxTTL)
+	}
 	if s.random.drawBool(0.5) {
 		// Of two regions, at least one is never destroyed.
 		for _, index := range s.random.Perm(len(s.groupSizes))[:2] {

@@ -59,6 +59,8 @@ type parameters struct {
 	needsWallClocks bool
 	// Each delay is the greatest without a fault. Network delays are one-way.
 	wanDelay, lanDelay, diskDelay, stepCost time.Duration
+	// hidesGroupUpgrades makes the global log treat every group like one of the previous format, as during an upgrade.
+	hidesGroupUpgrades bool
 	// encodesMessages gives each receiver a decoded copy, as a socket would.
 	encodesMessages bool
 }

@@ -55,11 +55,12 @@ func (s *simulation) runRevocation(doesLeaderChange, doesMove bool) {
 }
 
 // runHandleAtOwnershipRelease hides the outcome of a move from its source, where an HTTP session has a TTL of 1 s.
+// In half of the seeds, the move does not record its source.
 //
 // Expected: the source renews that session for longer than its TTL.
 func runHandleAtOwnershipRelease(s *simulation) {
 	s.configureScript(3, 1, 1)
-	s.witnessCount, s.timing.DelegationDuration = 2, probeTTL
+	s.witnessCount, s.timing.DelegationDuration, s.hidesGroupUpgrades = 2, probeTTL, s.seed%2 == 1
 	s.startScript()
 	gateway := s.listGateways("a")[0]
 	opened := s.executeHTTPCall(gateway, &meridianv1.Request{

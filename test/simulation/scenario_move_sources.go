@@ -14,7 +14,9 @@ func init() {
 	Directed = append(Directed,
 		Scenario{"split-at-ownership-release", runSplitAtOwnershipRelease},
 		Scenario{"split-at-transfer", runSplitAtTransfer},
+		Scenario{"pinned-split-at-transfer", runPinnedSplitAtTransfer},
 		Scenario{"source-lost-at-transfer", runSourceLostAtTransfer},
+		Scenario{"pinned-source-destroyed-at-transfer", runPinnedSourceDestroyedAtTransfer},
 		Scenario{"holder-lost-with-outcome", runHolderLostWithOutcome},
 		Scenario{"handle-behind-split-at-transfer", runHandleBehindSplitAtTransfer})
 }
@@ -28,12 +30,17 @@ func (s *simulation) startSplitScript(regionCount int) {
 
 func (s *simulation) isolateSource() { s.isolateNodes(s.selectRegion("a").with(s.selectRegion("c"))) }
 
-// transferBehindSplit completes a move to region b, of which regions a and c do not learn.
-func (s *simulation) transferBehindSplit() {
+// transferUnnoticed completes a move to region b, of which the replicas and gateways of uninformed do not learn.
+func (s *simulation) transferUnnoticed(uninformed nodeSet) {
 	release := s.moveUntilOwnershipRelease()
-	s.dropMessages(allNodes, s.selectRegion("a").with(s.selectRegion("c")), kindDirectory)
+	s.dropMessages(allNodes, uninformed, kindDirectory)
 	s.removeRules(release)
 	s.waitForInstant("the move completes", func() bool { return s.getScriptNamespace().Group == "b" })
+}
+
+// transferBehindSplit completes a move to region b, of which regions a and c do not learn.
+func (s *simulation) transferBehindSplit() {
+	s.transferUnnoticed(s.selectRegion("a").with(s.selectRegion("c")))
 	s.isolateSource()
 }
 
@@ -72,6 +79,49 @@ func runSplitAtTransfer(s *simulation) {
 	s.expectWaiting(waiter)
 	s.expectCondition(!isForced, "the forced release is not confirmed")
 	s.finishScript()
+}
+
+// runPinnedSplitAtTransfer isolates the source of a pinned namespace: before the transfer in half of the seeds, and otherwise after it.
+//
+// Expected: the holder in the source's region keeps its lock, during the split and after it.
+func runPinnedSplitAtTransfer(s *simulation) {
+	held := s.startPinnedSourceScript()
+	if s.seed%2 == 0 {
+		s.moveUntilOwnershipRelease()
+	} else {
+		s.transferUnnoticed(s.selectRegion("a"))
+	}
+	s.isolateNodes(s.selectRegion("a"))
+	waiter := s.addWaiter("b")
+	s.runFor(5 * scriptDuration)
+	s.healNetwork()
+	s.runFor(3 * scriptDuration)
+	s.requireHeld(held)
+	s.expectWaiting(waiter)
+	s.finishScript()
+}
+
+// runPinnedSourceDestroyedAtTransfer destroys the source's region before it has confirmed the outcome.
+//
+// Expected: the destination expires the holder after the attestation, which the source would have needed as the owner too.
+func runPinnedSourceDestroyedAtTransfer(s *simulation) {
+	held := s.startPinnedSourceScript()
+	s.transferUnnoticed(s.selectRegion("a"))
+	s.destroyRegion("a")
+	waiter := s.addWaiter("b")
+	s.runFor(3 * scriptDuration)
+	s.expectWaiting(waiter)
+	s.attestDestroyed(&meridianv1.AttestDestroyed{Region: "a"})
+	s.waitForGrant(waiter)
+	s.expectLost(held)
+	s.finishScript()
+}
+
+func (s *simulation) startPinnedSourceScript() *grant {
+	s.configureScript(3, 1, 1)
+	s.policies = []string{"pinned"}
+	s.startScript()
+	return s.holdLock("a", scriptDuration)
 }
 
 // runSourceLostAtTransfer stops the source's region before it has confirmed the outcome.

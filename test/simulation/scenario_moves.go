@@ -17,13 +17,13 @@ func (s *simulation) moveUntilOwnershipRelease() *rule {
 	return ownershipRelease
 }
 
-// runStaleSource completes the move of a pinned namespace without the knowledge of the source's region.
+// runStaleSource completes a move that does not record its source, without the knowledge of the source's region.
 //
 // Expected: the source renews no session after its ownership release, so its holder loses the lock before the next
 // grant.
 func runStaleSource(s *simulation) {
 	s.configureScript(3, 3)
-	s.policies = []string{"pinned"}
+	s.hidesGroupUpgrades = true
 	s.startScript()
 	held := s.holdLock("a", scriptDuration)
 	ownershipRelease := s.moveUntilOwnershipRelease()

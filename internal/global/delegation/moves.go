@@ -133,7 +133,7 @@ func (t *transition) startMove(namespace *meridianv1.Namespace, destination Leas
 	if rejection == nil {
 		namespace.Move = &meridianv1.Move{
 			Id: uint64(t.index), DestinationGroup: destination.Group, Policy: destination.Policy, MaxTtlMs: namespace.MaxTtlMs,
-			RecordsSource: t.mayRecordSource(namespace, destination.Group),
+			RecordsSource: t.observesResidualValidity(destination.Group),
 		}
 	}
 	return rejection

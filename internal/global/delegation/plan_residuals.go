@@ -11,7 +11,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// The leader logs the progress of a residual validity that is long, or that has outlasted another leader.
+// The leader logs the progress of a residual validity that is long, or that began before its term had lasted as long.
 // Repeated restarts of every voter then cannot prolong it forever.
 const (
 	maxResidualStep      = 10 * time.Second
@@ -87,7 +87,7 @@ func (p *planner) planResiduals() {
 		switch {
 		case elapsed >= duration:
 			elapsed = duration
-		case duration > protocol.MaxValidity, timer.first.observedAt <= p.leaderSince:
+		case duration > protocol.MaxValidity, timer.first.observedAt <= p.leaderSince.Add(duration):
 			elapsed = elapsed.Truncate(min(maxResidualStep, duration/minResidualStepCount))
 		default:
 			continue

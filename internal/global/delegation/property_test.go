@@ -67,6 +67,9 @@ func runRandomHistories(t *testing.T, setsMaxTTLs bool) (resumptionCount int) {
 			if seed/4%2 == 0 {
 				f.useVoterTerms()
 			}
+			if setsMaxTTLs && seed%3 != 0 {
+				f.addFastLeases() // Only an upgraded group resumes.
+			}
 			h := &history{
 				fixture: f, random: rand.New(rand.NewPCG(seed, 0)), regions: regions, states: []*State{f.state},
 				appliedCounts: map[string]int{}, views: map[string]*meridianv1.Directory{},

@@ -60,7 +60,7 @@ func (t *transition) recordLeaseEnd(namespace *meridianv1.Namespace) {
 func (t *transition) endOwnership(namespace *meridianv1.Namespace) {
 	t.recordLeaseEnd(namespace)
 	cancelConditionalDeletion(namespace)
-	if namespace.ResidualValidity != nil && !isDeleting(namespace) {
+	if namespace.ResidualValidity != nil && !isDeleting(namespace) && t.observesResidualValidity(namespace.Group) { // Guard RESUME_UPGRADED.
 		namespace.SuspendedGroup = namespace.Group
 	}
 	clearOwner(namespace)
@@ -71,7 +71,7 @@ func checkNoResidual(namespace *meridianv1.Namespace) *Rejection {
 	if namespace.ResidualValidity == nil {
 		return nil
 	}
-	return rejectPrecondition("namespace %q has no owner, and its earlier holders may keep their locks for another %s",
+	return rejectPrecondition("namespace %q has no owner, and its earlier holders may keep their locks for another %s plus drift",
 		namespace.Name, directory.GetResidualRemainder(namespace.ResidualValidity).Round(time.Second))
 }
 
@@ -101,10 +101,10 @@ func (t *transition) dropSuspendedTables(group string) {
 	}
 }
 
-// mayRecordSource is false for a pinned lease, which never expires: the loss of such a source would stop expiries
-// until an attestation. A destination has a fast lease once its format version is one that awaits a source.
-func (s *State) mayRecordSource(namespace *meridianv1.Namespace, destination string) bool {
-	return s.HasResidualValidity() && namespace.Policy != policyPinned && s.findLease(LeaseID{destination, policyFast}) != nil
+// observesResidualValidity reports whether group keeps a suspended table, and awaits the source of a move.
+// A group has a fast lease once its format version is one that does both.
+func (s *State) observesResidualValidity(group string) bool {
+	return s.HasResidualValidity() && s.findLease(LeaseID{group, policyFast}) != nil
 }
 
 // getSourceLease has an empty Group unless the source of the last move may still renew sessions.

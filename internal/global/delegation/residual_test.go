@@ -45,6 +45,7 @@ func newLongFixture(t *testing.T) *fixture {
 // newSuspendedFixture is newLongFixture just after the expiry of the lease of group a.
 func newSuspendedFixture(t *testing.T) *fixture {
 	f := newLongFixture(t)
+	f.addFastLeases()
 	f.stoppedGroups = []string{"a"}
 	f.requireTakeoverAfterPromise("a")
 	require.NotEmpty(t, f.findNamespace("a").Group, "the other namespace has an owner at once")
@@ -247,10 +248,20 @@ func TestResidualValidityOutlastsTheOverrunOfALostSource(t *testing.T) {
 	require.NotNil(t, f.findNamespace(longName).ResidualValidity)
 }
 
-func TestPinnedSourceIsNotAwaited(t *testing.T) {
+func TestDestinationOfAnEarlierFormatAwaitsNoSource(t *testing.T) {
 	f := newFixture(t)
+	f.requireAdminSuccess(`move_namespace {name: "a" region: "b"}`)
+	require.False(t, f.findNamespace("a").Move.RecordsSource)
+}
+
+// Such a group discards the table. After its upgrade, it would resume with an empty one, and repeat its tokens.
+func TestGroupOfAnEarlierFormatCannotResume(t *testing.T) {
+	f := newLongFixture(t)
+	f.stoppedGroups = []string{"a"}
+	f.requireTakeoverAfterPromise("a")
 	f.addFastLeases()
-	f.requireAdminSuccess(`create_namespace {name: "p" region: "a" policy: POLICY_PINNED}`)
-	f.requireAdminSuccess(`move_namespace {name: "p" region: "b"}`)
-	require.False(t, f.findNamespace("p").Move.RecordsSource)
+	namespace := f.findNamespace(longName).CloneVT()
+	require.NotNil(t, namespace.ResidualValidity)
+	namespace.SuspendedGroup = "a"
+	require.NotNil(t, f.commitAction(newResumption(namespace)))
 }
