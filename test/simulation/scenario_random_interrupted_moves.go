@@ -86,7 +86,9 @@ func (s *simulation) interruptRegion(region string) {
 	drawItem(s.random,
 		func() { cutSide(side, allKinds) },
 		func() { cutSide(side.with(s.selectRegion(s.drawRegion())), allKinds) },
-		func() { s.addRuleUntil(end, &rule{from: allNodes, to: side, kinds: kindDirectory | logKinds, effect: effectHold}) },
+		func() {
+			s.addRuleUntil(end, &rule{from: allNodes, to: side, kinds: kindDirectory | logKinds, effect: effectHold})
+		},
 		func() { s.addRuleUntil(end, &rule{from: allNodes, to: side, kinds: kindDirectory, effect: effectDrop}) },
 		func() { s.rebootNodes(s.findGroup(region).nodes...) },
 		func() { s.transferRandomLeadership(nil) },
