@@ -76,7 +76,8 @@ func startControlPlane(t *testing.T) *controlPlane {
 	startProcess(t, serverCommand).waitUntil(t, func(t *assert.CollectT) {
 		require.NoError(t, c.newCommand("kubectl get --raw /readyz").Run())
 	})
-	startProcess(t, c.newCommand("kube-scheduler --secure-port=0 --leader-elect=false"))
+	// A pod whose claim is bound during its scheduling can miss that event. By default it then waits for 5 minutes.
+	startProcess(t, c.newCommand("kube-scheduler --secure-port=0 --leader-elect=false --pod-max-in-unschedulable-pods-duration=1s"))
 	startProcess(t, c.newCommand("kube-controller-manager --secure-port=0 --leader-elect=false --flex-volume-plugin-dir=plugins "+
 		"--controllers=replicaset,statefulset,daemonset,job,disruption,garbagecollector,persistentvolume-binder,pvc-protection"))
 
