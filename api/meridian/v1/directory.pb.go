@@ -1211,9 +1211,9 @@ type Namespace struct {
 	// Raised by each change of the owner, and by its request for more tokens.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Identifies the owner's lock table: the global log index of the creation or
-	// takeover that started it empty, or the id of the move that delivered it.
+	// takeover that started it, or the id of the move that delivered it.
 	TableId uint64 `protobuf:"varint,5,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	// The table was delivered by the move table_id.
+	// The table was delivered by the move table_id, or is the copy activated_secondary_id.
 	Imported bool `protobuf:"varint,6,opt,name=imported,proto3" json:"imported,omitempty"`
 	// The group that failback returns the namespace to.
 	HomeGroup string `protobuf:"bytes,7,opt,name=home_group,json=homeGroup,proto3" json:"home_group,omitempty"`
@@ -1244,8 +1244,12 @@ type Namespace struct {
 	ResidualValidity *ResidualValidity `protobuf:"bytes,202,opt,name=residual_validity,json=residualValidity,proto3" json:"residual_validity,omitempty"`
 	// While the namespace has no owner: the last one, which keeps its table and may resume with it. From version 5.
 	SuspendedGroup string `protobuf:"bytes,203,opt,name=suspended_group,json=suspendedGroup,proto3" json:"suspended_group,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only under POLICY_FAST. From version 5.
+	Secondary *Secondary `protobuf:"bytes,210,opt,name=secondary,proto3" json:"secondary,omitempty"`
+	// If not 0, the table table_id started as the copy with this Secondary.id. From version 5.
+	ActivatedSecondaryId uint64 `protobuf:"fixed64,211,opt,name=activated_secondary_id,json=activatedSecondaryId,proto3" json:"activated_secondary_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -1418,6 +1422,83 @@ func (x *Namespace) GetSuspendedGroup() string {
 	return ""
 }
 
+func (x *Namespace) GetSecondary() *Secondary {
+	if x != nil {
+		return x.Secondary
+	}
+	return nil
+}
+
+func (x *Namespace) GetActivatedSecondaryId() uint64 {
+	if x != nil {
+		return x.ActivatedSecondaryId
+	}
+	return 0
+}
+
+// Secondary is a group in another region that keeps a copy of a table's remote sessions, for a takeover.
+type Secondary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Identifies the copy. It is not 0, has no order, and is never used again for the namespace.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The group has reported that it has committed the whole first copy. Only then can a takeover activate it.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Secondary) Reset() {
+	*x = Secondary{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Secondary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Secondary) ProtoMessage() {}
+
+func (x *Secondary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Secondary.ProtoReflect.Descriptor instead.
+func (*Secondary) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Secondary) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Secondary) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Secondary) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // ResidualValidity bounds the deadlines that clients got before a change of owner, or before a recovery.
 type ResidualValidity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1438,7 +1519,7 @@ type ResidualValidity struct {
 
 func (x *ResidualValidity) Reset() {
 	*x = ResidualValidity{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1531,7 @@ func (x *ResidualValidity) String() string {
 func (*ResidualValidity) ProtoMessage() {}
 
 func (x *ResidualValidity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1544,7 @@ func (x *ResidualValidity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResidualValidity.ProtoReflect.Descriptor instead.
 func (*ResidualValidity) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{13}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResidualValidity) GetIndex() uint64 {
@@ -1522,7 +1603,7 @@ type MoveAbort struct {
 
 func (x *MoveAbort) Reset() {
 	*x = MoveAbort{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1615,7 @@ func (x *MoveAbort) String() string {
 func (*MoveAbort) ProtoMessage() {}
 
 func (x *MoveAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1628,7 @@ func (x *MoveAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveAbort.ProtoReflect.Descriptor instead.
 func (*MoveAbort) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{14}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveAbort) GetMoveId() uint64 {
@@ -1601,7 +1682,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[15]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1694,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[15]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1707,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{15}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Move) GetId() uint64 {
@@ -1779,7 +1860,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
 	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\x12\x16\n" +
-	"\x06weight\x18x \x01(\rR\x06weight\"\xea\x05\n" +
+	"\x06weight\x18x \x01(\rR\x06weight\"\xd8\x06\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -1807,7 +1888,14 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"max_ttl_ms\x18\xc8\x01 \x01(\rR\bmaxTtlMs\x12)\n" +
 	"\x10lease_overrun_ms\x18\xc9\x01 \x01(\rR\x0eleaseOverrunMs\x12K\n" +
 	"\x11residual_validity\x18\xca\x01 \x01(\v2\x1d.meridian.v1.ResidualValidityR\x10residualValidity\x12(\n" +
-	"\x0fsuspended_group\x18\xcb\x01 \x01(\tR\x0esuspendedGroup\"\xf1\x01\n" +
+	"\x0fsuspended_group\x18\xcb\x01 \x01(\tR\x0esuspendedGroup\x125\n" +
+	"\tsecondary\x18\xd2\x01 \x01(\v2\x16.meridian.v1.SecondaryR\tsecondary\x125\n" +
+	"\x16activated_secondary_id\x18\xd3\x01 \x01(\x06R\x14activatedSecondaryId\"R\n" +
+	"\tSecondary\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\"\xf1\x01\n" +
 	"\x10ResidualValidity\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
@@ -1862,7 +1950,7 @@ func file_api_meridian_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_meridian_v1_directory_proto_goTypes = []any{
 	(Policy)(0),              // 0: meridian.v1.Policy
 	(AbortCause)(0),          // 1: meridian.v1.AbortCause
@@ -1879,9 +1967,10 @@ var file_api_meridian_v1_directory_proto_goTypes = []any{
 	(*AcceptorSet)(nil),      // 12: meridian.v1.AcceptorSet
 	(*Acceptor)(nil),         // 13: meridian.v1.Acceptor
 	(*Namespace)(nil),        // 14: meridian.v1.Namespace
-	(*ResidualValidity)(nil), // 15: meridian.v1.ResidualValidity
-	(*MoveAbort)(nil),        // 16: meridian.v1.MoveAbort
-	(*Move)(nil),             // 17: meridian.v1.Move
+	(*Secondary)(nil),        // 15: meridian.v1.Secondary
+	(*ResidualValidity)(nil), // 16: meridian.v1.ResidualValidity
+	(*MoveAbort)(nil),        // 17: meridian.v1.MoveAbort
+	(*Move)(nil),             // 18: meridian.v1.Move
 }
 var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	6,  // 0: meridian.v1.Directory.voters:type_name -> meridian.v1.Voter
@@ -1890,7 +1979,7 @@ var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	3,  // 3: meridian.v1.Directory.ancestors:type_name -> meridian.v1.Branch
 	4,  // 4: meridian.v1.Directory.recovery:type_name -> meridian.v1.Recovery
 	8,  // 5: meridian.v1.Directory.voter_members:type_name -> meridian.v1.GroupMembers
-	15, // 6: meridian.v1.Directory.long_prefix_validity:type_name -> meridian.v1.ResidualValidity
+	16, // 6: meridian.v1.Directory.long_prefix_validity:type_name -> meridian.v1.ResidualValidity
 	5,  // 7: meridian.v1.Recovery.groups:type_name -> meridian.v1.RecoveryGroup
 	0,  // 8: meridian.v1.RecoveryGroup.running_policies:type_name -> meridian.v1.Policy
 	10, // 9: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
@@ -1902,17 +1991,18 @@ var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	12, // 15: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
 	13, // 16: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
 	0,  // 17: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
-	17, // 18: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
-	16, // 19: meridian.v1.Namespace.last_abort:type_name -> meridian.v1.MoveAbort
-	15, // 20: meridian.v1.Namespace.residual_validity:type_name -> meridian.v1.ResidualValidity
-	0,  // 21: meridian.v1.ResidualValidity.source_policy:type_name -> meridian.v1.Policy
-	1,  // 22: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
-	0,  // 23: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 18: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
+	17, // 19: meridian.v1.Namespace.last_abort:type_name -> meridian.v1.MoveAbort
+	16, // 20: meridian.v1.Namespace.residual_validity:type_name -> meridian.v1.ResidualValidity
+	15, // 21: meridian.v1.Namespace.secondary:type_name -> meridian.v1.Secondary
+	0,  // 22: meridian.v1.ResidualValidity.source_policy:type_name -> meridian.v1.Policy
+	1,  // 23: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
+	0,  // 24: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_directory_proto_init() }
@@ -1926,7 +2016,7 @@ func file_api_meridian_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_directory_proto_rawDesc), len(file_api_meridian_v1_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -295,6 +295,7 @@ type Command struct {
 	//	*Command_AdvanceResiduals
 	//	*Command_ConfirmSource
 	//	*Command_ReopenLease
+	//	*Command_SetSecondaries
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -601,6 +602,15 @@ func (x *Command) GetReopenLease() *LeaseEpoch {
 	return nil
 }
 
+func (x *Command) GetSetSecondaries() *SetSecondariesCommand {
+	if x != nil {
+		if x, ok := x.Action.(*Command_SetSecondaries); ok {
+			return x.SetSecondaries
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -726,6 +736,11 @@ type Command_ReopenLease struct {
 	ReopenLease *LeaseEpoch `protobuf:"bytes,220,opt,name=reopen_lease,json=reopenLease,proto3,oneof"`
 }
 
+type Command_SetSecondaries struct {
+	// From version 5.
+	SetSecondaries *SetSecondariesCommand `protobuf:"bytes,210,opt,name=set_secondaries,json=setSecondaries,proto3,oneof"`
+}
+
 func (*Command_Admin) isCommand_Action() {}
 
 func (*Command_Revoke) isCommand_Action() {}
@@ -780,6 +795,115 @@ func (*Command_ConfirmSource) isCommand_Action() {}
 
 func (*Command_ReopenLease) isCommand_Action() {}
 
+func (*Command_SetSecondaries) isCommand_Action() {}
+
+// SetSecondariesCommand holds changes for many namespaces. Each takes effect or not by itself.
+type SetSecondariesCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*SecondaryChange     `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSecondariesCommand) Reset() {
+	*x = SetSecondariesCommand{}
+	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSecondariesCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSecondariesCommand) ProtoMessage() {}
+
+func (x *SetSecondariesCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSecondariesCommand.ProtoReflect.Descriptor instead.
+func (*SetSecondariesCommand) Descriptor() ([]byte, []int) {
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetSecondariesCommand) GetChanges() []*SecondaryChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// SecondaryChange ends the copy replaced_id, or requires that there is none if that is 0.
+type SecondaryChange struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Namespace  string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	ReplacedId uint64                 `protobuf:"fixed64,2,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
+	// The next secondary, or empty for none.
+	Group         string `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecondaryChange) Reset() {
+	*x = SecondaryChange{}
+	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecondaryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecondaryChange) ProtoMessage() {}
+
+func (x *SecondaryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecondaryChange.ProtoReflect.Descriptor instead.
+func (*SecondaryChange) Descriptor() ([]byte, []int) {
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SecondaryChange) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *SecondaryChange) GetReplacedId() uint64 {
+	if x != nil {
+		return x.ReplacedId
+	}
+	return 0
+}
+
+func (x *SecondaryChange) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 // ResidualProgress sets elapsed_ms in each ResidualValidity with this index, and clears those that have ended.
 type ResidualProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -791,7 +915,7 @@ type ResidualProgress struct {
 
 func (x *ResidualProgress) Reset() {
 	*x = ResidualProgress{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +927,7 @@ func (x *ResidualProgress) String() string {
 func (*ResidualProgress) ProtoMessage() {}
 
 func (x *ResidualProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[3]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +940,7 @@ func (x *ResidualProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResidualProgress.ProtoReflect.Descriptor instead.
 func (*ResidualProgress) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ResidualProgress) GetIndex() uint64 {
@@ -844,7 +968,7 @@ type SourceProgress struct {
 
 func (x *SourceProgress) Reset() {
 	*x = SourceProgress{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +980,7 @@ func (x *SourceProgress) String() string {
 func (*SourceProgress) ProtoMessage() {}
 
 func (x *SourceProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[4]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +993,7 @@ func (x *SourceProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceProgress.ProtoReflect.Descriptor instead.
 func (*SourceProgress) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SourceProgress) GetGroup() string {
@@ -896,7 +1020,7 @@ type GroupRoundTrips struct {
 
 func (x *GroupRoundTrips) Reset() {
 	*x = GroupRoundTrips{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1032,7 @@ func (x *GroupRoundTrips) String() string {
 func (*GroupRoundTrips) ProtoMessage() {}
 
 func (x *GroupRoundTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[5]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1045,7 @@ func (x *GroupRoundTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoundTrips.ProtoReflect.Descriptor instead.
 func (*GroupRoundTrips) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupRoundTrips) GetGroup() string {
@@ -949,7 +1073,7 @@ type LeaseEpoch struct {
 
 func (x *LeaseEpoch) Reset() {
 	*x = LeaseEpoch{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1085,7 @@ func (x *LeaseEpoch) String() string {
 func (*LeaseEpoch) ProtoMessage() {}
 
 func (x *LeaseEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[6]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1098,7 @@ func (x *LeaseEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseEpoch.ProtoReflect.Descriptor instead.
 func (*LeaseEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaseEpoch) GetGroup() string {
@@ -1012,7 +1136,7 @@ type RenewingLease struct {
 
 func (x *RenewingLease) Reset() {
 	*x = RenewingLease{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1148,7 @@ func (x *RenewingLease) String() string {
 func (*RenewingLease) ProtoMessage() {}
 
 func (x *RenewingLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[7]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1161,7 @@ func (x *RenewingLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewingLease.ProtoReflect.Descriptor instead.
 func (*RenewingLease) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RenewingLease) GetGroup() string {
@@ -1073,7 +1197,7 @@ type AdminCommand struct {
 
 func (x *AdminCommand) Reset() {
 	*x = AdminCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1209,7 @@ func (x *AdminCommand) String() string {
 func (*AdminCommand) ProtoMessage() {}
 
 func (x *AdminCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[8]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1222,7 @@ func (x *AdminCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCommand.ProtoReflect.Descriptor instead.
 func (*AdminCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdminCommand) GetCall() *peerpb.AdminCall {
@@ -1135,7 +1259,7 @@ type ExpireCommand struct {
 
 func (x *ExpireCommand) Reset() {
 	*x = ExpireCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1271,7 @@ func (x *ExpireCommand) String() string {
 func (*ExpireCommand) ProtoMessage() {}
 
 func (x *ExpireCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[9]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1284,7 @@ func (x *ExpireCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireCommand.ProtoReflect.Descriptor instead.
 func (*ExpireCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExpireCommand) GetLease() *LeaseEpoch {
@@ -1194,7 +1318,7 @@ type AssignCommand struct {
 
 func (x *AssignCommand) Reset() {
 	*x = AssignCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1330,7 @@ func (x *AssignCommand) String() string {
 func (*AssignCommand) ProtoMessage() {}
 
 func (x *AssignCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[10]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1343,7 @@ func (x *AssignCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignCommand.ProtoReflect.Descriptor instead.
 func (*AssignCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AssignCommand) GetRenewing() []*RenewingLease {
@@ -1243,7 +1367,7 @@ type StartMoveCommand struct {
 
 func (x *StartMoveCommand) Reset() {
 	*x = StartMoveCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1379,7 @@ func (x *StartMoveCommand) String() string {
 func (*StartMoveCommand) ProtoMessage() {}
 
 func (x *StartMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[11]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1392,7 @@ func (x *StartMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMoveCommand.ProtoReflect.Descriptor instead.
 func (*StartMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartMoveCommand) GetNamespace() string {
@@ -1310,7 +1434,7 @@ type AbortMoveCommand struct {
 
 func (x *AbortMoveCommand) Reset() {
 	*x = AbortMoveCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1446,7 @@ func (x *AbortMoveCommand) String() string {
 func (*AbortMoveCommand) ProtoMessage() {}
 
 func (x *AbortMoveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[12]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1459,7 @@ func (x *AbortMoveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMoveCommand.ProtoReflect.Descriptor instead.
 func (*AbortMoveCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbortMoveCommand) GetNamespace() string {
@@ -1370,7 +1494,7 @@ type SetVotersCommand struct {
 
 func (x *SetVotersCommand) Reset() {
 	*x = SetVotersCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1506,7 @@ func (x *SetVotersCommand) String() string {
 func (*SetVotersCommand) ProtoMessage() {}
 
 func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[13]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1519,7 @@ func (x *SetVotersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVotersCommand.ProtoReflect.Descriptor instead.
 func (*SetVotersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetVotersCommand) GetVoters() []*v1.Voter {
@@ -1417,7 +1541,7 @@ type FinishRestoreCommand struct {
 
 func (x *FinishRestoreCommand) Reset() {
 	*x = FinishRestoreCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1553,7 @@ func (x *FinishRestoreCommand) String() string {
 func (*FinishRestoreCommand) ProtoMessage() {}
 
 func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[14]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1566,7 @@ func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreCommand.ProtoReflect.Descriptor instead.
 func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FinishRestoreCommand) GetRecoveryId() uint64 {
@@ -1470,7 +1594,7 @@ type StartTermCommand struct {
 
 func (x *StartTermCommand) Reset() {
 	*x = StartTermCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1606,7 @@ func (x *StartTermCommand) String() string {
 func (*StartTermCommand) ProtoMessage() {}
 
 func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[15]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1619,7 @@ func (x *StartTermCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartTermCommand.ProtoReflect.Descriptor instead.
 func (*StartTermCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StartTermCommand) GetTerm() uint64 {
@@ -1548,7 +1672,7 @@ type SetMembersCommand struct {
 
 func (x *SetMembersCommand) Reset() {
 	*x = SetMembersCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[16]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1684,7 @@ func (x *SetMembersCommand) String() string {
 func (*SetMembersCommand) ProtoMessage() {}
 
 func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[16]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1697,7 @@ func (x *SetMembersCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMembersCommand.ProtoReflect.Descriptor instead.
 func (*SetMembersCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetMembersCommand) GetGroups() []*v1.Group {
@@ -1609,7 +1733,7 @@ type MoveBatchCommand struct {
 
 func (x *MoveBatchCommand) Reset() {
 	*x = MoveBatchCommand{}
-	mi := &file_internal_global_delegation_state_proto_msgTypes[17]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1745,7 @@ func (x *MoveBatchCommand) String() string {
 func (*MoveBatchCommand) ProtoMessage() {}
 
 func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_global_delegation_state_proto_msgTypes[17]
+	mi := &file_internal_global_delegation_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1758,7 @@ func (x *MoveBatchCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveBatchCommand.ProtoReflect.Descriptor instead.
 func (*MoveBatchCommand) Descriptor() ([]byte, []int) {
-	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_global_delegation_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveBatchCommand) GetReports() []*peerpb.NamespaceReport {
@@ -1687,7 +1811,7 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x18may_lack_long_namespaces\x18\xc8\x01 \x01(\bR\x15mayLackLongNamespaces\"_\n" +
 	"\x12UnlistedNodeRecord\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeR\x04node\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\bR\acovered\"\x80\x0f\n" +
+	"\acovered\x18\x02 \x01(\bR\acovered\"\xd8\x0f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1726,8 +1850,16 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x0eadd_fast_lease\x18Z \x01(\tH\x00R\faddFastLease\x12U\n" +
 	"\x11advance_residuals\x18\xc9\x01 \x01(\v2%.meridian.delegation.ResidualProgressH\x00R\x10advanceResiduals\x12M\n" +
 	"\x0econfirm_source\x18\xca\x01 \x01(\v2#.meridian.delegation.SourceProgressH\x00R\rconfirmSource\x12E\n" +
-	"\freopen_lease\x18\xdc\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\vreopenLeaseB\b\n" +
-	"\x06action\"G\n" +
+	"\freopen_lease\x18\xdc\x01 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\vreopenLease\x12V\n" +
+	"\x0fset_secondaries\x18\xd2\x01 \x01(\v2*.meridian.delegation.SetSecondariesCommandH\x00R\x0esetSecondariesB\b\n" +
+	"\x06action\"W\n" +
+	"\x15SetSecondariesCommand\x12>\n" +
+	"\achanges\x18\x01 \x03(\v2$.meridian.delegation.SecondaryChangeR\achanges\"f\n" +
+	"\x0fSecondaryChange\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
+	"\vreplaced_id\x18\x02 \x01(\x06R\n" +
+	"replacedId\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\"G\n" +
 	"\x10ResidualProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -1800,91 +1932,95 @@ func file_internal_global_delegation_state_proto_rawDescGZIP() []byte {
 	return file_internal_global_delegation_state_proto_rawDescData
 }
 
-var file_internal_global_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_global_delegation_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_global_delegation_state_proto_goTypes = []any{
 	(*State)(nil),                  // 0: meridian.delegation.State
 	(*UnlistedNodeRecord)(nil),     // 1: meridian.delegation.UnlistedNodeRecord
 	(*Command)(nil),                // 2: meridian.delegation.Command
-	(*ResidualProgress)(nil),       // 3: meridian.delegation.ResidualProgress
-	(*SourceProgress)(nil),         // 4: meridian.delegation.SourceProgress
-	(*GroupRoundTrips)(nil),        // 5: meridian.delegation.GroupRoundTrips
-	(*LeaseEpoch)(nil),             // 6: meridian.delegation.LeaseEpoch
-	(*RenewingLease)(nil),          // 7: meridian.delegation.RenewingLease
-	(*AdminCommand)(nil),           // 8: meridian.delegation.AdminCommand
-	(*ExpireCommand)(nil),          // 9: meridian.delegation.ExpireCommand
-	(*AssignCommand)(nil),          // 10: meridian.delegation.AssignCommand
-	(*StartMoveCommand)(nil),       // 11: meridian.delegation.StartMoveCommand
-	(*AbortMoveCommand)(nil),       // 12: meridian.delegation.AbortMoveCommand
-	(*SetVotersCommand)(nil),       // 13: meridian.delegation.SetVotersCommand
-	(*FinishRestoreCommand)(nil),   // 14: meridian.delegation.FinishRestoreCommand
-	(*StartTermCommand)(nil),       // 15: meridian.delegation.StartTermCommand
-	(*SetMembersCommand)(nil),      // 16: meridian.delegation.SetMembersCommand
-	(*MoveBatchCommand)(nil),       // 17: meridian.delegation.MoveBatchCommand
-	(*v1.Directory)(nil),           // 18: meridian.v1.Directory
-	(*v1.Voter)(nil),               // 19: meridian.v1.Voter
-	(*v1.RecoveryGroup)(nil),       // 20: meridian.v1.RecoveryGroup
-	(*peerpb.UnlistedNode)(nil),    // 21: meridian.peer.UnlistedNode
-	(*peerpb.NamespaceReport)(nil), // 22: meridian.peer.NamespaceReport
-	(*peerpb.LogRegistration)(nil), // 23: meridian.peer.LogRegistration
-	(*peerpb.RecoveryReport)(nil),  // 24: meridian.peer.RecoveryReport
-	(*peerpb.RoundTrip)(nil),       // 25: meridian.peer.RoundTrip
-	(v1.Policy)(0),                 // 26: meridian.v1.Policy
-	(*peerpb.AdminCall)(nil),       // 27: meridian.peer.AdminCall
-	(v1.AbortCause)(0),             // 28: meridian.v1.AbortCause
-	(*v1.Group)(nil),               // 29: meridian.v1.Group
-	(*v1.GroupMembers)(nil),        // 30: meridian.v1.GroupMembers
+	(*SetSecondariesCommand)(nil),  // 3: meridian.delegation.SetSecondariesCommand
+	(*SecondaryChange)(nil),        // 4: meridian.delegation.SecondaryChange
+	(*ResidualProgress)(nil),       // 5: meridian.delegation.ResidualProgress
+	(*SourceProgress)(nil),         // 6: meridian.delegation.SourceProgress
+	(*GroupRoundTrips)(nil),        // 7: meridian.delegation.GroupRoundTrips
+	(*LeaseEpoch)(nil),             // 8: meridian.delegation.LeaseEpoch
+	(*RenewingLease)(nil),          // 9: meridian.delegation.RenewingLease
+	(*AdminCommand)(nil),           // 10: meridian.delegation.AdminCommand
+	(*ExpireCommand)(nil),          // 11: meridian.delegation.ExpireCommand
+	(*AssignCommand)(nil),          // 12: meridian.delegation.AssignCommand
+	(*StartMoveCommand)(nil),       // 13: meridian.delegation.StartMoveCommand
+	(*AbortMoveCommand)(nil),       // 14: meridian.delegation.AbortMoveCommand
+	(*SetVotersCommand)(nil),       // 15: meridian.delegation.SetVotersCommand
+	(*FinishRestoreCommand)(nil),   // 16: meridian.delegation.FinishRestoreCommand
+	(*StartTermCommand)(nil),       // 17: meridian.delegation.StartTermCommand
+	(*SetMembersCommand)(nil),      // 18: meridian.delegation.SetMembersCommand
+	(*MoveBatchCommand)(nil),       // 19: meridian.delegation.MoveBatchCommand
+	(*v1.Directory)(nil),           // 20: meridian.v1.Directory
+	(*v1.Voter)(nil),               // 21: meridian.v1.Voter
+	(*v1.RecoveryGroup)(nil),       // 22: meridian.v1.RecoveryGroup
+	(*peerpb.UnlistedNode)(nil),    // 23: meridian.peer.UnlistedNode
+	(*peerpb.NamespaceReport)(nil), // 24: meridian.peer.NamespaceReport
+	(*peerpb.LogRegistration)(nil), // 25: meridian.peer.LogRegistration
+	(*peerpb.RecoveryReport)(nil),  // 26: meridian.peer.RecoveryReport
+	(*peerpb.RoundTrip)(nil),       // 27: meridian.peer.RoundTrip
+	(v1.Policy)(0),                 // 28: meridian.v1.Policy
+	(*peerpb.AdminCall)(nil),       // 29: meridian.peer.AdminCall
+	(v1.AbortCause)(0),             // 30: meridian.v1.AbortCause
+	(*v1.Group)(nil),               // 31: meridian.v1.Group
+	(*v1.GroupMembers)(nil),        // 32: meridian.v1.GroupMembers
 }
 var file_internal_global_delegation_state_proto_depIdxs = []int32{
-	18, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
-	19, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
-	20, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	5,  // 3: meridian.delegation.State.round_trips:type_name -> meridian.delegation.GroupRoundTrips
+	20, // 0: meridian.delegation.State.directory:type_name -> meridian.v1.Directory
+	21, // 1: meridian.delegation.State.former_voters:type_name -> meridian.v1.Voter
+	22, // 2: meridian.delegation.State.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	7,  // 3: meridian.delegation.State.round_trips:type_name -> meridian.delegation.GroupRoundTrips
 	1,  // 4: meridian.delegation.State.unlisted_nodes:type_name -> meridian.delegation.UnlistedNodeRecord
-	21, // 5: meridian.delegation.UnlistedNodeRecord.node:type_name -> meridian.peer.UnlistedNode
-	8,  // 6: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
-	6,  // 7: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
-	9,  // 8: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
-	6,  // 9: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
-	10, // 10: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
-	11, // 11: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
-	12, // 12: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
-	22, // 13: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
-	13, // 14: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
-	14, // 15: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
-	23, // 16: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
-	15, // 17: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
-	24, // 18: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
-	16, // 19: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
-	17, // 20: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
-	5,  // 21: meridian.delegation.Command.set_round_trips:type_name -> meridian.delegation.GroupRoundTrips
-	6,  // 22: meridian.delegation.Command.reinstate_lease:type_name -> meridian.delegation.LeaseEpoch
-	21, // 23: meridian.delegation.Command.record_unlisted_node:type_name -> meridian.peer.UnlistedNode
-	3,  // 24: meridian.delegation.Command.advance_residuals:type_name -> meridian.delegation.ResidualProgress
-	4,  // 25: meridian.delegation.Command.confirm_source:type_name -> meridian.delegation.SourceProgress
-	6,  // 26: meridian.delegation.Command.reopen_lease:type_name -> meridian.delegation.LeaseEpoch
-	25, // 27: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
-	26, // 28: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
-	26, // 29: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
-	27, // 30: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
-	7,  // 31: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	6,  // 32: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
-	7,  // 33: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	7,  // 34: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
-	28, // 35: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
-	19, // 36: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
-	20, // 37: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
-	21, // 38: meridian.delegation.StartTermCommand.listed_nodes:type_name -> meridian.peer.UnlistedNode
-	29, // 39: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
-	30, // 40: meridian.delegation.SetMembersCommand.voter_members:type_name -> meridian.v1.GroupMembers
-	29, // 41: meridian.delegation.SetMembersCommand.attested_groups:type_name -> meridian.v1.Group
-	22, // 42: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
-	12, // 43: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
-	11, // 44: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	23, // 5: meridian.delegation.UnlistedNodeRecord.node:type_name -> meridian.peer.UnlistedNode
+	10, // 6: meridian.delegation.Command.admin:type_name -> meridian.delegation.AdminCommand
+	8,  // 7: meridian.delegation.Command.revoke:type_name -> meridian.delegation.LeaseEpoch
+	11, // 8: meridian.delegation.Command.expire:type_name -> meridian.delegation.ExpireCommand
+	8,  // 9: meridian.delegation.Command.retire_terms:type_name -> meridian.delegation.LeaseEpoch
+	12, // 10: meridian.delegation.Command.assign:type_name -> meridian.delegation.AssignCommand
+	13, // 11: meridian.delegation.Command.start_move:type_name -> meridian.delegation.StartMoveCommand
+	14, // 12: meridian.delegation.Command.abort_move:type_name -> meridian.delegation.AbortMoveCommand
+	24, // 13: meridian.delegation.Command.namespace_report:type_name -> meridian.peer.NamespaceReport
+	15, // 14: meridian.delegation.Command.set_voters:type_name -> meridian.delegation.SetVotersCommand
+	16, // 15: meridian.delegation.Command.finish_restore:type_name -> meridian.delegation.FinishRestoreCommand
+	25, // 16: meridian.delegation.Command.register_log:type_name -> meridian.peer.LogRegistration
+	17, // 17: meridian.delegation.Command.start_term:type_name -> meridian.delegation.StartTermCommand
+	26, // 18: meridian.delegation.Command.recovery_report:type_name -> meridian.peer.RecoveryReport
+	18, // 19: meridian.delegation.Command.set_members:type_name -> meridian.delegation.SetMembersCommand
+	19, // 20: meridian.delegation.Command.move_batch:type_name -> meridian.delegation.MoveBatchCommand
+	7,  // 21: meridian.delegation.Command.set_round_trips:type_name -> meridian.delegation.GroupRoundTrips
+	8,  // 22: meridian.delegation.Command.reinstate_lease:type_name -> meridian.delegation.LeaseEpoch
+	23, // 23: meridian.delegation.Command.record_unlisted_node:type_name -> meridian.peer.UnlistedNode
+	5,  // 24: meridian.delegation.Command.advance_residuals:type_name -> meridian.delegation.ResidualProgress
+	6,  // 25: meridian.delegation.Command.confirm_source:type_name -> meridian.delegation.SourceProgress
+	8,  // 26: meridian.delegation.Command.reopen_lease:type_name -> meridian.delegation.LeaseEpoch
+	3,  // 27: meridian.delegation.Command.set_secondaries:type_name -> meridian.delegation.SetSecondariesCommand
+	4,  // 28: meridian.delegation.SetSecondariesCommand.changes:type_name -> meridian.delegation.SecondaryChange
+	27, // 29: meridian.delegation.GroupRoundTrips.round_trips:type_name -> meridian.peer.RoundTrip
+	28, // 30: meridian.delegation.LeaseEpoch.policy:type_name -> meridian.v1.Policy
+	28, // 31: meridian.delegation.RenewingLease.policy:type_name -> meridian.v1.Policy
+	29, // 32: meridian.delegation.AdminCommand.call:type_name -> meridian.peer.AdminCall
+	9,  // 33: meridian.delegation.AdminCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	8,  // 34: meridian.delegation.ExpireCommand.lease:type_name -> meridian.delegation.LeaseEpoch
+	9,  // 35: meridian.delegation.ExpireCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	9,  // 36: meridian.delegation.AssignCommand.renewing:type_name -> meridian.delegation.RenewingLease
+	30, // 37: meridian.delegation.AbortMoveCommand.cause:type_name -> meridian.v1.AbortCause
+	21, // 38: meridian.delegation.SetVotersCommand.voters:type_name -> meridian.v1.Voter
+	22, // 39: meridian.delegation.StartTermCommand.configured_groups:type_name -> meridian.v1.RecoveryGroup
+	23, // 40: meridian.delegation.StartTermCommand.listed_nodes:type_name -> meridian.peer.UnlistedNode
+	31, // 41: meridian.delegation.SetMembersCommand.groups:type_name -> meridian.v1.Group
+	32, // 42: meridian.delegation.SetMembersCommand.voter_members:type_name -> meridian.v1.GroupMembers
+	31, // 43: meridian.delegation.SetMembersCommand.attested_groups:type_name -> meridian.v1.Group
+	24, // 44: meridian.delegation.MoveBatchCommand.reports:type_name -> meridian.peer.NamespaceReport
+	14, // 45: meridian.delegation.MoveBatchCommand.aborts:type_name -> meridian.delegation.AbortMoveCommand
+	13, // 46: meridian.delegation.MoveBatchCommand.starts:type_name -> meridian.delegation.StartMoveCommand
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_global_delegation_state_proto_init() }
@@ -1920,6 +2056,7 @@ func file_internal_global_delegation_state_proto_init() {
 		(*Command_AdvanceResiduals)(nil),
 		(*Command_ConfirmSource)(nil),
 		(*Command_ReopenLease)(nil),
+		(*Command_SetSecondaries)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1927,7 +2064,7 @@ func file_internal_global_delegation_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_global_delegation_state_proto_rawDesc), len(file_internal_global_delegation_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -200,6 +200,12 @@ const (
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_IN_USE NamespaceReportKind = 170
 	// The group is Namespace.suspended_group at epoch. It has the table, and its lease runs.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_RESUMABLE NamespaceReportKind = 200
+	// From the secondary: it has committed the whole first copy under secondary_id.
+	NamespaceReportKind_NAMESPACE_REPORT_KIND_COPY_COMPLETE NamespaceReportKind = 210
+	// From the owner: its lease runs, but the copy secondary_id makes no progress. It asks for another secondary, or none.
+	NamespaceReportKind_NAMESPACE_REPORT_KIND_SECONDARY_STALLED NamespaceReportKind = 211
+	// From the secondary: it cannot keep the copy secondary_id, which exceeds its size limit.
+	NamespaceReportKind_NAMESPACE_REPORT_KIND_COPY_REFUSED NamespaceReportKind = 212
 )
 
 // Enum value maps for NamespaceReportKind.
@@ -212,15 +218,21 @@ var (
 		150: "NAMESPACE_REPORT_KIND_STALLED",
 		170: "NAMESPACE_REPORT_KIND_IN_USE",
 		200: "NAMESPACE_REPORT_KIND_RESUMABLE",
+		210: "NAMESPACE_REPORT_KIND_COPY_COMPLETE",
+		211: "NAMESPACE_REPORT_KIND_SECONDARY_STALLED",
+		212: "NAMESPACE_REPORT_KIND_COPY_REFUSED",
 	}
 	NamespaceReportKind_value = map[string]int32{
-		"NAMESPACE_REPORT_KIND_UNSPECIFIED":  0,
-		"NAMESPACE_REPORT_KIND_RELEASED":     1,
-		"NAMESPACE_REPORT_KIND_EPOCH_NEEDED": 2,
-		"NAMESPACE_REPORT_KIND_COPYING":      3,
-		"NAMESPACE_REPORT_KIND_STALLED":      150,
-		"NAMESPACE_REPORT_KIND_IN_USE":       170,
-		"NAMESPACE_REPORT_KIND_RESUMABLE":    200,
+		"NAMESPACE_REPORT_KIND_UNSPECIFIED":       0,
+		"NAMESPACE_REPORT_KIND_RELEASED":          1,
+		"NAMESPACE_REPORT_KIND_EPOCH_NEEDED":      2,
+		"NAMESPACE_REPORT_KIND_COPYING":           3,
+		"NAMESPACE_REPORT_KIND_STALLED":           150,
+		"NAMESPACE_REPORT_KIND_IN_USE":            170,
+		"NAMESPACE_REPORT_KIND_RESUMABLE":         200,
+		"NAMESPACE_REPORT_KIND_COPY_COMPLETE":     210,
+		"NAMESPACE_REPORT_KIND_SECONDARY_STALLED": 211,
+		"NAMESPACE_REPORT_KIND_COPY_REFUSED":      212,
 	}
 )
 
@@ -2381,7 +2393,7 @@ func (x *NamespaceLoad) GetRequestsPerSecond() uint32 {
 	return 0
 }
 
-// NamespaceReport goes from an owner to every voter; the global leader acts.
+// NamespaceReport goes from an owner or a secondary to every voter; the global leader acts.
 type NamespaceReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          NamespaceReportKind    `protobuf:"varint,1,opt,name=kind,proto3,enum=meridian.peer.NamespaceReportKind" json:"kind,omitempty"`
@@ -2390,6 +2402,7 @@ type NamespaceReport struct {
 	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	MoveId        uint64                 `protobuf:"varint,5,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	Obstacle      v1.AbortCause          `protobuf:"varint,150,opt,name=obstacle,proto3,enum=meridian.v1.AbortCause" json:"obstacle,omitempty"`
+	SecondaryId   uint64                 `protobuf:"fixed64,210,opt,name=secondary_id,json=secondaryId,proto3" json:"secondary_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2464,6 +2477,13 @@ func (x *NamespaceReport) GetObstacle() v1.AbortCause {
 		return x.Obstacle
 	}
 	return v1.AbortCause(0)
+}
+
+func (x *NamespaceReport) GetSecondaryId() uint64 {
+	if x != nil {
+		return x.SecondaryId
+	}
+	return 0
 }
 
 // LogRegistration goes from a regional leader to every voter, until the directory
@@ -3127,14 +3147,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"namespaces\"S\n" +
 	"\rNamespaceLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x13requests_per_second\x18\x02 \x01(\rR\x11requestsPerSecond\"\xe2\x01\n" +
+	"\x13requests_per_second\x18\x02 \x01(\rR\x11requestsPerSecond\"\x86\x02\n" +
 	"\x0fNamespaceReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".meridian.peer.NamespaceReportKindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\amove_id\x18\x05 \x01(\x04R\x06moveId\x124\n" +
-	"\bobstacle\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\bobstacle\"\x8d\x03\n" +
+	"\bobstacle\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\bobstacle\x12\"\n" +
+	"\fsecondary_id\x18\xd2\x01 \x01(\x06R\vsecondaryId\"\x8d\x03\n" +
 	"\x0fLogRegistration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12&\n" +
@@ -3189,7 +3210,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fBatchOutcome\x12\x1a\n" +
 	"\x16BATCH_OUTCOME_ANSWERED\x10\x00\x12\x1c\n" +
 	"\x18BATCH_OUTCOME_NOT_LEADER\x10\x01\x12\x1c\n" +
-	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\x98\x02\n" +
+	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\x99\x03\n" +
 	"\x13NamespaceReportKind\x12%\n" +
 	"!NAMESPACE_REPORT_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eNAMESPACE_REPORT_KIND_RELEASED\x10\x01\x12&\n" +
@@ -3197,7 +3218,10 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x1dNAMESPACE_REPORT_KIND_COPYING\x10\x03\x12\"\n" +
 	"\x1dNAMESPACE_REPORT_KIND_STALLED\x10\x96\x01\x12!\n" +
 	"\x1cNAMESPACE_REPORT_KIND_IN_USE\x10\xaa\x01\x12$\n" +
-	"\x1fNAMESPACE_REPORT_KIND_RESUMABLE\x10\xc8\x01B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\x1fNAMESPACE_REPORT_KIND_RESUMABLE\x10\xc8\x01\x12(\n" +
+	"#NAMESPACE_REPORT_KIND_COPY_COMPLETE\x10\xd2\x01\x12,\n" +
+	"'NAMESPACE_REPORT_KIND_SECONDARY_STALLED\x10\xd3\x01\x12'\n" +
+	"\"NAMESPACE_REPORT_KIND_COPY_REFUSED\x10\xd4\x01B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_peer_proto_rawDescOnce sync.Once

@@ -856,6 +856,7 @@ func (m *NamespaceReport) CloneVT() *NamespaceReport {
 	r.Epoch = m.Epoch
 	r.MoveId = m.MoveId
 	r.Obstacle = m.Obstacle
+	r.SecondaryId = m.SecondaryId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2670,6 +2671,9 @@ func (this *NamespaceReport) EqualVT(that *NamespaceReport) bool {
 		return false
 	}
 	if this.Obstacle != that.Obstacle {
+		return false
+	}
+	if this.SecondaryId != that.SecondaryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5313,6 +5317,14 @@ func (m *NamespaceReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SecondaryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SecondaryId))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.Obstacle != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Obstacle))
 		i--
@@ -6867,6 +6879,9 @@ func (m *NamespaceReport) SizeVT() (n int) {
 	}
 	if m.Obstacle != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Obstacle))
+	}
+	if m.SecondaryId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11891,6 +11906,16 @@ func (m *NamespaceReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryId", wireType)
+			}
+			m.SecondaryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondaryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17819,6 +17844,16 @@ func (m *NamespaceReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryId", wireType)
+			}
+			m.SecondaryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondaryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
