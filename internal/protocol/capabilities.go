@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -49,6 +50,7 @@ var capabilities = []capability{
 	{name: "min-hold", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool {
 		return request.MinHoldMs != 0
 	}},
+	{name: "lock-modes", minClusterVersion: math.MaxUint32, isUsedBy: UsesLockModes},
 	{name: "fast-policy", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool { return UsesFastPolicy(request.Admin) }},
 }
 
@@ -81,6 +83,9 @@ func CheckCapabilities(request *meridianv1.Request, version ClusterVersion) erro
 // ValidateRequestFields is ValidateKnownFields without a reflective traversal of the
 // frequent requests. It is not part of ValidateRequest, which also sees logged requests.
 func ValidateRequestFields(request *meridianv1.Request) error {
+	if request.Attach.GetIdentity() != "" {
+		return errors.New("attach.identity is reserved for gateways")
+	}
 	if HasNestedMessage(request) {
 		return cmp.Or(ValidateKnownFields(request.ProtoReflect()), validateAdminFields(request.Admin),
 			validateIdentifier("host.dialed_address", request.Host.GetDialedAddress()))

@@ -12,6 +12,10 @@ const (
 	MaxValueSize       = 4096
 	// MaxLocksPerAcquire bounds one all-or-nothing acquisition.
 	MaxLocksPerAcquire = 32
+	// MaxPermits bounds the number of permits of one lock.
+	MaxPermits = 10_000
+	// MaxDescribedHolders bounds LockState.holders.
+	MaxDescribedHolders = 16
 	// MaxSessionsPerRenewal bounds one RENEW request.
 	MaxSessionsPerRenewal = 8192
 	// MaxWaitersPerSession bounds one session's queue positions in a namespace.

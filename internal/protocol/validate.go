@@ -140,6 +140,11 @@ func validateOperands(request *meridianv1.Request) error {
 	if request.MinHoldMs != 0 && request.Operation != meridianv1.Operation_OPERATION_ACQUIRE {
 		return fmt.Errorf("%s must not set min_hold_ms", request.Operation)
 	}
+	if request.Shared || request.Permits != 0 {
+		if err := validateModeOperands(request); err != nil {
+			return err
+		}
+	}
 	switch request.Operation {
 	case meridianv1.Operation_OPERATION_ACQUIRE:
 		if int64(request.MinHoldMs) > MaxMinHold.Milliseconds() {
@@ -221,8 +226,8 @@ func validateRenewal(sessionCount, incarnationCount int) error {
 }
 
 func validateListQuery(query *meridianv1.ListQuery) error {
-	if kind := query.GetKind(); kind < meridianv1.ListKind_LIST_KIND_LOCKS || kind > meridianv1.ListKind_LIST_KIND_SESSIONS {
-		return fmt.Errorf("list.kind (%s) must select locks, waiters or sessions", kind)
+	if kind := query.GetKind(); kind < meridianv1.ListKind_LIST_KIND_LOCKS || kind > meridianv1.ListKind_LIST_KIND_HOLDERS {
+		return fmt.Errorf("list.kind (%s) must select locks, holders, waiters or sessions", kind)
 	}
 	if query.PageSize > MaxPageSize {
 		return fmt.Errorf("list.page_size (%d) must not exceed %d", query.PageSize, MaxPageSize)

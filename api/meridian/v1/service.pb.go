@@ -394,7 +394,12 @@ type AcquireRequest struct {
 	AcquireId uint64 `protobuf:"varint,6,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
 	// Nobody else is granted the locks until this long after the grant, even after Release, Cancel,
 	// the end of the session or a takeover. At most 24 hours.
-	MinHoldMs     uint32 `protobuf:"varint,7,opt,name=min_hold_ms,json=minHoldMs,proto3" json:"min_hold_ms,omitempty"`
+	MinHoldMs uint32 `protobuf:"varint,7,opt,name=min_hold_ms,json=minHoldMs,proto3" json:"min_hold_ms,omitempty"`
+	// Shares the locks with other acquisitions that set this. It excludes value and permits.
+	Shared bool `protobuf:"varint,8,opt,name=shared,proto3" json:"shared,omitempty"`
+	// Asks for one of this many permits of the lock, at most 10,000. It excludes value and additional_locks.
+	// The call fails with FAILED_PRECONDITION while a holder or waiter of the lock has another number.
+	Permits       uint32 `protobuf:"varint,9,opt,name=permits,proto3" json:"permits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,13 +483,29 @@ func (x *AcquireRequest) GetMinHoldMs() uint32 {
 	return 0
 }
 
+func (x *AcquireRequest) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *AcquireRequest) GetPermits() uint32 {
+	if x != nil {
+		return x.Permits
+	}
+	return 0
+}
+
 type AcquireResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The fencing token of all the locks.
 	Token int64 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
 	// Includes the time spent waiting, less the allowance for clock drift.
-	ValidityMs    uint32 `protobuf:"varint,2,opt,name=validity_ms,json=validityMs,proto3" json:"validity_ms,omitempty"`
-	AcquireId     uint64 `protobuf:"varint,3,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
+	ValidityMs uint32 `protobuf:"varint,2,opt,name=validity_ms,json=validityMs,proto3" json:"validity_ms,omitempty"`
+	AcquireId  uint64 `protobuf:"varint,3,opt,name=acquire_id,json=acquireId,proto3" json:"acquire_id,omitempty"`
+	// For a permit: from 0 to permits - 1. No two holders of a lock have the same slot.
+	Slot          uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +557,13 @@ func (x *AcquireResponse) GetValidityMs() uint32 {
 func (x *AcquireResponse) GetAcquireId() uint64 {
 	if x != nil {
 		return x.AcquireId
+	}
+	return 0
+}
+
+func (x *AcquireResponse) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
 	}
 	return 0
 }
@@ -928,9 +956,12 @@ func (x *GetRequest) GetLock() string {
 }
 
 type ValidateTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lock          string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
-	Token         int64                  `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lock  string                 `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
+	Token int64                  `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The mode that the grant must have, as in AcquireRequest. Without either, it must be exclusive.
+	Shared        bool   `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	Permits       uint32 `protobuf:"varint,4,opt,name=permits,proto3" json:"permits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,10 +1010,26 @@ func (x *ValidateTokenRequest) GetToken() int64 {
 	return 0
 }
 
+func (x *ValidateTokenRequest) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *ValidateTokenRequest) GetPermits() uint32 {
+	if x != nil {
+		return x.Permits
+	}
+	return 0
+}
+
 type ValidateTokenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The grant cannot expire earlier, but its holder can release it.
-	ValidityMs    uint32 `protobuf:"varint,1,opt,name=validity_ms,json=validityMs,proto3" json:"validity_ms,omitempty"`
+	ValidityMs uint32 `protobuf:"varint,1,opt,name=validity_ms,json=validityMs,proto3" json:"validity_ms,omitempty"`
+	// As in AcquireResponse.
+	Slot          uint32 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1067,13 @@ func (*ValidateTokenResponse) Descriptor() ([]byte, []int) {
 func (x *ValidateTokenResponse) GetValidityMs() uint32 {
 	if x != nil {
 		return x.ValidityMs
+	}
+	return 0
+}
+
+func (x *ValidateTokenResponse) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
 	}
 	return 0
 }
@@ -1297,7 +1351,7 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\aexpired\x18\x02 \x01(\bR\aexpired\"/\n" +
 	"\x13CloseSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\"\x16\n" +
-	"\x14CloseSessionResponse\"\xd7\x01\n" +
+	"\x14CloseSessionResponse\"\x89\x02\n" +
 	"\x0eAcquireRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04lock\x18\x02 \x01(\tR\x04lock\x12)\n" +
@@ -1306,13 +1360,16 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"acquire_id\x18\x06 \x01(\x04R\tacquireId\x12\x1e\n" +
-	"\vmin_hold_ms\x18\a \x01(\rR\tminHoldMs\"g\n" +
+	"\vmin_hold_ms\x18\a \x01(\rR\tminHoldMs\x12\x16\n" +
+	"\x06shared\x18\b \x01(\bR\x06shared\x12\x18\n" +
+	"\apermits\x18\t \x01(\rR\apermits\"{\n" +
 	"\x0fAcquireResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x03R\x05token\x12\x1f\n" +
 	"\vvalidity_ms\x18\x02 \x01(\rR\n" +
 	"validityMs\x12\x1d\n" +
 	"\n" +
-	"acquire_id\x18\x03 \x01(\x04R\tacquireId\"\x87\x01\n" +
+	"acquire_id\x18\x03 \x01(\x04R\tacquireId\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\"\x87\x01\n" +
 	"\rCancelRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04lock\x18\x02 \x01(\tR\x04lock\x12)\n" +
@@ -1337,13 +1394,16 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\x10ProclaimResponse\" \n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
-	"\x04lock\x18\x01 \x01(\tR\x04lock\"@\n" +
+	"\x04lock\x18\x01 \x01(\tR\x04lock\"r\n" +
 	"\x14ValidateTokenRequest\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x03R\x05token\"8\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\x12\x16\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\x12\x18\n" +
+	"\apermits\x18\x04 \x01(\rR\apermits\"L\n" +
 	"\x15ValidateTokenResponse\x12\x1f\n" +
 	"\vvalidity_ms\x18\x01 \x01(\rR\n" +
-	"validityMs\"\xaa\x01\n" +
+	"validityMs\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xaa\x01\n" +
 	"\vListRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.meridian.v1.ListKindR\x04kind\x12\x16\n" +

@@ -326,6 +326,8 @@ const (
 	ErrorReason_ERROR_REASON_TTL_TOO_LONG ErrorReason = 2
 	// LOCKED: a minimum hold keeps the lock from being granted for retry_after_ms.
 	ErrorReason_ERROR_REASON_MINIMUM_HOLD ErrorReason = 3
+	// FAILED_PRECONDITION: a holder or waiter of the lock has another value of permits.
+	ErrorReason_ERROR_REASON_PERMIT_MISMATCH ErrorReason = 4
 )
 
 // Enum value maps for ErrorReason.
@@ -335,12 +337,14 @@ var (
 		1: "ERROR_REASON_FOREIGN_SESSION",
 		2: "ERROR_REASON_TTL_TOO_LONG",
 		3: "ERROR_REASON_MINIMUM_HOLD",
+		4: "ERROR_REASON_PERMIT_MISMATCH",
 	}
 	ErrorReason_value = map[string]int32{
 		"ERROR_REASON_UNSPECIFIED":     0,
 		"ERROR_REASON_FOREIGN_SESSION": 1,
 		"ERROR_REASON_TTL_TOO_LONG":    2,
 		"ERROR_REASON_MINIMUM_HOLD":    3,
+		"ERROR_REASON_PERMIT_MISMATCH": 4,
 	}
 )
 
@@ -376,7 +380,7 @@ type Event int32
 const (
 	Event_EVENT_UNSPECIFIED Event = 0
 	// A queued acquisition was granted. Sets session_id, incarnation, acquire_id,
-	// token and notification_count. It does not extend the client's deadline.
+	// token, slot and notification_count. It does not extend the client's deadline.
 	Event_EVENT_GRANTED Event = 1
 	// Events may have been lost. Renew every namespace session that has waiters now.
 	Event_EVENT_RESYNC Event = 2
@@ -443,6 +447,8 @@ const (
 	ListKind_LIST_KIND_LOCKS       ListKind = 1
 	ListKind_LIST_KIND_WAITERS     ListKind = 2
 	ListKind_LIST_KIND_SESSIONS    ListKind = 3
+	// One item for each grant of each lock. Needs the capability "lock-modes".
+	ListKind_LIST_KIND_HOLDERS ListKind = 4
 )
 
 // Enum value maps for ListKind.
@@ -452,12 +458,14 @@ var (
 		1: "LIST_KIND_LOCKS",
 		2: "LIST_KIND_WAITERS",
 		3: "LIST_KIND_SESSIONS",
+		4: "LIST_KIND_HOLDERS",
 	}
 	ListKind_value = map[string]int32{
 		"LIST_KIND_UNSPECIFIED": 0,
 		"LIST_KIND_LOCKS":       1,
 		"LIST_KIND_WAITERS":     2,
 		"LIST_KIND_SESSIONS":    3,
+		"LIST_KIND_HOLDERS":     4,
 	}
 )
 
@@ -772,6 +780,13 @@ type Request struct {
 	// RENEW: leave each session that holds a lock unrenewed, but report its notification count.
 	// The response's validity_ms must not be used.
 	UnlessHolding bool `protobuf:"varint,25,opt,name=unless_holding,json=unlessHolding,proto3" json:"unless_holding,omitempty"`
+	// At most one of shared and permits is set, and neither for an exclusive grant. They need the
+	// capability "lock-modes". Two grants of a lock conflict unless both are shared, or both are permits.
+	// ACQUIRE: the mode of all of the acquisition's locks. It must not set value.
+	// VALIDATE_TOKEN: the mode that the grant must have.
+	Shared bool `protobuf:"varint,26,opt,name=shared,proto3" json:"shared,omitempty"`
+	// Selects a permit, of which the lock has this many, at most 10,000. It must not be set with additional_names.
+	Permits uint32 `protobuf:"varint,27,opt,name=permits,proto3" json:"permits,omitempty"`
 	// PING: also answer with capabilities.
 	ListCapabilities bool             `protobuf:"varint,30,opt,name=list_capabilities,json=listCapabilities,proto3" json:"list_capabilities,omitempty"`
 	ElectionSet      *ElectionSetPoll `protobuf:"bytes,40,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
@@ -985,6 +1000,20 @@ func (x *Request) GetUnlessHolding() bool {
 	return false
 }
 
+func (x *Request) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *Request) GetPermits() uint32 {
+	if x != nil {
+		return x.Permits
+	}
+	return 0
+}
+
 func (x *Request) GetListCapabilities() bool {
 	if x != nil {
 		return x.ListCapabilities
@@ -1053,8 +1082,10 @@ type Attach struct {
 	// than the namespace's table gets RETRY, because its session may have been closed before a takeover.
 	DirectoryIndex uint64 `protobuf:"varint,4,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
 	DirectoryLogId uint64 `protobuf:"fixed64,5,opt,name=directory_log_id,json=directoryLogId,proto3" json:"directory_log_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set only by gateways: the identity in the client's certificate.
+	Identity      string `protobuf:"bytes,6,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attach) Reset() {
@@ -1122,6 +1153,13 @@ func (x *Attach) GetDirectoryLogId() uint64 {
 	return 0
 }
 
+func (x *Attach) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 // Response answers the request id, or carries an event if id is 0.
 type Response struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1159,6 +1197,9 @@ type Response struct {
 	// waiter that the namespace had when the request arrived.
 	SessionsLost bool        `protobuf:"varint,18,opt,name=sessions_lost,json=sessionsLost,proto3" json:"sessions_lost,omitempty"`
 	Reason       ErrorReason `protobuf:"varint,19,opt,name=reason,proto3,enum=meridian.v1.ErrorReason" json:"reason,omitempty"`
+	// For a permit, with OK to ACQUIRE or VALIDATE_TOKEN and in EVENT_GRANTED: from 0 to permits - 1.
+	// No two holders of a lock have the same slot.
+	Slot uint32 `protobuf:"varint,22,opt,name=slot,proto3" json:"slot,omitempty"`
 	// With UNAVAILABLE, if the cause is that this namespace has no serving owner, and in EVENT_AVAILABLE.
 	Namespace string `protobuf:"bytes,31,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// With UNAVAILABLE: this connection gets EVENT_AVAILABLE for namespace once a retry may succeed.
@@ -1371,6 +1412,13 @@ func (x *Response) GetReason() ErrorReason {
 	return ErrorReason_ERROR_REASON_UNSPECIFIED
 }
 
+func (x *Response) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 func (x *Response) GetNamespace() string {
 	if x != nil {
 		return x.Namespace
@@ -1476,7 +1524,8 @@ func (x *Response) GetIdentityHash() uint64 {
 	return 0
 }
 
-// LockState describes a lock or an election.
+// LockState describes a lock or an election. Of several holders, token, session_id, label,
+// identity and held_ms describe the oldest.
 type LockState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1490,10 +1539,21 @@ type LockState struct {
 	Region string `protobuf:"bytes,8,opt,name=region,proto3" json:"region,omitempty"`
 	// Orders the states of one namespace, across moves and takeovers too.
 	Revision int64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
-	// Set while held is false and the ended grant with this token still keeps the lock from being
-	// granted, for about retained_ms. FORCE_RELEASE with that token ends a minimum hold.
+	// Set while the ended grant with this token still keeps the lock, or its permit, from being granted, for
+	// about retained_ms. Of several, it is the oldest. FORCE_RELEASE with that token ends a minimum hold.
 	RetainedToken int64  `protobuf:"varint,10,opt,name=retained_token,json=retainedToken,proto3" json:"retained_token,omitempty"`
 	RetainedMs    uint32 `protobuf:"varint,11,opt,name=retained_ms,json=retainedMs,proto3" json:"retained_ms,omitempty"`
+	// As in HolderState.
+	Identity string `protobuf:"bytes,12,opt,name=identity,proto3" json:"identity,omitempty"`
+	HeldMs   uint64 `protobuf:"varint,13,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
+	// The next five fields are set only while the lock has shared holders, or holders of permits.
+	Shared      bool   `protobuf:"varint,14,opt,name=shared,proto3" json:"shared,omitempty"`
+	Permits     uint32 `protobuf:"varint,15,opt,name=permits,proto3" json:"permits,omitempty"`
+	HolderCount uint32 `protobuf:"varint,16,opt,name=holder_count,json=holderCount,proto3" json:"holder_count,omitempty"`
+	// The highest token of a holder. With holder_count, it changes whenever the set of holders does.
+	NewestToken int64 `protobuf:"varint,17,opt,name=newest_token,json=newestToken,proto3" json:"newest_token,omitempty"`
+	// The oldest 16 holders, oldest first, without name, shared and permits. LIST_KIND_HOLDERS has all.
+	Holders []*HolderState `protobuf:"bytes,18,rep,name=holders,proto3" json:"holders,omitempty"`
 	// Only in the states that a watch gives to an application: this is the last known state, and
 	// the lock may have changed since. A state without it follows once the watch is current again.
 	Stale bool `protobuf:"varint,100,opt,name=stale,proto3" json:"stale,omitempty"`
@@ -1611,6 +1671,55 @@ func (x *LockState) GetRetainedMs() uint32 {
 	return 0
 }
 
+func (x *LockState) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *LockState) GetHeldMs() uint64 {
+	if x != nil {
+		return x.HeldMs
+	}
+	return 0
+}
+
+func (x *LockState) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *LockState) GetPermits() uint32 {
+	if x != nil {
+		return x.Permits
+	}
+	return 0
+}
+
+func (x *LockState) GetHolderCount() uint32 {
+	if x != nil {
+		return x.HolderCount
+	}
+	return 0
+}
+
+func (x *LockState) GetNewestToken() int64 {
+	if x != nil {
+		return x.NewestToken
+	}
+	return 0
+}
+
+func (x *LockState) GetHolders() []*HolderState {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 func (x *LockState) GetStale() bool {
 	if x != nil {
 		return x.Stale
@@ -1621,6 +1730,118 @@ func (x *LockState) GetStale() bool {
 func (x *LockState) GetSentAfterMs() uint64 {
 	if x != nil && x.SentAfterMs != nil {
 		return *x.SentAfterMs
+	}
+	return 0
+}
+
+// HolderState describes one grant of one lock.
+type HolderState struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Token     int64                  `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	SessionId uint64                 `protobuf:"fixed64,3,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Label     string                 `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
+	// The identity in the certificate of the session's client. Empty for a session from before the upgrade from 0.6.0.
+	Identity string `protobuf:"bytes,5,opt,name=identity,proto3" json:"identity,omitempty"`
+	// About how long the grant had lasted when the owner described it. It has a resolution of 0.1 s, and may
+	// omit time in which the group had no leader. Safety must not depend on it.
+	HeldMs        uint64 `protobuf:"varint,6,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`
+	Shared        bool   `protobuf:"varint,7,opt,name=shared,proto3" json:"shared,omitempty"`
+	Permits       uint32 `protobuf:"varint,8,opt,name=permits,proto3" json:"permits,omitempty"`
+	Slot          uint32 `protobuf:"varint,9,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HolderState) Reset() {
+	*x = HolderState{}
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderState) ProtoMessage() {}
+
+func (x *HolderState) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderState.ProtoReflect.Descriptor instead.
+func (*HolderState) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HolderState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HolderState) GetToken() int64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *HolderState) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *HolderState) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *HolderState) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *HolderState) GetHeldMs() uint64 {
+	if x != nil {
+		return x.HeldMs
+	}
+	return 0
+}
+
+func (x *HolderState) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *HolderState) GetPermits() uint32 {
+	if x != nil {
+		return x.Permits
+	}
+	return 0
+}
+
+func (x *HolderState) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
 	}
 	return 0
 }
@@ -1637,7 +1858,7 @@ type PrefixPoll struct {
 
 func (x *PrefixPoll) Reset() {
 	*x = PrefixPoll{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1870,7 @@ func (x *PrefixPoll) String() string {
 func (*PrefixPoll) ProtoMessage() {}
 
 func (x *PrefixPoll) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1883,7 @@ func (x *PrefixPoll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixPoll.ProtoReflect.Descriptor instead.
 func (*PrefixPoll) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{8}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrefixPoll) GetPrefix() string {
@@ -1684,8 +1905,8 @@ type PrefixUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Clear the table before applying locks.
 	Restart bool `protobuf:"varint,1,opt,name=restart,proto3" json:"restart,omitempty"`
-	// Store each lock that is held, and delete each other one. waiter_count, region and
-	// revision are not set.
+	// Store each lock that is held, and delete each other one. waiter_count, region,
+	// revision and held_ms are not set.
 	Locks []*LockState `protobuf:"bytes,2,rep,name=locks,proto3" json:"locks,omitempty"`
 	// After this update, the table equals the namespace's state at revision.
 	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
@@ -1704,7 +1925,7 @@ type PrefixUpdate struct {
 
 func (x *PrefixUpdate) Reset() {
 	*x = PrefixUpdate{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1937,7 @@ func (x *PrefixUpdate) String() string {
 func (*PrefixUpdate) ProtoMessage() {}
 
 func (x *PrefixUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1950,7 @@ func (x *PrefixUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixUpdate.ProtoReflect.Descriptor instead.
 func (*PrefixUpdate) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{9}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PrefixUpdate) GetRestart() bool {
@@ -1798,7 +2019,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +2031,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +2044,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{10}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListQuery) GetKind() ListKind {
@@ -1869,6 +2090,7 @@ type ListPage struct {
 	Locks    []*LockState           `protobuf:"bytes,1,rep,name=locks,proto3" json:"locks,omitempty"`
 	Waiters  []*WaiterState         `protobuf:"bytes,2,rep,name=waiters,proto3" json:"waiters,omitempty"`
 	Sessions []*SessionState        `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Holders  []*HolderState         `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1877,7 +2099,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2111,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2124,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{11}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListPage) GetLocks() []*LockState {
@@ -1926,6 +2148,13 @@ func (x *ListPage) GetSessions() []*SessionState {
 	return nil
 }
 
+func (x *ListPage) GetHolders() []*HolderState {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 func (x *ListPage) GetNextPageToken() string {
 	if x != nil {
 		return x.NextPageToken
@@ -1941,14 +2170,19 @@ type WaiterState struct {
 	// The namespace's revision when the waiter was queued. Lower is earlier.
 	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The waiter is passed over until it sends its ACQUIRE again. It keeps its revision.
-	Suspended     bool `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// As in HolderState.
+	Identity      string `protobuf:"bytes,6,opt,name=identity,proto3" json:"identity,omitempty"`
+	WaitedMs      uint64 `protobuf:"varint,7,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	Shared        bool   `protobuf:"varint,8,opt,name=shared,proto3" json:"shared,omitempty"`
+	Permits       uint32 `protobuf:"varint,9,opt,name=permits,proto3" json:"permits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaiterState) Reset() {
 	*x = WaiterState{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2194,7 @@ func (x *WaiterState) String() string {
 func (*WaiterState) ProtoMessage() {}
 
 func (x *WaiterState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2207,7 @@ func (x *WaiterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaiterState.ProtoReflect.Descriptor instead.
 func (*WaiterState) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{12}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WaiterState) GetName() string {
@@ -2011,6 +2245,34 @@ func (x *WaiterState) GetSuspended() bool {
 	return false
 }
 
+func (x *WaiterState) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *WaiterState) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *WaiterState) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *WaiterState) GetPermits() uint32 {
+	if x != nil {
+		return x.Permits
+	}
+	return 0
+}
+
 type SessionState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SessionId uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
@@ -2026,13 +2288,15 @@ type SessionState struct {
 	Revoked bool `protobuf:"varint,8,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The TTL with which the session was opened. Its locks are released that long after its last renewal.
 	RequestedTtlMs uint32 `protobuf:"varint,9,opt,name=requested_ttl_ms,json=requestedTtlMs,proto3" json:"requested_ttl_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in HolderState.
+	Identity      string `protobuf:"bytes,10,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionState) Reset() {
 	*x = SessionState{}
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2308,7 @@ func (x *SessionState) String() string {
 func (*SessionState) ProtoMessage() {}
 
 func (x *SessionState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_wire_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2321,7 @@ func (x *SessionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionState.ProtoReflect.Descriptor instead.
 func (*SessionState) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{13}
+	return file_api_meridian_v1_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SessionState) GetSessionId() uint64 {
@@ -2123,6 +2387,13 @@ func (x *SessionState) GetRequestedTtlMs() uint32 {
 	return 0
 }
 
+func (x *SessionState) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 var File_api_meridian_v1_wire_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_wire_proto_rawDesc = "" +
@@ -2141,7 +2412,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0eis_sole_worker\x18\x05 \x01(\bR\fisSoleWorker\"=\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0edialed_address\x18\x02 \x01(\tR\rdialedAddress\"\xc6\t\n" +
+	"\x0edialed_address\x18\x02 \x01(\tR\rdialedAddress\"\xf8\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x16.meridian.v1.OperationR\toperation\x12\x1c\n" +
@@ -2172,7 +2443,9 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"single_use\x18\x15 \x01(\bR\tsingleUse\x12%\n" +
 	"\x0evalue_sequence\x18\x17 \x01(\x04R\rvalueSequence\x12\x1e\n" +
 	"\vmin_hold_ms\x18\x18 \x01(\rR\tminHoldMs\x12%\n" +
-	"\x0eunless_holding\x18\x19 \x01(\bR\runlessHolding\x12+\n" +
+	"\x0eunless_holding\x18\x19 \x01(\bR\runlessHolding\x12\x16\n" +
+	"\x06shared\x18\x1a \x01(\bR\x06shared\x12\x18\n" +
+	"\apermits\x18\x1b \x01(\rR\apermits\x12+\n" +
 	"\x11list_capabilities\x18\x1e \x01(\bR\x10listCapabilities\x12?\n" +
 	"\felection_set\x18( \x01(\v2\x1c.meridian.v1.ElectionSetPollR\velectionSet\x12>\n" +
 	"\relection_move\x18Z \x01(\v2\x19.meridian.v1.ElectionMoveR\felectionMove\x12\x1b\n" +
@@ -2180,13 +2453,14 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\rstream_action\x183 \x01(\x0e2\x19.meridian.v1.StreamActionR\fstreamAction\x122\n" +
 	"\aprocess\x184 \x01(\v2\x18.meridian.v1.ProcessNameR\aprocess\x12%\n" +
 	"\x04host\x18P \x01(\v2\x11.meridian.v1.HostR\x04host\x12\x18\n" +
-	"\astandby\x18Q \x01(\bR\astandbyJ\x04\b\x13\x10\x14\"\x9e\x01\n" +
+	"\astandby\x18Q \x01(\bR\astandbyJ\x04\b\x13\x10\x14\"\xba\x01\n" +
 	"\x06Attach\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12'\n" +
 	"\x0fdirectory_index\x18\x04 \x01(\x04R\x0edirectoryIndex\x12(\n" +
-	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\"\xa8\v\n" +
+	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\x12\x1a\n" +
+	"\bidentity\x18\x06 \x01(\tR\bidentity\"\xbc\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -2212,7 +2486,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\x12\x1c\n" +
 	"\tredundant\x18\x11 \x01(\bR\tredundant\x12#\n" +
 	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x120\n" +
-	"\x06reason\x18\x13 \x01(\x0e2\x18.meridian.v1.ErrorReasonR\x06reason\x12\x1c\n" +
+	"\x06reason\x18\x13 \x01(\x0e2\x18.meridian.v1.ErrorReasonR\x06reason\x12\x12\n" +
+	"\x04slot\x18\x16 \x01(\rR\x04slot\x12\x1c\n" +
 	"\tnamespace\x18\x1f \x01(\tR\tnamespace\x125\n" +
 	"\x16announces_availability\x18  \x01(\bR\x15announcesAvailability\x12'\n" +
 	"\x0fdirectory_index\x18\x14 \x01(\x04R\x0edirectoryIndex\x12(\n" +
@@ -2227,7 +2502,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x10gateway_degraded\x18Q \x01(\bR\x0fgatewayDegraded\x12*\n" +
 	"\x11standby_spread_ms\x18R \x01(\rR\x0fstandbySpreadMs\x12\x18\n" +
 	"\astandby\x18S \x01(\bR\astandby\x12#\n" +
-	"\ridentity_hash\x18! \x01(\x06R\fidentityHash\"\x84\x03\n" +
+	"\ridentity_hash\x18! \x01(\x06R\fidentityHash\"\xe5\x04\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x14\n" +
@@ -2242,10 +2517,28 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0eretained_token\x18\n" +
 	" \x01(\x03R\rretainedToken\x12\x1f\n" +
 	"\vretained_ms\x18\v \x01(\rR\n" +
-	"retainedMs\x12\x14\n" +
+	"retainedMs\x12\x1a\n" +
+	"\bidentity\x18\f \x01(\tR\bidentity\x12\x17\n" +
+	"\aheld_ms\x18\r \x01(\x04R\x06heldMs\x12\x16\n" +
+	"\x06shared\x18\x0e \x01(\bR\x06shared\x12\x18\n" +
+	"\apermits\x18\x0f \x01(\rR\apermits\x12!\n" +
+	"\fholder_count\x18\x10 \x01(\rR\vholderCount\x12!\n" +
+	"\fnewest_token\x18\x11 \x01(\x03R\vnewestToken\x122\n" +
+	"\aholders\x18\x12 \x03(\v2\x18.meridian.v1.HolderStateR\aholders\x12\x14\n" +
 	"\x05stale\x18d \x01(\bR\x05stale\x12'\n" +
 	"\rsent_after_ms\x18n \x01(\x04H\x00R\vsentAfterMs\x88\x01\x01B\x10\n" +
-	"\x0e_sent_after_ms\"<\n" +
+	"\x0e_sent_after_ms\"\xe7\x01\n" +
+	"\vHolderState\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x03 \x01(\x06R\tsessionId\x12\x14\n" +
+	"\x05label\x18\x04 \x01(\tR\x05label\x12\x1a\n" +
+	"\bidentity\x18\x05 \x01(\tR\bidentity\x12\x17\n" +
+	"\aheld_ms\x18\x06 \x01(\x04R\x06heldMs\x12\x16\n" +
+	"\x06shared\x18\a \x01(\bR\x06shared\x12\x18\n" +
+	"\apermits\x18\b \x01(\rR\apermits\x12\x12\n" +
+	"\x04slot\x18\t \x01(\rR\x04slot\"<\n" +
 	"\n" +
 	"PrefixPoll\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
@@ -2265,19 +2558,24 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12'\n" +
-	"\x0fcandidate_label\x18\x05 \x01(\tR\x0ecandidateLabel\"\xcb\x01\n" +
+	"\x0fcandidate_label\x18\x05 \x01(\tR\x0ecandidateLabel\"\xff\x01\n" +
 	"\bListPage\x12,\n" +
 	"\x05locks\x18\x01 \x03(\v2\x16.meridian.v1.LockStateR\x05locks\x122\n" +
 	"\awaiters\x18\x02 \x03(\v2\x18.meridian.v1.WaiterStateR\awaiters\x125\n" +
-	"\bsessions\x18\x03 \x03(\v2\x19.meridian.v1.SessionStateR\bsessions\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"\x90\x01\n" +
+	"\bsessions\x18\x03 \x03(\v2\x19.meridian.v1.SessionStateR\bsessions\x122\n" +
+	"\aholders\x18\x05 \x03(\v2\x18.meridian.v1.HolderStateR\aholders\x12&\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"\xfb\x01\n" +
 	"\vWaiterState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x14\n" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x1c\n" +
-	"\tsuspended\x18\x05 \x01(\bR\tsuspended\"\xa8\x02\n" +
+	"\tsuspended\x18\x05 \x01(\bR\tsuspended\x12\x1a\n" +
+	"\bidentity\x18\x06 \x01(\tR\bidentity\x12\x1b\n" +
+	"\twaited_ms\x18\a \x01(\x04R\bwaitedMs\x12\x16\n" +
+	"\x06shared\x18\b \x01(\bR\x06shared\x12\x18\n" +
+	"\apermits\x18\t \x01(\rR\apermits\"\xc4\x02\n" +
 	"\fSessionState\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x14\n" +
@@ -2289,7 +2587,9 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x06 \x01(\rR\vwaiterCount\x12\"\n" +
 	"\fdisconnected\x18\a \x01(\bR\fdisconnected\x12\x18\n" +
 	"\arevoked\x18\b \x01(\bR\arevoked\x12(\n" +
-	"\x10requested_ttl_ms\x18\t \x01(\rR\x0erequestedTtlMs*\x8f\x05\n" +
+	"\x10requested_ttl_ms\x18\t \x01(\rR\x0erequestedTtlMs\x12\x1a\n" +
+	"\bidentity\x18\n" +
+	" \x01(\tR\bidentity*\x8f\x05\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OPERATION_ACQUIRE\x10\x01\x12\x15\n" +
@@ -2336,24 +2636,26 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x12\x1c\n" +
 	"\x18STATUS_PERMISSION_DENIED\x10\v\x12\x1e\n" +
 	"\x1aSTATUS_FAILED_PRECONDITION\x10\f\x12\x1c\n" +
-	"\x18STATUS_ACQUISITION_ENDED\x10\r*\x8b\x01\n" +
+	"\x18STATUS_ACQUISITION_ENDED\x10\r*\xad\x01\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERROR_REASON_FOREIGN_SESSION\x10\x01\x12\x1d\n" +
 	"\x19ERROR_REASON_TTL_TOO_LONG\x10\x02\x12\x1d\n" +
-	"\x19ERROR_REASON_MINIMUM_HOLD\x10\x03*\x8a\x01\n" +
+	"\x19ERROR_REASON_MINIMUM_HOLD\x10\x03\x12 \n" +
+	"\x1cERROR_REASON_PERMIT_MISMATCH\x10\x04*\x8a\x01\n" +
 	"\x05Event\x12\x15\n" +
 	"\x11EVENT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rEVENT_GRANTED\x10\x01\x12\x10\n" +
 	"\fEVENT_RESYNC\x10\x02\x12\x13\n" +
 	"\x0fEVENT_AVAILABLE\x10\x1e\x12\x1c\n" +
 	"\x18EVENT_ASSIGNMENT_CHANGED\x10\b\x12\x12\n" +
-	"\x0eEVENT_REDIRECT\x10P*i\n" +
+	"\x0eEVENT_REDIRECT\x10P*\x80\x01\n" +
 	"\bListKind\x12\x19\n" +
 	"\x15LIST_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fLIST_KIND_LOCKS\x10\x01\x12\x15\n" +
 	"\x11LIST_KIND_WAITERS\x10\x02\x12\x16\n" +
-	"\x12LIST_KIND_SESSIONS\x10\x03B;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x12LIST_KIND_SESSIONS\x10\x03\x12\x15\n" +
+	"\x11LIST_KIND_HOLDERS\x10\x04B;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_api_meridian_v1_wire_proto_rawDescOnce sync.Once
@@ -2368,7 +2670,7 @@ func file_api_meridian_v1_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_meridian_v1_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_meridian_v1_wire_proto_goTypes = []any{
 	(Operation)(0),            // 0: meridian.v1.Operation
 	(StreamAction)(0),         // 1: meridian.v1.StreamAction
@@ -2384,51 +2686,54 @@ var file_api_meridian_v1_wire_proto_goTypes = []any{
 	(*Attach)(nil),            // 11: meridian.v1.Attach
 	(*Response)(nil),          // 12: meridian.v1.Response
 	(*LockState)(nil),         // 13: meridian.v1.LockState
-	(*PrefixPoll)(nil),        // 14: meridian.v1.PrefixPoll
-	(*PrefixUpdate)(nil),      // 15: meridian.v1.PrefixUpdate
-	(*ListQuery)(nil),         // 16: meridian.v1.ListQuery
-	(*ListPage)(nil),          // 17: meridian.v1.ListPage
-	(*WaiterState)(nil),       // 18: meridian.v1.WaiterState
-	(*SessionState)(nil),      // 19: meridian.v1.SessionState
-	(*AdminRequest)(nil),      // 20: meridian.v1.AdminRequest
-	(*ElectionSetPoll)(nil),   // 21: meridian.v1.ElectionSetPoll
-	(*ElectionMove)(nil),      // 22: meridian.v1.ElectionMove
-	(*AdminResponse)(nil),     // 23: meridian.v1.AdminResponse
-	(*ElectionSetReply)(nil),  // 24: meridian.v1.ElectionSetReply
-	(*ElectionSetStatus)(nil), // 25: meridian.v1.ElectionSetStatus
+	(*HolderState)(nil),       // 14: meridian.v1.HolderState
+	(*PrefixPoll)(nil),        // 15: meridian.v1.PrefixPoll
+	(*PrefixUpdate)(nil),      // 16: meridian.v1.PrefixUpdate
+	(*ListQuery)(nil),         // 17: meridian.v1.ListQuery
+	(*ListPage)(nil),          // 18: meridian.v1.ListPage
+	(*WaiterState)(nil),       // 19: meridian.v1.WaiterState
+	(*SessionState)(nil),      // 20: meridian.v1.SessionState
+	(*AdminRequest)(nil),      // 21: meridian.v1.AdminRequest
+	(*ElectionSetPoll)(nil),   // 22: meridian.v1.ElectionSetPoll
+	(*ElectionMove)(nil),      // 23: meridian.v1.ElectionMove
+	(*AdminResponse)(nil),     // 24: meridian.v1.AdminResponse
+	(*ElectionSetReply)(nil),  // 25: meridian.v1.ElectionSetReply
+	(*ElectionSetStatus)(nil), // 26: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_wire_proto_depIdxs = []int32{
 	10, // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
 	12, // 1: meridian.v1.ResponseFrame.responses:type_name -> meridian.v1.Response
 	0,  // 2: meridian.v1.Request.operation:type_name -> meridian.v1.Operation
 	11, // 3: meridian.v1.Request.attach:type_name -> meridian.v1.Attach
-	16, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
-	20, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
-	14, // 6: meridian.v1.Request.prefix_poll:type_name -> meridian.v1.PrefixPoll
-	21, // 7: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
-	22, // 8: meridian.v1.Request.election_move:type_name -> meridian.v1.ElectionMove
+	17, // 4: meridian.v1.Request.list:type_name -> meridian.v1.ListQuery
+	21, // 5: meridian.v1.Request.admin:type_name -> meridian.v1.AdminRequest
+	15, // 6: meridian.v1.Request.prefix_poll:type_name -> meridian.v1.PrefixPoll
+	22, // 7: meridian.v1.Request.election_set:type_name -> meridian.v1.ElectionSetPoll
+	23, // 8: meridian.v1.Request.election_move:type_name -> meridian.v1.ElectionMove
 	1,  // 9: meridian.v1.Request.stream_action:type_name -> meridian.v1.StreamAction
 	8,  // 10: meridian.v1.Request.process:type_name -> meridian.v1.ProcessName
 	9,  // 11: meridian.v1.Request.host:type_name -> meridian.v1.Host
 	2,  // 12: meridian.v1.Response.status:type_name -> meridian.v1.Status
 	4,  // 13: meridian.v1.Response.event:type_name -> meridian.v1.Event
 	13, // 14: meridian.v1.Response.state:type_name -> meridian.v1.LockState
-	17, // 15: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
-	23, // 16: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
-	15, // 17: meridian.v1.Response.prefix_update:type_name -> meridian.v1.PrefixUpdate
+	18, // 15: meridian.v1.Response.page:type_name -> meridian.v1.ListPage
+	24, // 16: meridian.v1.Response.admin:type_name -> meridian.v1.AdminResponse
+	16, // 17: meridian.v1.Response.prefix_update:type_name -> meridian.v1.PrefixUpdate
 	3,  // 18: meridian.v1.Response.reason:type_name -> meridian.v1.ErrorReason
-	24, // 19: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
-	25, // 20: meridian.v1.Response.election_set_status:type_name -> meridian.v1.ElectionSetStatus
-	13, // 21: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
-	5,  // 22: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
-	13, // 23: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
-	18, // 24: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
-	19, // 25: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // 19: meridian.v1.Response.election_set:type_name -> meridian.v1.ElectionSetReply
+	26, // 20: meridian.v1.Response.election_set_status:type_name -> meridian.v1.ElectionSetStatus
+	14, // 21: meridian.v1.LockState.holders:type_name -> meridian.v1.HolderState
+	13, // 22: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
+	5,  // 23: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
+	13, // 24: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
+	19, // 25: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
+	20, // 26: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
+	14, // 27: meridian.v1.ListPage.holders:type_name -> meridian.v1.HolderState
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_wire_proto_init() }
@@ -2439,14 +2744,14 @@ func file_api_meridian_v1_wire_proto_init() {
 	file_api_meridian_v1_admin_proto_init()
 	file_api_meridian_v1_election_proto_init()
 	file_api_meridian_v1_wire_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_meridian_v1_wire_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_meridian_v1_wire_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_wire_proto_rawDesc), len(file_api_meridian_v1_wire_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,12 +94,12 @@ type LockServiceClient interface {
 	Get(context.Context, *v1.GetRequest) (*v1.LockState, error)
 	// Fails with FAILED_PRECONDITION unless the lock is held under token.
 	ValidateToken(context.Context, *v1.ValidateTokenRequest) (*v1.ValidateTokenResponse, error)
-	// Returns one page of locks, waiters or sessions.
+	// Returns one page of locks, holders, waiters or sessions.
 	List(context.Context, *v1.ListRequest) (*v1.ListPage, error)
 	// Stops the renewals of a lock's holder, and returns that holder. The lock is
 	// free once the holder's session expires.
 	ForceRelease(context.Context, *v1.ForceReleaseRequest) (*v1.LockState, error)
-	// Streams the current state, then each change of holder or value. A slow
+	// Streams the current state, then each change of holders or value. A slow
 	// reader skips to the latest state once its buffers are full. Until then,
 	// LockState.sent_after_ms shows how far it is behind.
 	Watch(context.Context, *v1.WatchRequest) (*connect.ServerStreamForClient[v1.LockState], error)
@@ -364,12 +364,12 @@ type LockServiceHandler interface {
 	Get(context.Context, *v1.GetRequest) (*v1.LockState, error)
 	// Fails with FAILED_PRECONDITION unless the lock is held under token.
 	ValidateToken(context.Context, *v1.ValidateTokenRequest) (*v1.ValidateTokenResponse, error)
-	// Returns one page of locks, waiters or sessions.
+	// Returns one page of locks, holders, waiters or sessions.
 	List(context.Context, *v1.ListRequest) (*v1.ListPage, error)
 	// Stops the renewals of a lock's holder, and returns that holder. The lock is
 	// free once the holder's session expires.
 	ForceRelease(context.Context, *v1.ForceReleaseRequest) (*v1.LockState, error)
-	// Streams the current state, then each change of holder or value. A slow
+	// Streams the current state, then each change of holders or value. A slow
 	// reader skips to the latest state once its buffers are full. Until then,
 	// LockState.sent_after_ms shows how far it is behind.
 	Watch(context.Context, *v1.WatchRequest, *connect.ServerStream[v1.LockState]) error

@@ -1170,7 +1170,9 @@ type Record struct {
 	// with an earlier version rejects it as a record of an unknown kind, and so rejects the move.
 	TableHeader *TableHeader `protobuf:"bytes,9,opt,name=table_header,json=tableHeader,proto3" json:"table_header,omitempty"`
 	// From version 6.
-	ElectionSet   *ElectionSet `protobuf:"bytes,10,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
+	ElectionSet *ElectionSet `protobuf:"bytes,10,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
+	// Like removed_lock, for a Lock with additional. From version 6.
+	RemovedGrant  *Grant `protobuf:"bytes,11,opt,name=removed_grant,json=removedGrant,proto3" json:"removed_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1273,13 @@ func (x *Record) GetTableHeader() *TableHeader {
 func (x *Record) GetElectionSet() *ElectionSet {
 	if x != nil {
 		return x.ElectionSet
+	}
+	return nil
+}
+
+func (x *Record) GetRemovedGrant() *Grant {
+	if x != nil {
+		return x.RemovedGrant
 	}
 	return nil
 }
@@ -1558,7 +1567,9 @@ type Session struct {
 	// (4 bytes), and the acquisition that then entered at the front, or 0 (8 bytes). From version 5.
 	SkippedTurns []byte `protobuf:"bytes,65,opt,name=skipped_turns,json=skippedTurns,proto3" json:"skipped_turns,omitempty"`
 	// The session has a handle, which several gRPC or HTTP callers may use. From version 6.
-	HasHandle     bool `protobuf:"varint,14,opt,name=has_handle,json=hasHandle,proto3" json:"has_handle,omitempty"`
+	HasHandle bool `protobuf:"varint,14,opt,name=has_handle,json=hasHandle,proto3" json:"has_handle,omitempty"`
+	// The name whose hash is identity. From version 6.
+	IdentityName  []byte `protobuf:"bytes,15,opt,name=identity_name,json=identityName,proto3" json:"identity_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1744,13 @@ func (x *Session) GetHasHandle() bool {
 	return false
 }
 
+func (x *Session) GetIdentityName() []byte {
+	if x != nil {
+		return x.IdentityName
+	}
+	return nil
+}
+
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1753,7 +1771,14 @@ type Lock struct {
 	// The grant is tentative, and its waiter was abandoned. From version 5.
 	Abandoned bool `protobuf:"varint,111,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// From version 6.
-	Hold          *Hold `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold *Hold `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
+	// The fields below are from version 6. This is the table's age at the grant, in tenths of a second.
+	StartAge uint32 `protobuf:"varint,8,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
+	// The grant's protocol.Mode, and the slot of a permit.
+	Mode uint32 `protobuf:"varint,9,opt,name=mode,proto3" json:"mode,omitempty"`
+	Slot uint32 `protobuf:"varint,10,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The record has one more grant of the lock name, and no waiters. It may precede the lock's own record.
+	Additional    bool `protobuf:"varint,11,opt,name=additional,proto3" json:"additional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1872,6 +1897,34 @@ func (x *Lock) GetHold() *Hold {
 	return nil
 }
 
+func (x *Lock) GetStartAge() uint32 {
+	if x != nil {
+		return x.StartAge
+	}
+	return 0
+}
+
+func (x *Lock) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Lock) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Lock) GetAdditional() bool {
+	if x != nil {
+		return x.Additional
+	}
+	return false
+}
+
 // Hold keeps a lock from other acquisitions after its holder has left.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1965,8 +2018,11 @@ type Waiter struct {
 	Promoted  bool   `protobuf:"varint,11,opt,name=promoted,proto3" json:"promoted,omitempty"`
 	MinHoldMs uint32 `protobuf:"varint,12,opt,name=min_hold_ms,json=minHoldMs,proto3" json:"min_hold_ms,omitempty"`
 	// The sender of the last ACQUIRE.
-	Gateway       string `protobuf:"bytes,13,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	Connection    uint64 `protobuf:"fixed64,14,opt,name=connection,proto3" json:"connection,omitempty"`
+	Gateway    string `protobuf:"bytes,13,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Connection uint64 `protobuf:"fixed64,14,opt,name=connection,proto3" json:"connection,omitempty"`
+	// As in Lock. start_age is that of the acquisition's arrival.
+	Mode          uint32 `protobuf:"varint,15,opt,name=mode,proto3" json:"mode,omitempty"`
+	StartAge      uint32 `protobuf:"varint,16,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2095,6 +2151,20 @@ func (x *Waiter) GetGateway() string {
 func (x *Waiter) GetConnection() uint64 {
 	if x != nil {
 		return x.Connection
+	}
+	return 0
+}
+
+func (x *Waiter) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *Waiter) GetStartAge() uint32 {
+	if x != nil {
+		return x.StartAge
 	}
 	return 0
 }
@@ -2258,7 +2328,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"firstIndex\"A\n" +
 	"\bMoveStep\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
-	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\xa5\x04\n" +
+	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\xe5\x04\n" +
 	"\x06Record\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.meridian.lockstate.HeaderR\x06header\x12?\n" +
 	"\vtable_start\x18\x02 \x01(\v2\x1e.meridian.lockstate.TableStartR\n" +
@@ -2271,7 +2341,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x0fremoved_session\x18\b \x01(\x06R\x0eremovedSession\x12B\n" +
 	"\ftable_header\x18\t \x01(\v2\x1f.meridian.lockstate.TableHeaderR\vtableHeader\x12B\n" +
 	"\felection_set\x18\n" +
-	" \x01(\v2\x1f.meridian.lockstate.ElectionSetR\velectionSet\"\xd2\x01\n" +
+	" \x01(\v2\x1f.meridian.lockstate.ElectionSetR\velectionSet\x12>\n" +
+	"\rremoved_grant\x18\v \x01(\v2\x19.meridian.lockstate.GrantR\fremovedGrant\"\xd2\x01\n" +
 	"\vTableHeader\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12'\n" +
 	"\x0fhas_predecessor\x18\x02 \x01(\bR\x0ehasPredecessor\x12\x1f\n" +
@@ -2294,7 +2365,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x0efrozen_move_id\x18\x02 \x01(\x04R\ffrozenMoveId\x12C\n" +
 	"\x0fimport_progress\x18\x03 \x01(\v2\x1a.meridian.peer.ImportReplyR\x0eimportProgress\x12!\n" +
 	"\fmay_unfreeze\x18\x14 \x01(\bR\vmayUnfreeze\x12*\n" +
-	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\xa3\x05\n" +
+	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\xc8\x05\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2319,7 +2390,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\funresponsive\x18@ \x01(\bR\funresponsive\x12#\n" +
 	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\x12\x1d\n" +
 	"\n" +
-	"has_handle\x18\x0e \x01(\bR\thasHandle\"\x91\x03\n" +
+	"has_handle\x18\x0e \x01(\bR\thasHandle\x12#\n" +
+	"\ridentity_name\x18\x0f \x01(\fR\fidentityName\"\xf6\x03\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2334,14 +2406,21 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x11remote_turn_count\x18d \x01(\rR\x0fremoteTurnCount\x12:\n" +
 	"\x19rejected_release_sequence\x18n \x01(\rR\x17rejectedReleaseSequence\x12\x1c\n" +
 	"\tabandoned\x18o \x01(\bR\tabandoned\x12,\n" +
-	"\x04hold\x18\a \x01(\v2\x18.meridian.lockstate.HoldR\x04hold\"\x90\x01\n" +
+	"\x04hold\x18\a \x01(\v2\x18.meridian.lockstate.HoldR\x04hold\x12\x1b\n" +
+	"\tstart_age\x18\b \x01(\rR\bstartAge\x12\x12\n" +
+	"\x04mode\x18\t \x01(\rR\x04mode\x12\x12\n" +
+	"\x04slot\x18\n" +
+	" \x01(\rR\x04slot\x12\x1e\n" +
+	"\n" +
+	"additional\x18\v \x01(\bR\n" +
+	"additional\"\x90\x01\n" +
 	"\x04Hold\x12\x1c\n" +
 	"\n" +
 	"end_age_ms\x18\x01 \x01(\x04R\bendAgeMs\x12\x1f\n" +
 	"\vvalidity_ms\x18\x02 \x01(\rR\n" +
 	"validityMs\x12\x1a\n" +
 	"\bidentity\x18\x03 \x01(\x06R\bidentity\x12-\n" +
-	"\x13validity_end_age_ms\x18\x04 \x01(\x04R\x10validityEndAgeMs\"\xc0\x03\n" +
+	"\x13validity_end_age_ms\x18\x04 \x01(\x04R\x10validityEndAgeMs\"\xf1\x03\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2362,7 +2441,9 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\agateway\x18\r \x01(\tR\agateway\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x0e \x01(\x06R\n" +
-	"connection\"\xdc\x01\n" +
+	"connection\x12\x12\n" +
+	"\x04mode\x18\x0f \x01(\rR\x04mode\x12\x1b\n" +
+	"\tstart_age\x18\x10 \x01(\rR\bstartAge\"\xdc\x01\n" +
 	"\bTableEnd\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
 	"\x12urgent_session_ids\x18\x02 \x03(\x06R\x10urgentSessionIds\x122\n" +
@@ -2454,15 +2535,16 @@ var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	21, // 24: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
 	14, // 25: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
 	10, // 26: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
-	23, // 27: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	25, // 28: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	19, // 29: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
-	1,  // 30: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	8,  // 27: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
+	23, // 28: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	25, // 29: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	19, // 30: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 31: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }

@@ -65,6 +65,7 @@ class ErrorReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_REASON_FOREIGN_SESSION: _ClassVar[ErrorReason]
     ERROR_REASON_TTL_TOO_LONG: _ClassVar[ErrorReason]
     ERROR_REASON_MINIMUM_HOLD: _ClassVar[ErrorReason]
+    ERROR_REASON_PERMIT_MISMATCH: _ClassVar[ErrorReason]
 
 class Event(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -81,6 +82,7 @@ class ListKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     LIST_KIND_LOCKS: _ClassVar[ListKind]
     LIST_KIND_WAITERS: _ClassVar[ListKind]
     LIST_KIND_SESSIONS: _ClassVar[ListKind]
+    LIST_KIND_HOLDERS: _ClassVar[ListKind]
 OPERATION_UNSPECIFIED: Operation
 OPERATION_ACQUIRE: Operation
 OPERATION_RELEASE: Operation
@@ -127,6 +129,7 @@ ERROR_REASON_UNSPECIFIED: ErrorReason
 ERROR_REASON_FOREIGN_SESSION: ErrorReason
 ERROR_REASON_TTL_TOO_LONG: ErrorReason
 ERROR_REASON_MINIMUM_HOLD: ErrorReason
+ERROR_REASON_PERMIT_MISMATCH: ErrorReason
 EVENT_UNSPECIFIED: Event
 EVENT_GRANTED: Event
 EVENT_RESYNC: Event
@@ -137,6 +140,7 @@ LIST_KIND_UNSPECIFIED: ListKind
 LIST_KIND_LOCKS: ListKind
 LIST_KIND_WAITERS: ListKind
 LIST_KIND_SESSIONS: ListKind
+LIST_KIND_HOLDERS: ListKind
 
 class RequestFrame(_message.Message):
     __slots__ = ("requests",)
@@ -173,7 +177,7 @@ class Host(_message.Message):
     def __init__(self, id: _Optional[str] = ..., dialed_address: _Optional[str] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("id", "operation", "namespace", "name", "session_id", "incarnation", "acquire_id", "token", "wait", "value", "attach", "additional_names", "session_ids", "incarnations", "successor", "watch_id", "list", "admin", "prefix_poll", "existing_only", "single_use", "value_sequence", "min_hold_ms", "unless_holding", "list_capabilities", "election_set", "election_move", "stream_id", "stream_action", "process", "host", "standby")
+    __slots__ = ("id", "operation", "namespace", "name", "session_id", "incarnation", "acquire_id", "token", "wait", "value", "attach", "additional_names", "session_ids", "incarnations", "successor", "watch_id", "list", "admin", "prefix_poll", "existing_only", "single_use", "value_sequence", "min_hold_ms", "unless_holding", "shared", "permits", "list_capabilities", "election_set", "election_move", "stream_id", "stream_action", "process", "host", "standby")
     ID_FIELD_NUMBER: _ClassVar[int]
     OPERATION_FIELD_NUMBER: _ClassVar[int]
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
@@ -198,6 +202,8 @@ class Request(_message.Message):
     VALUE_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     MIN_HOLD_MS_FIELD_NUMBER: _ClassVar[int]
     UNLESS_HOLDING_FIELD_NUMBER: _ClassVar[int]
+    SHARED_FIELD_NUMBER: _ClassVar[int]
+    PERMITS_FIELD_NUMBER: _ClassVar[int]
     LIST_CAPABILITIES_FIELD_NUMBER: _ClassVar[int]
     ELECTION_SET_FIELD_NUMBER: _ClassVar[int]
     ELECTION_MOVE_FIELD_NUMBER: _ClassVar[int]
@@ -230,6 +236,8 @@ class Request(_message.Message):
     value_sequence: int
     min_hold_ms: int
     unless_holding: bool
+    shared: bool
+    permits: int
     list_capabilities: bool
     election_set: _election_pb2.ElectionSetPoll
     election_move: _election_pb2.ElectionMove
@@ -238,24 +246,26 @@ class Request(_message.Message):
     process: ProcessName
     host: Host
     standby: bool
-    def __init__(self, id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., namespace: _Optional[str] = ..., name: _Optional[str] = ..., session_id: _Optional[int] = ..., incarnation: _Optional[int] = ..., acquire_id: _Optional[int] = ..., token: _Optional[int] = ..., wait: bool = ..., value: _Optional[bytes] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., additional_names: _Optional[_Iterable[str]] = ..., session_ids: _Optional[_Iterable[int]] = ..., incarnations: _Optional[_Iterable[int]] = ..., successor: _Optional[str] = ..., watch_id: _Optional[int] = ..., list: _Optional[_Union[ListQuery, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminRequest, _Mapping]] = ..., prefix_poll: _Optional[_Union[PrefixPoll, _Mapping]] = ..., existing_only: bool = ..., single_use: bool = ..., value_sequence: _Optional[int] = ..., min_hold_ms: _Optional[int] = ..., unless_holding: bool = ..., list_capabilities: bool = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetPoll, _Mapping]] = ..., election_move: _Optional[_Union[_election_pb2.ElectionMove, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_action: _Optional[_Union[StreamAction, str]] = ..., process: _Optional[_Union[ProcessName, _Mapping]] = ..., host: _Optional[_Union[Host, _Mapping]] = ..., standby: bool = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., operation: _Optional[_Union[Operation, str]] = ..., namespace: _Optional[str] = ..., name: _Optional[str] = ..., session_id: _Optional[int] = ..., incarnation: _Optional[int] = ..., acquire_id: _Optional[int] = ..., token: _Optional[int] = ..., wait: bool = ..., value: _Optional[bytes] = ..., attach: _Optional[_Union[Attach, _Mapping]] = ..., additional_names: _Optional[_Iterable[str]] = ..., session_ids: _Optional[_Iterable[int]] = ..., incarnations: _Optional[_Iterable[int]] = ..., successor: _Optional[str] = ..., watch_id: _Optional[int] = ..., list: _Optional[_Union[ListQuery, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminRequest, _Mapping]] = ..., prefix_poll: _Optional[_Union[PrefixPoll, _Mapping]] = ..., existing_only: bool = ..., single_use: bool = ..., value_sequence: _Optional[int] = ..., min_hold_ms: _Optional[int] = ..., unless_holding: bool = ..., shared: bool = ..., permits: _Optional[int] = ..., list_capabilities: bool = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetPoll, _Mapping]] = ..., election_move: _Optional[_Union[_election_pb2.ElectionMove, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_action: _Optional[_Union[StreamAction, str]] = ..., process: _Optional[_Union[ProcessName, _Mapping]] = ..., host: _Optional[_Union[Host, _Mapping]] = ..., standby: bool = ...) -> None: ...
 
 class Attach(_message.Message):
-    __slots__ = ("nonce", "ttl_ms", "label", "directory_index", "directory_log_id")
+    __slots__ = ("nonce", "ttl_ms", "label", "directory_index", "directory_log_id", "identity")
     NONCE_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
     DIRECTORY_INDEX_FIELD_NUMBER: _ClassVar[int]
     DIRECTORY_LOG_ID_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
     nonce: int
     ttl_ms: int
     label: str
     directory_index: int
     directory_log_id: int
-    def __init__(self, nonce: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., label: _Optional[str] = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ...) -> None: ...
+    identity: str
+    def __init__(self, nonce: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., label: _Optional[str] = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., identity: _Optional[str] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "status", "token", "incarnation", "validity_ms", "event", "session_id", "acquire_id", "notification_count", "renewals", "state", "message", "retry_after_ms", "page", "admin", "prefix_update", "stale", "last_request_id", "redundant", "sessions_lost", "reason", "namespace", "announces_availability", "directory_index", "directory_log_id", "capabilities", "election_set", "election_set_status", "stream_id", "stream_acknowledged", "stream_local_cost", "gateway_address", "gateway_degraded", "standby_spread_ms", "standby", "identity_hash")
+    __slots__ = ("id", "status", "token", "incarnation", "validity_ms", "event", "session_id", "acquire_id", "notification_count", "renewals", "state", "message", "retry_after_ms", "page", "admin", "prefix_update", "stale", "last_request_id", "redundant", "sessions_lost", "reason", "slot", "namespace", "announces_availability", "directory_index", "directory_log_id", "capabilities", "election_set", "election_set_status", "stream_id", "stream_acknowledged", "stream_local_cost", "gateway_address", "gateway_degraded", "standby_spread_ms", "standby", "identity_hash")
     ID_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -277,6 +287,7 @@ class Response(_message.Message):
     REDUNDANT_FIELD_NUMBER: _ClassVar[int]
     SESSIONS_LOST_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    SLOT_FIELD_NUMBER: _ClassVar[int]
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     ANNOUNCES_AVAILABILITY_FIELD_NUMBER: _ClassVar[int]
     DIRECTORY_INDEX_FIELD_NUMBER: _ClassVar[int]
@@ -313,6 +324,7 @@ class Response(_message.Message):
     redundant: bool
     sessions_lost: bool
     reason: ErrorReason
+    slot: int
     namespace: str
     announces_availability: bool
     directory_index: int
@@ -328,10 +340,10 @@ class Response(_message.Message):
     standby_spread_ms: int
     standby: bool
     identity_hash: int
-    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., reason: _Optional[_Union[ErrorReason, str]] = ..., namespace: _Optional[str] = ..., announces_availability: bool = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ..., standby_spread_ms: _Optional[int] = ..., standby: bool = ..., identity_hash: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., reason: _Optional[_Union[ErrorReason, str]] = ..., slot: _Optional[int] = ..., namespace: _Optional[str] = ..., announces_availability: bool = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ..., standby_spread_ms: _Optional[int] = ..., standby: bool = ..., identity_hash: _Optional[int] = ...) -> None: ...
 
 class LockState(_message.Message):
-    __slots__ = ("name", "held", "token", "value", "session_id", "label", "waiter_count", "region", "revision", "retained_token", "retained_ms", "stale", "sent_after_ms")
+    __slots__ = ("name", "held", "token", "value", "session_id", "label", "waiter_count", "region", "revision", "retained_token", "retained_ms", "identity", "held_ms", "shared", "permits", "holder_count", "newest_token", "holders", "stale", "sent_after_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     HELD_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -343,6 +355,13 @@ class LockState(_message.Message):
     REVISION_FIELD_NUMBER: _ClassVar[int]
     RETAINED_TOKEN_FIELD_NUMBER: _ClassVar[int]
     RETAINED_MS_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    HELD_MS_FIELD_NUMBER: _ClassVar[int]
+    SHARED_FIELD_NUMBER: _ClassVar[int]
+    PERMITS_FIELD_NUMBER: _ClassVar[int]
+    HOLDER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    NEWEST_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    HOLDERS_FIELD_NUMBER: _ClassVar[int]
     STALE_FIELD_NUMBER: _ClassVar[int]
     SENT_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
@@ -356,9 +375,38 @@ class LockState(_message.Message):
     revision: int
     retained_token: int
     retained_ms: int
+    identity: str
+    held_ms: int
+    shared: bool
+    permits: int
+    holder_count: int
+    newest_token: int
+    holders: _containers.RepeatedCompositeFieldContainer[HolderState]
     stale: bool
     sent_after_ms: int
-    def __init__(self, name: _Optional[str] = ..., held: bool = ..., token: _Optional[int] = ..., value: _Optional[bytes] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., waiter_count: _Optional[int] = ..., region: _Optional[str] = ..., revision: _Optional[int] = ..., retained_token: _Optional[int] = ..., retained_ms: _Optional[int] = ..., stale: bool = ..., sent_after_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., held: bool = ..., token: _Optional[int] = ..., value: _Optional[bytes] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., waiter_count: _Optional[int] = ..., region: _Optional[str] = ..., revision: _Optional[int] = ..., retained_token: _Optional[int] = ..., retained_ms: _Optional[int] = ..., identity: _Optional[str] = ..., held_ms: _Optional[int] = ..., shared: bool = ..., permits: _Optional[int] = ..., holder_count: _Optional[int] = ..., newest_token: _Optional[int] = ..., holders: _Optional[_Iterable[_Union[HolderState, _Mapping]]] = ..., stale: bool = ..., sent_after_ms: _Optional[int] = ...) -> None: ...
+
+class HolderState(_message.Message):
+    __slots__ = ("name", "token", "session_id", "label", "identity", "held_ms", "shared", "permits", "slot")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    SESSION_ID_FIELD_NUMBER: _ClassVar[int]
+    LABEL_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    HELD_MS_FIELD_NUMBER: _ClassVar[int]
+    SHARED_FIELD_NUMBER: _ClassVar[int]
+    PERMITS_FIELD_NUMBER: _ClassVar[int]
+    SLOT_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    token: int
+    session_id: int
+    label: str
+    identity: str
+    held_ms: int
+    shared: bool
+    permits: int
+    slot: int
+    def __init__(self, name: _Optional[str] = ..., token: _Optional[int] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., identity: _Optional[str] = ..., held_ms: _Optional[int] = ..., shared: bool = ..., permits: _Optional[int] = ..., slot: _Optional[int] = ...) -> None: ...
 
 class PrefixPoll(_message.Message):
     __slots__ = ("prefix", "cursor")
@@ -401,33 +449,43 @@ class ListQuery(_message.Message):
     def __init__(self, kind: _Optional[_Union[ListKind, str]] = ..., prefix: _Optional[str] = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ..., candidate_label: _Optional[str] = ...) -> None: ...
 
 class ListPage(_message.Message):
-    __slots__ = ("locks", "waiters", "sessions", "next_page_token")
+    __slots__ = ("locks", "waiters", "sessions", "holders", "next_page_token")
     LOCKS_FIELD_NUMBER: _ClassVar[int]
     WAITERS_FIELD_NUMBER: _ClassVar[int]
     SESSIONS_FIELD_NUMBER: _ClassVar[int]
+    HOLDERS_FIELD_NUMBER: _ClassVar[int]
     NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     locks: _containers.RepeatedCompositeFieldContainer[LockState]
     waiters: _containers.RepeatedCompositeFieldContainer[WaiterState]
     sessions: _containers.RepeatedCompositeFieldContainer[SessionState]
+    holders: _containers.RepeatedCompositeFieldContainer[HolderState]
     next_page_token: str
-    def __init__(self, locks: _Optional[_Iterable[_Union[LockState, _Mapping]]] = ..., waiters: _Optional[_Iterable[_Union[WaiterState, _Mapping]]] = ..., sessions: _Optional[_Iterable[_Union[SessionState, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+    def __init__(self, locks: _Optional[_Iterable[_Union[LockState, _Mapping]]] = ..., waiters: _Optional[_Iterable[_Union[WaiterState, _Mapping]]] = ..., sessions: _Optional[_Iterable[_Union[SessionState, _Mapping]]] = ..., holders: _Optional[_Iterable[_Union[HolderState, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
 class WaiterState(_message.Message):
-    __slots__ = ("name", "session_id", "label", "revision", "suspended")
+    __slots__ = ("name", "session_id", "label", "revision", "suspended", "identity", "waited_ms", "shared", "permits")
     NAME_FIELD_NUMBER: _ClassVar[int]
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
     SUSPENDED_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
+    WAITED_MS_FIELD_NUMBER: _ClassVar[int]
+    SHARED_FIELD_NUMBER: _ClassVar[int]
+    PERMITS_FIELD_NUMBER: _ClassVar[int]
     name: str
     session_id: int
     label: str
     revision: int
     suspended: bool
-    def __init__(self, name: _Optional[str] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., revision: _Optional[int] = ..., suspended: bool = ...) -> None: ...
+    identity: str
+    waited_ms: int
+    shared: bool
+    permits: int
+    def __init__(self, name: _Optional[str] = ..., session_id: _Optional[int] = ..., label: _Optional[str] = ..., revision: _Optional[int] = ..., suspended: bool = ..., identity: _Optional[str] = ..., waited_ms: _Optional[int] = ..., shared: bool = ..., permits: _Optional[int] = ...) -> None: ...
 
 class SessionState(_message.Message):
-    __slots__ = ("session_id", "label", "ttl_ms", "expires_in_ms", "lock_count", "waiter_count", "disconnected", "revoked", "requested_ttl_ms")
+    __slots__ = ("session_id", "label", "ttl_ms", "expires_in_ms", "lock_count", "waiter_count", "disconnected", "revoked", "requested_ttl_ms", "identity")
     SESSION_ID_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
@@ -437,6 +495,7 @@ class SessionState(_message.Message):
     DISCONNECTED_FIELD_NUMBER: _ClassVar[int]
     REVOKED_FIELD_NUMBER: _ClassVar[int]
     REQUESTED_TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    IDENTITY_FIELD_NUMBER: _ClassVar[int]
     session_id: int
     label: str
     ttl_ms: int
@@ -446,4 +505,5 @@ class SessionState(_message.Message):
     disconnected: bool
     revoked: bool
     requested_ttl_ms: int
-    def __init__(self, session_id: _Optional[int] = ..., label: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., expires_in_ms: _Optional[int] = ..., lock_count: _Optional[int] = ..., waiter_count: _Optional[int] = ..., disconnected: bool = ..., revoked: bool = ..., requested_ttl_ms: _Optional[int] = ...) -> None: ...
+    identity: str
+    def __init__(self, session_id: _Optional[int] = ..., label: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., expires_in_ms: _Optional[int] = ..., lock_count: _Optional[int] = ..., waiter_count: _Optional[int] = ..., disconnected: bool = ..., revoked: bool = ..., requested_ttl_ms: _Optional[int] = ..., identity: _Optional[str] = ...) -> None: ...

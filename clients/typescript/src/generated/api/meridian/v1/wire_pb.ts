@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/wire.proto.
  */
 export const file_api_meridian_v1_wire: GenFile = /*@__PURE__*/
-  fileDesc("ChphcGkvbWVyaWRpYW4vdjEvd2lyZS5wcm90bxILbWVyaWRpYW4udjEiNgoMUmVxdWVzdEZyYW1lEiYKCHJlcXVlc3RzGAEgAygLMhQubWVyaWRpYW4udjEuUmVxdWVzdCI5Cg1SZXNwb25zZUZyYW1lEigKCXJlc3BvbnNlcxgBIAMoCzIVLm1lcmlkaWFuLnYxLlJlc3BvbnNlIm8KC1Byb2Nlc3NOYW1lEg8KB2Jvb3RfaWQYASABKAkSFQoNcGlkX25hbWVzcGFjZRgCIAEoBBILCgNwaWQYAyABKA0SEwoLcGlkZmRfaW5vZGUYBCABKAQSFgoOaXNfc29sZV93b3JrZXIYBSABKAgiKgoESG9zdBIKCgJpZBgBIAEoCRIWCg5kaWFsZWRfYWRkcmVzcxgCIAEoCSLwBgoHUmVxdWVzdBIKCgJpZBgBIAEoBBIpCglvcGVyYXRpb24YAiABKA4yFi5tZXJpZGlhbi52MS5PcGVyYXRpb24SEQoJbmFtZXNwYWNlGAMgASgJEgwKBG5hbWUYBCABKAkSEgoKc2Vzc2lvbl9pZBgFIAEoBhITCgtpbmNhcm5hdGlvbhgGIAEoBBISCgphY3F1aXJlX2lkGAcgASgEEg0KBXRva2VuGAggASgDEgwKBHdhaXQYCSABKAgSDQoFdmFsdWUYCiABKAwSIwoGYXR0YWNoGAsgASgLMhMubWVyaWRpYW4udjEuQXR0YWNoEhgKEGFkZGl0aW9uYWxfbmFtZXMYDCADKAkSEwoLc2Vzc2lvbl9pZHMYDSADKAYSFAoMaW5jYXJuYXRpb25zGA4gAygEEhEKCXN1Y2Nlc3NvchgPIAEoCRIQCgh3YXRjaF9pZBgQIAEoBBIkCgRsaXN0GBEgASgLMhYubWVyaWRpYW4udjEuTGlzdFF1ZXJ5EigKBWFkbWluGBIgASgLMhkubWVyaWRpYW4udjEuQWRtaW5SZXF1ZXN0EiwKC3ByZWZpeF9wb2xsGEYgASgLMhcubWVyaWRpYW4udjEuUHJlZml4UG9sbBIVCg1leGlzdGluZ19vbmx5GBQgASgIEhIKCnNpbmdsZV91c2UYFSABKAgSFgoOdmFsdWVfc2VxdWVuY2UYFyABKAQSEwoLbWluX2hvbGRfbXMYGCABKA0SFgoOdW5sZXNzX2hvbGRpbmcYGSABKAgSGQoRbGlzdF9jYXBhYmlsaXRpZXMYHiABKAgSMgoMZWxlY3Rpb25fc2V0GCggASgLMhwubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRQb2xsEjAKDWVsZWN0aW9uX21vdmUYWiABKAsyGS5tZXJpZGlhbi52MS5FbGVjdGlvbk1vdmUSEQoJc3RyZWFtX2lkGDIgASgEEjAKDXN0cmVhbV9hY3Rpb24YMyABKA4yGS5tZXJpZGlhbi52MS5TdHJlYW1BY3Rpb24SKQoHcHJvY2Vzcxg0IAEoCzIYLm1lcmlkaWFuLnYxLlByb2Nlc3NOYW1lEh8KBGhvc3QYUCABKAsyES5tZXJpZGlhbi52MS5Ib3N0Eg8KB3N0YW5kYnkYUSABKAhKBAgTEBQiaQoGQXR0YWNoEg0KBW5vbmNlGAEgASgGEg4KBnR0bF9tcxgCIAEoDRINCgVsYWJlbBgDIAEoCRIXCg9kaXJlY3RvcnlfaW5kZXgYBCABKAQSGAoQZGlyZWN0b3J5X2xvZ19pZBgFIAEoBiLqBwoIUmVzcG9uc2USCgoCaWQYASABKAQSIwoGc3RhdHVzGAIgASgOMhMubWVyaWRpYW4udjEuU3RhdHVzEg0KBXRva2VuGAMgASgDEhMKC2luY2FybmF0aW9uGAQgASgEEhMKC3ZhbGlkaXR5X21zGAUgASgNEiEKBWV2ZW50GAYgASgOMhIubWVyaWRpYW4udjEuRXZlbnQSEgoKc2Vzc2lvbl9pZBgHIAEoBhISCgphY3F1aXJlX2lkGAggASgEEhoKEm5vdGlmaWNhdGlvbl9jb3VudBgJIAEoBBIQCghyZW5ld2FscxgKIAMoBBIlCgVzdGF0ZRgLIAEoCzIWLm1lcmlkaWFuLnYxLkxvY2tTdGF0ZRIPCgdtZXNzYWdlGAwgASgJEhYKDnJldHJ5X2FmdGVyX21zGA0gASgNEiMKBHBhZ2UYDiABKAsyFS5tZXJpZGlhbi52MS5MaXN0UGFnZRIpCgVhZG1pbhgPIAEoCzIaLm1lcmlkaWFuLnYxLkFkbWluUmVzcG9uc2USMAoNcHJlZml4X3VwZGF0ZRhGIAEoCzIZLm1lcmlkaWFuLnYxLlByZWZpeFVwZGF0ZRINCgVzdGFsZRhkIAEoCBIXCg9sYXN0X3JlcXVlc3RfaWQYECABKAQSEQoJcmVkdW5kYW50GBEgASgIEhUKDXNlc3Npb25zX2xvc3QYEiABKAgSKAoGcmVhc29uGBMgASgOMhgubWVyaWRpYW4udjEuRXJyb3JSZWFzb24SEQoJbmFtZXNwYWNlGB8gASgJEh4KFmFubm91bmNlc19hdmFpbGFiaWxpdHkYICABKAgSFwoPZGlyZWN0b3J5X2luZGV4GBQgASgEEhgKEGRpcmVjdG9yeV9sb2dfaWQYFSABKAYSFAoMY2FwYWJpbGl0aWVzGB4gAygJEjMKDGVsZWN0aW9uX3NldBgoIAEoCzIdLm1lcmlkaWFuLnYxLkVsZWN0aW9uU2V0UmVwbHkSOwoTZWxlY3Rpb25fc2V0X3N0YXR1cxhaIAEoCzIeLm1lcmlkaWFuLnYxLkVsZWN0aW9uU2V0U3RhdHVzEhEKCXN0cmVhbV9pZBgyIAEoBBIbChNzdHJlYW1fYWNrbm93bGVkZ2VkGDMgASgIEhkKEXN0cmVhbV9sb2NhbF9jb3N0GDQgASgEEhcKD2dhdGV3YXlfYWRkcmVzcxhQIAEoCRIYChBnYXRld2F5X2RlZ3JhZGVkGFEgASgIEhkKEXN0YW5kYnlfc3ByZWFkX21zGFIgASgNEg8KB3N0YW5kYnkYUyABKAgSFQoNaWRlbnRpdHlfaGFzaBghIAEoBiKKAgoJTG9ja1N0YXRlEgwKBG5hbWUYASABKAkSDAoEaGVsZBgCIAEoCBINCgV0b2tlbhgDIAEoAxINCgV2YWx1ZRgEIAEoDBISCgpzZXNzaW9uX2lkGAUgASgGEg0KBWxhYmVsGAYgASgJEhQKDHdhaXRlcl9jb3VudBgHIAEoDRIOCgZyZWdpb24YCCABKAkSEAoIcmV2aXNpb24YCSABKAMSFgoOcmV0YWluZWRfdG9rZW4YCiABKAMSEwoLcmV0YWluZWRfbXMYCyABKA0SDQoFc3RhbGUYZCABKAgSGgoNc2VudF9hZnRlcl9tcxhuIAEoBEgAiAEBQhAKDl9zZW50X2FmdGVyX21zIiwKClByZWZpeFBvbGwSDgoGcHJlZml4GAEgASgJEg4KBmN1cnNvchgCIAEoCSK3AQoMUHJlZml4VXBkYXRlEg8KB3Jlc3RhcnQYASABKAgSJQoFbG9ja3MYAiADKAsyFi5tZXJpZGlhbi52MS5Mb2NrU3RhdGUSEAoIY29tcGxldGUYAyABKAgSEAoIcmV2aXNpb24YBCABKAMSDgoGY3Vyc29yGAUgASgJEg0KBXN0YWxlGGQgASgIEhoKDXNlbnRfYWZ0ZXJfbXMYbiABKARIAIgBAUIQCg5fc2VudF9hZnRlcl9tcyKAAQoJTGlzdFF1ZXJ5EiMKBGtpbmQYASABKA4yFS5tZXJpZGlhbi52MS5MaXN0S2luZBIOCgZwcmVmaXgYAiABKAkSEQoJcGFnZV9zaXplGAMgASgNEhIKCnBhZ2VfdG9rZW4YBCABKAkSFwoPY2FuZGlkYXRlX2xhYmVsGAUgASgJIqIBCghMaXN0UGFnZRIlCgVsb2NrcxgBIAMoCzIWLm1lcmlkaWFuLnYxLkxvY2tTdGF0ZRIpCgd3YWl0ZXJzGAIgAygLMhgubWVyaWRpYW4udjEuV2FpdGVyU3RhdGUSKwoIc2Vzc2lvbnMYAyADKAsyGS5tZXJpZGlhbi52MS5TZXNzaW9uU3RhdGUSFwoPbmV4dF9wYWdlX3Rva2VuGAQgASgJImMKC1dhaXRlclN0YXRlEgwKBG5hbWUYASABKAkSEgoKc2Vzc2lvbl9pZBgCIAEoBhINCgVsYWJlbBgDIAEoCRIQCghyZXZpc2lvbhgEIAEoAxIRCglzdXNwZW5kZWQYBSABKAgiwwEKDFNlc3Npb25TdGF0ZRISCgpzZXNzaW9uX2lkGAEgASgGEg0KBWxhYmVsGAIgASgJEg4KBnR0bF9tcxgDIAEoDRIVCg1leHBpcmVzX2luX21zGAQgASgNEhIKCmxvY2tfY291bnQYBSABKA0SFAoMd2FpdGVyX2NvdW50GAYgASgNEhQKDGRpc2Nvbm5lY3RlZBgHIAEoCBIPCgdyZXZva2VkGAggASgIEhgKEHJlcXVlc3RlZF90dGxfbXMYCSABKA0qjwUKCU9wZXJhdGlvbhIZChVPUEVSQVRJT05fVU5TUEVDSUZJRUQQABIVChFPUEVSQVRJT05fQUNRVUlSRRABEhUKEU9QRVJBVElPTl9SRUxFQVNFEAISFAoQT1BFUkFUSU9OX0NBTkNFTBADEhYKEk9QRVJBVElPTl9QUk9DTEFJTRAEEhoKFk9QRVJBVElPTl9PUEVOX1NFU1NJT04QBRIbChdPUEVSQVRJT05fQ0xPU0VfU0VTU0lPThAGEhsKF09QRVJBVElPTl9GT1JDRV9SRUxFQVNFEAcSGAoUT1BFUkFUSU9OX0RJU0NPTk5FQ1QQCBITCg9PUEVSQVRJT05fUkVORVcQCRIdChlPUEVSQVRJT05fQUJBTkRPTl9TRVNTSU9OEB4SEQoNT1BFUkFUSU9OX0dFVBAKEhwKGE9QRVJBVElPTl9WQUxJREFURV9UT0tFThALEhIKDk9QRVJBVElPTl9MSVNUEAwSEwoPT1BFUkFUSU9OX1dBVENIEA0SFQoRT1BFUkFUSU9OX1VOV0FUQ0gQDhISCg5PUEVSQVRJT05fUElORxAPEhMKD09QRVJBVElPTl9BRE1JThAQEhsKF09QRVJBVElPTl9ERVNDUklCRV9IT1NUEBQSGQoVT1BFUkFUSU9OX1BPTExfUFJFRklYEBYSHwobT1BFUkFUSU9OX1BPTExfRUxFQ1RJT05fU0VUEBESHgoaT1BFUkFUSU9OX0dFVF9FTEVDVElPTl9TRVQQWhIbChdPUEVSQVRJT05fTU9WRV9FTEVDVElPThBbEhsKF09QRVJBVElPTl9TRUxFQ1RfU1RSRUFNEBISGgoWT1BFUkFUSU9OX0JJTkRfU0VTU0lPThATKmUKDFN0cmVhbUFjdGlvbhIdChlTVFJFQU1fQUNUSU9OX1VOU1BFQ0lGSUVEEAASHQoZU1RSRUFNX0FDVElPTl9BQ0tOT1dMRURHRRABEhcKE1NUUkVBTV9BQ1RJT05fQ0xPU0UQAirhAgoGU3RhdHVzEg0KCVNUQVRVU19PSxAAEhEKDVNUQVRVU19RVUVVRUQQARIRCg1TVEFUVVNfTE9DS0VEEAISEwoPU1RBVFVTX05PVF9IRUxEEAMSGgoWU1RBVFVTX1NFU1NJT05fRVhQSVJFRBAEEhAKDFNUQVRVU19SRVRSWRAFEhYKElNUQVRVU19VTkFWQUlMQUJMRRAGEh0KGVNUQVRVU19SRVNPVVJDRV9FWEhBVVNURUQQBxIbChdTVEFUVVNfSU5WQUxJRF9BUkdVTUVOVBAIEhQKEFNUQVRVU19OT1RfRk9VTkQQCRIZChVTVEFUVVNfQUxSRUFEWV9FWElTVFMQChIcChhTVEFUVVNfUEVSTUlTU0lPTl9ERU5JRUQQCxIeChpTVEFUVVNfRkFJTEVEX1BSRUNPTkRJVElPThAMEhwKGFNUQVRVU19BQ1FVSVNJVElPTl9FTkRFRBANKosBCgtFcnJvclJlYXNvbhIcChhFUlJPUl9SRUFTT05fVU5TUEVDSUZJRUQQABIgChxFUlJPUl9SRUFTT05fRk9SRUlHTl9TRVNTSU9OEAESHQoZRVJST1JfUkVBU09OX1RUTF9UT09fTE9ORxACEh0KGUVSUk9SX1JFQVNPTl9NSU5JTVVNX0hPTEQQAyqKAQoFRXZlbnQSFQoRRVZFTlRfVU5TUEVDSUZJRUQQABIRCg1FVkVOVF9HUkFOVEVEEAESEAoMRVZFTlRfUkVTWU5DEAISEwoPRVZFTlRfQVZBSUxBQkxFEB4SHAoYRVZFTlRfQVNTSUdOTUVOVF9DSEFOR0VEEAgSEgoORVZFTlRfUkVESVJFQ1QQUCppCghMaXN0S2luZBIZChVMSVNUX0tJTkRfVU5TUEVDSUZJRUQQABITCg9MSVNUX0tJTkRfTE9DS1MQARIVChFMSVNUX0tJTkRfV0FJVEVSUxACEhYKEkxJU1RfS0lORF9TRVNTSU9OUxADQjtaOWdpdGh1Yi5jb20vY2luZGVyaG9sdC9tZXJpZGlhbi9hcGkvbWVyaWRpYW4vdjE7bWVyaWRpYW52MWIGcHJvdG8z", [file_api_meridian_v1_admin, file_api_meridian_v1_election]);
+  fileDesc("ChphcGkvbWVyaWRpYW4vdjEvd2lyZS5wcm90bxILbWVyaWRpYW4udjEiNgoMUmVxdWVzdEZyYW1lEiYKCHJlcXVlc3RzGAEgAygLMhQubWVyaWRpYW4udjEuUmVxdWVzdCI5Cg1SZXNwb25zZUZyYW1lEigKCXJlc3BvbnNlcxgBIAMoCzIVLm1lcmlkaWFuLnYxLlJlc3BvbnNlIm8KC1Byb2Nlc3NOYW1lEg8KB2Jvb3RfaWQYASABKAkSFQoNcGlkX25hbWVzcGFjZRgCIAEoBBILCgNwaWQYAyABKA0SEwoLcGlkZmRfaW5vZGUYBCABKAQSFgoOaXNfc29sZV93b3JrZXIYBSABKAgiKgoESG9zdBIKCgJpZBgBIAEoCRIWCg5kaWFsZWRfYWRkcmVzcxgCIAEoCSKRBwoHUmVxdWVzdBIKCgJpZBgBIAEoBBIpCglvcGVyYXRpb24YAiABKA4yFi5tZXJpZGlhbi52MS5PcGVyYXRpb24SEQoJbmFtZXNwYWNlGAMgASgJEgwKBG5hbWUYBCABKAkSEgoKc2Vzc2lvbl9pZBgFIAEoBhITCgtpbmNhcm5hdGlvbhgGIAEoBBISCgphY3F1aXJlX2lkGAcgASgEEg0KBXRva2VuGAggASgDEgwKBHdhaXQYCSABKAgSDQoFdmFsdWUYCiABKAwSIwoGYXR0YWNoGAsgASgLMhMubWVyaWRpYW4udjEuQXR0YWNoEhgKEGFkZGl0aW9uYWxfbmFtZXMYDCADKAkSEwoLc2Vzc2lvbl9pZHMYDSADKAYSFAoMaW5jYXJuYXRpb25zGA4gAygEEhEKCXN1Y2Nlc3NvchgPIAEoCRIQCgh3YXRjaF9pZBgQIAEoBBIkCgRsaXN0GBEgASgLMhYubWVyaWRpYW4udjEuTGlzdFF1ZXJ5EigKBWFkbWluGBIgASgLMhkubWVyaWRpYW4udjEuQWRtaW5SZXF1ZXN0EiwKC3ByZWZpeF9wb2xsGEYgASgLMhcubWVyaWRpYW4udjEuUHJlZml4UG9sbBIVCg1leGlzdGluZ19vbmx5GBQgASgIEhIKCnNpbmdsZV91c2UYFSABKAgSFgoOdmFsdWVfc2VxdWVuY2UYFyABKAQSEwoLbWluX2hvbGRfbXMYGCABKA0SFgoOdW5sZXNzX2hvbGRpbmcYGSABKAgSDgoGc2hhcmVkGBogASgIEg8KB3Blcm1pdHMYGyABKA0SGQoRbGlzdF9jYXBhYmlsaXRpZXMYHiABKAgSMgoMZWxlY3Rpb25fc2V0GCggASgLMhwubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRQb2xsEjAKDWVsZWN0aW9uX21vdmUYWiABKAsyGS5tZXJpZGlhbi52MS5FbGVjdGlvbk1vdmUSEQoJc3RyZWFtX2lkGDIgASgEEjAKDXN0cmVhbV9hY3Rpb24YMyABKA4yGS5tZXJpZGlhbi52MS5TdHJlYW1BY3Rpb24SKQoHcHJvY2Vzcxg0IAEoCzIYLm1lcmlkaWFuLnYxLlByb2Nlc3NOYW1lEh8KBGhvc3QYUCABKAsyES5tZXJpZGlhbi52MS5Ib3N0Eg8KB3N0YW5kYnkYUSABKAhKBAgTEBQiewoGQXR0YWNoEg0KBW5vbmNlGAEgASgGEg4KBnR0bF9tcxgCIAEoDRINCgVsYWJlbBgDIAEoCRIXCg9kaXJlY3RvcnlfaW5kZXgYBCABKAQSGAoQZGlyZWN0b3J5X2xvZ19pZBgFIAEoBhIQCghpZGVudGl0eRgGIAEoCSL4BwoIUmVzcG9uc2USCgoCaWQYASABKAQSIwoGc3RhdHVzGAIgASgOMhMubWVyaWRpYW4udjEuU3RhdHVzEg0KBXRva2VuGAMgASgDEhMKC2luY2FybmF0aW9uGAQgASgEEhMKC3ZhbGlkaXR5X21zGAUgASgNEiEKBWV2ZW50GAYgASgOMhIubWVyaWRpYW4udjEuRXZlbnQSEgoKc2Vzc2lvbl9pZBgHIAEoBhISCgphY3F1aXJlX2lkGAggASgEEhoKEm5vdGlmaWNhdGlvbl9jb3VudBgJIAEoBBIQCghyZW5ld2FscxgKIAMoBBIlCgVzdGF0ZRgLIAEoCzIWLm1lcmlkaWFuLnYxLkxvY2tTdGF0ZRIPCgdtZXNzYWdlGAwgASgJEhYKDnJldHJ5X2FmdGVyX21zGA0gASgNEiMKBHBhZ2UYDiABKAsyFS5tZXJpZGlhbi52MS5MaXN0UGFnZRIpCgVhZG1pbhgPIAEoCzIaLm1lcmlkaWFuLnYxLkFkbWluUmVzcG9uc2USMAoNcHJlZml4X3VwZGF0ZRhGIAEoCzIZLm1lcmlkaWFuLnYxLlByZWZpeFVwZGF0ZRINCgVzdGFsZRhkIAEoCBIXCg9sYXN0X3JlcXVlc3RfaWQYECABKAQSEQoJcmVkdW5kYW50GBEgASgIEhUKDXNlc3Npb25zX2xvc3QYEiABKAgSKAoGcmVhc29uGBMgASgOMhgubWVyaWRpYW4udjEuRXJyb3JSZWFzb24SDAoEc2xvdBgWIAEoDRIRCgluYW1lc3BhY2UYHyABKAkSHgoWYW5ub3VuY2VzX2F2YWlsYWJpbGl0eRggIAEoCBIXCg9kaXJlY3RvcnlfaW5kZXgYFCABKAQSGAoQZGlyZWN0b3J5X2xvZ19pZBgVIAEoBhIUCgxjYXBhYmlsaXRpZXMYHiADKAkSMwoMZWxlY3Rpb25fc2V0GCggASgLMh0ubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRSZXBseRI7ChNlbGVjdGlvbl9zZXRfc3RhdHVzGFogASgLMh4ubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRTdGF0dXMSEQoJc3RyZWFtX2lkGDIgASgEEhsKE3N0cmVhbV9hY2tub3dsZWRnZWQYMyABKAgSGQoRc3RyZWFtX2xvY2FsX2Nvc3QYNCABKAQSFwoPZ2F0ZXdheV9hZGRyZXNzGFAgASgJEhgKEGdhdGV3YXlfZGVncmFkZWQYUSABKAgSGQoRc3RhbmRieV9zcHJlYWRfbXMYUiABKA0SDwoHc3RhbmRieRhTIAEoCBIVCg1pZGVudGl0eV9oYXNoGCEgASgGIqUDCglMb2NrU3RhdGUSDAoEbmFtZRgBIAEoCRIMCgRoZWxkGAIgASgIEg0KBXRva2VuGAMgASgDEg0KBXZhbHVlGAQgASgMEhIKCnNlc3Npb25faWQYBSABKAYSDQoFbGFiZWwYBiABKAkSFAoMd2FpdGVyX2NvdW50GAcgASgNEg4KBnJlZ2lvbhgIIAEoCRIQCghyZXZpc2lvbhgJIAEoAxIWCg5yZXRhaW5lZF90b2tlbhgKIAEoAxITCgtyZXRhaW5lZF9tcxgLIAEoDRIQCghpZGVudGl0eRgMIAEoCRIPCgdoZWxkX21zGA0gASgEEg4KBnNoYXJlZBgOIAEoCBIPCgdwZXJtaXRzGA8gASgNEhQKDGhvbGRlcl9jb3VudBgQIAEoDRIUCgxuZXdlc3RfdG9rZW4YESABKAMSKQoHaG9sZGVycxgSIAMoCzIYLm1lcmlkaWFuLnYxLkhvbGRlclN0YXRlEg0KBXN0YWxlGGQgASgIEhoKDXNlbnRfYWZ0ZXJfbXMYbiABKARIAIgBAUIQCg5fc2VudF9hZnRlcl9tcyKfAQoLSG9sZGVyU3RhdGUSDAoEbmFtZRgBIAEoCRINCgV0b2tlbhgCIAEoAxISCgpzZXNzaW9uX2lkGAMgASgGEg0KBWxhYmVsGAQgASgJEhAKCGlkZW50aXR5GAUgASgJEg8KB2hlbGRfbXMYBiABKAQSDgoGc2hhcmVkGAcgASgIEg8KB3Blcm1pdHMYCCABKA0SDAoEc2xvdBgJIAEoDSIsCgpQcmVmaXhQb2xsEg4KBnByZWZpeBgBIAEoCRIOCgZjdXJzb3IYAiABKAkitwEKDFByZWZpeFVwZGF0ZRIPCgdyZXN0YXJ0GAEgASgIEiUKBWxvY2tzGAIgAygLMhYubWVyaWRpYW4udjEuTG9ja1N0YXRlEhAKCGNvbXBsZXRlGAMgASgIEhAKCHJldmlzaW9uGAQgASgDEg4KBmN1cnNvchgFIAEoCRINCgVzdGFsZRhkIAEoCBIaCg1zZW50X2FmdGVyX21zGG4gASgESACIAQFCEAoOX3NlbnRfYWZ0ZXJfbXMigAEKCUxpc3RRdWVyeRIjCgRraW5kGAEgASgOMhUubWVyaWRpYW4udjEuTGlzdEtpbmQSDgoGcHJlZml4GAIgASgJEhEKCXBhZ2Vfc2l6ZRgDIAEoDRISCgpwYWdlX3Rva2VuGAQgASgJEhcKD2NhbmRpZGF0ZV9sYWJlbBgFIAEoCSLNAQoITGlzdFBhZ2USJQoFbG9ja3MYASADKAsyFi5tZXJpZGlhbi52MS5Mb2NrU3RhdGUSKQoHd2FpdGVycxgCIAMoCzIYLm1lcmlkaWFuLnYxLldhaXRlclN0YXRlEisKCHNlc3Npb25zGAMgAygLMhkubWVyaWRpYW4udjEuU2Vzc2lvblN0YXRlEikKB2hvbGRlcnMYBSADKAsyGC5tZXJpZGlhbi52MS5Ib2xkZXJTdGF0ZRIXCg9uZXh0X3BhZ2VfdG9rZW4YBCABKAkiqQEKC1dhaXRlclN0YXRlEgwKBG5hbWUYASABKAkSEgoKc2Vzc2lvbl9pZBgCIAEoBhINCgVsYWJlbBgDIAEoCRIQCghyZXZpc2lvbhgEIAEoAxIRCglzdXNwZW5kZWQYBSABKAgSEAoIaWRlbnRpdHkYBiABKAkSEQoJd2FpdGVkX21zGAcgASgEEg4KBnNoYXJlZBgIIAEoCBIPCgdwZXJtaXRzGAkgASgNItUBCgxTZXNzaW9uU3RhdGUSEgoKc2Vzc2lvbl9pZBgBIAEoBhINCgVsYWJlbBgCIAEoCRIOCgZ0dGxfbXMYAyABKA0SFQoNZXhwaXJlc19pbl9tcxgEIAEoDRISCgpsb2NrX2NvdW50GAUgASgNEhQKDHdhaXRlcl9jb3VudBgGIAEoDRIUCgxkaXNjb25uZWN0ZWQYByABKAgSDwoHcmV2b2tlZBgIIAEoCBIYChByZXF1ZXN0ZWRfdHRsX21zGAkgASgNEhAKCGlkZW50aXR5GAogASgJKo8FCglPcGVyYXRpb24SGQoVT1BFUkFUSU9OX1VOU1BFQ0lGSUVEEAASFQoRT1BFUkFUSU9OX0FDUVVJUkUQARIVChFPUEVSQVRJT05fUkVMRUFTRRACEhQKEE9QRVJBVElPTl9DQU5DRUwQAxIWChJPUEVSQVRJT05fUFJPQ0xBSU0QBBIaChZPUEVSQVRJT05fT1BFTl9TRVNTSU9OEAUSGwoXT1BFUkFUSU9OX0NMT1NFX1NFU1NJT04QBhIbChdPUEVSQVRJT05fRk9SQ0VfUkVMRUFTRRAHEhgKFE9QRVJBVElPTl9ESVNDT05ORUNUEAgSEwoPT1BFUkFUSU9OX1JFTkVXEAkSHQoZT1BFUkFUSU9OX0FCQU5ET05fU0VTU0lPThAeEhEKDU9QRVJBVElPTl9HRVQQChIcChhPUEVSQVRJT05fVkFMSURBVEVfVE9LRU4QCxISCg5PUEVSQVRJT05fTElTVBAMEhMKD09QRVJBVElPTl9XQVRDSBANEhUKEU9QRVJBVElPTl9VTldBVENIEA4SEgoOT1BFUkFUSU9OX1BJTkcQDxITCg9PUEVSQVRJT05fQURNSU4QEBIbChdPUEVSQVRJT05fREVTQ1JJQkVfSE9TVBAUEhkKFU9QRVJBVElPTl9QT0xMX1BSRUZJWBAWEh8KG09QRVJBVElPTl9QT0xMX0VMRUNUSU9OX1NFVBAREh4KGk9QRVJBVElPTl9HRVRfRUxFQ1RJT05fU0VUEFoSGwoXT1BFUkFUSU9OX01PVkVfRUxFQ1RJT04QWxIbChdPUEVSQVRJT05fU0VMRUNUX1NUUkVBTRASEhoKFk9QRVJBVElPTl9CSU5EX1NFU1NJT04QEyplCgxTdHJlYW1BY3Rpb24SHQoZU1RSRUFNX0FDVElPTl9VTlNQRUNJRklFRBAAEh0KGVNUUkVBTV9BQ1RJT05fQUNLTk9XTEVER0UQARIXChNTVFJFQU1fQUNUSU9OX0NMT1NFEAIq4QIKBlN0YXR1cxINCglTVEFUVVNfT0sQABIRCg1TVEFUVVNfUVVFVUVEEAESEQoNU1RBVFVTX0xPQ0tFRBACEhMKD1NUQVRVU19OT1RfSEVMRBADEhoKFlNUQVRVU19TRVNTSU9OX0VYUElSRUQQBBIQCgxTVEFUVVNfUkVUUlkQBRIWChJTVEFUVVNfVU5BVkFJTEFCTEUQBhIdChlTVEFUVVNfUkVTT1VSQ0VfRVhIQVVTVEVEEAcSGwoXU1RBVFVTX0lOVkFMSURfQVJHVU1FTlQQCBIUChBTVEFUVVNfTk9UX0ZPVU5EEAkSGQoVU1RBVFVTX0FMUkVBRFlfRVhJU1RTEAoSHAoYU1RBVFVTX1BFUk1JU1NJT05fREVOSUVEEAsSHgoaU1RBVFVTX0ZBSUxFRF9QUkVDT05ESVRJT04QDBIcChhTVEFUVVNfQUNRVUlTSVRJT05fRU5ERUQQDSqtAQoLRXJyb3JSZWFzb24SHAoYRVJST1JfUkVBU09OX1VOU1BFQ0lGSUVEEAASIAocRVJST1JfUkVBU09OX0ZPUkVJR05fU0VTU0lPThABEh0KGUVSUk9SX1JFQVNPTl9UVExfVE9PX0xPTkcQAhIdChlFUlJPUl9SRUFTT05fTUlOSU1VTV9IT0xEEAMSIAocRVJST1JfUkVBU09OX1BFUk1JVF9NSVNNQVRDSBAEKooBCgVFdmVudBIVChFFVkVOVF9VTlNQRUNJRklFRBAAEhEKDUVWRU5UX0dSQU5URUQQARIQCgxFVkVOVF9SRVNZTkMQAhITCg9FVkVOVF9BVkFJTEFCTEUQHhIcChhFVkVOVF9BU1NJR05NRU5UX0NIQU5HRUQQCBISCg5FVkVOVF9SRURJUkVDVBBQKoABCghMaXN0S2luZBIZChVMSVNUX0tJTkRfVU5TUEVDSUZJRUQQABITCg9MSVNUX0tJTkRfTE9DS1MQARIVChFMSVNUX0tJTkRfV0FJVEVSUxACEhYKEkxJU1RfS0lORF9TRVNTSU9OUxADEhUKEUxJU1RfS0lORF9IT0xERVJTEARCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM", [file_api_meridian_v1_admin, file_api_meridian_v1_election]);
 
 /**
  * RequestFrame is the payload of a frame from a client to a gateway.
@@ -301,6 +301,23 @@ export type Request = Message<"meridian.v1.Request"> & {
   unlessHolding: boolean;
 
   /**
+   * At most one of shared and permits is set, and neither for an exclusive grant. They need the
+   * capability "lock-modes". Two grants of a lock conflict unless both are shared, or both are permits.
+   * ACQUIRE: the mode of all of the acquisition's locks. It must not set value.
+   * VALIDATE_TOKEN: the mode that the grant must have.
+   *
+   * @generated from field: bool shared = 26;
+   */
+  shared: boolean;
+
+  /**
+   * Selects a permit, of which the lock has this many, at most 10,000. It must not be set with additional_names.
+   *
+   * @generated from field: uint32 permits = 27;
+   */
+  permits: number;
+
+  /**
    * PING: also answer with capabilities.
    *
    * @generated from field: bool list_capabilities = 30;
@@ -390,6 +407,13 @@ export type Attach = Message<"meridian.v1.Attach"> & {
    * @generated from field: fixed64 directory_log_id = 5;
    */
   directoryLogId: bigint;
+
+  /**
+   * Set only by gateways: the identity in the client's certificate.
+   *
+   * @generated from field: string identity = 6;
+   */
+  identity: string;
 };
 
 /**
@@ -533,6 +557,14 @@ export type Response = Message<"meridian.v1.Response"> & {
   reason: ErrorReason;
 
   /**
+   * For a permit, with OK to ACQUIRE or VALIDATE_TOKEN and in EVENT_GRANTED: from 0 to permits - 1.
+   * No two holders of a lock have the same slot.
+   *
+   * @generated from field: uint32 slot = 22;
+   */
+  slot: number;
+
+  /**
    * With UNAVAILABLE, if the cause is that this namespace has no serving owner, and in EVENT_AVAILABLE.
    *
    * @generated from field: string namespace = 31;
@@ -644,7 +676,8 @@ export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_wire, 6);
 
 /**
- * LockState describes a lock or an election.
+ * LockState describes a lock or an election. Of several holders, token, session_id, label,
+ * identity and held_ms describe the oldest.
  *
  * @generated from message meridian.v1.LockState
  */
@@ -699,8 +732,8 @@ export type LockState = Message<"meridian.v1.LockState"> & {
   revision: bigint;
 
   /**
-   * Set while held is false and the ended grant with this token still keeps the lock from being
-   * granted, for about retained_ms. FORCE_RELEASE with that token ends a minimum hold.
+   * Set while the ended grant with this token still keeps the lock, or its permit, from being granted, for
+   * about retained_ms. Of several, it is the oldest. FORCE_RELEASE with that token ends a minimum hold.
    *
    * @generated from field: int64 retained_token = 10;
    */
@@ -710,6 +743,49 @@ export type LockState = Message<"meridian.v1.LockState"> & {
    * @generated from field: uint32 retained_ms = 11;
    */
   retainedMs: number;
+
+  /**
+   * As in HolderState.
+   *
+   * @generated from field: string identity = 12;
+   */
+  identity: string;
+
+  /**
+   * @generated from field: uint64 held_ms = 13;
+   */
+  heldMs: bigint;
+
+  /**
+   * The next five fields are set only while the lock has shared holders, or holders of permits.
+   *
+   * @generated from field: bool shared = 14;
+   */
+  shared: boolean;
+
+  /**
+   * @generated from field: uint32 permits = 15;
+   */
+  permits: number;
+
+  /**
+   * @generated from field: uint32 holder_count = 16;
+   */
+  holderCount: number;
+
+  /**
+   * The highest token of a holder. With holder_count, it changes whenever the set of holders does.
+   *
+   * @generated from field: int64 newest_token = 17;
+   */
+  newestToken: bigint;
+
+  /**
+   * The oldest 16 holders, oldest first, without name, shared and permits. LIST_KIND_HOLDERS has all.
+   *
+   * @generated from field: repeated meridian.v1.HolderState holders = 18;
+   */
+  holders: HolderState[];
 
   /**
    * Only in the states that a watch gives to an application: this is the last known state, and
@@ -736,6 +812,70 @@ export const LockStateSchema: GenMessage<LockState> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_wire, 7);
 
 /**
+ * HolderState describes one grant of one lock.
+ *
+ * @generated from message meridian.v1.HolderState
+ */
+export type HolderState = Message<"meridian.v1.HolderState"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: int64 token = 2;
+   */
+  token: bigint;
+
+  /**
+   * @generated from field: fixed64 session_id = 3;
+   */
+  sessionId: bigint;
+
+  /**
+   * @generated from field: string label = 4;
+   */
+  label: string;
+
+  /**
+   * The identity in the certificate of the session's client. Empty for a session from before the upgrade from 0.6.0.
+   *
+   * @generated from field: string identity = 5;
+   */
+  identity: string;
+
+  /**
+   * About how long the grant had lasted when the owner described it. It has a resolution of 0.1 s, and may
+   * omit time in which the group had no leader. Safety must not depend on it.
+   *
+   * @generated from field: uint64 held_ms = 6;
+   */
+  heldMs: bigint;
+
+  /**
+   * @generated from field: bool shared = 7;
+   */
+  shared: boolean;
+
+  /**
+   * @generated from field: uint32 permits = 8;
+   */
+  permits: number;
+
+  /**
+   * @generated from field: uint32 slot = 9;
+   */
+  slot: number;
+};
+
+/**
+ * Describes the message meridian.v1.HolderState.
+ * Use `create(HolderStateSchema)` to create a new message.
+ */
+export const HolderStateSchema: GenMessage<HolderState> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_wire, 8);
+
+/**
  * @generated from message meridian.v1.PrefixPoll
  */
 export type PrefixPoll = Message<"meridian.v1.PrefixPoll"> & {
@@ -759,7 +899,7 @@ export type PrefixPoll = Message<"meridian.v1.PrefixPoll"> & {
  * Use `create(PrefixPollSchema)` to create a new message.
  */
 export const PrefixPollSchema: GenMessage<PrefixPoll> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 8);
+  messageDesc(file_api_meridian_v1_wire, 9);
 
 /**
  * PrefixUpdate is one step of a client's table of the held locks under a prefix.
@@ -775,8 +915,8 @@ export type PrefixUpdate = Message<"meridian.v1.PrefixUpdate"> & {
   restart: boolean;
 
   /**
-   * Store each lock that is held, and delete each other one. waiter_count, region and
-   * revision are not set.
+   * Store each lock that is held, and delete each other one. waiter_count, region,
+   * revision and held_ms are not set.
    *
    * @generated from field: repeated meridian.v1.LockState locks = 2;
    */
@@ -824,7 +964,7 @@ export type PrefixUpdate = Message<"meridian.v1.PrefixUpdate"> & {
  * Use `create(PrefixUpdateSchema)` to create a new message.
  */
 export const PrefixUpdateSchema: GenMessage<PrefixUpdate> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 9);
+  messageDesc(file_api_meridian_v1_wire, 10);
 
 /**
  * @generated from message meridian.v1.ListQuery
@@ -868,7 +1008,7 @@ export type ListQuery = Message<"meridian.v1.ListQuery"> & {
  * Use `create(ListQuerySchema)` to create a new message.
  */
 export const ListQuerySchema: GenMessage<ListQuery> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 10);
+  messageDesc(file_api_meridian_v1_wire, 11);
 
 /**
  * ListPage is unordered, and may be empty without being the last. An item that
@@ -894,6 +1034,11 @@ export type ListPage = Message<"meridian.v1.ListPage"> & {
   sessions: SessionState[];
 
   /**
+   * @generated from field: repeated meridian.v1.HolderState holders = 5;
+   */
+  holders: HolderState[];
+
+  /**
    * Empty on the last page.
    *
    * @generated from field: string next_page_token = 4;
@@ -906,7 +1051,7 @@ export type ListPage = Message<"meridian.v1.ListPage"> & {
  * Use `create(ListPageSchema)` to create a new message.
  */
 export const ListPageSchema: GenMessage<ListPage> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 11);
+  messageDesc(file_api_meridian_v1_wire, 12);
 
 /**
  * @generated from message meridian.v1.WaiterState
@@ -940,6 +1085,28 @@ export type WaiterState = Message<"meridian.v1.WaiterState"> & {
    * @generated from field: bool suspended = 5;
    */
   suspended: boolean;
+
+  /**
+   * As in HolderState.
+   *
+   * @generated from field: string identity = 6;
+   */
+  identity: string;
+
+  /**
+   * @generated from field: uint64 waited_ms = 7;
+   */
+  waitedMs: bigint;
+
+  /**
+   * @generated from field: bool shared = 8;
+   */
+  shared: boolean;
+
+  /**
+   * @generated from field: uint32 permits = 9;
+   */
+  permits: number;
 };
 
 /**
@@ -947,7 +1114,7 @@ export type WaiterState = Message<"meridian.v1.WaiterState"> & {
  * Use `create(WaiterStateSchema)` to create a new message.
  */
 export const WaiterStateSchema: GenMessage<WaiterState> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 12);
+  messageDesc(file_api_meridian_v1_wire, 13);
 
 /**
  * @generated from message meridian.v1.SessionState
@@ -1005,6 +1172,13 @@ export type SessionState = Message<"meridian.v1.SessionState"> & {
    * @generated from field: uint32 requested_ttl_ms = 9;
    */
   requestedTtlMs: number;
+
+  /**
+   * As in HolderState.
+   *
+   * @generated from field: string identity = 10;
+   */
+  identity: string;
 };
 
 /**
@@ -1012,7 +1186,7 @@ export type SessionState = Message<"meridian.v1.SessionState"> & {
  * Use `create(SessionStateSchema)` to create a new message.
  */
 export const SessionStateSchema: GenMessage<SessionState> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_wire, 13);
+  messageDesc(file_api_meridian_v1_wire, 14);
 
 /**
  * @generated from enum meridian.v1.Operation
@@ -1364,6 +1538,13 @@ export enum ErrorReason {
    * @generated from enum value: ERROR_REASON_MINIMUM_HOLD = 3;
    */
   MINIMUM_HOLD = 3,
+
+  /**
+   * FAILED_PRECONDITION: a holder or waiter of the lock has another value of permits.
+   *
+   * @generated from enum value: ERROR_REASON_PERMIT_MISMATCH = 4;
+   */
+  PERMIT_MISMATCH = 4,
 }
 
 /**
@@ -1383,7 +1564,7 @@ export enum Event {
 
   /**
    * A queued acquisition was granted. Sets session_id, incarnation, acquire_id,
-   * token and notification_count. It does not extend the client's deadline.
+   * token, slot and notification_count. It does not extend the client's deadline.
    *
    * @generated from enum value: EVENT_GRANTED = 1;
    */
@@ -1448,6 +1629,13 @@ export enum ListKind {
    * @generated from enum value: LIST_KIND_SESSIONS = 3;
    */
   SESSIONS = 3,
+
+  /**
+   * One item for each grant of each lock. Needs the capability "lock-modes".
+   *
+   * @generated from enum value: LIST_KIND_HOLDERS = 4;
+   */
+  HOLDERS = 4,
 }
 
 /**
