@@ -315,6 +315,8 @@ type Envelope struct {
 	//	*Envelope_PromiseQuery
 	//	*Envelope_PromiseAnswer
 	//	*Envelope_RenewalSuspension
+	//	*Envelope_EarlyReply
+	//	*Envelope_SyncNotice
 	//	*Envelope_RevocationList
 	//	*Envelope_DriftQuery
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -717,6 +719,24 @@ func (x *Envelope) GetRenewalSuspension() *RenewalSuspension {
 	return nil
 }
 
+func (x *Envelope) GetEarlyReply() *EarlyReply {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_EarlyReply); ok {
+			return x.EarlyReply
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetSyncNotice() *LogProgress {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_SyncNotice); ok {
+			return x.SyncNotice
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -868,6 +888,15 @@ type Envelope_RenewalSuspension struct {
 	RenewalSuspension *RenewalSuspension `protobuf:"bytes,222,opt,name=renewal_suspension,json=renewalSuspension,proto3,oneof"`
 }
 
+type Envelope_EarlyReply struct {
+	EarlyReply *EarlyReply `protobuf:"bytes,30,opt,name=early_reply,json=earlyReply,proto3,oneof"`
+}
+
+type Envelope_SyncNotice struct {
+	// From a follower to a gateway: the follower has synced this prefix.
+	SyncNotice *LogProgress `protobuf:"bytes,31,opt,name=sync_notice,json=syncNotice,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -940,6 +969,10 @@ func (*Envelope_PromiseQuery) isEnvelope_Body() {}
 func (*Envelope_PromiseAnswer) isEnvelope_Body() {}
 
 func (*Envelope_RenewalSuspension) isEnvelope_Body() {}
+
+func (*Envelope_EarlyReply) isEnvelope_Body() {}
+
+func (*Envelope_SyncNotice) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -1105,6 +1138,8 @@ type Batch struct {
 	IsRemote bool `protobuf:"varint,101,opt,name=is_remote,json=isRemote,proto3" json:"is_remote,omitempty"`
 	// Each RENEW from a gRPC or HTTP caller has single_use. Only for BATCH_KIND_RENEW, and never from release 0.5.0.
 	HasMarkedRenewals bool `protobuf:"varint,102,opt,name=has_marked_renewals,json=hasMarkedRenewals,proto3" json:"has_marked_renewals,omitempty"`
+	// The gateway counts sync notices, so it may get an EarlyReply. This does not affect the state.
+	AcceptsEarlyReply bool `protobuf:"varint,15,opt,name=accepts_early_reply,json=acceptsEarlyReply,proto3" json:"accepts_early_reply,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1202,6 +1237,13 @@ func (x *Batch) GetHasMarkedRenewals() bool {
 	return false
 }
 
+func (x *Batch) GetAcceptsEarlyReply() bool {
+	if x != nil {
+		return x.AcceptsEarlyReply
+	}
+	return false
+}
+
 // BatchReply answers batches and carries events. A leader that is deposed does
 // not answer the batches that it had accepted; the gateway sends them again.
 type BatchReply struct {
@@ -1217,8 +1259,10 @@ type BatchReply struct {
 	Costs []*BatchCost `protobuf:"bytes,100,rep,name=costs,proto3" json:"costs,omitempty"`
 	// Some response in segments has Response.namespace.
 	HasLeaseRejections bool `protobuf:"varint,130,opt,name=has_lease_rejections,json=hasLeaseRejections,proto3" json:"has_lease_rejections,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The early replies up to this one are committed.
+	Committed     *LogProgress `protobuf:"bytes,15,opt,name=committed,proto3" json:"committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchReply) Reset() {
@@ -1293,6 +1337,76 @@ func (x *BatchReply) GetHasLeaseRejections() bool {
 	return false
 }
 
+func (x *BatchReply) GetCommitted() *LogProgress {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+// EarlyReply is a reply from a state whose last entry is synced at the leader, but may not be committed.
+// The gateway must not act on it before follower_count followers have sent a sync notice that covers
+// that entry, or BatchReply.committed covers it.
+type EarlyReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reply         *BatchReply            `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	Entry         *LogProgress           `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	FollowerCount uint32                 `protobuf:"varint,3,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlyReply) Reset() {
+	*x = EarlyReply{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlyReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlyReply) ProtoMessage() {}
+
+func (x *EarlyReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlyReply.ProtoReflect.Descriptor instead.
+func (*EarlyReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EarlyReply) GetReply() *BatchReply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *EarlyReply) GetEntry() *LogProgress {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *EarlyReply) GetFollowerCount() uint32 {
+	if x != nil {
+		return x.FollowerCount
+	}
+	return 0
+}
+
 type BatchCost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BatchId       uint64                 `protobuf:"varint,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
@@ -1303,7 +1417,7 @@ type BatchCost struct {
 
 func (x *BatchCost) Reset() {
 	*x = BatchCost{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1429,7 @@ func (x *BatchCost) String() string {
 func (*BatchCost) ProtoMessage() {}
 
 func (x *BatchCost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1442,7 @@ func (x *BatchCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchCost.ProtoReflect.Descriptor instead.
 func (*BatchCost) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BatchCost) GetBatchId() uint64 {
@@ -1363,7 +1477,7 @@ type LockChange struct {
 
 func (x *LockChange) Reset() {
 	*x = LockChange{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1489,7 @@ func (x *LockChange) String() string {
 func (*LockChange) ProtoMessage() {}
 
 func (x *LockChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1502,7 @@ func (x *LockChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockChange.ProtoReflect.Descriptor instead.
 func (*LockChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LockChange) GetNamespace() string {
@@ -1457,7 +1571,7 @@ type LeaderQuery struct {
 
 func (x *LeaderQuery) Reset() {
 	*x = LeaderQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1583,7 @@ func (x *LeaderQuery) String() string {
 func (*LeaderQuery) ProtoMessage() {}
 
 func (x *LeaderQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1596,7 @@ func (x *LeaderQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderQuery.ProtoReflect.Descriptor instead.
 func (*LeaderQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaderQuery) GetSentAt() int64 {
@@ -1545,7 +1659,7 @@ type LeaderInfo struct {
 
 func (x *LeaderInfo) Reset() {
 	*x = LeaderInfo{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1671,7 @@ func (x *LeaderInfo) String() string {
 func (*LeaderInfo) ProtoMessage() {}
 
 func (x *LeaderInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1684,7 @@ func (x *LeaderInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderInfo.ProtoReflect.Descriptor instead.
 func (*LeaderInfo) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaderInfo) GetGroup() string {
@@ -1672,7 +1786,7 @@ type DirectoryQuery struct {
 
 func (x *DirectoryQuery) Reset() {
 	*x = DirectoryQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1798,7 @@ func (x *DirectoryQuery) String() string {
 func (*DirectoryQuery) ProtoMessage() {}
 
 func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1811,7 @@ func (x *DirectoryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryQuery.ProtoReflect.Descriptor instead.
 func (*DirectoryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DirectoryQuery) GetKnownIndex() uint64 {
@@ -1742,7 +1856,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1868,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1881,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LeaseRequest) GetGroup() string {
@@ -1843,7 +1957,7 @@ type LeaseReply struct {
 
 func (x *LeaseReply) Reset() {
 	*x = LeaseReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1969,7 @@ func (x *LeaseReply) String() string {
 func (*LeaseReply) ProtoMessage() {}
 
 func (x *LeaseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1982,7 @@ func (x *LeaseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseReply.ProtoReflect.Descriptor instead.
 func (*LeaseReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LeaseReply) GetBootId() uint64 {
@@ -1948,7 +2062,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2074,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2087,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LeaseGrant) GetPolicy() v1.Policy {
@@ -2026,7 +2140,7 @@ type AcceptorReport struct {
 
 func (x *AcceptorReport) Reset() {
 	*x = AcceptorReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2152,7 @@ func (x *AcceptorReport) String() string {
 func (*AcceptorReport) ProtoMessage() {}
 
 func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2165,7 @@ func (x *AcceptorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptorReport.ProtoReflect.Descriptor instead.
 func (*AcceptorReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcceptorReport) GetPromises() []*PromiseReport {
@@ -2121,7 +2235,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2247,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2260,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RoundTrip) GetRegion() string {
@@ -2189,7 +2303,7 @@ type PromiseReport struct {
 
 func (x *PromiseReport) Reset() {
 	*x = PromiseReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2315,7 @@ func (x *PromiseReport) String() string {
 func (*PromiseReport) ProtoMessage() {}
 
 func (x *PromiseReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2328,7 @@ func (x *PromiseReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromiseReport.ProtoReflect.Descriptor instead.
 func (*PromiseReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PromiseReport) GetGroup() string {
@@ -2299,7 +2413,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2425,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2438,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LoadReport) GetRequestsPerSecond() uint32 {
@@ -2351,7 +2465,7 @@ type NamespaceLoad struct {
 
 func (x *NamespaceLoad) Reset() {
 	*x = NamespaceLoad{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2477,7 @@ func (x *NamespaceLoad) String() string {
 func (*NamespaceLoad) ProtoMessage() {}
 
 func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2490,7 @@ func (x *NamespaceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceLoad.ProtoReflect.Descriptor instead.
 func (*NamespaceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NamespaceLoad) GetName() string {
@@ -2409,7 +2523,7 @@ type NamespaceReport struct {
 
 func (x *NamespaceReport) Reset() {
 	*x = NamespaceReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2535,7 @@ func (x *NamespaceReport) String() string {
 func (*NamespaceReport) ProtoMessage() {}
 
 func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2548,7 @@ func (x *NamespaceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceReport.ProtoReflect.Descriptor instead.
 func (*NamespaceReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NamespaceReport) GetKind() NamespaceReportKind {
@@ -2511,7 +2625,7 @@ type LogRegistration struct {
 
 func (x *LogRegistration) Reset() {
 	*x = LogRegistration{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2637,7 @@ func (x *LogRegistration) String() string {
 func (*LogRegistration) ProtoMessage() {}
 
 func (x *LogRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2650,7 @@ func (x *LogRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRegistration.ProtoReflect.Descriptor instead.
 func (*LogRegistration) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogRegistration) GetGroup() string {
@@ -2631,7 +2745,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2757,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2770,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportChunk) GetNamespace() string {
@@ -2733,7 +2847,7 @@ type ImportReply struct {
 
 func (x *ImportReply) Reset() {
 	*x = ImportReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2859,7 @@ func (x *ImportReply) String() string {
 func (*ImportReply) ProtoMessage() {}
 
 func (x *ImportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2872,7 @@ func (x *ImportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportReply.ProtoReflect.Descriptor instead.
 func (*ImportReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportReply) GetNamespace() string {
@@ -2829,7 +2943,7 @@ type AdminCall struct {
 
 func (x *AdminCall) Reset() {
 	*x = AdminCall{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2955,7 @@ func (x *AdminCall) String() string {
 func (*AdminCall) ProtoMessage() {}
 
 func (x *AdminCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2968,7 @@ func (x *AdminCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCall.ProtoReflect.Descriptor instead.
 func (*AdminCall) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdminCall) GetId() uint64 {
@@ -2912,7 +3026,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3038,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3051,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AdminReply) GetId() uint64 {
@@ -2965,7 +3079,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\x8c\x15\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\x89\x16\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -3018,7 +3132,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x11session_age_reply\x18\x83\x01 \x01(\v2\x1e.meridian.peer.SessionAgeReplyH\x00R\x0fsessionAgeReply\x12C\n" +
 	"\rpromise_query\x18\xdc\x01 \x01(\v2\x1b.meridian.peer.PromiseQueryH\x00R\fpromiseQuery\x12F\n" +
 	"\x0epromise_answer\x18\xdd\x01 \x01(\v2\x1c.meridian.peer.PromiseAnswerH\x00R\rpromiseAnswer\x12R\n" +
-	"\x12renewal_suspension\x18\xde\x01 \x01(\v2 .meridian.peer.RenewalSuspensionH\x00R\x11renewalSuspension\x12H\n" +
+	"\x12renewal_suspension\x18\xde\x01 \x01(\v2 .meridian.peer.RenewalSuspensionH\x00R\x11renewalSuspension\x12<\n" +
+	"\vearly_reply\x18\x1e \x01(\v2\x19.meridian.peer.EarlyReplyH\x00R\n" +
+	"earlyReply\x12=\n" +
+	"\vsync_notice\x18\x1f \x01(\v2\x1a.meridian.peer.LogProgressH\x00R\n" +
+	"syncNotice\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationList\x12<\n" +
 	"\vdrift_query\x18] \x01(\v2\x19.meridian.peer.DriftQueryH\x00R\n" +
 	"driftQueryB\x06\n" +
@@ -3028,7 +3146,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0eRevocationList\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\"6\n" +
 	"\rVersionReport\x12%\n" +
-	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xa7\x02\n" +
+	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xd7\x02\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.meridian.peer.BatchKindR\x04kind\x12\x18\n" +
@@ -3039,7 +3157,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"link_epoch\x18\x06 \x01(\x10R\tlinkEpoch\x12#\n" +
 	"\ris_background\x18d \x01(\bR\fisBackground\x12\x1b\n" +
 	"\tis_remote\x18e \x01(\bR\bisRemote\x12.\n" +
-	"\x13has_marked_renewals\x18f \x01(\bR\x11hasMarkedRenewals\"\x94\x02\n" +
+	"\x13has_marked_renewals\x18f \x01(\bR\x11hasMarkedRenewals\x12.\n" +
+	"\x13accepts_early_reply\x18\x0f \x01(\bR\x11acceptsEarlyReply\"\xce\x02\n" +
 	"\n" +
 	"BatchReply\x12\x1b\n" +
 	"\tbatch_ids\x18\x01 \x03(\x04R\bbatchIds\x125\n" +
@@ -3047,7 +3166,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\bsegments\x18\x03 \x01(\fR\bsegments\x123\n" +
 	"\achanges\x18\x04 \x03(\v2\x19.meridian.peer.LockChangeR\achanges\x12.\n" +
 	"\x05costs\x18d \x03(\v2\x18.meridian.peer.BatchCostR\x05costs\x121\n" +
-	"\x14has_lease_rejections\x18\x82\x01 \x01(\bR\x12hasLeaseRejections\":\n" +
+	"\x14has_lease_rejections\x18\x82\x01 \x01(\bR\x12hasLeaseRejections\x128\n" +
+	"\tcommitted\x18\x0f \x01(\v2\x1a.meridian.peer.LogProgressR\tcommitted\"\x96\x01\n" +
+	"\n" +
+	"EarlyReply\x12/\n" +
+	"\x05reply\x18\x01 \x01(\v2\x19.meridian.peer.BatchReplyR\x05reply\x120\n" +
+	"\x05entry\x18\x02 \x01(\v2\x1a.meridian.peer.LogProgressR\x05entry\x12%\n" +
+	"\x0efollower_count\x18\x03 \x01(\rR\rfollowerCount\":\n" +
 	"\tBatchCost\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x04R\abatchId\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x04R\x04cost\"\x9e\x02\n" +
@@ -3236,7 +3361,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Lane)(0),                     // 0: meridian.peer.Lane
 	(BatchKind)(0),                // 1: meridian.peer.BatchKind
@@ -3248,118 +3373,125 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*VersionReport)(nil),         // 7: meridian.peer.VersionReport
 	(*Batch)(nil),                 // 8: meridian.peer.Batch
 	(*BatchReply)(nil),            // 9: meridian.peer.BatchReply
-	(*BatchCost)(nil),             // 10: meridian.peer.BatchCost
-	(*LockChange)(nil),            // 11: meridian.peer.LockChange
-	(*LeaderQuery)(nil),           // 12: meridian.peer.LeaderQuery
-	(*LeaderInfo)(nil),            // 13: meridian.peer.LeaderInfo
-	(*DirectoryQuery)(nil),        // 14: meridian.peer.DirectoryQuery
-	(*LeaseRequest)(nil),          // 15: meridian.peer.LeaseRequest
-	(*LeaseReply)(nil),            // 16: meridian.peer.LeaseReply
-	(*LeaseGrant)(nil),            // 17: meridian.peer.LeaseGrant
-	(*AcceptorReport)(nil),        // 18: meridian.peer.AcceptorReport
-	(*RoundTrip)(nil),             // 19: meridian.peer.RoundTrip
-	(*PromiseReport)(nil),         // 20: meridian.peer.PromiseReport
-	(*LoadReport)(nil),            // 21: meridian.peer.LoadReport
-	(*NamespaceLoad)(nil),         // 22: meridian.peer.NamespaceLoad
-	(*NamespaceReport)(nil),       // 23: meridian.peer.NamespaceReport
-	(*LogRegistration)(nil),       // 24: meridian.peer.LogRegistration
-	(*ImportChunk)(nil),           // 25: meridian.peer.ImportChunk
-	(*ImportReply)(nil),           // 26: meridian.peer.ImportReply
-	(*AdminCall)(nil),             // 27: meridian.peer.AdminCall
-	(*AdminReply)(nil),            // 28: meridian.peer.AdminReply
-	(v1.Role)(0),                  // 29: meridian.v1.Role
-	(*ReplicationMessage)(nil),    // 30: meridian.peer.ReplicationMessage
-	(*v1.Directory)(nil),          // 31: meridian.v1.Directory
-	(*DirectoryConfirmation)(nil), // 32: meridian.peer.DirectoryConfirmation
-	(*RecoveryReport)(nil),        // 33: meridian.peer.RecoveryReport
-	(*WallClockQuery)(nil),        // 34: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 35: meridian.peer.WallClockReply
-	(*ViewQuery)(nil),             // 36: meridian.peer.ViewQuery
-	(*ViewReply)(nil),             // 37: meridian.peer.ViewReply
-	(*GatewayReport)(nil),         // 38: meridian.peer.GatewayReport
-	(*PlacementReport)(nil),       // 39: meridian.peer.PlacementReport
-	(*SessionAgeQuery)(nil),       // 40: meridian.peer.SessionAgeQuery
-	(*SessionAgeReply)(nil),       // 41: meridian.peer.SessionAgeReply
-	(*PromiseQuery)(nil),          // 42: meridian.peer.PromiseQuery
-	(*PromiseAnswer)(nil),         // 43: meridian.peer.PromiseAnswer
-	(*RenewalSuspension)(nil),     // 44: meridian.peer.RenewalSuspension
-	(*v1.LockState)(nil),          // 45: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 46: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 47: meridian.peer.Challenge
-	(v1.Policy)(0),                // 48: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 49: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 50: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 51: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 52: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 53: meridian.v1.Response
+	(*EarlyReply)(nil),            // 10: meridian.peer.EarlyReply
+	(*BatchCost)(nil),             // 11: meridian.peer.BatchCost
+	(*LockChange)(nil),            // 12: meridian.peer.LockChange
+	(*LeaderQuery)(nil),           // 13: meridian.peer.LeaderQuery
+	(*LeaderInfo)(nil),            // 14: meridian.peer.LeaderInfo
+	(*DirectoryQuery)(nil),        // 15: meridian.peer.DirectoryQuery
+	(*LeaseRequest)(nil),          // 16: meridian.peer.LeaseRequest
+	(*LeaseReply)(nil),            // 17: meridian.peer.LeaseReply
+	(*LeaseGrant)(nil),            // 18: meridian.peer.LeaseGrant
+	(*AcceptorReport)(nil),        // 19: meridian.peer.AcceptorReport
+	(*RoundTrip)(nil),             // 20: meridian.peer.RoundTrip
+	(*PromiseReport)(nil),         // 21: meridian.peer.PromiseReport
+	(*LoadReport)(nil),            // 22: meridian.peer.LoadReport
+	(*NamespaceLoad)(nil),         // 23: meridian.peer.NamespaceLoad
+	(*NamespaceReport)(nil),       // 24: meridian.peer.NamespaceReport
+	(*LogRegistration)(nil),       // 25: meridian.peer.LogRegistration
+	(*ImportChunk)(nil),           // 26: meridian.peer.ImportChunk
+	(*ImportReply)(nil),           // 27: meridian.peer.ImportReply
+	(*AdminCall)(nil),             // 28: meridian.peer.AdminCall
+	(*AdminReply)(nil),            // 29: meridian.peer.AdminReply
+	(v1.Role)(0),                  // 30: meridian.v1.Role
+	(*ReplicationMessage)(nil),    // 31: meridian.peer.ReplicationMessage
+	(*v1.Directory)(nil),          // 32: meridian.v1.Directory
+	(*DirectoryConfirmation)(nil), // 33: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 34: meridian.peer.RecoveryReport
+	(*WallClockQuery)(nil),        // 35: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 36: meridian.peer.WallClockReply
+	(*ViewQuery)(nil),             // 37: meridian.peer.ViewQuery
+	(*ViewReply)(nil),             // 38: meridian.peer.ViewReply
+	(*GatewayReport)(nil),         // 39: meridian.peer.GatewayReport
+	(*PlacementReport)(nil),       // 40: meridian.peer.PlacementReport
+	(*SessionAgeQuery)(nil),       // 41: meridian.peer.SessionAgeQuery
+	(*SessionAgeReply)(nil),       // 42: meridian.peer.SessionAgeReply
+	(*PromiseQuery)(nil),          // 43: meridian.peer.PromiseQuery
+	(*PromiseAnswer)(nil),         // 44: meridian.peer.PromiseAnswer
+	(*RenewalSuspension)(nil),     // 45: meridian.peer.RenewalSuspension
+	(*LogProgress)(nil),           // 46: meridian.peer.LogProgress
+	(*v1.LockState)(nil),          // 47: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 48: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 49: meridian.peer.Challenge
+	(v1.Policy)(0),                // 50: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 51: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 52: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 53: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 54: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 55: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	29, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
-	29, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
+	30, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
+	30, // 1: meridian.peer.Envelope.to_role:type_name -> meridian.v1.Role
 	0,  // 2: meridian.peer.Envelope.lane:type_name -> meridian.peer.Lane
-	30, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
+	31, // 3: meridian.peer.Envelope.replication:type_name -> meridian.peer.ReplicationMessage
 	8,  // 4: meridian.peer.Envelope.batch:type_name -> meridian.peer.Batch
 	9,  // 5: meridian.peer.Envelope.batch_reply:type_name -> meridian.peer.BatchReply
-	12, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
-	13, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
-	14, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
-	31, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
-	15, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
-	16, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
-	18, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
-	23, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
-	25, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
-	26, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
-	27, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
-	28, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
-	24, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
+	13, // 6: meridian.peer.Envelope.leader_query:type_name -> meridian.peer.LeaderQuery
+	14, // 7: meridian.peer.Envelope.leader_info:type_name -> meridian.peer.LeaderInfo
+	15, // 8: meridian.peer.Envelope.directory_query:type_name -> meridian.peer.DirectoryQuery
+	32, // 9: meridian.peer.Envelope.directory:type_name -> meridian.v1.Directory
+	16, // 10: meridian.peer.Envelope.lease_request:type_name -> meridian.peer.LeaseRequest
+	17, // 11: meridian.peer.Envelope.lease_reply:type_name -> meridian.peer.LeaseReply
+	19, // 12: meridian.peer.Envelope.acceptor_report:type_name -> meridian.peer.AcceptorReport
+	24, // 13: meridian.peer.Envelope.namespace_report:type_name -> meridian.peer.NamespaceReport
+	26, // 14: meridian.peer.Envelope.import_chunk:type_name -> meridian.peer.ImportChunk
+	27, // 15: meridian.peer.Envelope.import_reply:type_name -> meridian.peer.ImportReply
+	28, // 16: meridian.peer.Envelope.admin_call:type_name -> meridian.peer.AdminCall
+	29, // 17: meridian.peer.Envelope.admin_reply:type_name -> meridian.peer.AdminReply
+	25, // 18: meridian.peer.Envelope.log_registration:type_name -> meridian.peer.LogRegistration
 	7,  // 19: meridian.peer.Envelope.version_report:type_name -> meridian.peer.VersionReport
-	32, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
-	33, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
-	34, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
-	35, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
-	36, // 24: meridian.peer.Envelope.view_query:type_name -> meridian.peer.ViewQuery
-	37, // 25: meridian.peer.Envelope.view_reply:type_name -> meridian.peer.ViewReply
-	31, // 26: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
-	38, // 27: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
-	39, // 28: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
-	21, // 29: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
-	40, // 30: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
-	41, // 31: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
-	42, // 32: meridian.peer.Envelope.promise_query:type_name -> meridian.peer.PromiseQuery
-	43, // 33: meridian.peer.Envelope.promise_answer:type_name -> meridian.peer.PromiseAnswer
-	44, // 34: meridian.peer.Envelope.renewal_suspension:type_name -> meridian.peer.RenewalSuspension
-	6,  // 35: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	5,  // 36: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
-	1,  // 37: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 38: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	11, // 39: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	10, // 40: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	45, // 41: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	45, // 42: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	46, // 43: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	47, // 44: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	17, // 45: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	17, // 46: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	17, // 47: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
-	17, // 48: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
-	48, // 49: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	20, // 50: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	49, // 51: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	19, // 52: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	50, // 53: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	17, // 54: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
-	48, // 55: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	22, // 56: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 57: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	51, // 58: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	52, // 59: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	53, // 60: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	33, // 20: meridian.peer.Envelope.directory_confirmation:type_name -> meridian.peer.DirectoryConfirmation
+	34, // 21: meridian.peer.Envelope.recovery_report:type_name -> meridian.peer.RecoveryReport
+	35, // 22: meridian.peer.Envelope.wall_clock_query:type_name -> meridian.peer.WallClockQuery
+	36, // 23: meridian.peer.Envelope.wall_clock_reply:type_name -> meridian.peer.WallClockReply
+	37, // 24: meridian.peer.Envelope.view_query:type_name -> meridian.peer.ViewQuery
+	38, // 25: meridian.peer.Envelope.view_reply:type_name -> meridian.peer.ViewReply
+	32, // 26: meridian.peer.Envelope.applied_view:type_name -> meridian.v1.Directory
+	39, // 27: meridian.peer.Envelope.gateway_report:type_name -> meridian.peer.GatewayReport
+	40, // 28: meridian.peer.Envelope.placement_report:type_name -> meridian.peer.PlacementReport
+	22, // 29: meridian.peer.Envelope.load_report:type_name -> meridian.peer.LoadReport
+	41, // 30: meridian.peer.Envelope.session_age_query:type_name -> meridian.peer.SessionAgeQuery
+	42, // 31: meridian.peer.Envelope.session_age_reply:type_name -> meridian.peer.SessionAgeReply
+	43, // 32: meridian.peer.Envelope.promise_query:type_name -> meridian.peer.PromiseQuery
+	44, // 33: meridian.peer.Envelope.promise_answer:type_name -> meridian.peer.PromiseAnswer
+	45, // 34: meridian.peer.Envelope.renewal_suspension:type_name -> meridian.peer.RenewalSuspension
+	10, // 35: meridian.peer.Envelope.early_reply:type_name -> meridian.peer.EarlyReply
+	46, // 36: meridian.peer.Envelope.sync_notice:type_name -> meridian.peer.LogProgress
+	6,  // 37: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 38: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 39: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 40: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	12, // 41: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	11, // 42: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	46, // 43: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
+	9,  // 44: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
+	46, // 45: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
+	47, // 46: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	47, // 47: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	48, // 48: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	49, // 49: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	18, // 50: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 51: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 52: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
+	18, // 53: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
+	50, // 54: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	21, // 55: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	51, // 56: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	20, // 57: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	52, // 58: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	18, // 59: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
+	50, // 60: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	23, // 61: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 62: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	53, // 63: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	54, // 64: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	55, // 65: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3405,6 +3537,8 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_PromiseQuery)(nil),
 		(*Envelope_PromiseAnswer)(nil),
 		(*Envelope_RenewalSuspension)(nil),
+		(*Envelope_EarlyReply)(nil),
+		(*Envelope_SyncNotice)(nil),
 		(*Envelope_RevocationList)(nil),
 		(*Envelope_DriftQuery)(nil),
 	}
@@ -3414,7 +3548,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

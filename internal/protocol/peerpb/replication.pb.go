@@ -292,9 +292,11 @@ type RaftMessage struct {
 	// In a heartbeat: data for the state machine of the recipient, which is not logged.
 	Attachments [][]byte `protobuf:"bytes,30,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	// In a response to a leader: the IDs of the sender's machine, the preferred one first.
-	MachineIds    []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MachineIds []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
+	// In an append: asks the follower to tell gateways too when it has synced the entries.
+	SyncNoticeRequest *SyncNoticeRequest `protobuf:"bytes,40,opt,name=sync_notice_request,json=syncNoticeRequest,proto3" json:"sync_notice_request,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -460,6 +462,129 @@ func (x *RaftMessage) GetMachineIds() []uint64 {
 	return nil
 }
 
+func (x *RaftMessage) GetSyncNoticeRequest() *SyncNoticeRequest {
+	if x != nil {
+		return x.SyncNoticeRequest
+	}
+	return nil
+}
+
+type SyncNoticeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For LogProgress.quorum_key.
+	QuorumKey uint64 `protobuf:"fixed64,1,opt,name=quorum_key,json=quorumKey,proto3" json:"quorum_key,omitempty"`
+	// The incarnations that the leader knows of the voters, in the order of their names.
+	Incarnations  []uint64 `protobuf:"varint,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Gateways      []string `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncNoticeRequest) Reset() {
+	*x = SyncNoticeRequest{}
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncNoticeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncNoticeRequest) ProtoMessage() {}
+
+func (x *SyncNoticeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncNoticeRequest.ProtoReflect.Descriptor instead.
+func (*SyncNoticeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SyncNoticeRequest) GetQuorumKey() uint64 {
+	if x != nil {
+		return x.QuorumKey
+	}
+	return 0
+}
+
+func (x *SyncNoticeRequest) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *SyncNoticeRequest) GetGateways() []string {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+// LogProgress identifies a prefix of a leader's log.
+type LogProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number that the leader replaces with each term, membership or incarnation of a voter.
+	QuorumKey     uint64 `protobuf:"fixed64,1,opt,name=quorum_key,json=quorumKey,proto3" json:"quorum_key,omitempty"`
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogProgress) Reset() {
+	*x = LogProgress{}
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogProgress) ProtoMessage() {}
+
+func (x *LogProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogProgress.ProtoReflect.Descriptor instead.
+func (*LogProgress) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LogProgress) GetQuorumKey() uint64 {
+	if x != nil {
+		return x.QuorumKey
+	}
+	return 0
+}
+
+func (x *LogProgress) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Incarnation identifies the starts of a node that one marker connects. A later
 // incarnation has a higher number.
 type Incarnation struct {
@@ -472,7 +597,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[2]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +609,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[2]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +622,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Incarnation) GetNode() string {
@@ -526,7 +651,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[3]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +663,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[3]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +676,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -596,7 +721,7 @@ type RaftSnapshot struct {
 
 func (x *RaftSnapshot) Reset() {
 	*x = RaftSnapshot{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +733,7 @@ func (x *RaftSnapshot) String() string {
 func (*RaftSnapshot) ProtoMessage() {}
 
 func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +746,7 @@ func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshot.ProtoReflect.Descriptor instead.
 func (*RaftSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftSnapshot) GetTerm() uint64 {
@@ -666,7 +791,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +803,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +816,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotChunk) GetTotalSize() int64 {
@@ -736,7 +861,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +873,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +886,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -815,7 +940,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +952,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +965,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -981,7 +1106,7 @@ type Marker struct {
 
 func (x *Marker) Reset() {
 	*x = Marker{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1118,7 @@ func (x *Marker) String() string {
 func (*Marker) ProtoMessage() {}
 
 func (x *Marker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1131,7 @@ func (x *Marker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marker.ProtoReflect.Descriptor instead.
 func (*Marker) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Marker) GetTerm() uint64 {
@@ -1133,7 +1258,7 @@ type CommittedEntry struct {
 
 func (x *CommittedEntry) Reset() {
 	*x = CommittedEntry{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1270,7 @@ func (x *CommittedEntry) String() string {
 func (*CommittedEntry) ProtoMessage() {}
 
 func (x *CommittedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1283,7 @@ func (x *CommittedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedEntry.ProtoReflect.Descriptor instead.
 func (*CommittedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommittedEntry) GetTerm() uint64 {
@@ -1201,7 +1326,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1338,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1351,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinRequest) GetMemberId() uint64 {
@@ -1287,7 +1412,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1424,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1437,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -1382,7 +1507,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1519,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1532,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1471,7 +1596,7 @@ type FenceQuery struct {
 
 func (x *FenceQuery) Reset() {
 	*x = FenceQuery{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1608,7 @@ func (x *FenceQuery) String() string {
 func (*FenceQuery) ProtoMessage() {}
 
 func (x *FenceQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1621,7 @@ func (x *FenceQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceQuery.ProtoReflect.Descriptor instead.
 func (*FenceQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FenceQuery) GetBootId() uint64 {
@@ -1530,7 +1655,7 @@ type FenceReply struct {
 
 func (x *FenceReply) Reset() {
 	*x = FenceReply{}
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1667,7 @@ func (x *FenceReply) String() string {
 func (*FenceReply) ProtoMessage() {}
 
 func (x *FenceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1680,7 @@ func (x *FenceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceReply.ProtoReflect.Descriptor instead.
 func (*FenceReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FenceReply) GetQuery() *FenceQuery {
@@ -1624,7 +1749,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"fenceQuery\x12<\n" +
 	"\vfence_reply\x18y \x01(\v2\x19.meridian.peer.FenceReplyH\x00R\n" +
 	"fenceReplyB\x06\n" +
-	"\x04body\"\x93\x05\n" +
+	"\x04body\"\xe5\x05\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1647,7 +1772,17 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x13is_history_unproven\x18\x11 \x01(\bR\x11isHistoryUnproven\x12 \n" +
 	"\vattachments\x18\x1e \x03(\fR\vattachments\x12\x1f\n" +
 	"\vmachine_ids\x18< \x03(\x06R\n" +
-	"machineIds\"9\n" +
+	"machineIds\x12P\n" +
+	"\x13sync_notice_request\x18( \x01(\v2 .meridian.peer.SyncNoticeRequestR\x11syncNoticeRequest\"r\n" +
+	"\x11SyncNoticeRequest\x12\x1d\n" +
+	"\n" +
+	"quorum_key\x18\x01 \x01(\x06R\tquorumKey\x12\"\n" +
+	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\x12\x1a\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgateways\"B\n" +
+	"\vLogProgress\x12\x1d\n" +
+	"\n" +
+	"quorum_key\x18\x01 \x01(\x06R\tquorumKey\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"9\n" +
 	"\vIncarnation\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"]\n" +
@@ -1785,52 +1920,55 @@ func file_internal_protocol_peerpb_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_protocol_peerpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_protocol_peerpb_replication_proto_goTypes = []any{
 	(Proof)(0),                 // 0: meridian.peer.Proof
 	(*ReplicationMessage)(nil), // 1: meridian.peer.ReplicationMessage
 	(*RaftMessage)(nil),        // 2: meridian.peer.RaftMessage
-	(*Incarnation)(nil),        // 3: meridian.peer.Incarnation
-	(*RaftEntry)(nil),          // 4: meridian.peer.RaftEntry
-	(*RaftSnapshot)(nil),       // 5: meridian.peer.RaftSnapshot
-	(*SnapshotChunk)(nil),      // 6: meridian.peer.SnapshotChunk
-	(*RecoveryQuery)(nil),      // 7: meridian.peer.RecoveryQuery
-	(*RecoveryReply)(nil),      // 8: meridian.peer.RecoveryReply
-	(*Marker)(nil),             // 9: meridian.peer.Marker
-	(*CommittedEntry)(nil),     // 10: meridian.peer.CommittedEntry
-	(*JoinRequest)(nil),        // 11: meridian.peer.JoinRequest
-	(*Membership)(nil),         // 12: meridian.peer.Membership
-	(*Member)(nil),             // 13: meridian.peer.Member
-	(*FenceQuery)(nil),         // 14: meridian.peer.FenceQuery
-	(*FenceReply)(nil),         // 15: meridian.peer.FenceReply
+	(*SyncNoticeRequest)(nil),  // 3: meridian.peer.SyncNoticeRequest
+	(*LogProgress)(nil),        // 4: meridian.peer.LogProgress
+	(*Incarnation)(nil),        // 5: meridian.peer.Incarnation
+	(*RaftEntry)(nil),          // 6: meridian.peer.RaftEntry
+	(*RaftSnapshot)(nil),       // 7: meridian.peer.RaftSnapshot
+	(*SnapshotChunk)(nil),      // 8: meridian.peer.SnapshotChunk
+	(*RecoveryQuery)(nil),      // 9: meridian.peer.RecoveryQuery
+	(*RecoveryReply)(nil),      // 10: meridian.peer.RecoveryReply
+	(*Marker)(nil),             // 11: meridian.peer.Marker
+	(*CommittedEntry)(nil),     // 12: meridian.peer.CommittedEntry
+	(*JoinRequest)(nil),        // 13: meridian.peer.JoinRequest
+	(*Membership)(nil),         // 14: meridian.peer.Membership
+	(*Member)(nil),             // 15: meridian.peer.Member
+	(*FenceQuery)(nil),         // 16: meridian.peer.FenceQuery
+	(*FenceReply)(nil),         // 17: meridian.peer.FenceReply
 }
 var file_internal_protocol_peerpb_replication_proto_depIdxs = []int32{
 	2,  // 0: meridian.peer.ReplicationMessage.raft:type_name -> meridian.peer.RaftMessage
-	7,  // 1: meridian.peer.ReplicationMessage.recovery_query:type_name -> meridian.peer.RecoveryQuery
-	8,  // 2: meridian.peer.ReplicationMessage.recovery_reply:type_name -> meridian.peer.RecoveryReply
-	11, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
-	6,  // 4: meridian.peer.ReplicationMessage.snapshot_chunk_request:type_name -> meridian.peer.SnapshotChunk
-	6,  // 5: meridian.peer.ReplicationMessage.snapshot_chunk:type_name -> meridian.peer.SnapshotChunk
-	14, // 6: meridian.peer.ReplicationMessage.fence_query:type_name -> meridian.peer.FenceQuery
-	15, // 7: meridian.peer.ReplicationMessage.fence_reply:type_name -> meridian.peer.FenceReply
-	4,  // 8: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
-	5,  // 9: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
-	3,  // 10: meridian.peer.RaftMessage.incarnations:type_name -> meridian.peer.Incarnation
-	6,  // 11: meridian.peer.RaftSnapshot.first_chunk:type_name -> meridian.peer.SnapshotChunk
-	3,  // 12: meridian.peer.RecoveryQuery.incarnations:type_name -> meridian.peer.Incarnation
-	12, // 13: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
-	10, // 14: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
-	3,  // 15: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
-	0,  // 16: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
-	3,  // 17: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
-	10, // 18: meridian.peer.Marker.caught_up:type_name -> meridian.peer.CommittedEntry
-	13, // 19: meridian.peer.Membership.members:type_name -> meridian.peer.Member
-	14, // 20: meridian.peer.FenceReply.query:type_name -> meridian.peer.FenceQuery
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 1: meridian.peer.ReplicationMessage.recovery_query:type_name -> meridian.peer.RecoveryQuery
+	10, // 2: meridian.peer.ReplicationMessage.recovery_reply:type_name -> meridian.peer.RecoveryReply
+	13, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
+	8,  // 4: meridian.peer.ReplicationMessage.snapshot_chunk_request:type_name -> meridian.peer.SnapshotChunk
+	8,  // 5: meridian.peer.ReplicationMessage.snapshot_chunk:type_name -> meridian.peer.SnapshotChunk
+	16, // 6: meridian.peer.ReplicationMessage.fence_query:type_name -> meridian.peer.FenceQuery
+	17, // 7: meridian.peer.ReplicationMessage.fence_reply:type_name -> meridian.peer.FenceReply
+	6,  // 8: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
+	7,  // 9: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
+	5,  // 10: meridian.peer.RaftMessage.incarnations:type_name -> meridian.peer.Incarnation
+	3,  // 11: meridian.peer.RaftMessage.sync_notice_request:type_name -> meridian.peer.SyncNoticeRequest
+	8,  // 12: meridian.peer.RaftSnapshot.first_chunk:type_name -> meridian.peer.SnapshotChunk
+	5,  // 13: meridian.peer.RecoveryQuery.incarnations:type_name -> meridian.peer.Incarnation
+	14, // 14: meridian.peer.RecoveryReply.membership:type_name -> meridian.peer.Membership
+	12, // 15: meridian.peer.RecoveryReply.committed:type_name -> meridian.peer.CommittedEntry
+	5,  // 16: meridian.peer.RecoveryReply.incarnations:type_name -> meridian.peer.Incarnation
+	0,  // 17: meridian.peer.RecoveryReply.proof:type_name -> meridian.peer.Proof
+	5,  // 18: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
+	12, // 19: meridian.peer.Marker.caught_up:type_name -> meridian.peer.CommittedEntry
+	15, // 20: meridian.peer.Membership.members:type_name -> meridian.peer.Member
+	16, // 21: meridian.peer.FenceReply.query:type_name -> meridian.peer.FenceQuery
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_replication_proto_init() }
@@ -1854,7 +1992,7 @@ func file_internal_protocol_peerpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_replication_proto_rawDesc), len(file_internal_protocol_peerpb_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
