@@ -12,6 +12,10 @@ import (
 // ResidualValidityVersion is the first format version with residual validity, and with a namespace's own maximum TTL.
 const ResidualValidityVersion = 5
 
+// defaultFastValidity replaces the maximum TTL of a fast namespace that sets none, as the longest validity of a remote session.
+// It outlasts a takeover that starts just before a renewal.
+const defaultFastValidity = 10 * time.Second
+
 // GetMaxTTL returns the longest TTL of a new session in namespace.
 func GetMaxTTL(directory *meridianv1.Directory, namespace *meridianv1.Namespace) time.Duration {
 	return clock.FromMilliseconds(cmp.Or(namespace.GetMaxTtlMs(), directory.GetDurationMs()))
@@ -23,7 +27,17 @@ func GetValidityLimit(namespace *meridianv1.Namespace, leaseDuration time.Durati
 	if namespace.LeaseOverrunMs == 0 {
 		return leaseDuration
 	}
-	return max(leaseDuration, clock.FromMilliseconds(namespace.MaxTtlMs))
+	return max(leaseDuration, cmp.Or(clock.FromMilliseconds(namespace.MaxTtlMs), defaultFastValidity))
+}
+
+// GetSecondaryOverrun returns by how much a remote session of namespace may outlast the lease once it has had a secondary.
+// If that is 0, no holder could outlast a takeover, so the namespace gets no secondary.
+func GetSecondaryOverrun(directory *meridianv1.Directory, namespace *meridianv1.Namespace) time.Duration {
+	if namespace.Policy != meridianv1.Policy_POLICY_FAST {
+		return 0
+	}
+	validity := cmp.Or(clock.FromMilliseconds(namespace.MaxTtlMs), min(GetMaxTTL(directory, namespace), defaultFastValidity))
+	return max(validity-GetLeaseTiming(directory, namespace.Policy).Duration, 0)
 }
 
 // GetLongestValidity bounds the validity of each response of the present owner of namespace that may not have expired.

@@ -80,6 +80,9 @@ func (v *Voter) recordChange(command *delegation.Command) {
 			v.counters[counterCompletedMoves]++
 			v.logChange("completed a move or deletion", "namespace", report.Namespace, "move_id", report.MoveId)
 		}
+	case *delegation.Command_SetSecondaries:
+		changes := action.SetSecondaries.Changes
+		v.logChange("changed secondaries", "namespace_count", len(changes), "first_namespace", changes[0].Namespace, "secondary_group", changes[0].Group)
 	case *delegation.Command_SetVoters:
 		v.logChange("changed the voters", "voter_count", len(v.Directory().Voters))
 	case *delegation.Command_Assign, *delegation.Command_FinishRestore:

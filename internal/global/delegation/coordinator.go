@@ -33,6 +33,7 @@ type Coordinator struct {
 	// moveAttempts has the latest move of each namespace that is not where it belongs.
 	moveAttempts map[string]moveAttempt
 	balance      balanceState
+	secondaries  secondaryState
 }
 
 // NewCoordinator returns the coordinator of a voter that became leader at now.
@@ -50,6 +51,7 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 		lapses:          map[LeaseID]lapseRecord{},
 		moveAttempts:    map[string]moveAttempt{},
 		balance:         newBalanceState(),
+		secondaries:     newSecondaryState(),
 	}
 }
 
@@ -102,6 +104,7 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 	} else {
 		p.planSuspensions()
 		p.planNamespaces()
+		p.planSecondaries()
 		p.planBalancingMoves(cfg.GetRebalanceThreshold())
 	}
 	if state.Version >= failoverVersion {

@@ -31,7 +31,7 @@ func (f *fixture) requireFastTakeoverAfter(delay time.Duration) {
 }
 
 func TestFastTakeoverWaitsOnlyForItsOwnLease(t *testing.T) {
-	f := newFastFixture(t)
+	f := newSecondaryFixture(t)
 	f.requireFastTakeoverAfter(fastPromiseDuration)
 	require.NotEmpty(t, f.findNamespace("fast").Group)
 	require.Equal(t, "a", f.findNamespace("a").Group)

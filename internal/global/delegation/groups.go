@@ -94,6 +94,7 @@ func (t *transition) removeGroup(name string) *Rejection {
 		return rejection
 	}
 	group.Removing = true
+	t.endSecondaries(name) // Guard REMOVAL_ENDS_SECONDARY.
 	t.dropSuspendedTables(name)
 	t.deleteRemovedGroups()
 	return nil

@@ -1,6 +1,7 @@
 package delegation
 
 import (
+	"cmp"
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -77,7 +78,7 @@ func (t *transition) assertNamespaceChange(previous *State, before *meridianv1.N
 	case destination != getDestinationLease(before) || !slices.Contains(t.transferredTo, destination):
 		violation = "left an unexpired lease without a transfer"
 	}
-	if violation != "" {
+	if violation = cmp.Or(violation, describeSecondaryViolation(before, after)); violation != "" {
 		invariant.Failf("at global entry %d, namespace %s %s: {%v} became {%v}", t.index, before.Name, violation, before, after)
 	}
 }

@@ -88,7 +88,7 @@ func (t *transition) startRequestedMove(namespace *meridianv1.Namespace, destina
 		if rejection := checkNoResidual(namespace); rejection != nil {
 			return rejection
 		}
-		namespace.Policy, namespace.MaxTtlMs, namespace.SuspendedGroup = destination.Policy, maxTTLMilliseconds, ""
+		namespace.Policy, namespace.MaxTtlMs, namespace.SuspendedGroup, namespace.Secondary = destination.Policy, maxTTLMilliseconds, "", nil
 		if destination.Group == "" {
 			return nil
 		}
@@ -173,6 +173,9 @@ func (s *State) CheckNamespaceReport(report *peerpb.NamespaceReport) *Rejection 
 	if report.GetKind() == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RESUMABLE && report.Group != "" {
 		return s.checkResumption(namespace, report)
 	}
+	if report.GetKind() == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPY_COMPLETE {
+		return checkCopyCompletion(namespace, report)
+	}
 	if report.GetGroup() == "" || namespace.GetGroup() != report.Group {
 		return rejectPrecondition("group %q does not own namespace %q", report.GetGroup(), report.GetNamespace())
 	}
@@ -216,6 +219,9 @@ func (t *transition) applyNamespaceReport(report *peerpb.NamespaceReport) *Rejec
 		return nil
 	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_RESUMABLE:
 		return t.resumeNamespace(namespace)
+	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPY_COMPLETE:
+		namespace.Secondary.IsComplete = true
+		return nil
 	case isDeleting(namespace):
 		namespace.ResidualValidity = nil // The owner has found no lock, or has outwaited it.
 		t.completeDeletion(namespace)
@@ -231,9 +237,10 @@ func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejecti
 	}
 	t.recordTransfer(namespace)
 	namespace.MaxTtlMs = namespace.Move.MaxTtlMs
+	namespace.Secondary = nil // Guard TRANSFER_ENDS_SECONDARY.
 	destination := getDestinationLease(namespace)
 	if destination.Group != namespace.Group {
-		namespace.TableId, namespace.Imported = namespace.Move.Id, true
+		namespace.TableId, namespace.Imported, namespace.ActivatedSecondaryId = namespace.Move.Id, true, 0
 	}
 	if namespace.Move.SetsHomeGroup {
 		namespace.HomeGroup = destination.Group

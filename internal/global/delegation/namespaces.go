@@ -50,7 +50,7 @@ func (t *transition) assignEmptyTable(namespace *meridianv1.Namespace, group str
 		return rejection
 	}
 	namespace.Group, namespace.SuspendedGroup, namespace.LeaseOverrunMs = group, "", 0
-	namespace.HomeGroup = cmp.Or(namespace.HomeGroup, group)
+	namespace.HomeGroup, namespace.Secondary, namespace.ActivatedSecondaryId = cmp.Or(namespace.HomeGroup, group), nil, 0
 	namespace.TableId, namespace.Imported = uint64(t.index), false // Guard TABLE_ID.
 	return nil
 }
@@ -59,6 +59,7 @@ func (t *transition) assignEmptyTable(namespace *meridianv1.Namespace, group str
 // That cancels its move, or completes its deletion if no holder is left.
 func clearOwner(namespace *meridianv1.Namespace) {
 	if isDeleting(namespace) {
+		namespace.Secondary = nil                                                                  // Guard DELETION_ENDS_SECONDARY.
 		if namespace.Group, namespace.SuspendedGroup = "", ""; namespace.ResidualValidity != nil { // Guard RESIDUAL_BLOCKS_DELETE.
 			return
 		}

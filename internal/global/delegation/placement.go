@@ -96,6 +96,9 @@ const drainedHomeVersion = 4
 // selectNewOwner returns the group for a namespace without an owner, or "". A draining
 // home group qualifies if no failover region accepts namespaces, since the drain would leave it there too.
 func (p *placement) selectNewOwner(namespace *meridianv1.Namespace) string {
+	if p.mayActivateSecondary(namespace) {
+		return namespace.Secondary.Group
+	}
 	if namespace.ResidualValidity != nil {
 		return ""
 	}
@@ -151,7 +154,9 @@ func (t *transition) assignUnownedNamespaces(renewing []*RenewingLease) {
 		if !needsOwner(namespace) {
 			continue
 		}
-		if group := p.selectNewOwner(namespace); group != "" && t.assignEmptyTable(namespace, group) == nil {
+		if p.mayActivateSecondary(namespace) && t.activateSecondary(namespace) == nil {
+			p.countNamespace(namespace.Group)
+		} else if group := p.selectNewOwner(namespace); group != "" && t.assignEmptyTable(namespace, group) == nil {
 			p.countNamespace(group)
 		}
 	}

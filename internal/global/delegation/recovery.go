@@ -93,6 +93,7 @@ func (t *transition) startRound(isVerifying bool) {
 	t.HasNoPredecessor = t.HasNoPredecessor && !t.hasLogID() // Lost entries may have finished the first round.
 	t.Directory.Recovery, t.ConfiguredGroups = recovery, nil
 	t.Directory.VoterMembers = nil // Guard ERASE_VOTERS: this history may run on other machines.
+	t.endAllSecondaries()          // Guard RECOVERY_ENDS_SECONDARY.
 }
 
 // listAttestedGroups returns the groups that were attested during the current round, and so

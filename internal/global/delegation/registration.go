@@ -88,6 +88,7 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 	}
 	group := directory.FindGroup(t.Directory, registration.Group)
 	group.LogId, group.Founders = registration.LogId, nil
+	t.endSecondaries(group.Name) // Guard HISTORY_ENDS_SECONDARY.
 	t.dropSuspendedTables(group.Name)
 	if t.hasHistoryIDs() {
 		group.HistoryId = registration.HistoryId

@@ -195,6 +195,8 @@ func (t *transition) applyCommand(command *Command) *Rejection {
 		return t.registerLog(action.RegisterLog)
 	case *Command_ResetLapseCount:
 		return t.resetLapseCount(action.ResetLapseCount)
+	case *Command_SetSecondaries:
+		t.setSecondaries(action.SetSecondaries)
 	case *Command_AddFastLease:
 		t.addFastLease(action.AddFastLease)
 	case *Command_Upgrade:

@@ -131,6 +131,7 @@ func (t *transition) attestDestroyed(request *meridianv1.AttestDestroyed) *Rejec
 	for _, group := range t.Directory.Groups {
 		if group.Name == request.Group || group.Region == request.Region {
 			group.Destroyed, found = true, true
+			t.endSecondaries(group.Name) // Guard ATTESTATION_ENDS_SECONDARY.
 		}
 	}
 	switch {
