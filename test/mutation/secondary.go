@@ -10,7 +10,7 @@ func init() {
 		{"ACTIVATE_COMPLETE", secondary, "if !namespace.Secondary.GetIsComplete() {", "if namespace.Secondary == nil {"},
 		{"SECONDARY_OVERRUN", secondary, "namespace.LeaseOverrunMs = max(", "_ = max("},
 		{"TRANSFER_ENDS_SECONDARY", delegation + "moves.go", "namespace.Secondary = nil // Guard", "// Guard"},
-		{"DELETION_ENDS_SECONDARY", delegation + "namespaces.go", "namespace.Secondary = nil // Guard", "// Guard"},
+		{"DELETION_ENDS_SECONDARY", delegation + "namespaces.go", "namespace.Secondary = nil", ""},
 		{"HISTORY_ENDS_SECONDARY", delegation + "registration.go", "t.endSecondaries(group.Name)", ""},
 		{"REMOVAL_ENDS_SECONDARY", delegation + "groups.go", "t.endSecondaries(name)", ""},
 		{"ATTESTATION_ENDS_SECONDARY", delegation + "voters.go", "t.endSecondaries(group.Name)", ""},
