@@ -1229,6 +1229,9 @@ type Response struct {
 	StandbySpreadMs uint32 `protobuf:"varint,82,opt,name=standby_spread_ms,json=standbySpreadMs,proto3" json:"standby_spread_ms,omitempty"`
 	// PING: the connection is now a standby.
 	Standby bool `protobuf:"varint,83,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The connection's first PING: the gateway accepts datagrams that are sealed with this secret,
+	// which must not be logged (docs/design/datagrams.md).
+	DatagramSecret []byte `protobuf:"bytes,84,opt,name=datagram_secret,json=datagramSecret,proto3" json:"datagram_secret,omitempty"`
 	// PING: a hash of the identity to which this connection's sessions belong. Gateways of 0.6.0 report 0.
 	IdentityHash  uint64 `protobuf:"fixed64,33,opt,name=identity_hash,json=identityHash,proto3" json:"identity_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1515,6 +1518,13 @@ func (x *Response) GetStandby() bool {
 		return x.Standby
 	}
 	return false
+}
+
+func (x *Response) GetDatagramSecret() []byte {
+	if x != nil {
+		return x.DatagramSecret
+	}
+	return nil
 }
 
 func (x *Response) GetIdentityHash() uint64 {
@@ -2460,7 +2470,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12'\n" +
 	"\x0fdirectory_index\x18\x04 \x01(\x04R\x0edirectoryIndex\x12(\n" +
 	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\x12\x1a\n" +
-	"\bidentity\x18\x06 \x01(\tR\bidentity\"\xbc\v\n" +
+	"\bidentity\x18\x06 \x01(\tR\bidentity\"\xe5\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -2501,7 +2511,8 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0fgateway_address\x18P \x01(\tR\x0egatewayAddress\x12)\n" +
 	"\x10gateway_degraded\x18Q \x01(\bR\x0fgatewayDegraded\x12*\n" +
 	"\x11standby_spread_ms\x18R \x01(\rR\x0fstandbySpreadMs\x12\x18\n" +
-	"\astandby\x18S \x01(\bR\astandby\x12#\n" +
+	"\astandby\x18S \x01(\bR\astandby\x12'\n" +
+	"\x0fdatagram_secret\x18T \x01(\fR\x0edatagramSecret\x12#\n" +
 	"\ridentity_hash\x18! \x01(\x06R\fidentityHash\"\xe5\x04\n" +
 	"\tLockState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -244,6 +244,11 @@ func (m *Response) CloneVT() *Response {
 		copy(tmpContainer, rhs)
 		r.Capabilities = tmpContainer
 	}
+	if rhs := m.DatagramSecret; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DatagramSecret = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -906,6 +911,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.Standby != that.Standby {
+		return false
+	}
+	if string(this.DatagramSecret) != string(that.DatagramSecret) {
 		return false
 	}
 	if !this.ElectionSetStatus.EqualVT(that.ElectionSetStatus) {
@@ -2009,6 +2017,15 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if len(m.DatagramSecret) > 0 {
+		i -= len(m.DatagramSecret)
+		copy(dAtA[i:], m.DatagramSecret)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DatagramSecret)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Standby {
 		i--
@@ -3427,6 +3444,10 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.Standby {
 		n += 3
+	}
+	l = len(m.DatagramSecret)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ElectionSetStatus != nil {
 		l = m.ElectionSetStatus.SizeVT()
@@ -6231,6 +6252,40 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Standby = bool(v != 0)
+		case 84:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatagramSecret", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DatagramSecret = append(m.DatagramSecret[:0], dAtA[iNdEx:postIndex]...)
+			if m.DatagramSecret == nil {
+				m.DatagramSecret = []byte{}
+			}
+			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElectionSetStatus", wireType)
@@ -10841,6 +10896,37 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Standby = bool(v != 0)
+		case 84:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatagramSecret", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DatagramSecret = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ElectionSetStatus", wireType)
