@@ -87,6 +87,7 @@ func newRootCommand() *cobra.Command {
 		newMemberCommand(),
 		newAttestCommand(),
 		newDelegationCommand(),
+		newUpgradeCommand(),
 		newBackupCommand(),
 	)
 	return root

@@ -23,6 +23,7 @@ func printStatus(output io.Writer, status statusOutput) error {
 	}
 	fmt.Fprintln(output, escapeText(summary))
 	fmt.Fprintf(output, "Summary: %s.\n", escapeText(status.Summary))
+	fmt.Fprintf(output, "Releases: %s.\n", escapeText(clusterstatus.DescribeReleases(status.Releases)))
 	for _, printSection := range []func(io.Writer, *clusterstatus.Report) error{printGroups, printLinks, printNamespaces} {
 		fmt.Fprintln(output)
 		if err := printSection(output, status.Report); err != nil {

@@ -4,7 +4,9 @@ import (
 	"maps"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/global/delegation"
+	"github.com/cinderholt/meridian/internal/platform/buildinfo"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -31,14 +33,16 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 	v.member.AddCounters(counters)
 	v.acceptor.AddCounters(counters)
 	status := &meridianv1.NodeStatus{
-		Node:           v.environment.Node().Name,
-		Region:         v.environment.Node().Region,
-		Role:           meridianv1.Role_ROLE_VOTER,
-		TopologyHash:   v.environment.Config().HashTopology(),
-		DirectoryIndex: v.Directory().GetIndex(),
-		Consensus:      v.member.GetStatus(),
-		Leases:         v.promises.ListPromises(v.environment.Now()),
-		Counters:       counters,
+		Node:                 v.environment.Node().Name,
+		Region:               v.environment.Node().Region,
+		Role:                 meridianv1.Role_ROLE_VOTER,
+		TopologyHash:         v.environment.Config().HashTopology(),
+		Release:              buildinfo.GetVersion(),
+		LatestClusterVersion: directory.LatestVersion,
+		DirectoryIndex:       v.Directory().GetIndex(),
+		Consensus:            v.member.GetStatus(),
+		Leases:               v.promises.ListPromises(v.environment.Now()),
+		Counters:             counters,
 	}
 	if v.leader != nil {
 		status.UnfencedNodes = v.leader.listUnfencedNodes()

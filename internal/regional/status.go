@@ -4,7 +4,9 @@ import (
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lease/acceptor"
+	"github.com/cinderholt/meridian/internal/platform/buildinfo"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -24,6 +26,9 @@ func (r *Replica) receiveAdminCall(call *peerpb.AdminCall) {
 	}
 	switch {
 	case r.member.HandleAdminCall(call):
+	case call.Request.GetFinishUpgrade() != nil:
+		r.isUpgradeManual = false
+		r.member.ReplyToAdminCall(call, &meridianv1.Response{})
 	case call.Request.GetGetNodeStatus() != nil:
 		r.member.ReplyToAdminCall(call, &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: r.GetStatus()}})
 	default:
@@ -38,16 +43,19 @@ func (r *Replica) receiveAdminCall(call *peerpb.AdminCall) {
 func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 	node, context, counters := r.environment.Node(), r.refreshContext(), r.state.Counters()
 	status := &meridianv1.NodeStatus{
-		Node:           node.Name,
-		Region:         node.Region,
-		Role:           meridianv1.Role_ROLE_REPLICA,
-		Group:          r.group,
-		TopologyHash:   r.environment.Config().HashTopology(),
-		DirectoryIndex: r.state.View().Index,
-		LogId:          r.state.LogID(),
-		StateSize:      r.state.GetStateSize(r.getIdentityName),
-		Promises:       r.acceptor.ListPromises(context.Now),
-		Consensus:      r.member.GetStatus(),
+		Node:                 node.Name,
+		Region:               node.Region,
+		Role:                 meridianv1.Role_ROLE_REPLICA,
+		Group:                r.group,
+		TopologyHash:         r.environment.Config().HashTopology(),
+		Release:              buildinfo.GetVersion(),
+		LatestClusterVersion: directory.LatestVersion,
+		DefersUpgrade:        r.defersUpgrade(),
+		DirectoryIndex:       r.state.View().Index,
+		LogId:                r.state.LogID(),
+		StateSize:            r.state.GetStateSize(r.getIdentityName),
+		Promises:             r.acceptor.ListPromises(context.Now),
+		Consensus:            r.member.GetStatus(),
 		Counters: map[string]uint64{
 			"writes":              counters.Writes,
 			"reads":               counters.Reads,

@@ -11,7 +11,7 @@ import (
 // The reports matter only for availability: a replica stops at an unknown version.
 func (r *Replica) tickUpgrade(now clock.Instant) {
 	switch leader := r.leadership; {
-	case r.state.Version() == lockstate.LatestVersion || r.member.Leader() == "":
+	case r.state.Version() == lockstate.LatestVersion || r.member.Leader() == "" || r.defersUpgrade():
 	case leader == nil:
 		r.member.SendVersionReport(lockstate.LatestVersion)
 	case leader.version < lockstate.LatestVersion && r.isEveryMemberUpgraded(now) &&
@@ -21,6 +21,15 @@ func (r *Replica) tickUpgrade(now clock.Instant) {
 		leader.recordProposal(0, 0, now)
 		r.state.StartLogClock(now)
 	}
+}
+
+// RequireManualUpgrade makes the replica keep its group at the previous release's format until
+// it receives FinishUpgrade. The global log follows the groups, so it keeps its format too.
+func (r *Replica) RequireManualUpgrade() { r.isUpgradeManual = true }
+
+// defersUpgrade is false where no downgrade is possible anyway.
+func (r *Replica) defersUpgrade() bool {
+	return r.isUpgradeManual && r.state.Version() == lockstate.LatestVersion-1 && r.directory.Current().GetVersion() < directory.LatestVersion
 }
 
 // isEveryMemberUpgraded needs no reports under the latest global format, which follows the upgrade of every replica.

@@ -124,7 +124,11 @@ func (s *Server) openRole(r *role) (err error) {
 		}
 		return r.setMember(voter, err)
 	case meridianv1.Role_ROLE_REPLICA:
-		return r.setMember(regional.Open(r.loop, r.group, vfs.OS, regional.GetDefaultTuning()))
+		replica, err := regional.Open(r.loop, r.group, vfs.OS, regional.GetDefaultTuning())
+		if err == nil && s.isUpgradeManual {
+			replica.RequireManualUpgrade()
+		}
+		return r.setMember(replica, err)
 	default:
 		s.gateway, err = gateway.Start(gateway.Options{
 			Loop: r.loop, Config: s.config.Load(), Node: s.node.Name, Credentials: s.credentials,

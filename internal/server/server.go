@@ -28,6 +28,8 @@ import (
 
 // Server is a running node.
 type Server struct {
+	isUpgradeManual bool
+
 	node        *config.Node
 	config      atomic.Pointer[config.Config]
 	drift       *driftTracker
@@ -60,6 +62,9 @@ func Start(cfg *config.Config, name string, logger *slog.Logger) (*Server, error
 		return nil, err
 	}
 	s := &Server{node: node, logger: logger.With("node", name)}
+	if s.isUpgradeManual, err = readUpgradeMode(); err != nil {
+		return nil, err
+	}
 	s.config.Store(cfg)
 	s.roles.Store(&[]*role{})
 	s.drift = newDriftTracker(cfg, s.logger)

@@ -109,6 +109,7 @@ type AdminRequest struct {
 	//	*AdminRequest_GetNodeStatus
 	//	*AdminRequest_AttestDiskCurrent
 	//	*AdminRequest_AttestStopped
+	//	*AdminRequest_FinishUpgrade
 	Action        isAdminRequest_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -330,6 +331,15 @@ func (x *AdminRequest) GetAttestStopped() *AttestStopped {
 	return nil
 }
 
+func (x *AdminRequest) GetFinishUpgrade() *FinishUpgrade {
+	if x != nil {
+		if x, ok := x.Action.(*AdminRequest_FinishUpgrade); ok {
+			return x.FinishUpgrade
+		}
+	}
+	return nil
+}
+
 type isAdminRequest_Action interface {
 	isAdminRequest_Action()
 }
@@ -401,6 +411,10 @@ type AdminRequest_AttestStopped struct {
 	AttestStopped *AttestStopped `protobuf:"bytes,18,opt,name=attest_stopped,json=attestStopped,proto3,oneof"`
 }
 
+type AdminRequest_FinishUpgrade struct {
+	FinishUpgrade *FinishUpgrade `protobuf:"bytes,300,opt,name=finish_upgrade,json=finishUpgrade,proto3,oneof"`
+}
+
 func (*AdminRequest_GetDirectory) isAdminRequest_Action() {}
 
 func (*AdminRequest_CreateNamespace) isAdminRequest_Action() {}
@@ -432,6 +446,8 @@ func (*AdminRequest_GetNodeStatus) isAdminRequest_Action() {}
 func (*AdminRequest_AttestDiskCurrent) isAdminRequest_Action() {}
 
 func (*AdminRequest_AttestStopped) isAdminRequest_Action() {}
+
+func (*AdminRequest_FinishUpgrade) isAdminRequest_Action() {}
 
 type GetDirectory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1300,6 +1316,44 @@ func (x *AttestStopped) GetNodes() []string {
 	return nil
 }
 
+// FinishUpgrade lets a replica that runs with MERIDIAN_UPGRADE=manual agree to its group's
+// latest format, until its process stops. Send it to every replica.
+type FinishUpgrade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgrade) Reset() {
+	*x = FinishUpgrade{}
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgrade) ProtoMessage() {}
+
+func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
+func (*FinishUpgrade) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
 type AdminResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Directory  *Directory             `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -1323,7 +1377,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1389,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1402,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdminResponse) GetDirectory() *Directory {
@@ -1418,7 +1472,7 @@ type PeerAddress struct {
 
 func (x *PeerAddress) Reset() {
 	*x = PeerAddress{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1484,7 @@ func (x *PeerAddress) String() string {
 func (*PeerAddress) ProtoMessage() {}
 
 func (x *PeerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1497,7 @@ func (x *PeerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerAddress.ProtoReflect.Descriptor instead.
 func (*PeerAddress) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PeerAddress) GetNode() string {
@@ -1503,14 +1557,20 @@ type NodeStatus struct {
 	// Set by a gateway.
 	Steering *SteeringStatus `protobuf:"bytes,80,opt,name=steering,proto3" json:"steering,omitempty"`
 	// Set by a gateway while it cannot write its audit log, and so rejects operator actions: the cause.
-	AuditFailure  string `protobuf:"bytes,190,opt,name=audit_failure,json=auditFailure,proto3" json:"audit_failure,omitempty"`
+	AuditFailure string `protobuf:"bytes,190,opt,name=audit_failure,json=auditFailure,proto3" json:"audit_failure,omitempty"`
+	// The version of the node's executable. Release 0.6.0 sets neither this nor the next two fields.
+	Release string `protobuf:"bytes,300,opt,name=release,proto3" json:"release,omitempty"`
+	// The highest Directory.version that the node reads.
+	LatestClusterVersion uint32 `protobuf:"varint,301,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
+	// Set by a replica that keeps its group at the previous release's format until FinishUpgrade.
+	DefersUpgrade bool `protobuf:"varint,302,opt,name=defers_upgrade,json=defersUpgrade,proto3" json:"defers_upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1582,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1595,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeStatus) GetNode() string {
@@ -1706,6 +1766,27 @@ func (x *NodeStatus) GetAuditFailure() string {
 	return ""
 }
 
+func (x *NodeStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetLatestClusterVersion() uint32 {
+	if x != nil {
+		return x.LatestClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDefersUpgrade() bool {
+	if x != nil {
+		return x.DefersUpgrade
+	}
+	return false
+}
+
 // SteeringStatus is what a gateway knows about its own speed.
 type SteeringStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1721,7 +1802,7 @@ type SteeringStatus struct {
 
 func (x *SteeringStatus) Reset() {
 	*x = SteeringStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1814,7 @@ func (x *SteeringStatus) String() string {
 func (*SteeringStatus) ProtoMessage() {}
 
 func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1827,7 @@ func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteeringStatus.ProtoReflect.Descriptor instead.
 func (*SteeringStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SteeringStatus) GetDegradation() string {
@@ -1787,7 +1868,7 @@ type StateSize struct {
 
 func (x *StateSize) Reset() {
 	*x = StateSize{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1880,7 @@ func (x *StateSize) String() string {
 func (*StateSize) ProtoMessage() {}
 
 func (x *StateSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1893,7 @@ func (x *StateSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
 func (*StateSize) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StateSize) GetBytes() uint64 {
@@ -1864,7 +1945,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1957,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1970,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeDescription) GetNode() string {
@@ -1951,7 +2032,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2044,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2057,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConsensusStatus) GetState() string {
@@ -2068,7 +2149,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2161,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2174,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaseStatus) GetGroup() string {
@@ -2146,7 +2227,7 @@ type NamespaceStatus struct {
 
 func (x *NamespaceStatus) Reset() {
 	*x = NamespaceStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2239,7 @@ func (x *NamespaceStatus) String() string {
 func (*NamespaceStatus) ProtoMessage() {}
 
 func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2252,7 @@ func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceStatus.ProtoReflect.Descriptor instead.
 func (*NamespaceStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NamespaceStatus) GetName() string {
@@ -2252,7 +2333,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2345,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2358,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RouteStatus) GetGroup() string {
@@ -2326,7 +2407,7 @@ var File_api_meridian_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\"\x86\n" +
+	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\"\xcc\n" +
 	"\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
@@ -2351,7 +2432,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x13transfer_leadership\x18\x0f \x01(\v2\x1f.meridian.v1.TransferLeadershipH\x00R\x12transferLeadership\x12D\n" +
 	"\x0fget_node_status\x18\x10 \x01(\v2\x1a.meridian.v1.GetNodeStatusH\x00R\rgetNodeStatus\x12P\n" +
 	"\x13attest_disk_current\x18\x11 \x01(\v2\x1e.meridian.v1.AttestDiskCurrentH\x00R\x11attestDiskCurrent\x12C\n" +
-	"\x0eattest_stopped\x18\x12 \x01(\v2\x1a.meridian.v1.AttestStoppedH\x00R\rattestStoppedB\b\n" +
+	"\x0eattest_stopped\x18\x12 \x01(\v2\x1a.meridian.v1.AttestStoppedH\x00R\rattestStopped\x12D\n" +
+	"\x0efinish_upgrade\x18\xac\x02 \x01(\v2\x1a.meridian.v1.FinishUpgradeH\x00R\rfinishUpgradeB\b\n" +
 	"\x06action\"B\n" +
 	"\fGetDirectory\x12\x16\n" +
 	"\x06cached\x18\x01 \x01(\bR\x06cached\x12\x1a\n" +
@@ -2407,7 +2489,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"identityId\"\x13\n" +
 	"\x11AttestDiskCurrent\"%\n" +
 	"\rAttestStopped\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\xf7\x02\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x0f\n" +
+	"\rFinishUpgrade\"\xf7\x02\n" +
 	"\rAdminResponse\x124\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
 	"\vnode_status\x18\x02 \x01(\v2\x17.meridian.v1.NodeStatusR\n" +
@@ -2420,7 +2503,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18F \x03(\v2\x18.meridian.v1.PeerAddressR\rpeerAddresses\";\n" +
 	"\vPeerAddress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf1\b\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xeb\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2450,7 +2533,10 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\fbusy_percent\x18n \x01(\rR\vbusyPercent\x12-\n" +
 	"\x12dominant_namespace\x18o \x01(\tR\x11dominantNamespace\x127\n" +
 	"\bsteering\x18P \x01(\v2\x1b.meridian.v1.SteeringStatusR\bsteering\x12$\n" +
-	"\raudit_failure\x18\xbe\x01 \x01(\tR\fauditFailure\x1a;\n" +
+	"\raudit_failure\x18\xbe\x01 \x01(\tR\fauditFailure\x12\x19\n" +
+	"\arelease\x18\xac\x02 \x01(\tR\arelease\x125\n" +
+	"\x16latest_cluster_version\x18\xad\x02 \x01(\rR\x14latestClusterVersion\x12&\n" +
+	"\x0edefers_upgrade\x18\xae\x02 \x01(\bR\rdefersUpgrade\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +
@@ -2527,7 +2613,7 @@ func file_api_meridian_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(Role)(0),                  // 0: meridian.v1.Role
 	(*AdminRequest)(nil),       // 1: meridian.v1.AdminRequest
@@ -2547,20 +2633,21 @@ var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatus)(nil),      // 15: meridian.v1.GetNodeStatus
 	(*AttestDiskCurrent)(nil),  // 16: meridian.v1.AttestDiskCurrent
 	(*AttestStopped)(nil),      // 17: meridian.v1.AttestStopped
-	(*AdminResponse)(nil),      // 18: meridian.v1.AdminResponse
-	(*PeerAddress)(nil),        // 19: meridian.v1.PeerAddress
-	(*NodeStatus)(nil),         // 20: meridian.v1.NodeStatus
-	(*SteeringStatus)(nil),     // 21: meridian.v1.SteeringStatus
-	(*StateSize)(nil),          // 22: meridian.v1.StateSize
-	(*NodeDescription)(nil),    // 23: meridian.v1.NodeDescription
-	(*ConsensusStatus)(nil),    // 24: meridian.v1.ConsensusStatus
-	(*LeaseStatus)(nil),        // 25: meridian.v1.LeaseStatus
-	(*NamespaceStatus)(nil),    // 26: meridian.v1.NamespaceStatus
-	(*RouteStatus)(nil),        // 27: meridian.v1.RouteStatus
-	nil,                        // 28: meridian.v1.NodeStatus.CountersEntry
-	(Policy)(0),                // 29: meridian.v1.Policy
-	(*Directory)(nil),          // 30: meridian.v1.Directory
-	(*ElectionSetStatus)(nil),  // 31: meridian.v1.ElectionSetStatus
+	(*FinishUpgrade)(nil),      // 18: meridian.v1.FinishUpgrade
+	(*AdminResponse)(nil),      // 19: meridian.v1.AdminResponse
+	(*PeerAddress)(nil),        // 20: meridian.v1.PeerAddress
+	(*NodeStatus)(nil),         // 21: meridian.v1.NodeStatus
+	(*SteeringStatus)(nil),     // 22: meridian.v1.SteeringStatus
+	(*StateSize)(nil),          // 23: meridian.v1.StateSize
+	(*NodeDescription)(nil),    // 24: meridian.v1.NodeDescription
+	(*ConsensusStatus)(nil),    // 25: meridian.v1.ConsensusStatus
+	(*LeaseStatus)(nil),        // 26: meridian.v1.LeaseStatus
+	(*NamespaceStatus)(nil),    // 27: meridian.v1.NamespaceStatus
+	(*RouteStatus)(nil),        // 28: meridian.v1.RouteStatus
+	nil,                        // 29: meridian.v1.NodeStatus.CountersEntry
+	(Policy)(0),                // 30: meridian.v1.Policy
+	(*Directory)(nil),          // 31: meridian.v1.Directory
+	(*ElectionSetStatus)(nil),  // 32: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
@@ -2580,30 +2667,31 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	15, // 14: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
 	16, // 15: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
 	17, // 16: meridian.v1.AdminRequest.attest_stopped:type_name -> meridian.v1.AttestStopped
-	29, // 17: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
-	29, // 18: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	29, // 19: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
-	30, // 20: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
-	20, // 21: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
-	19, // 22: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
-	0,  // 23: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	24, // 24: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	25, // 25: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	26, // 26: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	27, // 27: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	28, // 28: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	23, // 29: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	22, // 30: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	25, // 31: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
-	21, // 32: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
-	0,  // 33: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	29, // 34: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	31, // 35: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	18, // 17: meridian.v1.AdminRequest.finish_upgrade:type_name -> meridian.v1.FinishUpgrade
+	30, // 18: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
+	30, // 19: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
+	30, // 20: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
+	31, // 21: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	21, // 22: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
+	20, // 23: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
+	0,  // 24: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
+	25, // 25: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	26, // 26: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	27, // 27: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	28, // 28: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	29, // 29: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	24, // 30: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	23, // 31: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	26, // 32: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
+	22, // 33: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
+	0,  // 34: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	30, // 35: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	32, // 36: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -2630,6 +2718,7 @@ func file_api_meridian_v1_admin_proto_init() {
 		(*AdminRequest_GetNodeStatus)(nil),
 		(*AdminRequest_AttestDiskCurrent)(nil),
 		(*AdminRequest_AttestStopped)(nil),
+		(*AdminRequest_FinishUpgrade)(nil),
 	}
 	file_api_meridian_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
@@ -2638,7 +2727,7 @@ func file_api_meridian_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_admin_proto_rawDesc), len(file_api_meridian_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

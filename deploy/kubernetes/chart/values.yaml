@@ -2,6 +2,9 @@
 image: ""
 imagePullSecrets: []
 
+# With "manual", servers can return to the previous image until `meridian upgrade finish`.
+upgrade: automatic
+
 # Required. The text of the cluster's configuration: --set-file config=meridian.toml
 # The release runs the nodes called RELEASE-1, RELEASE-2 and so on.
 config: ""

@@ -3,6 +3,8 @@ package routing
 import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/buildinfo"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -43,12 +45,14 @@ func (r *Router) GetStatus() *meridianv1.NodeStatus { return r.answerStatusQuery
 
 func (r *Router) answerStatusQuery(query *meridianv1.GetNodeStatus) *meridianv1.NodeStatus {
 	status := &meridianv1.NodeStatus{
-		Node:           r.environment.Node().Name,
-		Region:         r.region,
-		Role:           meridianv1.Role_ROLE_GATEWAY,
-		TopologyHash:   r.environment.Config().HashTopology(),
-		DirectoryIndex: r.follower.Current().GetIndex(),
-		Steering:       r.balancer.GetStatus(),
+		Node:                 r.environment.Node().Name,
+		Region:               r.region,
+		Role:                 meridianv1.Role_ROLE_GATEWAY,
+		TopologyHash:         r.environment.Config().HashTopology(),
+		Release:              buildinfo.GetVersion(),
+		LatestClusterVersion: directory.LatestVersion,
+		DirectoryIndex:       r.follower.Current().GetIndex(),
+		Steering:             r.balancer.GetStatus(),
 		Counters: map[string]uint64{
 			"gateway_batches":               r.counters.batchCount,
 			"gateway_batch_retransmissions": r.counters.retransmissionCount,

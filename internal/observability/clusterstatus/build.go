@@ -28,6 +28,7 @@ func BuildReport(ctx context.Context, source Source) (*Report, error) {
 			DelegationDurationMs: observed.directory.GetDurationMs(),
 			FastDurationMs:       min(observed.directory.GetFastDurationMs(), observed.directory.GetDurationMs()),
 			NodesToAttest:        observed.listNodesToAttest(),
+			Releases:             observed.listReleases(),
 			// Empty lists are [] in JSON, never null.
 			Groups: []Group{}, Links: []Link{}, Namespaces: []Namespace{}, Warnings: []Warning{}, Risks: []Risk{}, ElectionSets: []ElectionSet{},
 		},

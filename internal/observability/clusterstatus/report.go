@@ -26,6 +26,8 @@ type Report struct {
 	Warnings       []Warning     `json:"warnings"`
 	Risks          []Risk        `json:"risks"`
 	ElectionSets   []ElectionSet `json:"election_sets"`
+	// Releases lists the nodes that answered, by the release that they run.
+	Releases []Release `json:"releases"`
 	// UnaddedGroups have running replicas, but are not in the directory.
 	UnaddedGroups []Group `json:"unadded_groups,omitempty"`
 	// RecoveryRemainingMs is the rest of the wait of a new or recovering global log.

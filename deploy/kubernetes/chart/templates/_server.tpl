@@ -41,6 +41,7 @@ containers:
       {{- if $readsMachineID }}
       - {name: MERIDIAN_MACHINE_ID_FILE, value: /var/run/machine/id}
       {{- end }}
+      - {name: MERIDIAN_UPGRADE, value: {{ $root.Values.upgrade | default "automatic" }}}
       - {name: RUNTIME_DIRECTORY, value: /run/meridian}
     ports:
       - {name: peer, containerPort: 7400}

@@ -20,7 +20,7 @@ ROLE_REPLICA: Role
 ROLE_VOTER: Role
 
 class AdminRequest(_message.Message):
-    __slots__ = ("node", "role", "group", "request_ticket", "ticket", "get_directory", "create_namespace", "delete_namespace", "move_namespace", "drain_region", "add_group", "remove_group", "set_duration", "attest_destroyed", "set_failover_regions", "add_member", "remove_member", "transfer_leadership", "get_node_status", "attest_disk_current", "attest_stopped")
+    __slots__ = ("node", "role", "group", "request_ticket", "ticket", "get_directory", "create_namespace", "delete_namespace", "move_namespace", "drain_region", "add_group", "remove_group", "set_duration", "attest_destroyed", "set_failover_regions", "add_member", "remove_member", "transfer_leadership", "get_node_status", "attest_disk_current", "attest_stopped", "finish_upgrade")
     NODE_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
@@ -42,6 +42,7 @@ class AdminRequest(_message.Message):
     GET_NODE_STATUS_FIELD_NUMBER: _ClassVar[int]
     ATTEST_DISK_CURRENT_FIELD_NUMBER: _ClassVar[int]
     ATTEST_STOPPED_FIELD_NUMBER: _ClassVar[int]
+    FINISH_UPGRADE_FIELD_NUMBER: _ClassVar[int]
     node: str
     role: Role
     group: str
@@ -63,7 +64,8 @@ class AdminRequest(_message.Message):
     get_node_status: GetNodeStatus
     attest_disk_current: AttestDiskCurrent
     attest_stopped: AttestStopped
-    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., request_ticket: bool = ..., ticket: _Optional[int] = ..., get_directory: _Optional[_Union[GetDirectory, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespace, _Mapping]] = ..., delete_namespace: _Optional[_Union[DeleteNamespace, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespace, _Mapping]] = ..., drain_region: _Optional[_Union[DrainRegion, _Mapping]] = ..., add_group: _Optional[_Union[AddGroup, _Mapping]] = ..., remove_group: _Optional[_Union[RemoveGroup, _Mapping]] = ..., set_duration: _Optional[_Union[SetDuration, _Mapping]] = ..., attest_destroyed: _Optional[_Union[AttestDestroyed, _Mapping]] = ..., set_failover_regions: _Optional[_Union[SetFailoverRegions, _Mapping]] = ..., add_member: _Optional[_Union[AddMember, _Mapping]] = ..., remove_member: _Optional[_Union[RemoveMember, _Mapping]] = ..., transfer_leadership: _Optional[_Union[TransferLeadership, _Mapping]] = ..., get_node_status: _Optional[_Union[GetNodeStatus, _Mapping]] = ..., attest_disk_current: _Optional[_Union[AttestDiskCurrent, _Mapping]] = ..., attest_stopped: _Optional[_Union[AttestStopped, _Mapping]] = ...) -> None: ...
+    finish_upgrade: FinishUpgrade
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., request_ticket: bool = ..., ticket: _Optional[int] = ..., get_directory: _Optional[_Union[GetDirectory, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespace, _Mapping]] = ..., delete_namespace: _Optional[_Union[DeleteNamespace, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespace, _Mapping]] = ..., drain_region: _Optional[_Union[DrainRegion, _Mapping]] = ..., add_group: _Optional[_Union[AddGroup, _Mapping]] = ..., remove_group: _Optional[_Union[RemoveGroup, _Mapping]] = ..., set_duration: _Optional[_Union[SetDuration, _Mapping]] = ..., attest_destroyed: _Optional[_Union[AttestDestroyed, _Mapping]] = ..., set_failover_regions: _Optional[_Union[SetFailoverRegions, _Mapping]] = ..., add_member: _Optional[_Union[AddMember, _Mapping]] = ..., remove_member: _Optional[_Union[RemoveMember, _Mapping]] = ..., transfer_leadership: _Optional[_Union[TransferLeadership, _Mapping]] = ..., get_node_status: _Optional[_Union[GetNodeStatus, _Mapping]] = ..., attest_disk_current: _Optional[_Union[AttestDiskCurrent, _Mapping]] = ..., attest_stopped: _Optional[_Union[AttestStopped, _Mapping]] = ..., finish_upgrade: _Optional[_Union[FinishUpgrade, _Mapping]] = ...) -> None: ...
 
 class GetDirectory(_message.Message):
     __slots__ = ("cached", "complete")
@@ -195,6 +197,10 @@ class AttestStopped(_message.Message):
     nodes: _containers.RepeatedScalarFieldContainer[str]
     def __init__(self, nodes: _Optional[_Iterable[str]] = ...) -> None: ...
 
+class FinishUpgrade(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class AdminResponse(_message.Message):
     __slots__ = ("directory", "node_status", "cluster", "compressed_response", "ticket", "ticket_expired", "max_clock_drift", "peer_addresses")
     DIRECTORY_FIELD_NUMBER: _ClassVar[int]
@@ -224,7 +230,7 @@ class PeerAddress(_message.Message):
     def __init__(self, node: _Optional[str] = ..., address: _Optional[str] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "unlisted_nodes", "topology_hash", "identity_name", "busy_percent", "dominant_namespace", "steering", "audit_failure")
+    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "unlisted_nodes", "topology_hash", "identity_name", "busy_percent", "dominant_namespace", "steering", "audit_failure", "release", "latest_cluster_version", "defers_upgrade")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -256,6 +262,9 @@ class NodeStatus(_message.Message):
     DOMINANT_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     STEERING_FIELD_NUMBER: _ClassVar[int]
     AUDIT_FAILURE_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_FIELD_NUMBER: _ClassVar[int]
+    LATEST_CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    DEFERS_UPGRADE_FIELD_NUMBER: _ClassVar[int]
     node: str
     region: str
     role: Role
@@ -280,7 +289,10 @@ class NodeStatus(_message.Message):
     dominant_namespace: str
     steering: SteeringStatus
     audit_failure: str
-    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., tokens_ahead_of_clock: bool = ..., unfenced_nodes: _Optional[_Iterable[str]] = ..., unlisted_nodes: _Optional[_Iterable[str]] = ..., topology_hash: _Optional[int] = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ..., audit_failure: _Optional[str] = ...) -> None: ...
+    release: str
+    latest_cluster_version: int
+    defers_upgrade: bool
+    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., tokens_ahead_of_clock: bool = ..., unfenced_nodes: _Optional[_Iterable[str]] = ..., unlisted_nodes: _Optional[_Iterable[str]] = ..., topology_hash: _Optional[int] = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ..., audit_failure: _Optional[str] = ..., release: _Optional[str] = ..., latest_cluster_version: _Optional[int] = ..., defers_upgrade: bool = ...) -> None: ...
 
 class SteeringStatus(_message.Message):
     __slots__ = ("degradation", "round_trip_us", "load")

@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
+	"github.com/cinderholt/meridian/internal/server"
+	"github.com/cinderholt/meridian/internal/testutil/clustertest"
+)
+
+func TestManualUpgradeIsReversibleUntilItIsFinished(t *testing.T) {
+	const failedPreconditionExitCode = 73
+	previousBinary := clustertest.BuildPreviousRelease(t, t.TempDir())
+	installedBinary := filepath.Join(t.TempDir(), "meridian")
+	reserveNodes(t, 1)
+	require.NoError(t, os.Symlink(previousBinary, installedBinary))
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
+		Binary: installedBinary, DataDirectory: createDataDirectory(t), Regions: []string{usEast},
+		ConfigureProcess: func(devcluster.NodeSpec) devcluster.ProcessOptions {
+			return devcluster.ProcessOptions{Environment: []string{server.UpgradeVariable + "=manual"}}
+		},
+	})
+	require.NoError(t, err)
+	t.Cleanup(cluster.Stop)
+	c := bindCluster(t, cluster)
+	cli, reader, session, nodes := c.newCLI(usEast), c.newClient(usEast), c.newSession(usEast), c.Config().Nodes
+
+	// Each release applies what the other has logged, because a lock is granted after every restart.
+	var grants []*client.Grant
+	restartWith := func(binary string, restarted []config.Node) {
+		require.NoError(t, os.Remove(installedBinary))
+		require.NoError(t, os.Symlink(binary, installedBinary))
+		for _, node := range restarted {
+			require.NoError(t, c.Restart(c.ctx, node.Name))
+			time.Sleep(time.Second) // The replica catches up before the next one stops.
+			grant, err := session.Acquire(c.ctx, fmt.Sprintf("%s/%d", usEast, len(grants)), client.WithWaitForAvailability())
+			require.NoError(t, err)
+			grants = append(grants, grant)
+		}
+	}
+	requireWarning := func(releaseCount int, expectedText string) {
+		waitUntil(t, func(t *assert.CollectT) {
+			report, err := clusterstatus.BuildReport(c.ctx, reader)
+			require.NoError(t, err)
+			require.Len(t, report.Releases, releaseCount)
+			require.Len(t, report.Warnings, 1)
+			require.Contains(t, report.Warnings[0].Message+report.Warnings[0].Action, expectedText)
+		})
+	}
+
+	restartWith(meridianBinary, nodes)
+	requireWarning(1, "meridian upgrade finish")
+	restartWith(previousBinary, nodes)
+	require.Contains(t, cli.runFailingCommand(failedPreconditionExitCode, "upgrade", "finish"), "every node runs release v0.6.0")
+
+	restartWith(meridianBinary, nodes[1:])
+	requireWarning(2, "the previous release still runs on "+nodes[0].Name)
+	require.Contains(t, cli.runFailingCommand(failedPreconditionExitCode, "upgrade", "finish"), nodes[0].Name)
+
+	restartWith(meridianBinary, nodes[:1])
+	requireWarning(1, "meridian upgrade finish")
+	for range 2 {
+		require.Contains(t, cli.runCommand("upgrade", "finish"), "the upgrade is finished")
+	}
+	waitUntil(t, func(t *assert.CollectT) {
+		capabilities, err := reader.ListCapabilities(c.ctx)
+		require.NoError(t, err)
+		require.Contains(t, capabilities, "min-hold")
+	})
+	for index, grant := range grants {
+		state, err := reader.Get(c.ctx, fmt.Sprintf("%s/%d", usEast, index))
+		require.NoError(t, err)
+		require.True(t, grant.Valid())
+		require.Equal(t, grant.Token(), state.Token)
+	}
+}
