@@ -60,6 +60,8 @@ type Scenario struct {
 	timing           config.Timing
 	separateGateways int
 	votersPerRegion  int
+	// regions is nil for the default five.
+	regions []string
 	// policy is that of the hot region's namespace, unless Options.Policy is set.
 	policy string
 	// hasOneCore overrides Options.ServerCores, and lowers the rate accordingly.
@@ -111,6 +113,8 @@ func ListScenarios() []Scenario {
 			Name: "move", Description: "T11, T12: move, policy change, drain and failback of 100,000 locks with waiters",
 			timing: config.Timing{FailbackHoldDown: moveHoldDown}, run: runMove,
 		},
+		{Name: "growth", Description: "T13: the hot region's servers double under load, and namespaces move by themselves", run: runGrowth},
+		{Name: "growth-one-region", Description: "T13: in a cluster of one region", regions: []string{hotRegion}, run: runGrowth},
 		{Name: "handoff", Description: "leaders resign to the next or a named candidate; a client closes cleanly", run: runHandoff},
 		{Name: "handoff-idle", Description: "those resignations one at a time, with no other load", run: runIdleHandoff},
 		{Name: "holder-crash", Description: "T14: SIGKILL of holders behind a host agent, under a tenth of the peak", run: runHolderCrash},

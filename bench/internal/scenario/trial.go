@@ -45,7 +45,7 @@ type trial struct {
 func (t *trial) runOnCluster(ctx context.Context, scenario Scenario) (err error) {
 	t.cluster, err = harness.StartCluster(ctx, harness.Options{
 		Cluster: devcluster.Options{
-			Binary: t.MeridianBinary, DataDirectory: t.DataDirectory, ReplicaCount: t.ReplicaCount,
+			Binary: t.MeridianBinary, DataDirectory: t.DataDirectory, ReplicaCount: t.ReplicaCount, Regions: scenario.regions,
 			Timing: scenario.timing, SeparateGateways: scenario.separateGateways, VotersPerRegion: scenario.votersPerRegion, EditConfig: t.editConfig,
 		},
 		Name: scenario.Name, IdentityCount: t.IdentityCount, ServerCores: t.ServerCores, SelectCPUs: t.selectCPUs,
