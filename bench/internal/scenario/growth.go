@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	maxGrowthP99         = 50
 	bystanderInterval    = 2 * time.Millisecond
 	growthNamespaceCount = 128
+	// Each group's probe uses bystanderCount namespaces, so that each is too quiet to be moved.
+	bystanderCount  = 16
+	bystanderPrefix = "bystander-"
 )
 
 // runGrowth doubles the hot region's servers under load, and lets the cluster move the namespaces.
@@ -108,6 +112,9 @@ func (t *trial) observeMoves(ctx context.Context, operator *client.Client) (firs
 			if isMoving = isMoving || namespace.Move != nil; namespace.Imported {
 				count++
 			}
+			if namespace.Imported && strings.HasPrefix(namespace.Name, bystanderPrefix) {
+				return 0, 0, fmt.Errorf("expected namespace %s to stay in its group", namespace.Name)
+			}
 		}
 		if isMoving || count != movedCount {
 			if movedCount, lastAt = count, time.Since(t.startTime); firstAt == 0 {
@@ -121,13 +128,16 @@ func (t *trial) observeMoves(ctx context.Context, operator *client.Client) (firs
 	return firstAt, lastAt, nil
 }
 
-// probeGroup returns the latencies of acquires in a new namespace of group, indexed by
-// their offset in units of bystanderInterval. An element is 0 if no acquire succeeded.
+// probeGroup returns the latencies of acquires in new namespaces of group, indexed by
+// their offset in units of bystanderInterval. A failure counts as growthDuration.
 func (t *trial) probeGroup(ctx context.Context, operator *client.Client, session *client.Session, group string) ([]time.Duration, error) {
-	creation := &meridianv1.CreateNamespace{Name: "bystander-" + group, Group: group}
-	if err := harness.WaitUntil(ctx, "group "+group+" accepts a namespace", func(ctx context.Context) (bool, error) {
-		_, err := operator.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: creation}})
-		return true, err
+	getNamespace := func(index int) string { return fmt.Sprint(bystanderPrefix, group, "-", index%bystanderCount) }
+	if err := load.RunConcurrently(ctx, bystanderCount, bystanderCount, func(ctx context.Context, index int) error {
+		creation := &meridianv1.CreateNamespace{Name: getNamespace(index), Group: group}
+		return harness.WaitUntil(ctx, "group "+group+" accepts a namespace", func(ctx context.Context) (bool, error) {
+			_, err := operator.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: creation}})
+			return true, err
+		})
 	}); err != nil {
 		return nil, err
 	}
@@ -137,9 +147,9 @@ func (t *trial) probeGroup(ctx context.Context, operator *client.Client, session
 		t.sleepUntil(ctx, time.Duration(index)*bystanderInterval)
 		sentAt := time.Now()
 		calls.Add(1)
-		session.TryAcquireAsync(ctx, fmt.Sprint(creation.Name, "/", index), func(grant *client.Grant, err error) {
+		session.TryAcquireAsync(ctx, fmt.Sprint(getNamespace(index), "/", index), func(grant *client.Grant, err error) {
 			defer calls.Done()
-			if err == nil {
+			if latencies[index] = growthDuration; err == nil {
 				latencies[index] = time.Since(sentAt)
 				grant.ReleaseAsync(nil)
 			}
