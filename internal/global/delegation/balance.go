@@ -25,7 +25,11 @@ type groupLoad struct {
 	movable           []*peerpb.NamespaceLoad
 }
 
-type balancingMove struct{ namespace, destination string }
+// balancingMove moves rate requests per second.
+type balancingMove struct {
+	namespace, source, destination string
+	rate                           int
+}
 
 // selectBalancingMoves returns the moves that even out groups, or none if they would gain
 // little. A group below threshold requests per second gives up nothing. It modifies groups.
@@ -74,7 +78,7 @@ func takeBalancingMove(groups []*groupLoad, threshold int) (move balancingMove, 
 		if computeGain(best) > 0 {
 			source.movable = slices.DeleteFunc(source.movable, func(namespace *peerpb.NamespaceLoad) bool { return namespace == best })
 			source.rate, destination.rate = source.rate-int(best.RequestsPerSecond), destination.rate+int(best.RequestsPerSecond)
-			return balancingMove{best.Name, destination.name}, true
+			return balancingMove{best.Name, source.name, destination.name, int(best.RequestsPerSecond)}, true
 		}
 	}
 	return balancingMove{}, false

@@ -183,3 +183,55 @@ func TestAcceptorsCountAMachineOnce(t *testing.T) {
 	current.Groups[0].StartIndex = 50
 	require.Equal(t, "1", selectAcceptors(current, "a")[0].Group, "the older group keeps its acceptors")
 }
+
+// createEvenNamespaces adds count namespaces to group a, and returns their equal rates.
+func (f *fixture) createEvenNamespaces(count int) map[string]uint32 {
+	rates := map[string]uint32{}
+	for index := range count {
+		rates[fmt.Sprint("n", index)] = 10_000
+		f.requireAdminSuccess(fmt.Sprintf(`create_namespace {name: "n%d" group: "a"}`, index))
+	}
+	return rates
+}
+
+// completeMoves returns the number of pending moves.
+func (f *fixture) completeMoves() (count int) {
+	for _, namespace := range slices.Clone(f.state.Directory.Namespaces) {
+		if namespace.Move != nil {
+			f.releaseOwnership(namespace.Name)
+			count++
+		}
+	}
+	return count
+}
+
+func TestBalancingPausesASmallShareOfTheLoadAtATime(t *testing.T) {
+	const namespaceCount = 80
+	f := newSharedNodeFixture(t)
+	rates, totalCount := f.createEvenNamespaces(namespaceCount), 0
+	for range (minImbalanceDuration + fullRoundDuration/2 + 3*time.Second) / time.Second {
+		f.runUnderLoad(time.Second, rates)
+		count := f.completeMoves()
+		require.LessOrEqual(t, count, int(namespaceCount*time.Second/fullRoundDuration))
+		totalCount += count
+	}
+	require.InDelta(t, namespaceCount/2, totalCount, namespaceCount/evenGapDivisor/2)
+}
+
+func TestBalancingRoundSkipsObsoleteMoves(t *testing.T) {
+	f := newSharedNodeFixture(t)
+	rates := f.createEvenNamespaces(20)
+	for !f.state.HasPendingMove() {
+		f.runUnderLoad(time.Second, rates)
+	}
+	f.completeMoves()
+	for name := range rates {
+		f.requireAdminSuccess(fmt.Sprintf(`move_namespace {name: %q group: "b"}`, name))
+	}
+	f.runFor(time.Second)
+	f.completeMoves()
+	for range fullRoundDuration / time.Second {
+		f.runUnderLoad(time.Second, rates)
+		require.False(t, f.state.HasPendingMove())
+	}
+}

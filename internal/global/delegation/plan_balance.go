@@ -22,6 +22,11 @@ const (
 	// A round waits for one failback hold-down after the previous one in its region,
 	// and a namespace for namespaceHoldDownCount of them after its previous balancing move.
 	namespaceHoldDownCount = 10
+	// fullRoundDuration is how long a round would take to move all of a region's load. With pauses of up
+	// to 400 ms, under 1% of the region's requests then meet one (journal/paced-moves.md).
+	fullRoundDuration = 40 * time.Second
+	// minBalancingStep lets the moves of quiet namespaces share their directory updates.
+	minBalancingStep = 250 * time.Millisecond
 )
 
 // balanceState is what one global leader knows about load.
@@ -32,8 +37,17 @@ type balanceState struct {
 	nextCheckAt   clock.Instant
 	// regionHolds and namespaceHolds have the ends of the hold-downs in force.
 	regionHolds, namespaceHolds map[string]clock.Instant
+	// rounds has, by region, the moves that have yet to start.
+	rounds map[string]*balancingRound
 	// groupCount is that of the directory at the last check.
 	groupCount int
+}
+
+// balancingRound spreads its moves over time, in proportion to their rates.
+type balancingRound struct {
+	moves      []balancingMove
+	regionRate int
+	nextMoveAt clock.Instant
 }
 
 type receivedLoad struct {
@@ -43,7 +57,7 @@ type receivedLoad struct {
 
 func newBalanceState() balanceState {
 	return balanceState{
-		reports: map[string]receivedLoad{}, unevenRegions: conditionTimer[string]{},
+		reports: map[string]receivedLoad{}, unevenRegions: conditionTimer[string]{}, rounds: map[string]*balancingRound{},
 		regionHolds: map[string]clock.Instant{}, namespaceHolds: map[string]clock.Instant{},
 	}
 }
@@ -62,14 +76,23 @@ func (c *Coordinator) findLoadReport(state *State, group string, now clock.Insta
 }
 
 func (p *planner) planBalancingMoves(threshold int) {
-	balance := &p.balance
-	if p.now < balance.nextCheckAt {
-		return
+	if p.now >= p.balance.nextCheckAt {
+		p.balance.nextCheckAt = p.now.Add(balanceInterval)
+		p.startBalancingRounds(threshold)
 	}
-	balance.nextCheckAt = p.now.Add(balanceInterval)
+	for _, region := range slices.Sorted(maps.Keys(p.balance.rounds)) {
+		p.advanceBalancingRound(region)
+	}
+}
+
+func (p *planner) startBalancingRounds(threshold int) {
+	balance := &p.balance
 	// Otherwise a group that the previous round filled could give nothing to a new one.
 	hasNewGroup := len(p.state.Directory.Groups) > balance.groupCount
 	balance.groupCount = len(p.state.Directory.Groups)
+	if hasNewGroup {
+		clear(balance.rounds) // The next round can move each namespace to its final group.
+	}
 	hasEnded := func(_ string, end clock.Instant) bool { return p.now >= end || hasNewGroup }
 	maps.DeleteFunc(balance.regionHolds, hasEnded)
 	maps.DeleteFunc(balance.namespaceHolds, hasEnded)
@@ -83,16 +106,38 @@ func (p *planner) planBalancingMoves(threshold int) {
 		if balance.unevenRegions.observeKey(region, p.now); !balance.unevenRegions.hasHeld(region, minImbalanceDuration, p.now) {
 			continue
 		}
-		balance.regionHolds[region] = p.now.Add(max(p.timing.FailbackHoldDown, minImbalanceDuration))
-		for _, move := range moves {
-			namespace := directory.FindNamespace(p.state.Directory, move.namespace)
-			balance.namespaceHolds[namespace.Name] = p.now.Add(namespaceHoldDownCount * p.timing.FailbackHoldDown)
-			p.addCommand(&Command_StartMove{&StartMoveCommand{
-				Namespace: namespace.Name, Epoch: namespace.Epoch, DestinationGroup: move.destination, BalancesLoad: true,
-			}})
+		round := &balancingRound{moves: moves, nextMoveAt: p.now}
+		for _, group := range loads[region] {
+			round.regionRate += group.initialRate
 		}
+		balance.rounds[region] = round
 	}
 	balance.unevenRegions.finishRound()
+}
+
+// advanceBalancingRound starts the moves that are due. It skips one that an operator or a failure has made obsolete.
+func (p *planner) advanceBalancingRound(region string) {
+	balance, round := &p.balance, p.balance.rounds[region]
+	if p.now < round.nextMoveAt {
+		return
+	}
+	balance.regionHolds[region] = p.now.Add(max(p.timing.FailbackHoldDown, minImbalanceDuration))
+	owners, dueAt := newPlacement(p.state, p.renewing), p.now
+	for ; len(round.moves) > 0 && dueAt.Sub(p.now) < minBalancingStep; round.moves = round.moves[1:] {
+		move := round.moves[0]
+		namespace, destination := directory.FindNamespace(p.state.Directory, move.namespace), directory.FindGroup(p.state.Directory, move.destination)
+		if namespace.GetGroup() != move.source || namespace.Move != nil || destination == nil || !owners.isAvailable(destination, namespace.Policy) {
+			continue
+		}
+		dueAt = dueAt.Add(time.Duration(float64(fullRoundDuration) * float64(move.rate) / float64(round.regionRate)))
+		balance.namespaceHolds[namespace.Name] = p.now.Add(namespaceHoldDownCount * p.timing.FailbackHoldDown)
+		p.addCommand(&Command_StartMove{&StartMoveCommand{
+			Namespace: namespace.Name, Epoch: namespace.Epoch, DestinationGroup: move.destination, BalancesLoad: true,
+		}})
+	}
+	if round.nextMoveAt = dueAt; len(round.moves) == 0 {
+		delete(balance.rounds, region)
+	}
 }
 
 // listGroupLoads returns, by region, the groups that renew all of their leases and report their load.
@@ -101,7 +146,8 @@ func (p *planner) listGroupLoads() map[string][]*groupLoad {
 	for _, group := range p.state.Directory.Groups {
 		report := p.findLoadReport(p.state, group.Name, p.now)
 		isUnavailable := func(policy meridianv1.Policy) bool { return !owners.isAvailable(group, policy) }
-		if report == nil || p.balance.regionHolds[group.Region] != 0 || slices.ContainsFunc(initialPolicies, isUnavailable) {
+		isHeld := p.balance.regionHolds[group.Region] != 0 || p.balance.rounds[group.Region] != nil
+		if report == nil || isHeld || slices.ContainsFunc(initialPolicies, isUnavailable) {
 			continue
 		}
 		load := &groupLoad{name: group.Name, initialRate: int(report.RequestsPerSecond), rate: int(report.RequestsPerSecond)}
