@@ -75,6 +75,7 @@ func (r *Replica) queueWaitingWrites() {
 	if writes := &r.leadership.writes; writes.Size() > 0 {
 		writes.LogWaitingWrites(r.environment.Now(), r.queueBatch)
 	}
+	r.leadership.imports.LogWaitingChunks(r.queueImportChunk)
 }
 
 func (r *Replica) queueBatch(batch *peerpb.Batch) {

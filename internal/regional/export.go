@@ -7,7 +7,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
-	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -127,12 +126,16 @@ func (r *Replica) sendImportChunk(node, group string, chunk *peerpb.ImportChunk)
 func (r *Replica) receiveImportChunk(envelope *peerpb.Envelope, chunk *peerpb.ImportChunk) {
 	switch leader := r.member.Leader(); {
 	case r.leadership != nil:
-		if r.isRegistered() && r.leadership.pendingSize < flowcontrol.RemoteQueueLimit {
-			r.queueCommand(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
+		if r.isRegistered() {
+			r.leadership.imports.AddChunk(chunk)
 		}
 	case leader != "" && actor.GetSenderGroup(r.environment.Config(), envelope) != r.group: // A chunk is forwarded only once.
 		r.sendImportChunk(leader, r.group, chunk)
 	}
+}
+
+func (r *Replica) queueImportChunk(chunk *peerpb.ImportChunk) {
+	r.queueCommand(&statepb.Command{Kind: &statepb.Command_ImportChunk{ImportChunk: chunk}})
 }
 
 func (r *Replica) receiveImportReply(from string, reply *peerpb.ImportReply) {

@@ -29,6 +29,7 @@ type proposal struct {
 	commandCount int
 	proposedAt   clock.Instant
 	entry        flowcontrol.LoggedEntry
+	importSize   int
 }
 
 // leadership is what a replica keeps only for one term as leader.
@@ -40,6 +41,7 @@ type leadership struct {
 	versionReports replication.VersionReports
 
 	writes          flowcontrol.WriteQueue
+	imports         flowcontrol.ImportQueue
 	pendingCommands []*statepb.Command
 	pendingSize     int
 	// deferredUntil is 0 unless deferWaiters has delayed pendingCommands.
@@ -140,10 +142,11 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 	}
 	r.queueWaitingWrites()
 	for leader := r.leadership; r.isEntryDue(); hasProposed = true {
-		count, size, bulkSize := 0, 0, 0
+		count, size, bulkSize, importSize := 0, 0, 0, 0
 		for ; count < len(leader.pendingCommands) && size < fullEntrySize; count++ {
 			size += leader.pendingCommands[count].SizeVT()
 			bulkSize += flowcontrol.GetBulkSize(leader.pendingCommands[count].GetBatch())
+			importSize += flowcontrol.GetImportSize(leader.pendingCommands[count].GetImportChunk())
 		}
 		commands := leader.pendingCommands[:count:count]
 		if r.state.MayNeedReclaim() {
@@ -156,7 +159,7 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 		}
 		clear(leader.pendingCommands[:count])
 		leader.pendingCommands, leader.pendingSize = leader.pendingCommands[count:], leader.pendingSize-size
-		leader.recordProposal(count, bulkSize, r.environment.Now())
+		leader.recordProposal(count, bulkSize, importSize, r.environment.Now())
 		r.queueWaitingWrites()
 	}
 	return hasProposed
@@ -182,8 +185,9 @@ func (r *Replica) isAwaitingSync() bool {
 		r.environment.Now().Sub(leader.pacer.SentAt()) < maxSyncWait
 }
 
-func (l *leadership) recordProposal(commandCount, bulkSize int, now clock.Instant) {
-	l.proposals, l.deferredUntil = append(l.proposals, proposal{commandCount, now, l.writes.RecordProposal(bulkSize)}), 0
+func (l *leadership) recordProposal(commandCount, bulkSize, importSize int, now clock.Instant) {
+	l.proposals, l.deferredUntil = append(l.proposals, proposal{commandCount, now, l.writes.RecordProposal(bulkSize), importSize}), 0
+	l.imports.RecordProposal(importSize)
 	l.pacer.AddBatch(commandCount, now)
 }
 
@@ -191,6 +195,7 @@ func (l *leadership) finishOldestProposal(now clock.Instant) {
 	if len(l.proposals) > 0 {
 		l.pacer.RemoveBatch(l.proposals[0].commandCount, now.Sub(l.proposals[0].proposedAt))
 		l.writes.RecordApply(l.proposals[0].entry, now.Sub(l.proposals[0].proposedAt))
+		l.imports.RecordApply(l.proposals[0].importSize)
 		l.proposals = slices.Delete(l.proposals, 0, 1)
 	}
 }
