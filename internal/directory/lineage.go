@@ -79,7 +79,7 @@ func AdvancePosition(directory *meridianv1.Directory, branchID uint64, index pro
 func IsLogScoped(envelope *peerpb.Envelope) bool {
 	switch envelope.Body.(type) {
 	case *peerpb.Envelope_NamespaceReport, *peerpb.Envelope_LogRegistration, *peerpb.Envelope_ImportChunk, *peerpb.Envelope_ImportReply,
-		*peerpb.Envelope_PromiseQuery, *peerpb.Envelope_PromiseAnswer:
+		*peerpb.Envelope_PromiseQuery, *peerpb.Envelope_PromiseAnswer, *peerpb.Envelope_CopyChunk, *peerpb.Envelope_CopyReply:
 		return true
 	}
 	return false

@@ -170,6 +170,9 @@ func (g *group) createBatch(kind peerpb.BatchKind) {
 		HasBulk:      queue.open.usage[flowcontrol.Bulk] > 0,
 	}}
 	sealed.message.HasMarkedRenewals = kind == peerpb.BatchKind_BATCH_KIND_RENEW
+	if !g.isLocal() && kind == peerpb.BatchKind_BATCH_KIND_WRITE {
+		sealed.message.RegionId = uint32(protocol.GetRegionID(router.region))
+	}
 	queue.segments, queue.open = queue.segments[:0], batchContent{}
 	if sealed.isPaced() {
 		queue.pacer.AddBatch(sealed.requestCount, sealed.createdAt)

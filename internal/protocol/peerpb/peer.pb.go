@@ -317,6 +317,8 @@ type Envelope struct {
 	//	*Envelope_RenewalSuspension
 	//	*Envelope_EarlyReply
 	//	*Envelope_SyncNotice
+	//	*Envelope_CopyChunk
+	//	*Envelope_CopyReply
 	//	*Envelope_RevocationList
 	//	*Envelope_DriftQuery
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -737,6 +739,24 @@ func (x *Envelope) GetSyncNotice() *LogProgress {
 	return nil
 }
 
+func (x *Envelope) GetCopyChunk() *CopyChunk {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_CopyChunk); ok {
+			return x.CopyChunk
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetCopyReply() *CopyReply {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_CopyReply); ok {
+			return x.CopyReply
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -897,6 +917,14 @@ type Envelope_SyncNotice struct {
 	SyncNotice *LogProgress `protobuf:"bytes,31,opt,name=sync_notice,json=syncNotice,proto3,oneof"`
 }
 
+type Envelope_CopyChunk struct {
+	CopyChunk *CopyChunk `protobuf:"bytes,210,opt,name=copy_chunk,json=copyChunk,proto3,oneof"`
+}
+
+type Envelope_CopyReply struct {
+	CopyReply *CopyReply `protobuf:"bytes,211,opt,name=copy_reply,json=copyReply,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -973,6 +1001,10 @@ func (*Envelope_RenewalSuspension) isEnvelope_Body() {}
 func (*Envelope_EarlyReply) isEnvelope_Body() {}
 
 func (*Envelope_SyncNotice) isEnvelope_Body() {}
+
+func (*Envelope_CopyChunk) isEnvelope_Body() {}
+
+func (*Envelope_CopyReply) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -1140,8 +1172,10 @@ type Batch struct {
 	HasMarkedRenewals bool `protobuf:"varint,102,opt,name=has_marked_renewals,json=hasMarkedRenewals,proto3" json:"has_marked_renewals,omitempty"`
 	// The gateway counts sync notices, so it may get an EarlyReply. This does not affect the state.
 	AcceptsEarlyReply bool `protobuf:"varint,15,opt,name=accepts_early_reply,json=acceptsEarlyReply,proto3" json:"accepts_early_reply,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The protocol.RegionID of the gateway, in a batch of writes with is_remote. Never from release 0.6.0.
+	RegionId      uint32 `protobuf:"fixed32,210,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -1242,6 +1276,13 @@ func (x *Batch) GetAcceptsEarlyReply() bool {
 		return x.AcceptsEarlyReply
 	}
 	return false
+}
+
+func (x *Batch) GetRegionId() uint32 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
 }
 
 // BatchReply answers batches and carries events. A leader that is deposed does
@@ -1352,8 +1393,10 @@ type EarlyReply struct {
 	Reply         *BatchReply            `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
 	Entry         *LogProgress           `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	FollowerCount uint32                 `protobuf:"varint,3,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These batches are executed, but some of their responses wait for a secondary. batch_ids names them later.
+	DelayedBatchIds []uint64 `protobuf:"varint,210,rep,packed,name=delayed_batch_ids,json=delayedBatchIds,proto3" json:"delayed_batch_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EarlyReply) Reset() {
@@ -1405,6 +1448,13 @@ func (x *EarlyReply) GetFollowerCount() uint32 {
 		return x.FollowerCount
 	}
 	return 0
+}
+
+func (x *EarlyReply) GetDelayedBatchIds() []uint64 {
+	if x != nil {
+		return x.DelayedBatchIds
+	}
+	return nil
 }
 
 type BatchCost struct {
@@ -3079,7 +3129,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\x89\x16\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a(internal/protocol/peerpb/secondary.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\x81\x17\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -3136,7 +3186,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vearly_reply\x18\x1e \x01(\v2\x19.meridian.peer.EarlyReplyH\x00R\n" +
 	"earlyReply\x12=\n" +
 	"\vsync_notice\x18\x1f \x01(\v2\x1a.meridian.peer.LogProgressH\x00R\n" +
-	"syncNotice\x12H\n" +
+	"syncNotice\x12:\n" +
+	"\n" +
+	"copy_chunk\x18\xd2\x01 \x01(\v2\x18.meridian.peer.CopyChunkH\x00R\tcopyChunk\x12:\n" +
+	"\n" +
+	"copy_reply\x18\xd3\x01 \x01(\v2\x18.meridian.peer.CopyReplyH\x00R\tcopyReply\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationList\x12<\n" +
 	"\vdrift_query\x18] \x01(\v2\x19.meridian.peer.DriftQueryH\x00R\n" +
 	"driftQueryB\x06\n" +
@@ -3146,7 +3200,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0eRevocationList\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\"6\n" +
 	"\rVersionReport\x12%\n" +
-	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xd7\x02\n" +
+	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xf5\x02\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.meridian.peer.BatchKindR\x04kind\x12\x18\n" +
@@ -3158,7 +3212,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\ris_background\x18d \x01(\bR\fisBackground\x12\x1b\n" +
 	"\tis_remote\x18e \x01(\bR\bisRemote\x12.\n" +
 	"\x13has_marked_renewals\x18f \x01(\bR\x11hasMarkedRenewals\x12.\n" +
-	"\x13accepts_early_reply\x18\x0f \x01(\bR\x11acceptsEarlyReply\"\xce\x02\n" +
+	"\x13accepts_early_reply\x18\x0f \x01(\bR\x11acceptsEarlyReply\x12\x1c\n" +
+	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\"\xce\x02\n" +
 	"\n" +
 	"BatchReply\x12\x1b\n" +
 	"\tbatch_ids\x18\x01 \x03(\x04R\bbatchIds\x125\n" +
@@ -3167,12 +3222,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x03(\v2\x19.meridian.peer.LockChangeR\achanges\x12.\n" +
 	"\x05costs\x18d \x03(\v2\x18.meridian.peer.BatchCostR\x05costs\x121\n" +
 	"\x14has_lease_rejections\x18\x82\x01 \x01(\bR\x12hasLeaseRejections\x128\n" +
-	"\tcommitted\x18\x0f \x01(\v2\x1a.meridian.peer.LogProgressR\tcommitted\"\x96\x01\n" +
+	"\tcommitted\x18\x0f \x01(\v2\x1a.meridian.peer.LogProgressR\tcommitted\"\xc3\x01\n" +
 	"\n" +
 	"EarlyReply\x12/\n" +
 	"\x05reply\x18\x01 \x01(\v2\x19.meridian.peer.BatchReplyR\x05reply\x120\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.meridian.peer.LogProgressR\x05entry\x12%\n" +
-	"\x0efollower_count\x18\x03 \x01(\rR\rfollowerCount\":\n" +
+	"\x0efollower_count\x18\x03 \x01(\rR\rfollowerCount\x12+\n" +
+	"\x11delayed_batch_ids\x18\xd2\x01 \x03(\x04R\x0fdelayedBatchIds\":\n" +
 	"\tBatchCost\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x04R\abatchId\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x04R\x04cost\"\x9e\x02\n" +
@@ -3410,15 +3466,17 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*PromiseAnswer)(nil),         // 44: meridian.peer.PromiseAnswer
 	(*RenewalSuspension)(nil),     // 45: meridian.peer.RenewalSuspension
 	(*LogProgress)(nil),           // 46: meridian.peer.LogProgress
-	(*v1.LockState)(nil),          // 47: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 48: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 49: meridian.peer.Challenge
-	(v1.Policy)(0),                // 50: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 51: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 52: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 53: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 54: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 55: meridian.v1.Response
+	(*CopyChunk)(nil),             // 47: meridian.peer.CopyChunk
+	(*CopyReply)(nil),             // 48: meridian.peer.CopyReply
+	(*v1.LockState)(nil),          // 49: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 50: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 51: meridian.peer.Challenge
+	(v1.Policy)(0),                // 52: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 53: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 54: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 55: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 56: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 57: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	30, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -3458,40 +3516,42 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	45, // 34: meridian.peer.Envelope.renewal_suspension:type_name -> meridian.peer.RenewalSuspension
 	10, // 35: meridian.peer.Envelope.early_reply:type_name -> meridian.peer.EarlyReply
 	46, // 36: meridian.peer.Envelope.sync_notice:type_name -> meridian.peer.LogProgress
-	6,  // 37: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	5,  // 38: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
-	1,  // 39: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 40: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	12, // 41: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	11, // 42: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	46, // 43: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
-	9,  // 44: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
-	46, // 45: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
-	47, // 46: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	47, // 47: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	48, // 48: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	49, // 49: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	18, // 50: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 51: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 52: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
-	18, // 53: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
-	50, // 54: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	21, // 55: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	51, // 56: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	20, // 57: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	52, // 58: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	18, // 59: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
-	50, // 60: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	23, // 61: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 62: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	53, // 63: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	54, // 64: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	55, // 65: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	47, // 37: meridian.peer.Envelope.copy_chunk:type_name -> meridian.peer.CopyChunk
+	48, // 38: meridian.peer.Envelope.copy_reply:type_name -> meridian.peer.CopyReply
+	6,  // 39: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 40: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 41: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 42: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	12, // 43: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	11, // 44: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	46, // 45: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
+	9,  // 46: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
+	46, // 47: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
+	49, // 48: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	49, // 49: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	50, // 50: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	51, // 51: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	18, // 52: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 53: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 54: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
+	18, // 55: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
+	52, // 56: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	21, // 57: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	53, // 58: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	20, // 59: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	54, // 60: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	18, // 61: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
+	52, // 62: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	23, // 63: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 64: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	55, // 65: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	56, // 66: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	57, // 67: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3502,6 +3562,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	file_internal_protocol_peerpb_global_recovery_proto_init()
 	file_internal_protocol_peerpb_promises_proto_init()
 	file_internal_protocol_peerpb_replication_proto_init()
+	file_internal_protocol_peerpb_secondary_proto_init()
 	file_internal_protocol_peerpb_session_ages_proto_init()
 	file_internal_protocol_peerpb_steering_proto_init()
 	file_internal_protocol_peerpb_peer_proto_msgTypes[0].OneofWrappers = []any{
@@ -3539,6 +3600,8 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_RenewalSuspension)(nil),
 		(*Envelope_EarlyReply)(nil),
 		(*Envelope_SyncNotice)(nil),
+		(*Envelope_CopyChunk)(nil),
+		(*Envelope_CopyReply)(nil),
 		(*Envelope_RevocationList)(nil),
 		(*Envelope_DriftQuery)(nil),
 	}

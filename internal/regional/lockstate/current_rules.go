@@ -28,7 +28,7 @@ func newCurrentRules(table *Table) *currentRules {
 func (r *currentRules) admitCommand(c *call) (index lockstore.SessionSlot, isNew bool) {
 	request := c.request
 	index, isNew, failure := r.records.Admit(&locktable.Caller{
-		Identity: c.identity, Connection: c.route.Connection,
+		Identity: c.identity, Connection: c.route.Connection, Region: c.gatewayRegion,
 		SessionID: request.SessionId, Incarnation: request.Incarnation, RequestID: request.Id, Attach: request.Attach,
 		MatchesAnyIncarnation: request.Incarnation == protocol.AnyIncarnation && isFinalCancellation(request),
 		MayBeRevoked:          request.Operation == meridianv1.Operation_OPERATION_CLOSE_SESSION,

@@ -64,6 +64,9 @@ func (s *State) setView(view *meridianv1.Directory) error {
 		}
 	}
 	s.view, s.fastTiming = &meridianv1.Directory{}, directory.GetLeaseTiming(view, meridianv1.Policy_POLICY_FAST)
+	if len(view.GetGroups()) > 0 {
+		s.region = protocol.GetRegionID(view.Groups[0].Region)
+	}
 	return s.view.UnmarshalVT(protocol.Marshal(view))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
@@ -57,6 +58,8 @@ type sharedState struct {
 	clock   logClock
 	// fastTiming is from the applied directory.
 	fastTiming directory.LeaseTiming
+	// region is that of the group, in the applied directory.
+	region protocol.RegionID
 	// context is that of the entry, the reads or the scan in progress.
 	context *Context
 	// nextSetCheck is when a leader next compares the records of election sets with its registry.
@@ -66,6 +69,7 @@ type sharedState struct {
 // newTable requires records that are completely loaded. It gives every session a full TTL.
 func newTable(records *lockstore.Store, shared *sharedState, now clock.Instant) *Table {
 	t := &Table{Store: records, shared: shared, startTime: shared.clock.time - records.Age}
+	t.Region = shared.region
 	for index := range t.Sessions.Iterate(0, t.Sessions.GetCapacity()) {
 		t.resetLiveness(index, 0)
 	}

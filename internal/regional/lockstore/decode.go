@@ -119,7 +119,7 @@ func (t *Store) loadSession(encoded *statepb.Session) error {
 	}
 	record := t.Sessions.Edit(index)
 	record.Nonce, record.Incarnation, record.TTLMilliseconds = encoded.Nonce, encoded.Incarnation, encoded.TtlMs
-	record.Connection = protocol.ConnectionID(encoded.Connection)
+	record.Connection, record.Region = protocol.ConnectionID(encoded.Connection), protocol.RegionID(encoded.RegionId)
 	record.LastRequestID, record.NotificationCount = encoded.LastRequestId, encoded.NotificationCount
 	record.HasEnded, record.IsRevoked, record.IsDisconnected = encoded.Ended, encoded.Revoked, encoded.Disconnected
 	record.IsUnresponsive, record.HasHandle = encoded.Unresponsive, encoded.HasHandle
@@ -148,7 +148,7 @@ func (t *Store) loadLock(encoded *statepb.Lock) error {
 	if held := encoded.Hold; held != nil {
 		terms := Hold{
 			Lock: index, ValidityMilliseconds: held.ValidityMs, Identity: protocol.IdentityID(held.Identity),
-			EndAge: decodeAge(held.EndAgeMs), ValidityEndAge: decodeAge(held.ValidityEndAgeMs),
+			EndAge: decodeAge(held.EndAgeMs), ValidityEndAge: decodeAge(held.ValidityEndAgeMs), Region: protocol.RegionID(held.RegionId),
 		}
 		if holder != 0 {
 			t.SetHold(terms)

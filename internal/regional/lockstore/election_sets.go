@@ -42,6 +42,9 @@ func (t *Store) ElectionSets() map[string]ElectionSet { return t.electionSets.by
 // ApplyElectionSet adds, replaces or removes the record of a set.
 func (t *Store) ApplyElectionSet(encoded *statepb.ElectionSet) {
 	sets, size := &t.electionSets, electionSetOverhead+len(encoded.Name)
+	if t.Observer != nil {
+		t.Observer.RecordSetChange(encoded.Name)
+	}
 	if sets.isShared {
 		sets.byName, sets.isShared = maps.Clone(sets.byName), false
 	}

@@ -39,12 +39,14 @@ func (t *Store) SetHolder(key WaiterKey, token protocol.Token, value CellSlot) {
 	t.grantIndex.addGrant(key)
 	holder.LockCount++
 	t.addSize(key.Session, t.getGrantSize(record))
+	t.reportGrantChange(key.Lock, key.Session)
 	t.OnLockChange(key.Lock)
 }
 
 // ClearHolder ends the grant of a lock that has a holder, with its value and its hold.
 func (t *Store) ClearHolder(index LockSlot) {
 	record := t.EditLock(index)
+	t.reportGrantChange(index, record.Holder)
 	holder := t.Sessions.Edit(record.Holder)
 	t.holderList.Remove(holder.GetLockList(record.isUrgent), index)
 	t.grantIndex.removeGrant(WaiterKey{record.Holder, index, record.AcquireID})
@@ -139,6 +141,7 @@ func (t *Store) ListHeldLocks(index SessionSlot) []LockSlot {
 func (t *Store) MarkRevoked(index LockSlot) {
 	t.EditLock(index).State = StateRevoked
 	t.RevokedLockCount++
+	t.reportGrantChange(index, t.Locks.Get(index).Holder)
 }
 
 // HasValue reports whether the grant of a lock has value.
@@ -156,6 +159,7 @@ func (t *Store) SetValue(index LockSlot, value []byte, sequence uint64) {
 	record.Value = StoreBytes(&t.Cells, value)
 	t.MarkUrgent(index)
 	t.PrioritizeElection(index)
+	t.reportGrantChange(index, record.Holder)
 	t.OnLockChange(index)
 }
 
@@ -178,6 +182,7 @@ func (t *Store) SetRetained(token protocol.Token, terms Hold) {
 
 // ClearRetained requires a lock in StateRetained.
 func (t *Store) ClearRetained(index LockSlot) {
+	t.reportHoldChange(index)
 	record := t.EditLock(index)
 	t.addIdentitySize(t.Holds.Get(record.Hold).Identity, -t.getFreeLockSize(record)-holdSize)
 	t.Holds.Free(record.Hold)
@@ -193,6 +198,7 @@ func (t *Store) EditHold(index LockSlot) *Hold {
 	if t.Locks.Get(index).Hold == 0 {
 		t.SetHold(Hold{Lock: index})
 	}
+	t.reportHoldChange(index)
 	return t.Holds.Edit(t.EditLock(index).Hold)
 }
 

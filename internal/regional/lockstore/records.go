@@ -44,8 +44,10 @@ type Session struct {
 	PromotedAcquireID  uint64
 	MissedLockChecksum uint32
 	TTLMilliseconds    uint32
-	Label              CellSlot
-	UsedAcquireIDs     CellSlot
+	// Region is that of the gateway that created the session.
+	Region         protocol.RegionID
+	Label          CellSlot
+	UsedAcquireIDs CellSlot
 	// UrgentLocks are released before OtherLocks once the session has ended.
 	UrgentLocks, OtherLocks LockSlot
 	Waiters                 WaiterSlot
@@ -116,6 +118,8 @@ type Hold struct {
 	ValidityEndAge time.Duration
 	// Identity is charged for the grant once that is retained.
 	Identity protocol.IdentityID
+	// Region is that of a retained grant's last holder.
+	Region protocol.RegionID
 }
 
 // Waiter is the entry of one acquisition at one lock. The entries of an acquisition differ only in their lock and

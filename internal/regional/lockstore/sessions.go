@@ -40,6 +40,7 @@ func (t *Store) CreateSession(id uint64, identity protocol.IdentityID, label str
 
 // DeleteSession requires that the session has no locks and no waiters.
 func (t *Store) DeleteSession(index SessionSlot) {
+	t.ReportSessionChange(index)
 	t.storeUsedIDs(index, nil)
 	t.ReplaceSessionBytes(index, &t.Sessions.Edit(index).SkippedTurns, nil)
 	record := t.Sessions.Get(index)
@@ -78,6 +79,7 @@ func (t *Store) EndSession(index SessionSlot) {
 	t.AdvanceRevision()
 	t.Sessions.Edit(index).HasEnded = true
 	t.UrgentSessions = append(t.UrgentSessions, index)
+	t.ReportSessionChange(index)
 	t.OnSessionEnd(index)
 }
 

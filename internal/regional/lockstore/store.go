@@ -52,6 +52,9 @@ type Store struct {
 	// OnLockChange is called when the holder or the value of a lock changes.
 	OnLockChange func(LockSlot)
 	OnSessionEnd func(SessionSlot)
+	// Region is that of the owner. Observer is nil unless the table has a secondary.
+	Region   protocol.RegionID
+	Observer RemoteObserver
 }
 
 // New returns an empty store.

@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/cinderholt/meridian/internal/platform/cpucache"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
@@ -12,6 +13,8 @@ import (
 // whole table. One thread at a time may use it.
 type TableEncoder struct {
 	capture, base *TableCapture
+	// If localRegion is not 0, the encoder writes only the records of remote sessions (copies.go).
+	localRegion protocol.RegionID
 	// These three are nil until the first write, which may be on another thread.
 	tombstones [][]uint64
 	lockOrder  []LockSlot
@@ -100,7 +103,7 @@ func (e *TableEncoder) writeRemovedSession(writer *RecordWriter, index int) {
 
 func (e *TableEncoder) writeSession(writer *RecordWriter, index int) {
 	record, cells := e.capture.sessions.Get(SessionSlot(index)), e.capture.cells
-	if *record == (Session{}) || *record == e.base.sessions.GetOrZero(SessionSlot(index)) {
+	if *record == (Session{}) || *record == e.base.sessions.GetOrZero(SessionSlot(index)) || !e.includesRegion(record.Region) {
 		return
 	}
 	e.session = statepb.Session{
@@ -110,7 +113,7 @@ func (e *TableEncoder) writeSession(writer *RecordWriter, index int) {
 		Ended: record.HasEnded, Revoked: record.IsRevoked, Disconnected: record.IsDisconnected, Unresponsive: record.IsUnresponsive,
 		Stale: record.IsStale, FirstTentativeToken: int64(record.FirstTentativeToken),
 		MissedLockChecksum: record.MissedLockChecksum, PromotedAcquireId: record.PromotedAcquireID,
-		HasHandle:      record.HasHandle,
+		HasHandle: record.HasHandle, RegionId: uint32(record.Region),
 		UsedAcquireIds: AppendBytes(e.session.UsedAcquireIds[:0], cells, record.UsedAcquireIDs),
 		SkippedTurns:   AppendBytes(e.session.SkippedTurns[:0], cells, record.SkippedTurns),
 	}
@@ -139,13 +142,22 @@ func (e *TableEncoder) writeLock(writer *RecordWriter, index int) {
 		e.lock.Hold = &statepb.Hold{
 			EndAgeMs: uint64(terms.EndAge.Milliseconds()), ValidityMs: terms.ValidityMilliseconds,
 			Identity: uint64(terms.Identity), ValidityEndAgeMs: uint64(terms.ValidityEndAge.Milliseconds()),
+			RegionId: uint32(terms.Region),
 		}
+	}
+	if !e.includesRegion(getGrantRegion(c.sessions, c.holds, record)) {
+		if !e.includesAnyWaiter(record) {
+			return
+		}
+		e.lock = statepb.Lock{Name: e.lock.Name, Value: e.lock.Value[:0]}
 	}
 	e.record = statepb.Record{Lock: &e.lock}
 	writer.WriteRecord(&e.record)
 	for _, first := range [...]WaiterSlot{record.Waiters, record.Suspended} {
 		for waiterIndex := range IterateQueue(c.waiters, first) {
-			e.writeWaiter(writer, c.waiters.Get(waiterIndex))
+			if waiter := c.waiters.Get(waiterIndex); e.includesSession(waiter.Session) {
+				e.writeWaiter(writer, waiter)
+			}
 		}
 	}
 }

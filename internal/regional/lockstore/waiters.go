@@ -76,6 +76,7 @@ func (t *Store) CreateWaiter(template Waiter, value []byte, allNames string) Wai
 	awaited.WaiterCount++
 	owner.WaiterCount++
 	t.addSize(record.Session, t.getWaiterSize(record))
+	t.ReportWaiterChange(record.Lock, record.Session)
 	return index
 }
 
@@ -83,6 +84,7 @@ func (t *Store) CreateWaiter(template Waiter, value []byte, allNames string) Wai
 func (t *Store) EditWaiter(index WaiterSlot) *Waiter {
 	record := t.Waiters.Edit(index)
 	t.EditLock(record.Lock)
+	t.ReportWaiterChange(record.Lock, record.Session)
 	return record
 }
 
@@ -96,6 +98,7 @@ func (t *Store) SetSender(index WaiterSlot, last Sender) {
 // DeleteWaiter leaves the lock's record, even if that has become empty.
 func (t *Store) DeleteWaiter(index WaiterSlot) {
 	record := *t.Waiters.Get(index)
+	t.ReportWaiterChange(record.Lock, record.Session)
 	t.waiterIndex.remove(hashWaiterKey(record.WaiterKey), index)
 	awaited, owner := t.EditLock(record.Lock), t.Sessions.Edit(record.Session)
 	t.QueueList.Remove(awaited.getWaiterList(record.State), index)

@@ -53,6 +53,7 @@ func (t *Table) promoteNamedSuccessor(lockIndex lockstore.LockSlot, command *Rel
 	index := t.FindSuccessor(lockIndex, command.Successor)
 	if index == 0 {
 		record.RejectedReleaseSequence = max(record.RejectedReleaseSequence, command.Sequence)
+		t.ReportWaiterChange(lockIndex, record.Holder)
 		return lockstore.NewRejection(
 			meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"no connected session with label %q waits for %q",

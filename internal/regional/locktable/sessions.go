@@ -11,6 +11,8 @@ type Caller struct {
 	Identity                          protocol.IdentityID
 	Connection                        protocol.ConnectionID
 	SessionID, Incarnation, RequestID uint64
+	// Region is that of the gateway.
+	Region protocol.RegionID
 	// Attach creates the session if incarnation is 0.
 	Attach *meridianv1.Attach
 	// MatchesAnyIncarnation and MayBeRevoked are set for commands that only give something up.
@@ -36,6 +38,7 @@ func (t *Table) Admit(
 	owner := t.Sessions.Edit(index)
 	owner.LastRequestID, owner.Connection = sender.RequestID, sender.Connection
 	owner.IsDisconnected, owner.IsStale = false, false
+	t.ReportSessionChange(index)
 	return index, isNew, nil
 }
 
@@ -96,7 +99,7 @@ func (t *Table) attach(sender *Caller, current *meridianv1.Directory) (lockstore
 	record := t.Sessions.Edit(index)
 	record.Nonce, record.TTLMilliseconds = attach.Nonce, attach.TtlMs
 	record.Incarnation = uint64(t.AdvanceRevision())
-	record.HasHandle = sender.OpensHandle
+	record.HasHandle, record.Region = sender.OpensHandle, sender.Region
 	return index, nil
 }
 
@@ -156,6 +159,7 @@ func (t *Table) ForceRelease(name string, token protocol.Token) bool {
 	}
 	holder := t.Locks.Get(index).Holder
 	t.Sessions.Edit(holder).IsRevoked = true
+	t.ReportSessionChange(holder)
 	t.removeWaiters(holder)
 	return true
 }

@@ -167,7 +167,7 @@ func (t *Table) endGrant(index lockstore.LockSlot, cause endCause) {
 		return
 	}
 	t.assertTransition(index, previous, lockstore.StateRetained)
-	terms.Identity = t.Sessions.Get(key.Session).Identity
+	terms.Identity, terms.Region = t.Sessions.Get(key.Session).Identity, t.Sessions.Get(key.Session).Region
 	t.SetRetained(token, terms)
 	t.events = append(t.events, Event{Kind: EventRetained, Key: key, Token: token})
 }

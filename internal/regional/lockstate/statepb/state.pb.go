@@ -232,6 +232,8 @@ type Command struct {
 	//	*Command_EndRetention
 	//	*Command_RecordElectionSets
 	//	*Command_SetValidityEnd
+	//	*Command_CopyChunk
+	//	*Command_AcknowledgeCopies
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -445,6 +447,24 @@ func (x *Command) GetSetValidityEnd() *GrantList {
 	return nil
 }
 
+func (x *Command) GetCopyChunk() *peerpb.CopyChunk {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CopyChunk); ok {
+			return x.CopyChunk
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAcknowledgeCopies() *CopyReplyList {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AcknowledgeCopies); ok {
+			return x.AcknowledgeCopies
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -542,6 +562,16 @@ type Command_SetValidityEnd struct {
 	SetValidityEnd *GrantList `protobuf:"bytes,14,opt,name=set_validity_end,json=setValidityEnd,proto3,oneof"`
 }
 
+type Command_CopyChunk struct {
+	// At a secondary. From version 6.
+	CopyChunk *peerpb.CopyChunk `protobuf:"bytes,210,opt,name=copy_chunk,json=copyChunk,proto3,oneof"`
+}
+
+type Command_AcknowledgeCopies struct {
+	// At an owner, so that its next leader continues the streams. From version 6.
+	AcknowledgeCopies *CopyReplyList `protobuf:"bytes,211,opt,name=acknowledge_copies,json=acknowledgeCopies,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_ApplyView) isCommand_Kind() {}
@@ -580,6 +610,55 @@ func (*Command_RecordElectionSets) isCommand_Kind() {}
 
 func (*Command_SetValidityEnd) isCommand_Kind() {}
 
+func (*Command_CopyChunk) isCommand_Kind() {}
+
+func (*Command_AcknowledgeCopies) isCommand_Kind() {}
+
+type CopyReplyList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has only namespace, secondary_id and index.
+	Replies       []*peerpb.CopyReply `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyReplyList) Reset() {
+	*x = CopyReplyList{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyReplyList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyReplyList) ProtoMessage() {}
+
+func (x *CopyReplyList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyReplyList.ProtoReflect.Descriptor instead.
+func (*CopyReplyList) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CopyReplyList) GetReplies() []*peerpb.CopyReply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
+}
+
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -592,7 +671,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[2]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +683,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[2]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +696,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SessionList) GetNamespace() string {
@@ -659,7 +738,7 @@ type AcquisitionList struct {
 
 func (x *AcquisitionList) Reset() {
 	*x = AcquisitionList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +750,7 @@ func (x *AcquisitionList) String() string {
 func (*AcquisitionList) ProtoMessage() {}
 
 func (x *AcquisitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +763,7 @@ func (x *AcquisitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquisitionList.ProtoReflect.Descriptor instead.
 func (*AcquisitionList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AcquisitionList) GetNamespace() string {
@@ -722,7 +801,7 @@ type Acquisition struct {
 
 func (x *Acquisition) Reset() {
 	*x = Acquisition{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +813,7 @@ func (x *Acquisition) String() string {
 func (*Acquisition) ProtoMessage() {}
 
 func (x *Acquisition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +826,7 @@ func (x *Acquisition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquisition.ProtoReflect.Descriptor instead.
 func (*Acquisition) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Acquisition) GetSessionId() uint64 {
@@ -789,7 +868,7 @@ type GrantList struct {
 
 func (x *GrantList) Reset() {
 	*x = GrantList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +880,7 @@ func (x *GrantList) String() string {
 func (*GrantList) ProtoMessage() {}
 
 func (x *GrantList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +893,7 @@ func (x *GrantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantList.ProtoReflect.Descriptor instead.
 func (*GrantList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GrantList) GetNamespace() string {
@@ -850,7 +929,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +941,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +954,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grant) GetName() string {
@@ -910,7 +989,7 @@ type ElectionSetList struct {
 
 func (x *ElectionSetList) Reset() {
 	*x = ElectionSetList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1001,7 @@ func (x *ElectionSetList) String() string {
 func (*ElectionSetList) ProtoMessage() {}
 
 func (x *ElectionSetList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1014,7 @@ func (x *ElectionSetList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionSetList.ProtoReflect.Descriptor instead.
 func (*ElectionSetList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ElectionSetList) GetNamespace() string {
@@ -976,7 +1055,7 @@ type ElectionSet struct {
 
 func (x *ElectionSet) Reset() {
 	*x = ElectionSet{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1067,7 @@ func (x *ElectionSet) String() string {
 func (*ElectionSet) ProtoMessage() {}
 
 func (x *ElectionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1080,7 @@ func (x *ElectionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionSet.ProtoReflect.Descriptor instead.
 func (*ElectionSet) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ElectionSet) GetName() string {
@@ -1051,7 +1130,7 @@ type TombstoneTrim struct {
 
 func (x *TombstoneTrim) Reset() {
 	*x = TombstoneTrim{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1142,7 @@ func (x *TombstoneTrim) String() string {
 func (*TombstoneTrim) ProtoMessage() {}
 
 func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1155,7 @@ func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneTrim.ProtoReflect.Descriptor instead.
 func (*TombstoneTrim) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TombstoneTrim) GetNamespace() string {
@@ -1110,7 +1189,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1201,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1214,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveStep) GetNamespace() string {
@@ -1179,7 +1258,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1270,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1283,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetHeader() *Header {
@@ -1301,7 +1380,7 @@ type TableHeader struct {
 
 func (x *TableHeader) Reset() {
 	*x = TableHeader{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1392,7 @@ func (x *TableHeader) String() string {
 func (*TableHeader) ProtoMessage() {}
 
 func (x *TableHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1405,7 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TableHeader) GetAgeMs() uint64 {
@@ -1381,7 +1460,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1472,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1485,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -1468,13 +1547,19 @@ type TableStart struct {
 	MayUnfreeze bool `protobuf:"varint,20,opt,name=may_unfreeze,json=mayUnfreeze,proto3" json:"may_unfreeze,omitempty"`
 	// The last move during which the table was unfrozen. From version 3.
 	AbandonedMoveId uint64 `protobuf:"varint,21,opt,name=abandoned_move_id,json=abandonedMoveId,proto3" json:"abandoned_move_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a table with a secondary: the log index of its last change to a copied record, and
+	// the highest logged acknowledgement. From version 6.
+	ChangedIndex      uint64 `protobuf:"varint,210,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	AcknowledgedIndex uint64 `protobuf:"varint,211,opt,name=acknowledged_index,json=acknowledgedIndex,proto3" json:"acknowledged_index,omitempty"`
+	// Set for a copy at a secondary. From version 6.
+	Copy          *CopyStart `protobuf:"bytes,212,opt,name=copy,proto3" json:"copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1571,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1584,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -1537,6 +1622,115 @@ func (x *TableStart) GetAbandonedMoveId() uint64 {
 	return 0
 }
 
+func (x *TableStart) GetChangedIndex() uint64 {
+	if x != nil {
+		return x.ChangedIndex
+	}
+	return 0
+}
+
+func (x *TableStart) GetAcknowledgedIndex() uint64 {
+	if x != nil {
+		return x.AcknowledgedIndex
+	}
+	return 0
+}
+
+func (x *TableStart) GetCopy() *CopyStart {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+type CopyStart struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SecondaryId uint64                 `protobuf:"fixed64,1,opt,name=secondary_id,json=secondaryId,proto3" json:"secondary_id,omitempty"`
+	// As in CopyChunk.
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// Not 0 for a whole copy that is still arriving.
+	PieceCount uint64 `protobuf:"varint,4,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	// The Entry.time_ms of the last chunk, at which the table had at least the age in its header.
+	TimeMs uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// A chunk could not be loaded. The copy takes no further chunk, and is never activated.
+	IsCorrupt     bool `protobuf:"varint,6,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyStart) Reset() {
+	*x = CopyStart{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyStart) ProtoMessage() {}
+
+func (x *CopyStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyStart.ProtoReflect.Descriptor instead.
+func (*CopyStart) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CopyStart) GetSecondaryId() uint64 {
+	if x != nil {
+		return x.SecondaryId
+	}
+	return 0
+}
+
+func (x *CopyStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CopyStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CopyStart) GetPieceCount() uint64 {
+	if x != nil {
+		return x.PieceCount
+	}
+	return 0
+}
+
+func (x *CopyStart) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *CopyStart) GetIsCorrupt() bool {
+	if x != nil {
+		return x.IsCorrupt
+	}
+	return false
+}
+
 type Session struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Id                uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1569,14 +1763,16 @@ type Session struct {
 	// The session has a handle, which several gRPC or HTTP callers may use. From version 6.
 	HasHandle bool `protobuf:"varint,14,opt,name=has_handle,json=hasHandle,proto3" json:"has_handle,omitempty"`
 	// The name whose hash is identity. From version 6.
-	IdentityName  []byte `protobuf:"bytes,15,opt,name=identity_name,json=identityName,proto3" json:"identity_name,omitempty"`
+	IdentityName []byte `protobuf:"bytes,15,opt,name=identity_name,json=identityName,proto3" json:"identity_name,omitempty"`
+	// The protocol.RegionID of the gateway that created the session, or 0 if that is unknown. From version 6.
+	RegionId      uint32 `protobuf:"fixed32,210,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1784,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1797,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Session) GetId() uint64 {
@@ -1751,6 +1947,13 @@ func (x *Session) GetIdentityName() []byte {
 	return nil
 }
 
+func (x *Session) GetRegionId() uint32 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
 type Lock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1785,7 +1988,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +2000,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +2013,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lock) GetName() []byte {
@@ -1936,13 +2139,15 @@ type Hold struct {
 	Identity uint64 `protobuf:"fixed64,3,opt,name=identity,proto3" json:"identity,omitempty"`
 	// If not 0, no resource relies on the revoked token once the table has this age.
 	ValidityEndAgeMs uint64 `protobuf:"varint,4,opt,name=validity_end_age_ms,json=validityEndAgeMs,proto3" json:"validity_end_age_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The Session.region_id of a retained grant's last holder.
+	RegionId      uint32 `protobuf:"fixed32,210,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2159,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2172,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Hold) GetEndAgeMs() uint64 {
@@ -1994,6 +2199,13 @@ func (x *Hold) GetIdentity() uint64 {
 func (x *Hold) GetValidityEndAgeMs() uint64 {
 	if x != nil {
 		return x.ValidityEndAgeMs
+	}
+	return 0
+}
+
+func (x *Hold) GetRegionId() uint32 {
+	if x != nil {
+		return x.RegionId
 	}
 	return 0
 }
@@ -2029,7 +2241,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2253,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2266,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -2186,7 +2398,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2410,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2423,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -2253,12 +2465,13 @@ var File_internal_regional_lockstate_statepb_state_proto protoreflect.FileDescri
 
 const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/regional/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a#internal/protocol/peerpb/peer.proto\"\x9e\x01\n" +
+	"/internal/regional/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a#internal/protocol/peerpb/peer.proto\x1a(internal/protocol/peerpb/secondary.proto\"\x9e\x01\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
 	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\x83\t\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\x94\n" +
+	"\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
 	"\n" +
@@ -2284,8 +2497,13 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\asuspend\x18\v \x01(\v2#.meridian.lockstate.AcquisitionListH\x00R\asuspend\x12D\n" +
 	"\rend_retention\x18\f \x01(\v2\x1d.meridian.lockstate.GrantListH\x00R\fendRetention\x12W\n" +
 	"\x14record_election_sets\x18\r \x01(\v2#.meridian.lockstate.ElectionSetListH\x00R\x12recordElectionSets\x12I\n" +
-	"\x10set_validity_end\x18\x0e \x01(\v2\x1d.meridian.lockstate.GrantListH\x00R\x0esetValidityEndB\x06\n" +
-	"\x04kind\"\x8b\x01\n" +
+	"\x10set_validity_end\x18\x0e \x01(\v2\x1d.meridian.lockstate.GrantListH\x00R\x0esetValidityEnd\x12:\n" +
+	"\n" +
+	"copy_chunk\x18\xd2\x01 \x01(\v2\x18.meridian.peer.CopyChunkH\x00R\tcopyChunk\x12S\n" +
+	"\x12acknowledge_copies\x18\xd3\x01 \x01(\v2!.meridian.lockstate.CopyReplyListH\x00R\x11acknowledgeCopiesB\x06\n" +
+	"\x04kind\"C\n" +
+	"\rCopyReplyList\x122\n" +
+	"\areplies\x18\x01 \x03(\v2\x18.meridian.peer.CopyReplyR\areplies\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
@@ -2358,14 +2576,26 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x05 \x01(\x06R\thistoryId\x12\x17\n" +
 	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\x12+\n" +
-	"\x12global_log_time_ms\x18\a \x01(\x04R\x0fglobalLogTimeMs\"\xe4\x01\n" +
+	"\x12global_log_time_ms\x18\a \x01(\x04R\x0fglobalLogTimeMs\"\xee\x02\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
 	"\x0efrozen_move_id\x18\x02 \x01(\x04R\ffrozenMoveId\x12C\n" +
 	"\x0fimport_progress\x18\x03 \x01(\v2\x1a.meridian.peer.ImportReplyR\x0eimportProgress\x12!\n" +
 	"\fmay_unfreeze\x18\x14 \x01(\bR\vmayUnfreeze\x12*\n" +
-	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\"\xc8\x05\n" +
+	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\x12$\n" +
+	"\rchanged_index\x18\xd2\x01 \x01(\x04R\fchangedIndex\x12.\n" +
+	"\x12acknowledged_index\x18\xd3\x01 \x01(\x04R\x11acknowledgedIndex\x122\n" +
+	"\x04copy\x18\xd4\x01 \x01(\v2\x1d.meridian.lockstate.CopyStartR\x04copy\"\xb1\x01\n" +
+	"\tCopyStart\x12!\n" +
+	"\fsecondary_id\x18\x01 \x01(\x06R\vsecondaryId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vpiece_count\x18\x04 \x01(\x04R\n" +
+	"pieceCount\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"is_corrupt\x18\x06 \x01(\bR\tisCorrupt\"\xe6\x05\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2391,7 +2621,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\x12\x1d\n" +
 	"\n" +
 	"has_handle\x18\x0e \x01(\bR\thasHandle\x12#\n" +
-	"\ridentity_name\x18\x0f \x01(\fR\fidentityName\"\xf6\x03\n" +
+	"\ridentity_name\x18\x0f \x01(\fR\fidentityName\x12\x1c\n" +
+	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\"\xf6\x03\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2413,14 +2644,15 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	" \x01(\rR\x04slot\x12\x1e\n" +
 	"\n" +
 	"additional\x18\v \x01(\bR\n" +
-	"additional\"\x90\x01\n" +
+	"additional\"\xae\x01\n" +
 	"\x04Hold\x12\x1c\n" +
 	"\n" +
 	"end_age_ms\x18\x01 \x01(\x04R\bendAgeMs\x12\x1f\n" +
 	"\vvalidity_ms\x18\x02 \x01(\rR\n" +
 	"validityMs\x12\x1a\n" +
 	"\bidentity\x18\x03 \x01(\x06R\bidentity\x12-\n" +
-	"\x13validity_end_age_ms\x18\x04 \x01(\x04R\x10validityEndAgeMs\"\xf1\x03\n" +
+	"\x13validity_end_age_ms\x18\x04 \x01(\x04R\x10validityEndAgeMs\x12\x1c\n" +
+	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\"\xf1\x03\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2478,73 +2710,81 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),             // 0: meridian.lockstate.TermEvent
 	(AcquisitionState)(0),      // 1: meridian.lockstate.AcquisitionState
 	(*Entry)(nil),              // 2: meridian.lockstate.Entry
 	(*Command)(nil),            // 3: meridian.lockstate.Command
-	(*SessionList)(nil),        // 4: meridian.lockstate.SessionList
-	(*AcquisitionList)(nil),    // 5: meridian.lockstate.AcquisitionList
-	(*Acquisition)(nil),        // 6: meridian.lockstate.Acquisition
-	(*GrantList)(nil),          // 7: meridian.lockstate.GrantList
-	(*Grant)(nil),              // 8: meridian.lockstate.Grant
-	(*ElectionSetList)(nil),    // 9: meridian.lockstate.ElectionSetList
-	(*ElectionSet)(nil),        // 10: meridian.lockstate.ElectionSet
-	(*TombstoneTrim)(nil),      // 11: meridian.lockstate.TombstoneTrim
-	(*MoveStep)(nil),           // 12: meridian.lockstate.MoveStep
-	(*Record)(nil),             // 13: meridian.lockstate.Record
-	(*TableHeader)(nil),        // 14: meridian.lockstate.TableHeader
-	(*Header)(nil),             // 15: meridian.lockstate.Header
-	(*TableStart)(nil),         // 16: meridian.lockstate.TableStart
-	(*Session)(nil),            // 17: meridian.lockstate.Session
-	(*Lock)(nil),               // 18: meridian.lockstate.Lock
-	(*Hold)(nil),               // 19: meridian.lockstate.Hold
-	(*Waiter)(nil),             // 20: meridian.lockstate.Waiter
-	(*TableEnd)(nil),           // 21: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),       // 22: meridian.peer.Batch
-	(*v1.Directory)(nil),       // 23: meridian.v1.Directory
-	(*peerpb.ImportChunk)(nil), // 24: meridian.peer.ImportChunk
-	(*peerpb.ImportReply)(nil), // 25: meridian.peer.ImportReply
+	(*CopyReplyList)(nil),      // 4: meridian.lockstate.CopyReplyList
+	(*SessionList)(nil),        // 5: meridian.lockstate.SessionList
+	(*AcquisitionList)(nil),    // 6: meridian.lockstate.AcquisitionList
+	(*Acquisition)(nil),        // 7: meridian.lockstate.Acquisition
+	(*GrantList)(nil),          // 8: meridian.lockstate.GrantList
+	(*Grant)(nil),              // 9: meridian.lockstate.Grant
+	(*ElectionSetList)(nil),    // 10: meridian.lockstate.ElectionSetList
+	(*ElectionSet)(nil),        // 11: meridian.lockstate.ElectionSet
+	(*TombstoneTrim)(nil),      // 12: meridian.lockstate.TombstoneTrim
+	(*MoveStep)(nil),           // 13: meridian.lockstate.MoveStep
+	(*Record)(nil),             // 14: meridian.lockstate.Record
+	(*TableHeader)(nil),        // 15: meridian.lockstate.TableHeader
+	(*Header)(nil),             // 16: meridian.lockstate.Header
+	(*TableStart)(nil),         // 17: meridian.lockstate.TableStart
+	(*CopyStart)(nil),          // 18: meridian.lockstate.CopyStart
+	(*Session)(nil),            // 19: meridian.lockstate.Session
+	(*Lock)(nil),               // 20: meridian.lockstate.Lock
+	(*Hold)(nil),               // 21: meridian.lockstate.Hold
+	(*Waiter)(nil),             // 22: meridian.lockstate.Waiter
+	(*TableEnd)(nil),           // 23: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),       // 24: meridian.peer.Batch
+	(*v1.Directory)(nil),       // 25: meridian.v1.Directory
+	(*peerpb.ImportChunk)(nil), // 26: meridian.peer.ImportChunk
+	(*peerpb.CopyChunk)(nil),   // 27: meridian.peer.CopyChunk
+	(*peerpb.CopyReply)(nil),   // 28: meridian.peer.CopyReply
+	(*peerpb.ImportReply)(nil), // 29: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	3,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	22, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	23, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
-	4,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
-	4,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	12, // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	24, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	24, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	25, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
+	5,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
+	5,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
+	13, // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
+	26, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 7: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	12, // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
-	12, // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
-	4,  // 10: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
-	11, // 11: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
-	5,  // 12: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
-	7,  // 13: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
-	9,  // 14: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
-	7,  // 15: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
-	6,  // 16: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
-	8,  // 17: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
-	10, // 18: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
-	15, // 19: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	16, // 20: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	17, // 21: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	18, // 22: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	20, // 23: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	21, // 24: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	14, // 25: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
-	10, // 26: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
-	8,  // 27: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
-	23, // 28: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	25, // 29: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	19, // 30: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
-	1,  // 31: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	13, // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
+	13, // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	5,  // 10: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
+	12, // 11: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
+	6,  // 12: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
+	8,  // 13: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
+	10, // 14: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
+	8,  // 15: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
+	27, // 16: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
+	4,  // 17: meridian.lockstate.Command.acknowledge_copies:type_name -> meridian.lockstate.CopyReplyList
+	28, // 18: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
+	7,  // 19: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
+	9,  // 20: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
+	11, // 21: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
+	16, // 22: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	17, // 23: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	19, // 24: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	20, // 25: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	22, // 26: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	23, // 27: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	15, // 28: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	11, // 29: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
+	9,  // 30: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
+	25, // 31: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	29, // 32: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	18, // 33: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
+	21, // 34: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 35: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -2572,6 +2812,8 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_EndRetention)(nil),
 		(*Command_RecordElectionSets)(nil),
 		(*Command_SetValidityEnd)(nil),
+		(*Command_CopyChunk)(nil),
+		(*Command_AcknowledgeCopies)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2579,7 +2821,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_regional_lockstate_statepb_state_proto_rawDesc), len(file_internal_regional_lockstate_statepb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,81 @@
+package lockstore
+
+// A secondary copies the remote sessions of a table, with their grants and waiters. So each change to one of those
+// records is reported, while its lock and its session still exist.
+
+import (
+	"iter"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+// RemoteObserver learns of each change to a record that a secondary copies. It must not retain its arguments.
+type RemoteObserver interface {
+	// RecordLockChange gets isVisible if the answer to any session's request for the lock may show the change.
+	RecordLockChange(name []byte, isVisible bool)
+	RecordSessionChange(record *Session)
+	RecordSetChange(name string)
+}
+
+// IsRemote reports whether a gateway outside the owner's region has created the session.
+func (t *Store) IsRemote(index SessionSlot) bool {
+	return t.Sessions.Get(index).Region.IsRemoteFrom(t.Region)
+}
+
+// ReportSessionChange accompanies each change to a session that a client can rely on.
+func (t *Store) ReportSessionChange(index SessionSlot) {
+	if t.Observer != nil && t.IsRemote(index) {
+		t.Observer.RecordSessionChange(t.Sessions.Get(index))
+	}
+}
+
+// ReportWaiterChange accompanies a change to the lock that only the session can rely on.
+func (t *Store) ReportWaiterChange(index LockSlot, session SessionSlot) {
+	if t.Observer != nil {
+		t.reportSessionRecord(index, session, false)
+	}
+}
+
+// reportGrantChange accompanies the start or the end of a grant of the session, and each other change to it.
+func (t *Store) reportGrantChange(index LockSlot, session SessionSlot) {
+	if t.Observer != nil {
+		t.reportSessionRecord(index, session, true)
+	}
+}
+
+func (t *Store) reportSessionRecord(index LockSlot, session SessionSlot, isVisible bool) {
+	if t.IsRemote(session) {
+		t.Observer.RecordLockChange(t.GetLockName(index), isVisible)
+	}
+}
+
+// reportHoldChange is reportGrantChange for a grant that may be retained.
+func (t *Store) reportHoldChange(index LockSlot) {
+	if t.Observer != nil && getGrantRegion(t.Sessions.Pages, t.Holds.Pages, t.Locks.Get(index)).IsRemoteFrom(t.Region) {
+		t.ReportLockChange(index)
+	}
+}
+
+// ReportLockChange accompanies a change that the copy of the lock needs, whichever session makes it.
+func (t *Store) ReportLockChange(index LockSlot) {
+	if t.Observer != nil {
+		t.Observer.RecordLockChange(t.GetLockName(index), true)
+	}
+}
+
+// getGrantRegion returns the region of the lock's holder, or of the last holder of a retained grant, or else 0.
+func getGrantRegion(sessions Pages[Session], holds Pages[Hold], record *Lock) protocol.RegionID {
+	if record.Holder != 0 {
+		return sessions.Get(record.Holder).Region
+	}
+	return holds.GetOrZero(record.Hold).Region
+}
+
+// IterateHolders yields the session of each grant of a lock, even if that session has ended.
+func (t *Store) IterateHolders(index LockSlot) iter.Seq[SessionSlot] {
+	return func(yield func(SessionSlot) bool) {
+		if holder := t.Locks.Get(index).Holder; holder != 0 {
+			yield(holder)
+		}
+	}
+}

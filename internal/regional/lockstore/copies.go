@@ -1,0 +1,137 @@
+package lockstore
+
+// A secondary's copy is a store with only the remote sessions of a table. It travels as the records of a move.
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+// maxCopiedTombstones is part of the rules for applying an entry. Older tombstones matter only for clients
+// of release 0.6.0, because an activated copy rejects any other attach that is older than the takeover.
+const maxCopiedTombstones = 1 << 16
+
+// NewCopyEncoder returns an encoder for a whole copy of the table as it is now.
+func (t *Store) NewCopyEncoder() *TableEncoder {
+	capture := t.Capture()
+	capture.urgentSessions, capture.remainingSessions = nil, nil
+	keys := capture.tombstones.Keys
+	capture.tombstones = tombstoneList{Keys: keys[max(len(keys)-maxCopiedTombstones, 0):]}
+	return &TableEncoder{capture: capture, base: &TableCapture{}, localRegion: t.Region}
+}
+
+func (e *TableEncoder) includesRegion(region protocol.RegionID) bool {
+	return e.localRegion == 0 || region.IsRemoteFrom(e.localRegion)
+}
+
+func (e *TableEncoder) includesSession(index SessionSlot) bool {
+	return e.includesRegion(e.capture.sessions.Get(index).Region)
+}
+
+func (e *TableEncoder) includesAnyWaiter(record *Lock) bool {
+	for _, first := range [...]WaiterSlot{record.Waiters, record.Suspended} {
+		for index := range IterateQueue(e.capture.waiters, first) {
+			if e.includesSession(e.capture.waiters.Get(index).Session) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// ChangedRecords names the records that a copy may have in an earlier state. No name or ID is repeated.
+type ChangedRecords struct {
+	LockNames, SetNames []string
+	SessionIDs          []uint64
+	// Tombstones has those of the remote sessions that have ended meanwhile.
+	Tombstones []uint64
+}
+
+// EncodeChanges returns the records that bring a copy up to date, or nil if they exceed maxSize bytes.
+// They suit every state of the copy that differs from the table only in changed.
+func (t *Store) EncodeChanges(changed *ChangedRecords, maxSize int) []byte {
+	// The table cannot change during this call, so its pages need no copy-on-write.
+	e := &TableEncoder{base: &TableCapture{}, localRegion: t.Region, capture: &TableCapture{
+		header: t.TableHeader, gateways: t.Gateways, holds: t.Holds.Pages,
+		sessions: t.Sessions.Pages, locks: t.Locks.Pages, waiters: t.Waiters.Pages, cells: t.Cells.Pages,
+	}}
+	var data bytes.Buffer
+	writer := &RecordWriter{Destination: &data}
+	e.writeHeader(writer, 0)
+	for _, name := range changed.SetNames {
+		set, exists := t.ElectionSets()[name]
+		encoded := set.Encode(name)
+		encoded.Removed = !exists
+		writer.WriteRecord(&statepb.Record{ElectionSet: encoded})
+	}
+	for _, name := range changed.LockNames {
+		writer.WriteRecord(&statepb.Record{RemovedLock: name})
+		if index := t.FindLock(name); index != 0 {
+			e.lockOrder = append(e.lockOrder, index)
+		}
+	}
+	for _, id := range changed.SessionIDs {
+		if index := t.FindSession(id); index != 0 && t.IsRemote(index) {
+			e.writeSession(writer, int(index))
+		} else {
+			writer.WriteRecord(&statepb.Record{RemovedSession: id})
+		}
+	}
+	for i := 0; i < len(e.lockOrder) && data.Len() <= maxSize; i++ {
+		e.writeLock(writer, i)
+	}
+	writer.WriteRecord(&statepb.Record{TableEnd: &statepb.TableEnd{Revision: int64(t.Revision), Tombstones: changed.Tombstones}})
+	if writer.Flush(); data.Len() > maxSize {
+		return nil
+	}
+	return data.Bytes()
+}
+
+// LoadCopiedRecords applies the output of NewCopyEncoder or of EncodeChanges to a copy.
+func (t *Store) LoadCopiedRecords(data []byte) error {
+	return ReadRecords(data, func() *Store { return t }, t.loadCopiedRecord)
+}
+
+// loadCopiedRecord accepts the removal of a record that has never been in the copy.
+func (t *Store) loadCopiedRecord(record *statepb.Record) error {
+	if id := cmp.Or(record.RemovedSession, record.Session.GetId()); id != 0 {
+		index := t.FindSession(id)
+		if index != 0 && (record.Session == nil || record.Session.Incarnation != t.Sessions.Get(index).Incarnation) {
+			if err := t.unloadSession(id); err != nil {
+				return err
+			}
+		}
+	}
+	switch {
+	case record.RemovedSession != 0, record.RemovedLock != "" && t.FindLock(record.RemovedLock) == 0:
+		return nil
+	case record.TableEnd != nil:
+		t.Revision = max(t.Revision, protocol.Token(record.TableEnd.Revision))
+		for _, key := range record.TableEnd.Tombstones {
+			if !t.Tombstones.ContainsKey(key) {
+				t.AppendTombstone(key)
+			}
+		}
+		t.DropTombstones(max(t.Tombstones.GetEndIndex(), maxCopiedTombstones) - maxCopiedTombstones)
+		return nil
+	default:
+		return t.LoadRecord(record)
+	}
+}
+
+// RestartAge sets the age of a copy to 0, and keeps the rest of each hold. The table has at least the age minAge.
+func (t *Store) RestartAge(minAge time.Duration) {
+	for index := range t.Holds.Iterate(0, t.Holds.GetCapacity()) {
+		terms := t.Holds.Edit(index)
+		for _, end := range [...]*time.Duration{&terms.EndAge, &terms.ValidityEndAge} {
+			if *end != 0 {
+				*end = max(*end-minAge, time.Millisecond) // 0 stands for no end.
+			}
+		}
+	}
+	t.Age = 0
+}
