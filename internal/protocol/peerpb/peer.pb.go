@@ -1301,9 +1301,11 @@ type BatchReply struct {
 	// Some response in segments has Response.namespace.
 	HasLeaseRejections bool `protobuf:"varint,130,opt,name=has_lease_rejections,json=hasLeaseRejections,proto3" json:"has_lease_rejections,omitempty"`
 	// The early replies up to this one are committed.
-	Committed     *LogProgress `protobuf:"bytes,15,opt,name=committed,proto3" json:"committed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Committed *LogProgress `protobuf:"bytes,15,opt,name=committed,proto3" json:"committed,omitempty"`
+	// These batches are executed, but some of their responses wait for a secondary. batch_ids names them later.
+	DelayedBatchIds []uint64 `protobuf:"varint,210,rep,packed,name=delayed_batch_ids,json=delayedBatchIds,proto3" json:"delayed_batch_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BatchReply) Reset() {
@@ -1385,6 +1387,13 @@ func (x *BatchReply) GetCommitted() *LogProgress {
 	return nil
 }
 
+func (x *BatchReply) GetDelayedBatchIds() []uint64 {
+	if x != nil {
+		return x.DelayedBatchIds
+	}
+	return nil
+}
+
 // EarlyReply is a reply from a state whose last entry is synced at the leader, but may not be committed.
 // The gateway must not act on it before follower_count followers have sent a sync notice that covers
 // that entry, or BatchReply.committed covers it.
@@ -1393,10 +1402,8 @@ type EarlyReply struct {
 	Reply         *BatchReply            `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
 	Entry         *LogProgress           `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	FollowerCount uint32                 `protobuf:"varint,3,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
-	// These batches are executed, but some of their responses wait for a secondary. batch_ids names them later.
-	DelayedBatchIds []uint64 `protobuf:"varint,210,rep,packed,name=delayed_batch_ids,json=delayedBatchIds,proto3" json:"delayed_batch_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EarlyReply) Reset() {
@@ -1448,13 +1455,6 @@ func (x *EarlyReply) GetFollowerCount() uint32 {
 		return x.FollowerCount
 	}
 	return 0
-}
-
-func (x *EarlyReply) GetDelayedBatchIds() []uint64 {
-	if x != nil {
-		return x.DelayedBatchIds
-	}
-	return nil
 }
 
 type BatchCost struct {
@@ -3213,7 +3213,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tis_remote\x18e \x01(\bR\bisRemote\x12.\n" +
 	"\x13has_marked_renewals\x18f \x01(\bR\x11hasMarkedRenewals\x12.\n" +
 	"\x13accepts_early_reply\x18\x0f \x01(\bR\x11acceptsEarlyReply\x12\x1c\n" +
-	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\"\xce\x02\n" +
+	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\"\xfb\x02\n" +
 	"\n" +
 	"BatchReply\x12\x1b\n" +
 	"\tbatch_ids\x18\x01 \x03(\x04R\bbatchIds\x125\n" +
@@ -3222,13 +3222,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x03(\v2\x19.meridian.peer.LockChangeR\achanges\x12.\n" +
 	"\x05costs\x18d \x03(\v2\x18.meridian.peer.BatchCostR\x05costs\x121\n" +
 	"\x14has_lease_rejections\x18\x82\x01 \x01(\bR\x12hasLeaseRejections\x128\n" +
-	"\tcommitted\x18\x0f \x01(\v2\x1a.meridian.peer.LogProgressR\tcommitted\"\xc3\x01\n" +
+	"\tcommitted\x18\x0f \x01(\v2\x1a.meridian.peer.LogProgressR\tcommitted\x12+\n" +
+	"\x11delayed_batch_ids\x18\xd2\x01 \x03(\x04R\x0fdelayedBatchIds\"\x96\x01\n" +
 	"\n" +
 	"EarlyReply\x12/\n" +
 	"\x05reply\x18\x01 \x01(\v2\x19.meridian.peer.BatchReplyR\x05reply\x120\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.meridian.peer.LogProgressR\x05entry\x12%\n" +
-	"\x0efollower_count\x18\x03 \x01(\rR\rfollowerCount\x12+\n" +
-	"\x11delayed_batch_ids\x18\xd2\x01 \x03(\x04R\x0fdelayedBatchIds\":\n" +
+	"\x0efollower_count\x18\x03 \x01(\rR\rfollowerCount\":\n" +
 	"\tBatchCost\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x04R\abatchId\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x04R\x04cost\"\x9e\x02\n" +
