@@ -27,7 +27,34 @@ export abandonment_parameters='TTL LEAST_TTL ALLOWANCE'
 export closes_parameters='TTL'
 export tokens_parameters='MAX_CLOCK'
 export residual_parameters='MAX_TTL REBOOTS RECOVERIES OPEN_RENEWALS DELETIONS'
+export secondary_parameters='TOKENS TABLES SECONDARIES EVENTS TTL'
 quick_cases='
+secondary 0                       1 0 2 0 2
+secondary 0                       1 1 1 0 3
+secondary 0                       2 0 1 1 2
+secondary 0                       1 1 1 2 2
+secondary 0                       1 1 1 3 2
+secondary 0                       1 1 1 4 2
+secondary 0                       1 0 1 5 2
+secondary COPY_BEFORE_GRANT       1 0 1 0 2
+secondary COPY_BEFORE_END         1 0 1 0 2
+secondary COPY_BEFORE_QUEUE       2 0 1 1 2
+secondary COPY_BEFORE_CANCEL      2 0 1 1 2
+secondary LOCAL_DEADLINE_CAP      1 0 1 0 2
+secondary CHUNK_ID                1 0 2 5 2
+secondary CHUNK_REGISTERED        1 1 1 3 2
+secondary COPY_REVISION           1 0 1 5 2
+secondary ACKNOWLEDGEMENT_ID      2 0 2 0 2
+secondary COMPLETION_ID           1 0 2 0 2
+secondary ACTIVATE_COMPLETE       1 0 1 0 2
+secondary ACTIVATION_FULL_TTL     1 0 1 0 2
+secondary SECONDARY_WAITS         1 0 2 0 2
+secondary SECONDARY_OVERRUN       1 1 1 0 2
+secondary SHORT_EXPIRY_CLEARED    1 0 1 0 3
+secondary TRANSFER_ENDS_SECONDARY 1 1 1 2 2
+secondary HISTORY_ENDS_SECONDARY  1 1 1 3 2
+secondary DELETION_ENDS_SECONDARY 2 1 1 4 2
+secondary DELETE_WAITS_OVERRUN    1 1 1 4 2
 residual 0                      2 0 0 1 1
 residual 0                      2 1 0 0 0
 residual 0                      2 0 1 0 0
@@ -269,6 +296,14 @@ recovery UNPROVEN_VOTE       2 2 2 0
 recovery UNPROVEN_FOLLOWER   2 3 3 0'
 
 large_cases='
+secondary 0 2 0 2 0 2
+secondary 0 2 1 1 1 2
+secondary 0 2 1 1 2 2
+secondary 0 2 1 1 3 2
+secondary 0 2 1 1 4 2
+secondary 0 1 2 2 2 2
+secondary 0 2 0 1 5 2
+secondary 0 1 0 2 5 2
 inheritance 0 5 2 1
 residual 0 2 1 1 0 1
 residual 0 2 1 1 1 1
