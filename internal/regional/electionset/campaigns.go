@@ -4,8 +4,8 @@ package electionset
 
 import "slices"
 
-// campaigners are an election's target, standby and previous or temporary standby. Each may be nil.
-type campaigners [3]*member
+// campaigners are an election's target, standby, previous or temporary standby, and remote standby. Each may be nil.
+type campaigners [4]*member
 
 func (e *election) setCampaigners(next campaigners) {
 	if next == e.campaigners {

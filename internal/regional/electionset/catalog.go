@@ -35,7 +35,7 @@ type listing struct {
 	index   uint32
 }
 
-// election has at most three campaigns besides its holder's, however many candidates it has.
+// election has at most four campaigns besides its holder's, however many candidates it has.
 type election struct {
 	name, lockName string
 	nameHash       uint64
@@ -65,6 +65,9 @@ type election struct {
 	standby        *member
 	standbyVersion uint64
 	standbyAt      clock.Instant
+	// remoteStandby is nil unless target and standby are in the owner's region (remote_standby.go).
+	remoteStandby        *member
+	remoteStandbyVersion uint64
 	// campaigners is what the assignments say.
 	campaigners campaigners
 

@@ -40,8 +40,9 @@ type fleet struct {
 	warmUp        time.Duration
 	revocations   []Revocation
 	// isolatedAt is 0 while the lease's acceptors answer.
-	isolatedAt  clock.Instant
-	takenOverAt clock.Instant
+	isolatedAt          clock.Instant
+	takenOverAt         clock.Instant
+	keepsRemoteSessions bool
 }
 
 type instance struct {
@@ -56,7 +57,7 @@ type instance struct {
 	pollAt        clock.Instant
 	// A frozen instance does nothing. A stuck one polls, but its work never stops.
 	isFrozen, isStuck, isNeverReady bool
-	isRemote                        bool
+	isRemote, isInSecondaryRegion   bool
 	// failsTerm may be nil.
 	failsTerm func(election string) bool
 }
@@ -93,6 +94,8 @@ func (f *fleet) HasSetRecord(string) bool { return true }
 func (f *fleet) GetLeaseAnswerTime() clock.Instant { return cmp.Or(f.isolatedAt, f.now) }
 
 func (f *fleet) GetTakeoverTime() clock.Instant { return f.takenOverAt }
+
+func (f *fleet) KeepsRemoteSessions() bool { return f.keepsRemoteSessions }
 
 func (f *fleet) ListRevocations() []Revocation { return f.revocations }
 
@@ -181,12 +184,12 @@ func (f *fleet) sendPoll(setName string, i *instance) (*meridianv1.ElectionSetRe
 			request.ElectionSet.DeclinedIndexes = append(request.ElectionSet.DeclinedIndexes, uint32(index))
 		}
 	}
-	reply, err := f.registry.AnswerPoll(f.now, f, Sender{IsRemote: i.isRemote}, request)
+	reply, err := f.registry.AnswerPoll(f.now, f, Sender{IsRemote: i.isRemote, IsInSecondaryRegion: i.isInSecondaryRegion}, request)
 	if !reply.GetNeedsElections() {
 		return reply, err
 	}
 	request.ElectionSet.Elections = i.elections
-	return f.registry.AnswerPoll(f.now, f, Sender{IsRemote: i.isRemote}, request)
+	return f.registry.AnswerPoll(f.now, f, Sender{IsRemote: i.isRemote, IsInSecondaryRegion: i.isInSecondaryRegion}, request)
 }
 
 func (f *fleet) followReply(i *instance, reply *meridianv1.ElectionSetReply) {

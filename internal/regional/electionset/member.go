@@ -77,6 +77,9 @@ func (m *member) recordPoll(now clock.Instant, sender Sender, poll *meridianv1.E
 	m.set.needsPass = m.set.needsPass || hasReturned || m.hasChanged || m.leaderCount != poll.LeaderCount
 	// A delayed poll must undo neither an end nor a departure.
 	m.hasEnded, m.isLeaving = m.hasEnded && m.sessionID == poll.SessionId, m.isLeaving || poll.Leaving
+	if m.sender.IsRemote != sender.IsRemote || m.sender.IsInSecondaryRegion != sender.IsInSecondaryRegion {
+		m.renewStandbyVersion()
+	}
 	m.sender, m.sessionID, m.leaderCount = sender, poll.SessionId, poll.LeaderCount
 	if m.pollDueAt != 0 {
 		m.pollDelay = max(now.Sub(m.pollDueAt), 0)
@@ -105,7 +108,7 @@ func (m *member) replaceDeclined(indexes []uint32, now clock.Instant) {
 	}
 	for _, e := range previous {
 		if !isDeclined[e] {
-			e.decliners, e.standbyVersion, m.set.needsPass = deleteMember(e.decliners, m), 0, true
+			e.decliners, e.standbyVersion, e.remoteStandbyVersion, m.set.needsPass = deleteMember(e.decliners, m), 0, 0, true
 			m.set.markElection(e)
 		}
 	}

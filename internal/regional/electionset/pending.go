@@ -49,7 +49,7 @@ func (p *pass) advanceSweep(elapsed time.Duration) {
 // removeSettledElections must follow publishAssignments.
 func (p *pass) removeSettledElections() {
 	p.pending = slices.DeleteFunc(p.pending, func(e *election) bool {
-		hasStandby := len(e.waiters) == 1 && e.waiters[0] == e.standby && e.standbyVersion == p.standbyVersion
+		hasStandby := e.hasPlannedWaiters() && e.standbyVersion == p.standbyVersion
 		e.isPending = e.holder == nil || e.holder != e.target || !hasStandby || e.isFailingRepeatedly()
 		return !e.isPending
 	})

@@ -5,7 +5,7 @@ package electionset
 //  1. An election keeps its target, or else takes its holder, if that member may lead it.
 //  2. Any other election goes to its best candidate (recipient.go).
 //  3. While that improves the balance, the most loaded member gives up one election (balance.go).
-//  4. Each election gets a standby (standby.go).
+//  4. Each election gets a standby (standby.go), and a remote one if it needs that (remote_standby.go).
 //
 // Loads are always compared relative to weights.
 
@@ -76,6 +76,7 @@ func (p *pass) repairPlan() {
 	if !p.isFillingVacancies {
 		p.balanceLoads()
 		p.assignStandbys()
+		p.assignRemoteStandbys()
 	}
 	p.observePreparations()
 	p.needsPass = !p.hasBudget() || p.needsBalancing && !p.isFillingVacancies

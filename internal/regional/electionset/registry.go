@@ -59,7 +59,9 @@ type Table interface {
 	HasSetRecord(name string) bool
 	// GetLeaseAnswerTime returns when the owner sent the last request that a quorum of its lease's acceptors has answered.
 	GetLeaseAnswerTime() clock.Instant
-	// GetTakeoverTime returns when an empty table replaced that of another owner, or 0.
+	// KeepsRemoteSessions reports whether the namespace has a policy under which those outlast a takeover.
+	KeepsRemoteSessions() bool
+	// GetTakeoverTime returns when an empty table or a secondary's copy replaced that of another owner, or 0.
 	GetTakeoverTime() clock.Instant
 	// RequestPoll sends an event, which may be lost.
 	RequestPoll(sender Sender, memberID uint64)
@@ -72,6 +74,8 @@ type Sender struct {
 	Connection protocol.ConnectionID
 	// IsRemote says that the gateway is outside the owner's region.
 	IsRemote bool
+	// IsInSecondaryRegion says that it is in the region of the namespace's secondary.
+	IsInSecondaryRegion bool
 }
 
 type setKey struct{ namespace, name string }

@@ -116,14 +116,19 @@ func (p *pass) selectCampaigners(e *election) campaigners {
 	if e.isFailingRepeatedly() || !e.isHeld && !p.checkTimeout(e.targetedAt.Add(responseTimeout)) {
 		return campaigners{e.target}
 	}
+	selected := campaigners{e.target, e.standby, nil, e.selectRemoteCampaigner()}
 	// The previous standby stays until its replacement is prepared.
 	if !e.isQueued(e.standby) {
 		if index := slices.IndexFunc(e.waiters, func(m *member) bool { return m != e.target && e.isCandidate(m) }); index >= 0 {
-			return campaigners{e.target, e.standby, e.waiters[index]}
+			selected[2] = e.waiters[index]
+		} else {
+			selected[2] = p.selectTemporaryStandby(e)
 		}
-		return campaigners{e.target, e.standby, p.selectTemporaryStandby(e)}
 	}
-	return campaigners{e.target, e.standby}
+	if selected[2] == selected[3] {
+		selected[3] = nil
+	}
+	return selected
 }
 
 func (p *pass) observePreparations() {

@@ -111,8 +111,13 @@ func (v plannerView) GetLeaseAnswerTime() clock.Instant {
 	return v.context.GetLeaseAnswerTime(v.table.Namespace.Policy)
 }
 
+// KeepsRemoteSessions stays true between two secondaries, so that no standby prepares again.
+func (v plannerView) KeepsRemoteSessions() bool {
+	return v.table.Namespace.LeaseOverrunMs != 0 && isFast(v.table.Namespace)
+}
+
 func (v plannerView) GetTakeoverTime() clock.Instant {
-	if namespace := v.table.Namespace; namespace.Imported || namespace.Epoch == 1 {
+	if namespace := v.table.Namespace; namespace.Imported && namespace.ActivatedSecondaryId == 0 || namespace.Epoch == 1 {
 		return 0
 	}
 	return v.table.arrivedAt
