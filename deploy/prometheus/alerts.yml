@@ -71,7 +71,21 @@ groups:
         expr: max(increase(meridian_takeovers_total[5m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "A delegation expired, so the locks under it were lost. Run `meridian status` to find the failed region."
+          summary: "A delegation expired, so the locks under it were lost, except remote ones in fast namespaces. Run `meridian status` to find the failed region."
+
+      - alert: MeridianNoSecondary
+        expr: max by (group) (meridian_namespaces_without_copy) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "If group {{ $labels.group }} fails, fast namespaces lose their remote holders too. Check their failover regions with `meridian status`."
+
+      - alert: MeridianSecondaryLagging
+        expr: max by (group) (meridian_secondary_lag_seconds) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A secondary of group {{ $labels.group }} lags, so commands from other regions wait in fast namespaces. Run `meridian status`."
 
       - alert: MeridianRouteDown
         expr: max by (from_region, group) (meridian_route_reachable) == 0

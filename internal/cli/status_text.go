@@ -30,6 +30,9 @@ func printStatus(output io.Writer, status statusOutput) error {
 			return err
 		}
 	}
+	if err := printSecondaries(output, status.Namespaces); err != nil {
+		return err
+	}
 	if err := printElectionSetCounts(output, status.ElectionSets); err != nil {
 		return err
 	}
@@ -138,6 +141,22 @@ func printNamespaces(output io.Writer, report *clusterstatus.Report) error {
 			counts = []any{namespace.SessionCount, namespace.LockCount, namespace.WaiterCount, namespace.RequestsPerSecond}
 		}
 		return slices.Concat([]any{namespace.Name, namespace.Region, namespace.Group, namespace.Policy, clock.FromMilliseconds(namespace.MaxTTLMs), namespace.Epoch, lease}, counts, []any{state})
+	})
+}
+
+// printSecondaries lists the fast namespaces that have an owner.
+func printSecondaries(output io.Writer, namespaces []clusterstatus.Namespace) error {
+	fast := slices.DeleteFunc(slices.Clone(namespaces), func(namespace clusterstatus.Namespace) bool { return namespace.OwnerLoss == nil })
+	if len(fast) == 0 {
+		return nil
+	}
+	fmt.Fprintln(output)
+	return printTable(output, "FAST-NAMESPACE SECONDARY LAG IF-OWNER-FAILS", fast, func(namespace clusterstatus.Namespace) []any {
+		var lag string
+		if namespace.Secondary != nil && namespace.HasCounts() {
+			lag = clock.FromMilliseconds(namespace.Secondary.LagMs).String()
+		}
+		return []any{namespace.Name, namespace.DescribeSecondary(), lag, namespace.OwnerLoss.Describe()}
 	})
 }
 

@@ -2220,9 +2220,11 @@ type NamespaceStatus struct {
 	RequestsPerSecond uint32 `protobuf:"varint,110,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// Set only by the group's leader, in the order of their names. Of a group with more than
 	// 256 sets, those with the most leaderless elections are listed.
-	ElectionSets  []*ElectionSetStatus `protobuf:"bytes,90,rep,name=election_sets,json=electionSets,proto3" json:"election_sets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ElectionSets []*ElectionSetStatus `protobuf:"bytes,90,rep,name=election_sets,json=electionSets,proto3" json:"election_sets,omitempty"`
+	// Set only by the group's leader: the age of the oldest change that the secondary has not acknowledged.
+	SecondaryLagMs uint32 `protobuf:"varint,210,opt,name=secondary_lag_ms,json=secondaryLagMs,proto3" json:"secondary_lag_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NamespaceStatus) Reset() {
@@ -2316,6 +2318,13 @@ func (x *NamespaceStatus) GetElectionSets() []*ElectionSetStatus {
 		return x.ElectionSets
 	}
 	return nil
+}
+
+func (x *NamespaceStatus) GetSecondaryLagMs() uint32 {
+	if x != nil {
+		return x.SecondaryLagMs
+	}
+	return 0
 }
 
 type RouteStatus struct {
@@ -2574,7 +2583,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"\xd8\x02\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"\x83\x03\n" +
 	"\x0fNamespaceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2585,7 +2594,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x06 \x01(\x04R\vwaiterCount\x12%\n" +
 	"\x0esurrendered_ms\x18\x14 \x01(\rR\rsurrenderedMs\x12.\n" +
 	"\x13requests_per_second\x18n \x01(\rR\x11requestsPerSecond\x12C\n" +
-	"\relection_sets\x18Z \x03(\v2\x1e.meridian.v1.ElectionSetStatusR\felectionSets\"\xac\x01\n" +
+	"\relection_sets\x18Z \x03(\v2\x1e.meridian.v1.ElectionSetStatusR\felectionSets\x12)\n" +
+	"\x10secondary_lag_ms\x18\xd2\x01 \x01(\rR\x0esecondaryLagMs\"\xac\x01\n" +
 	"\vRouteStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +

@@ -803,6 +803,7 @@ func (m *NamespaceStatus) CloneVT() *NamespaceStatus {
 	r.WaiterCount = m.WaiterCount
 	r.SurrenderedMs = m.SurrenderedMs
 	r.RequestsPerSecond = m.RequestsPerSecond
+	r.SecondaryLagMs = m.SecondaryLagMs
 	if rhs := m.ElectionSets; rhs != nil {
 		tmpContainer := make([]*ElectionSetStatus, len(rhs))
 		for k, v := range rhs {
@@ -2209,6 +2210,9 @@ func (this *NamespaceStatus) EqualVT(that *NamespaceStatus) bool {
 		}
 	}
 	if this.RequestsPerSecond != that.RequestsPerSecond {
+		return false
+	}
+	if this.SecondaryLagMs != that.SecondaryLagMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4401,6 +4405,13 @@ func (m *NamespaceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SecondaryLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecondaryLagMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.RequestsPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestsPerSecond))
 		i--
@@ -5494,6 +5505,9 @@ func (m *NamespaceStatus) SizeVT() (n int) {
 	}
 	if m.RequestsPerSecond != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestsPerSecond))
+	}
+	if m.SecondaryLagMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SecondaryLagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10642,6 +10656,25 @@ func (m *NamespaceStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryLagMs", wireType)
+			}
+			m.SecondaryLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecondaryLagMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16194,6 +16227,25 @@ func (m *NamespaceStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondaryLagMs", wireType)
+			}
+			m.SecondaryLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SecondaryLagMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -58,6 +58,8 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		RequestsPerSecond: table.GetRequestsPerSecond(),
 		MaxTTLMs:          clock.ToMilliseconds(directory.GetMaxTTL(b.directory, namespace)),
 		ResidualValidity:  b.describeResidualValidity(namespace),
+		Secondary:         b.describeSecondary(namespace, table),
+		OwnerLoss:         b.predictOwnerLoss(namespace),
 	}
 	hasLease := !directory.FindLease(owner, namespace.Policy).GetRevoked()
 	if leader != nil && namespace.Policy != meridianv1.Policy_POLICY_PINNED {

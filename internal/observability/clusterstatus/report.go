@@ -163,6 +163,9 @@ type Namespace struct {
 	MaxTTLMs uint32 `json:"max_ttl_ms"`
 	// ResidualValidity is set while deadlines from before a change of owner may not have passed.
 	ResidualValidity *ResidualValidity `json:"residual_validity,omitempty"`
+	// Secondary and OwnerLoss are set only under the fast policy.
+	Secondary *Secondary `json:"secondary,omitempty"`
+	OwnerLoss *OwnerLoss `json:"owner_loss,omitempty"`
 }
 
 // ElectionSet describes the elections that one service spreads over its instances.

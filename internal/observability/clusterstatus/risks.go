@@ -49,7 +49,8 @@ func (b *builder) listDistinctNamespaces() (distinct []*meridianv1.Namespace) {
 	byClass := map[string]*meridianv1.Namespace{}
 	for _, namespace := range b.directory.GetNamespaces() {
 		if namespace.Group != "" {
-			byClass[fmt.Sprintln(namespace.Group, namespace.Policy, namespace.HomeGroup, namespace.FailoverRegions)] = namespace
+			byClass[fmt.Sprintln(namespace.Group, namespace.Policy, namespace.HomeGroup, namespace.FailoverRegions,
+				namespace.Secondary.GetGroup(), b.current.lacksCopy(namespace))] = namespace
 		}
 	}
 	for _, class := range slices.Sorted(maps.Keys(byClass)) {
@@ -74,8 +75,12 @@ func (b *builder) addFailureEffects(kind, subject string, next availability, nam
 		}
 		if blocker := next.findBlocker(namespace); blocker != "" {
 			b.addRisk(kind, subject, fmt.Sprintf("%s stop with no takeover, because %s", stopped, blockerTexts[blocker].cause))
+		} else if !isLostRegion && next.canActivateSecondary(namespace) {
+			b.addRisk(kind, subject, stopped+" stop, and are taken over with only their remote holders")
 		} else if !isLostRegion {
 			b.addRisk(kind, subject, stopped+" stop, and are taken over without their locks")
+		} else if next.lacksCopy(namespace) {
+			b.addRisk(kind, subject, "some of its fast namespaces lose their remote holders too, because no secondary has a complete copy")
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/lease/quorum"
-	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
 // Blocker is a reason why a namespace cannot be taken over.
@@ -71,7 +70,7 @@ func (b *builder) predictTakeover(namespace *meridianv1.Namespace) *Takeover {
 	switch takeover.Blocker {
 	case "":
 		takeover.RemainingMs, takeover.AwaitsGlobalElection = b.getTimeToExpiry(id), b.report.Global.Leader == ""
-		takeover.RemainingMs += b.getWaitMilliseconds(clock.FromMilliseconds(namespace.LeaseOverrunMs))
+		takeover.RemainingMs += b.getHolderWaitMilliseconds(namespace)
 	case BlockerNoConfirmation:
 		takeover.MissingRegions = b.listUnconfirmingRegions(id.FindIn(b.directory))
 	}

@@ -10,6 +10,7 @@ import (
 func (b *builder) checkNamespace(namespace Namespace) {
 	lease := namespace.Group + "/" + namespace.Policy
 	b.checkLongPrefix(namespace)
+	b.checkSecondary(namespace)
 	if namespace.ResidualValidity != nil {
 		b.checkResidualValidity(namespace)
 	}

@@ -54,6 +54,7 @@ func (o output) addSample(sample *Sample) {
 		o.addLeases(status)
 		o.addLoad(status)
 		o.addNamespaces(status)
+		o.addSecondaryLag(status)
 		if status.Role == meridianv1.Role_ROLE_GATEWAY {
 			o.addRoutes(status)
 			o.addSteering(status.Steering)

@@ -27,6 +27,9 @@ func (o output) addDirectory(sample *Sample) {
 	listsNamespaces := slices.ContainsFunc(sample.Roles, func(status *meridianv1.NodeStatus) bool {
 		return status.Role == meridianv1.Role_ROLE_VOTER && (status.Consensus.GetState() == "leader" || status.Consensus.GetLeader() == "")
 	})
+	if listsNamespaces {
+		o.addMissingCopies(sample.Directory)
+	}
 	for _, namespace := range sample.Directory.Namespaces {
 		if !listsNamespaces || namespace.Deleted {
 			continue

@@ -61,6 +61,20 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 5m, exp_samples: []}
 
+  - name: a fast namespace lacks a copy after a move, and another has a lagging secondary and then none
+    interval: 30s
+    input_series:
+      - {series: 'meridian_namespaces_without_copy{group="a"}', values: 1 1 0x20}
+      - {series: 'meridian_namespaces_without_copy{group="b"}', values: 0x9 1x10}
+      - {series: 'meridian_secondary_lag_seconds{group="a"}', values: 0.1 2 0.1x20}
+      - {series: 'meridian_secondary_lag_seconds{group="b"}', values: 2x9 0x10}
+    promql_expr_test:
+      - expr: 'group by (alertname, group) (count_over_time(ALERTS{alertname=~".*Secondary.*", alertstate="firing"}[10m]))'
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="MeridianNoSecondary", group="b"}', value: 1}
+          - {labels: '{alertname="MeridianSecondaryLagging", group="b"}', value: 1}
+
   - name: the delegation duration is lowered, and raised again
     interval: 10s
     input_series:

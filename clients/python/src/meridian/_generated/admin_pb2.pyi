@@ -371,7 +371,7 @@ class LeaseStatus(_message.Message):
     def __init__(self, group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., epoch: _Optional[int] = ..., remaining_ms: _Optional[int] = ...) -> None: ...
 
 class NamespaceStatus(_message.Message):
-    __slots__ = ("name", "epoch", "serving", "session_count", "lock_count", "waiter_count", "surrendered_ms", "requests_per_second", "election_sets")
+    __slots__ = ("name", "epoch", "serving", "session_count", "lock_count", "waiter_count", "surrendered_ms", "requests_per_second", "election_sets", "secondary_lag_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SERVING_FIELD_NUMBER: _ClassVar[int]
@@ -381,6 +381,7 @@ class NamespaceStatus(_message.Message):
     SURRENDERED_MS_FIELD_NUMBER: _ClassVar[int]
     REQUESTS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     ELECTION_SETS_FIELD_NUMBER: _ClassVar[int]
+    SECONDARY_LAG_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     epoch: int
     serving: bool
@@ -390,7 +391,8 @@ class NamespaceStatus(_message.Message):
     surrendered_ms: int
     requests_per_second: int
     election_sets: _containers.RepeatedCompositeFieldContainer[_election_pb2.ElectionSetStatus]
-    def __init__(self, name: _Optional[str] = ..., epoch: _Optional[int] = ..., serving: bool = ..., session_count: _Optional[int] = ..., lock_count: _Optional[int] = ..., waiter_count: _Optional[int] = ..., surrendered_ms: _Optional[int] = ..., requests_per_second: _Optional[int] = ..., election_sets: _Optional[_Iterable[_Union[_election_pb2.ElectionSetStatus, _Mapping]]] = ...) -> None: ...
+    secondary_lag_ms: int
+    def __init__(self, name: _Optional[str] = ..., epoch: _Optional[int] = ..., serving: bool = ..., session_count: _Optional[int] = ..., lock_count: _Optional[int] = ..., waiter_count: _Optional[int] = ..., surrendered_ms: _Optional[int] = ..., requests_per_second: _Optional[int] = ..., election_sets: _Optional[_Iterable[_Union[_election_pb2.ElectionSetStatus, _Mapping]]] = ..., secondary_lag_ms: _Optional[int] = ...) -> None: ...
 
 class RouteStatus(_message.Message):
     __slots__ = ("group", "region", "leader", "reachable", "round_trip_us", "relay")
