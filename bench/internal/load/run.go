@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -83,6 +84,7 @@ func (w *Worker) Run(ctx context.Context, traffic Traffic, startTime time.Time) 
 	r.stopped.Store(true)
 	stopTraffic()
 	r.collectWhile(ctx, func() bool { return r.outstandingCount.Load() > 0 && r.readClock() < traffic.Duration+drainTimeout })
+	drainTime := r.readClock() - traffic.Duration
 	stopPacers()
 	tasks.Wait()
 	if count := r.outstandingCount.Load(); count > 0 {
@@ -90,9 +92,11 @@ func (w *Worker) Run(ctx context.Context, traffic Traffic, startTime time.Time) 
 	}
 	outcome := r.recorder.takeResult()
 	outcome.IsIdle = traffic.Rate == 0 && traffic.Concurrency == 0 && traffic.ElectionCount == 0
+	host, _ := os.Hostname() // The name only labels the report.
 	outcome.Workers = []result.Worker{{
 		Regions: w.options.LocalRegions, Index: w.options.WorkerIndex, Count: w.options.WorkerCount,
 		UsedCores: usedCores, AvailableCores: runtime.GOMAXPROCS(0),
+		Host: host, Setup: w.getSetup(), DrainTime: drainTime, LocalAcquire: outcome.SummarizeRun().GetLatency(result.LocalAcquire),
 	}}
 	return outcome, ctx.Err()
 }

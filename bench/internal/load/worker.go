@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cinderholt/meridian/bench/internal/driver"
+	"github.com/cinderholt/meridian/bench/internal/result"
 )
 
 const (
@@ -58,6 +59,7 @@ type region struct {
 	index       int
 	connections []driver.Connection
 	sessions    []*session
+	setup       result.Setup
 }
 
 // session is a driver.Session in one namespace.
@@ -130,7 +132,7 @@ func (w *Worker) getFleetIndex(index int) int {
 }
 
 func (w *Worker) prepareRegion(ctx context.Context, region *region) error {
-	population := w.options.Population
+	population, startTime := w.options.Population, time.Now()
 	region.connections = make([]driver.Connection, max(w.getShare(population.ConnectionCount, region), 1))
 	err := RunConcurrently(ctx, len(region.connections), maxConcurrentDials, func(ctx context.Context, index int) (err error) {
 		region.connections[index], err = w.options.Driver.Connect(ctx, population.Regions[region.index], index+w.options.WorkerIndex)
@@ -139,6 +141,7 @@ func (w *Worker) prepareRegion(ctx context.Context, region *region) error {
 	if err != nil {
 		return fmt.Errorf("open %d connections: %w", len(region.connections), err)
 	}
+	region.setup.Connections = time.Since(startTime)
 	err = RunConcurrently(ctx, len(w.namespaces), maxConcurrentDials, func(ctx context.Context, index int) error {
 		return region.connections[0].EnsureNamespace(ctx, w.namespaces[index], population.Regions[index/population.NamespacesPerRegion])
 	})
@@ -162,9 +165,31 @@ func (w *Worker) prepareRegion(ctx context.Context, region *region) error {
 	if err != nil {
 		return fmt.Errorf("open %d sessions: %w", sessionCount, err)
 	}
-	return RunConcurrently(ctx, heldLockCount, maxConcurrentRequests, func(ctx context.Context, index int) error {
-		return w.acquireStandingLock(ctx, region.sessions[index%sessionCount], index/sessionCount)
+	if err := w.acquireStandingLocks(ctx, region.sessions, 0, sessionCount); err != nil {
+		return err
+	}
+	region.setup.Sessions = time.Since(startTime)
+	err = w.acquireStandingLocks(ctx, region.sessions, sessionCount, heldLockCount)
+	region.setup.HeldLocks = time.Since(startTime)
+	return err
+}
+
+// acquireStandingLocks acquires the locks from index first up to end. The sessions take them in turn.
+func (w *Worker) acquireStandingLocks(ctx context.Context, sessions []*session, first, end int) error {
+	return RunConcurrently(ctx, end-first, maxConcurrentRequests, func(ctx context.Context, offset int) error {
+		index := first + offset
+		return w.acquireStandingLock(ctx, sessions[index%len(sessions)], index/len(sessions))
 	})
+}
+
+// getSetup returns the time at which the last of the worker's regions ended each phase.
+func (w *Worker) getSetup() (setup result.Setup) {
+	for _, region := range w.regions {
+		setup.Connections = max(setup.Connections, region.setup.Connections)
+		setup.Sessions = max(setup.Sessions, region.setup.Sessions)
+		setup.HeldLocks = max(setup.HeldLocks, region.setup.HeldLocks)
+	}
+	return setup
 }
 
 // acquireStandingLock sets session.heldLocks[lockIndex]. It retries, because a new

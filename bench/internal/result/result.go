@@ -112,6 +112,19 @@ type Worker struct {
 	// UsedCores is the process's CPU time divided by the run's duration.
 	UsedCores      float64 `json:"used_cores"`
 	AvailableCores int     `json:"available_cores"`
+	Host           string  `json:"host,omitempty"`
+	Setup          Setup   `json:"setup"`
+	// DrainTime is from the end of the run until the worker had no outstanding request.
+	DrainTime    time.Duration `json:"drain_time_ns"`
+	LocalAcquire Percentiles   `json:"local_acquire"`
+}
+
+// Setup has the time from the start of a worker's setup until the end of each of its phases.
+type Setup struct {
+	Connections time.Duration `json:"connections_ns"`
+	// Sessions ends when each session has its first lock, because the first request opens a session.
+	Sessions  time.Duration `json:"sessions_ns"`
+	HeldLocks time.Duration `json:"held_locks_ns"`
 }
 
 // Result holds the measurements of one or more workers. Times are offsets from

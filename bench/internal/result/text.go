@@ -35,6 +35,7 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%.0f\t%d\t%d\t%d\t%s\t%s\n", region, summary.OperationsPerSecond,
 			summary.CountErrors(), summary.LostSessions, summary.LostGrants, formatGap(summary.LocalGap), remoteGap)
 	}
+	writeWorkerSpread(table, r.Workers)
 	fmt.Fprintf(table, "\ntotal: %.0f operations/s, %d election observations\n", r.Total.OperationsPerSecond, r.Total.Observations)
 	for _, kind := range slices.Sorted(maps.Keys(r.Total.Errors)) {
 		fmt.Fprintf(table, "errors: %d of %q\n", r.Total.Errors[kind], kind)
