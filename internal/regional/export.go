@@ -23,14 +23,6 @@ const (
 	chunkTimeout = 1500 * time.Millisecond
 )
 
-// chunkList is an io.Writer that keeps each write as one chunk.
-type chunkList [][]byte
-
-func (l *chunkList) Write(chunk []byte) (int, error) {
-	*l = append(*l, slices.Clone(chunk))
-	return len(chunk), nil
-}
-
 // exportStream sends a table to another group: first a copy, then, after the
 // freeze, the changes since that copy.
 type exportStream struct {
@@ -39,7 +31,7 @@ type exportStream struct {
 	capture *lockstore.TableCapture
 	encoder *lockstore.TableEncoder
 	// The acknowledged elements of chunks are nil.
-	chunks     chunkList
+	chunks     lockstore.ChunkList
 	isEncoding bool
 	// hasFrozenState is true once capture is the frozen table.
 	hasFrozenState bool
@@ -99,7 +91,7 @@ func (r *Replica) encodeChunks(stream *exportStream, table *lockstate.Table) {
 		return
 	}
 	stream.isEncoding = true
-	var chunks chunkList
+	var chunks lockstore.ChunkList
 	var isComplete bool
 	encoder := stream.encoder
 	r.environment.RunInBackground(func() (err error) {

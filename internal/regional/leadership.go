@@ -69,6 +69,7 @@ type leadership struct {
 	globalVersionSentAt clock.Instant
 	watchersExpiredAt   clock.Instant
 	moves               moveState
+	copies              copyState
 	load                loadMeter
 }
 
@@ -78,6 +79,7 @@ func (r *Replica) SetLeadership(isLeader bool) {
 	if !isLeader {
 		r.leadership = nil
 		r.state.DropElectionSets()
+		r.state.StopCopies()
 		return
 	}
 	now := r.environment.Now()
@@ -116,6 +118,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 		r.queueCommand(command)
 	}
 
+	r.tickCopies(now)
 	r.sendTableReports(now)
 	r.registerLog(now)
 	r.reportGlobalVersion(now)
@@ -132,6 +135,7 @@ func (r *Replica) flushLeadership() bool {
 	if r.isRegistered() {
 		r.advanceMoves()
 	}
+	r.flushCopies()
 	hasReads := r.confirmReads(&r.leadership.reads, len(r.leadership.reads.waiting), peerpb.Lane_LANE_DATA, func() {})
 	return r.proposeCommands() || hasReads
 }

@@ -32,6 +32,7 @@ type pendingReply struct {
 	isUnsent           bool
 	hasLeaseRejections bool
 	batchIDs           []uint64
+	delayedBatchIDs    []uint64
 	changes            []*peerpb.LockChange
 	costs              []*peerpb.BatchCost
 	segments           []byte
@@ -90,6 +91,20 @@ func (o *outbox) CompleteBatch(gateway lockstate.GatewayID, batchID uint64) {
 	reply.batchIDs = append(reply.batchIDs, batchID)
 }
 
+func (o *outbox) DelayBatch(gateway lockstate.GatewayID, batchID uint64) {
+	reply := o.getReply(gateway)
+	reply.delayedBatchIDs = append(reply.delayedBatchIDs, batchID)
+}
+
+// sendEnvelope sends a message that shows the state to another group.
+func (o *outbox) sendEnvelope(envelope *peerpb.Envelope) { o.environment.Send(envelope) }
+
+func (o *outbox) SendCopyReply(node, group string, reply *peerpb.CopyReply) {
+	o.sendEnvelope(&peerpb.Envelope{
+		To: node, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: group, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_CopyReply{CopyReply: reply},
+	})
+}
+
 func (o *outbox) SendImportReply(node, group string, reply *peerpb.ImportReply) {
 	o.environment.Send(&peerpb.Envelope{
 		To: node, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: group, Body: &peerpb.Envelope_ImportReply{ImportReply: reply},
@@ -107,6 +122,7 @@ func (o *outbox) flush(lane peerpb.Lane) {
 func (o *outbox) sendReply(reply *pendingReply, lane peerpb.Lane) {
 	message := &peerpb.BatchReply{BatchIds: reply.batchIDs, Segments: slices.Clone(reply.segments), Changes: reply.changes, Costs: reply.costs}
 	message.HasLeaseRejections, reply.hasLeaseRejections = reply.hasLeaseRejections, false
+	message.DelayedBatchIds, reply.delayedBatchIDs = reply.delayedBatchIDs, nil
 	reply.batchIDs, reply.segments, reply.changes, reply.costs = nil, reply.segments[:0], nil, nil
 	o.environment.Send(&peerpb.Envelope{
 		To: reply.gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Lane: lane, Body: &peerpb.Envelope_BatchReply{BatchReply: message},

@@ -71,9 +71,9 @@ func classifyEnvelope(envelope *peerpb.Envelope) kindSet {
 			return kindOwnershipRelease
 		}
 		return kindNamespaceReport
-	case *peerpb.Envelope_ImportChunk:
+	case *peerpb.Envelope_ImportChunk, *peerpb.Envelope_CopyChunk:
 		return kindImportChunk
-	case *peerpb.Envelope_ImportReply:
+	case *peerpb.Envelope_ImportReply, *peerpb.Envelope_CopyReply:
 		return kindImportReply
 	case *peerpb.Envelope_AdminCall:
 		return kindAdmin

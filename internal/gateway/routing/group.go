@@ -59,6 +59,9 @@ type batch struct {
 	// Every batch with an ID above lastIDAtSend was created after sentAt.
 	lastIDAtSend    uint64
 	isRetransmitted bool
+	// isDelayed is set once the leader has executed the batch, and keeps some responses for a secondary.
+	// The batch then uses no window, but is still sent to the next leader, redirected or rejected.
+	isDelayed bool
 }
 
 func (b *batch) isUnansweredWrite() bool {
@@ -229,17 +232,8 @@ func (g *group) getOldestBatchID() uint64 {
 func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOutcome) {
 	switch {
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_ANSWERED:
-		queue, latency := &g.queues[batch.message.Kind], g.router.environment.Now().Sub(batch.createdAt)
-		queue.latencies.addRequests(batch.backlogDelay+latency, batch.requestCount)
-		queue.highestAnsweredID = max(queue.highestAnsweredID, batch.message.Id)
-		if batch.isRetransmitted {
-			latency = 0
-		}
-		g.flow.RecordAnswer(batch.message.Kind, batch.usage, latency)
+		g.recordAnswer(from, batch)
 		g.finishBatch(batch)
-		if from == g.leader {
-			g.heardAt = max(g.heardAt, g.router.now)
-		}
 	case from != g.leader:
 		// The batch has been, or will be, sent to another leader.
 	case outcome == peerpb.BatchOutcome_BATCH_OUTCOME_NOT_LEADER:
@@ -251,11 +245,42 @@ func (g *group) handleOutcome(from string, batch *batch, outcome peerpb.BatchOut
 	}
 }
 
-func (g *group) finishBatch(batch *batch) {
+// recordAnswer measures only the first answer to a batch.
+func (g *group) recordAnswer(from string, batch *batch) {
+	if from == g.leader {
+		g.heardAt = max(g.heardAt, g.router.now)
+	}
+	if batch.isDelayed {
+		return
+	}
+	queue, latency := &g.queues[batch.message.Kind], g.router.environment.Now().Sub(batch.createdAt)
+	queue.latencies.addRequests(batch.backlogDelay+latency, batch.requestCount)
+	queue.highestAnsweredID = max(queue.highestAnsweredID, batch.message.Id)
+	if batch.isRetransmitted {
+		latency = 0
+	}
+	g.flow.RecordAnswer(batch.message.Kind, batch.usage, latency)
+}
+
+// delayBatch keeps a stalled secondary from slowing the group's other requests. Guard DELAY_FREES_WINDOW.
+func (g *group) delayBatch(from string, batch *batch) {
+	g.recordAnswer(from, batch)
+	g.releaseWindow(batch)
+	batch.isDelayed = true
+}
+
+func (g *group) releaseWindow(batch *batch) {
+	if batch.isDelayed {
+		return
+	}
 	g.flow.ReleaseUsage(batch.message.Kind, batch.usage)
 	if batch.isPaced() {
 		g.queues[batch.message.Kind].pacer.RemoveBatch(batch.requestCount, g.router.environment.Now().Sub(batch.createdAt))
 	}
+}
+
+func (g *group) finishBatch(batch *batch) {
+	g.releaseWindow(batch)
 	delete(g.router.batches, batch.message.Id)
 	batch.message = nil
 }

@@ -28,6 +28,12 @@ func (g *group) checkBatches() {
 			g.rejectBatch(batch, g.describeUnreachable)
 			continue
 		}
+		if batch.isDelayed { // Its last responses are out of order, so only a timeout shows their loss.
+			if g.leader != "" && now.Sub(batch.sentAt) >= probeInterval+g.flow.GetRetransmissionTimeout() {
+				g.sendBatch(batch)
+			}
+			continue
+		}
 		if kind != peerpb.BatchKind_BATCH_KIND_RENEW { // Renewals use another connection, and no link window.
 			g.flow.AddUnansweredBatch(age, batch.message.Id < queue.highestAnsweredID)
 		}

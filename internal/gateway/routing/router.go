@@ -249,6 +249,11 @@ func (r *Router) handleBatchReply(from string, reply *peerpb.BatchReply) {
 			batch.group.flow.RecordRealCost(batch.usage, int(cost.Cost))
 		}
 	}
+	for _, id := range reply.GetDelayedBatchIds() {
+		if batch := r.batches[id]; batch != nil {
+			batch.group.delayBatch(from, batch)
+		}
+	}
 	for _, id := range reply.GetBatchIds() {
 		if batch := r.batches[id]; batch != nil {
 			batch.group.handleOutcome(from, batch, reply.Outcome)

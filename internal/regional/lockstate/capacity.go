@@ -43,4 +43,9 @@ func (s *State) recountCapacity() {
 	for _, arriving := range s.imports {
 		countTable(arriving.table)
 	}
+	for _, held := range s.copies {
+		for _, version := range held.listVersions() {
+			countTable(version.records)
+		}
+	}
 }

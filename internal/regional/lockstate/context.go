@@ -23,6 +23,9 @@ type Output interface {
 	SendChange(gateway GatewayID, change *peerpb.LockChange)
 	// CompleteBatch follows the last response to a batch.
 	CompleteBatch(gateway GatewayID, batchID uint64)
+	// DelayBatch precedes CompleteBatch if some responses to the batch wait for a secondary.
+	DelayBatch(gateway GatewayID, batchID uint64)
+	SendCopyReply(node, group string, reply *peerpb.CopyReply)
 	SendImportReply(node, group string, reply *peerpb.ImportReply)
 }
 
@@ -37,6 +40,8 @@ type Context struct {
 	Drift  clock.Drift
 	Region string
 	Term   uint64
+	// Index is that of the entry in progress. Unlike the other fields, it is the same on every replica.
+	Index uint64
 	// SharedAt is when the leader proposed the entry or shared the renewals. No other replica saw them earlier.
 	SharedAt clock.Instant
 	// LeaseMilliseconds is how long each lease runs from Now on a client's clock.
@@ -60,11 +65,14 @@ func (c *Context) getLeaseMilliseconds(table *Table) uint32 {
 	return c.LeaseMilliseconds[table.Namespace.Policy]
 }
 
-// getValidityMilliseconds bounds the validity that a session gets. A takeover outwaits the overrun. Guard VALIDITY_LIMIT.
+// getValidityMilliseconds bounds the validity of a session that does not outlast the fast lease. A takeover outwaits the overrun. Guard VALIDITY_LIMIT.
 func (c *Context) getValidityMilliseconds(table *Table) uint32 {
 	leaseMilliseconds, namespace := c.getLeaseMilliseconds(table), table.Namespace
 	if namespace.MaxTtlMs == 0 || leaseMilliseconds == 0 || table.current == nil {
 		return leaseMilliseconds
 	}
-	return min(leaseMilliseconds+namespace.LeaseOverrunMs, namespace.MaxTtlMs)
+	if !isFast(namespace) { // Guard LOCAL_CAPPED.
+		leaseMilliseconds += namespace.LeaseOverrunMs
+	}
+	return min(leaseMilliseconds, namespace.MaxTtlMs)
 }

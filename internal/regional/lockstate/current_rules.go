@@ -172,22 +172,27 @@ func (r *currentRules) sendEvents() {
 				&meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC},
 			)
 		case r.table.isServing():
-			r.sendToAcquisition(reported.Key, reported.Sender, &meridianv1.Response{
+			r.table.sendEvent(reported.Key.Session, r.getRoute(reported.Key, reported.Sender), &meridianv1.Response{
 				Event: meridianv1.Event_EVENT_GRANTED, AcquireId: reported.Key.AcquireID, Token: int64(reported.Token),
 				NotificationCount: reported.NotificationCount,
-			})
+			}, r.table.getGrantDependency(reported))
 		}
 	}
 }
 
-// sendToAcquisition uses the connection of the acquisition's last ACQUIRE. A native client has only one
-// connection, which a renewal may name more recently. A converted waiter has no connection of its own.
+// sendToAcquisition is for an event without a token.
 func (r *currentRules) sendToAcquisition(key lockstore.WaiterKey, last lockstore.Sender, event *meridianv1.Response) {
+	r.table.sendEvent(key.Session, r.getRoute(key, last), event, 0)
+}
+
+// getRoute returns the connection of the acquisition's last ACQUIRE. A native client has only one
+// connection, which a renewal may name more recently. A converted waiter has no connection of its own.
+func (r *currentRules) getRoute(key lockstore.WaiterKey, last lockstore.Sender) Route {
 	route := r.table.liveness.get(key.Session).route
 	if last.Gateway != 0 && (last.IsSingleUse || route.Gateway == 0) {
 		route = Route{r.table.getContext().GetGatewayID(r.records.Gateways[last.Gateway]), last.Connection}
 	}
-	r.table.sendEvent(key.Session, route, event)
+	return route
 }
 
 func (r *currentRules) recordRenewal(*call, lockstore.SessionSlot) {}

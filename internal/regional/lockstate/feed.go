@@ -52,6 +52,8 @@ type feed struct {
 	// The changes up to sentSequence have been sent. Later ones are sent while freeWindow, in bytes, is positive.
 	sentSequence uint64
 	freeWindow   int
+	// dependency is the highest of any sent change (delays.go).
+	dependency uint64
 }
 
 type subscription struct {
@@ -233,6 +235,6 @@ func (t *Table) pushChanges(context *Context, source *feed, pages map[uint64]cha
 		}
 		source.sentSequence += change.EarlierCount + 1
 		change.Sequence, change.HasMore = source.sentSequence, source.sentSequence < source.log.sequence
-		context.Output.SendChange(source.gateway, change)
+		t.sendChange(source, change)
 	}
 }

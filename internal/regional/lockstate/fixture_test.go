@@ -112,6 +112,8 @@ func (f *fixture) SendChange(_ GatewayID, change *peerpb.LockChange) {
 	f.changes = append(append(f.changes, change.EarlierStates...), change.State)
 }
 func (f *fixture) CompleteBatch(GatewayID, uint64)                        {}
+func (f *fixture) DelayBatch(GatewayID, uint64)                           {}
+func (f *fixture) SendCopyReply(string, string, *peerpb.CopyReply)        {}
 func (f *fixture) SendImportReply(_, _ string, reply *peerpb.ImportReply) { f.importReply = reply }
 
 func (f *fixture) getTable() *Table { return f.state.tablesByName[testNamespace] }

@@ -76,9 +76,13 @@ func (t *Table) endFreeze(now clock.Instant) {
 }
 
 func (t *Table) encodeStart() *statepb.TableStart {
-	return &statepb.TableStart{
+	start := &statepb.TableStart{
 		Namespace: t.Namespace.Name, FrozenMoveId: uint64(t.FrozenMoveID), MayUnfreeze: t.MayUnfreeze, AbandonedMoveId: uint64(t.AbandonedMoveID),
 	}
+	if t.tracker != nil {
+		start.ChangedIndex, start.AcknowledgedIndex = t.tracker.changedIndex, t.tracker.loggedIndex
+	}
+	return start
 }
 
 func decodeFreezeState(start *statepb.TableStart) lockstore.FreezeState {

@@ -19,7 +19,7 @@ func newLegacyRules(table *Table, version *uint32) *legacyRules {
 	r := &legacyRules{table: table}
 	r.records = legacytable.New(table.Store, version, legacytable.Host{
 		SendEvent: func(index lockstore.SessionSlot, event *meridianv1.Response) {
-			table.sendEvent(index, table.liveness.get(index).route, event)
+			table.sendEvent(index, table.liveness.get(index).route, event, 0)
 		},
 		ScheduleCheck: table.scheduleCheck, StartPlaceholderExpiry: r.startPlaceholderExpiry,
 	})

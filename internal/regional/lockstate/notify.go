@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
@@ -32,13 +33,17 @@ func (t *Table) sendNotifications(context *Context) {
 }
 
 // sendEvent addresses event to a session, and sends it if this replica leads and route is known.
-func (t *Table) sendEvent(index lockstore.SessionSlot, route Route, event *meridianv1.Response) {
+func (t *Table) sendEvent(index lockstore.SessionSlot, route Route, event *meridianv1.Response, dependency uint64) {
 	if context := t.getContext(); context.Output != nil && route.Gateway != 0 {
 		record, sent := t.Sessions.Get(index), &context.event // event stays on its caller's stack.
 		*sent = meridianv1.Response{
 			Event: event.Event, SessionId: record.ID, Incarnation: record.Incarnation,
 			AcquireId: event.AcquireId, Token: event.Token, NotificationCount: event.NotificationCount,
 		}
-		context.Output.SendResponse(route, sent)
+		if dependency > t.getReleasedIndex() { // Guard DELAY_EVENTS.
+			t.delayOutput(delayedOutput{dependency: dependency, route: route, response: protocol.Marshal(sent)})
+		} else {
+			context.Output.SendResponse(route, sent)
+		}
 	}
 }

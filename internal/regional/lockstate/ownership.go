@@ -41,7 +41,8 @@ func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directo
 		view.Groups = slices.Insert(others, 0, group)
 	}
 	for _, namespace := range full.Namespaces {
-		if directory.GetTableGroup(namespace) == groupName || namespace.Move.GetDestinationGroup() == groupName {
+		if directory.GetTableGroup(namespace) == groupName || namespace.Move.GetDestinationGroup() == groupName ||
+			namespace.Secondary.GetGroup() == groupName {
 			view.Namespaces = append(view.Namespaces, namespace)
 		}
 	}
@@ -100,6 +101,7 @@ func (s *State) applyDirectory(view *meridianv1.Directory, now clock.Instant) er
 	maps.DeleteFunc(s.missingTables, func(name string, period *retryPeriod) bool {
 		return s.tablesByName[name] != nil || period.hasEnded(now)
 	})
+	s.dropEndedCopies()
 	s.recountCapacity()
 	return nil
 }
@@ -111,6 +113,7 @@ func (s *State) leaveView(previous *meridianv1.Directory) {
 	if previous.LogId != s.view.LogId {
 		outlasted = previous
 		clear(s.tablesByName)
+		clear(s.copies)
 	}
 	if previous.LogId != s.view.LogId || s.view.Recovery != nil && !s.view.Recovery.Verifying {
 		clear(s.imports) // No move is pending, and the ID of a lost one may be used again.
@@ -136,6 +139,8 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 		created := newTable(s.newEmptyStore(namespace), &s.sharedState, now)
 		created.arrivedAt = now
 		return created
+	case s.hasActivatedCopy(namespace):
+		return s.activateCopy(namespace, now)
 	case arriving != nil && arriving.progress.MoveId == namespace.TableId && arriving.progress.Complete:
 		delete(s.imports, namespace.Name)
 		isLegacy := !arriving.table.HasHeader
@@ -173,6 +178,7 @@ func (s *State) addTable(namespace *meridianv1.Namespace, table *Table) {
 	table.Namespace = namespace
 	floor, _ := directory.GetTokenRange(namespace)
 	table.Revision = max(table.Revision, floor)
+	table.followSecondary()
 	s.tables, s.tablesByName[namespace.Name] = append(s.tables, table), table
 	s.mayNeedReclaim = s.mayNeedReclaim || table.HasEndedSessions()
 }

@@ -1,13 +1,15 @@
 package lockstate
 
-// No response for a fast namespace is valid for longer than the fast lease, whatever the session's TTL. So a
-// holder or waiter expires after that lease's duration, unless it may have a deadline from an earlier owner.
+// No response to a local session of a fast namespace is valid for longer than the fast lease, whatever its TTL. So such
+// a holder or waiter expires after that lease's duration, unless it may have a deadline from an earlier owner.
+// A remote session outlasts the lease by the namespace's overrun, and keeps its whole TTL.
 
 import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
@@ -15,9 +17,23 @@ func isFast(namespace *meridianv1.Namespace) bool {
 	return namespace.GetPolicy() == meridianv1.Policy_POLICY_FAST
 }
 
+// outlastsFastLease reports whether the session of a fast namespace gets the overrun.
+func (t *Table) outlastsFastLease(index lockstore.SessionSlot) bool {
+	return t.Namespace.LeaseOverrunMs != 0 && isFast(t.Namespace) && t.IsRemote(index)
+}
+
+// getSessionValidity returns the milliseconds for which c may renew the session, if its TTL allows that.
+func (t *Table) getSessionValidity(index lockstore.SessionSlot, c *call) uint32 {
+	if !t.outlastsFastLease(index) || c.leaseMilliseconds == 0 || t.IsFrozen() {
+		return c.leaseMilliseconds
+	}
+	limit := directory.GetValidityLimit(t.Namespace, t.shared.fastTiming.Duration)
+	return min(c.leaseMilliseconds+t.Namespace.LeaseOverrunMs, clock.ToMilliseconds(limit))
+}
+
 // getLeastTTL is at most getExpiryTTL, now and after the residual validity has ended. Guard SHORT_VALIDATION.
 func (t *Table) getLeastTTL(index lockstore.SessionSlot) time.Duration {
-	if !isFast(t.Namespace) {
+	if !isFast(t.Namespace) || t.outlastsFastLease(index) {
 		return t.getTTL(index)
 	}
 	return min(t.getTTL(index), t.shared.fastTiming.Duration)
@@ -25,6 +41,9 @@ func (t *Table) getLeastTTL(index lockstore.SessionSlot) time.Duration {
 
 // getExpiryTTL keeps the whole TTL for an idle session, which its client uses again without a renewal.
 func (t *Table) getExpiryTTL(index lockstore.SessionSlot) time.Duration {
+	if t.outlastsFastLease(index) { // Guard REMOTE_FULL_TTL.
+		return t.getTTL(index)
+	}
 	record := t.Sessions.Get(index)
 	if !isFast(t.Namespace) || record.LockCount+record.WaiterCount == 0 || t.Namespace.ResidualValidity != nil { // Guard SHORT_EXPIRY_CLEARED.
 		return t.getTTL(index)

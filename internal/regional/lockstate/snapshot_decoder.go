@@ -19,8 +19,9 @@ type SnapshotDecoder struct {
 	// state is nil before the header.
 	state *State
 	table *lockstore.Store
-	// owned has the tables that are not imports, in order.
-	owned []*lockstore.Store
+	// owned has the tables that are neither imports nor copies, in order, and starts their first records.
+	owned  []*lockstore.Store
+	starts []*statepb.TableStart
 	// pending is the start of a record whose end has not arrived.
 	pending []byte
 }
@@ -75,12 +76,13 @@ func (d *SnapshotDecoder) FinishState(now clock.Instant) (*State, error) {
 		return nil, fmt.Errorf("lock state snapshot has no header, or ends in %d bytes that are not a record", len(d.pending))
 	}
 	s.clock.appliedAt = now
-	for _, records := range d.owned {
+	for i, records := range d.owned {
 		if records.HasHeader != (s.version >= CurrentRulesVersion) {
 			return nil, fmt.Errorf("lock state snapshot has format version %d, but table %q has another", s.version, records.Namespace.Name)
 		}
 		table := newTable(records, &s.sharedState, now)
 		s.tables, s.tablesByName[records.Namespace.Name] = append(s.tables, table), table
+		table.restoreTracker(d.starts[i])
 		if table.Namespace.Imported {
 			table.importedAt = now // The snapshot may directly follow the transfer.
 		}
@@ -97,10 +99,15 @@ func (d *SnapshotDecoder) startTable(start *statepb.TableStart) (*lockstore.Stor
 		d.state.imports[name] = &tableImport{table: records, progress: progress}
 		return records, nil
 	}
+	if start.Copy != nil {
+		d.state.restoreCopy(name, start.Copy, records)
+		return records, nil
+	}
 	records.Namespace, records.FreezeState = directory.FindNamespace(d.state.view, name), decodeFreezeState(start)
 	if _, isRepeated := d.state.tablesByName[name]; records.Namespace == nil || isRepeated {
 		return nil, fmt.Errorf("table %q is repeated or has no namespace", name)
 	}
+	d.starts = append(d.starts, start)
 	d.owned, d.state.tablesByName[name] = append(d.owned, records), nil // FinishState creates the Table.
 	return records, nil
 }

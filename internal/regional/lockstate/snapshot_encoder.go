@@ -24,6 +24,11 @@ func (s *State) CaptureSnapshot() func(io.Writer) error {
 		starts = append(starts, &statepb.TableStart{Namespace: name, ImportProgress: s.imports[name].progress.CloneVT()})
 		captures = append(captures, s.imports[name].table.Capture())
 	}
+	for _, name := range slices.Sorted(maps.Keys(s.copies)) {
+		for _, version := range s.copies[name].listVersions() {
+			starts, captures = append(starts, encodeCopyStart(name, s.copies[name], version)), append(captures, version.records.Capture())
+		}
+	}
 	return func(destination io.Writer) error {
 		writer := &lockstore.RecordWriter{Destination: destination}
 		writer.WriteRecord(&statepb.Record{Header: header})

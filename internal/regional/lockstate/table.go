@@ -47,6 +47,13 @@ type Table struct {
 	// requestCount is local knowledge: followers do not see reads.
 	requestCount uint64
 
+	// tracker is nil unless the table has a secondary.
+	tracker *changeTracker
+	// delayed has a leader's outputs that wait for a secondary.
+	delayed []delayedOutput
+	// isCopying is set while sharedState.copyingTables has the table.
+	isCopying bool
+
 	// changedNames is empty between commands.
 	changedNames []string
 }
@@ -64,6 +71,11 @@ type sharedState struct {
 	context *Context
 	// nextSetCheck is when a leader next compares the records of election sets with its registry.
 	nextSetCheck clock.Instant
+	// copyingTables includes the tables with delayed outputs, or with changes that no logged acknowledgement covers.
+	copyingTables []*Table
+	hasCopyWork   bool
+	// delayedSize sums the sizes of the delayed outputs.
+	delayedSize int
 }
 
 // newTable requires records that are completely loaded. It gives every session a full TTL.

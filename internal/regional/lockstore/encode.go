@@ -11,6 +11,14 @@ import (
 // ChunkSize is the approximate size of each write of an encoder.
 const ChunkSize = 64 << 10
 
+// ChunkList is an io.Writer that keeps each write as one chunk.
+type ChunkList [][]byte
+
+func (l *ChunkList) Write(chunk []byte) (int, error) {
+	*l = append(*l, slices.Clone(chunk))
+	return len(chunk), nil
+}
+
 // RecordWriter passes whole records to each Write. It keeps the first error.
 type RecordWriter struct {
 	Destination io.Writer

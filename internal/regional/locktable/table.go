@@ -50,6 +50,7 @@ type Event struct {
 	Token protocol.Token
 	// NotificationCount is the session's count after an event that raises it.
 	NotificationCount uint64
+	HasSeveralLocks   bool
 }
 
 // TakeEvents returns the events since its last call. The next command overwrites them.
@@ -63,7 +64,7 @@ func (t *Table) TakeEvents() []Event {
 func (t *Table) notifyClient(kind eventKind, record *lockstore.Waiter, token protocol.Token) {
 	owner := t.Sessions.Edit(record.Session)
 	owner.NotificationCount++
-	t.events = append(t.events, Event{kind, record.WaiterKey, record.Sender, token, owner.NotificationCount})
+	t.events = append(t.events, Event{kind, record.WaiterKey, record.Sender, token, owner.NotificationCount, record.AllNames != 0})
 }
 
 // checkGrowth returns a rejection if identity may not add records, or the table may issue no token.

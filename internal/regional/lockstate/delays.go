@@ -1,0 +1,241 @@
+package lockstate
+
+// A leader shows no change to a remote record before the secondary has it, or a takeover could undo what a client knows.
+// Each output has a dependency: the index of the latest such change that it can show. It is built at once, and
+// sent when that index is acknowledged, or when the directory ends the copy and leaves the table with this group.
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/invariant"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/locktable"
+)
+
+const (
+	// maxDelay outlasts the replacement of a secondary, and ends before a gateway's own timeout.
+	maxDelay = 5 * time.Second
+	// maxDelayedSize bounds the memory of a group's delayed outputs, each with delayedOutputOverhead.
+	maxDelayedSize        = 256 << 20
+	delayedOutputOverhead = 512
+)
+
+// delayedOutput has a response, an event or a change.
+type delayedOutput struct {
+	dependency uint64
+	delayedAt  clock.Instant
+	size       int
+	route      Route
+	// response is encoded, because its strings may alias a log entry.
+	response []byte
+	change   *peerpb.LockChange
+	// batch is nil unless response answers a request.
+	batch *delayedBatch
+}
+
+// delayedBatch is complete once its last delayed response is sent.
+type delayedBatch struct {
+	// id is 0 while the batch is being executed, and if a later log entry completes it.
+	id            uint64
+	responseCount int
+}
+
+// getReleasedIndex returns the highest dependency that does not delay an output.
+func (t *Table) getReleasedIndex() uint64 {
+	if t.tracker == nil {
+		return math.MaxUint64
+	}
+	return t.tracker.releasedIndex
+}
+
+// awaitsSecondary reports whether any dependency can delay an output.
+func (t *Table) awaitsSecondary() bool {
+	return t.tracker != nil && t.tracker.changedIndex > t.tracker.releasedIndex && t.getContext().Output != nil
+}
+
+// getRequestDependency requires awaitsSecondary.
+func (t *Table) getRequestDependency(c *call) uint64 {
+	request := c.request
+	switch request.Operation {
+	case meridianv1.Operation_OPERATION_RENEW, meridianv1.Operation_OPERATION_ABANDON_SESSION, meridianv1.Operation_OPERATION_UNWATCH:
+		return 0
+	case meridianv1.Operation_OPERATION_POLL_ELECTION_SET:
+		if t.RevokedLockCount == 0 { // Assignments are only advice.
+			return 0
+		}
+	case meridianv1.Operation_OPERATION_GET, meridianv1.Operation_OPERATION_VALIDATE_TOKEN, meridianv1.Operation_OPERATION_FORCE_RELEASE:
+		return t.getLockDependency(request.Name)
+	case meridianv1.Operation_OPERATION_WATCH:
+		// The response confirms the feed's changes, so it follows them.
+		return max(t.getLockDependency(request.Name), t.watchers.feeds[feedKey{c.route.Gateway, request.WatchId}].dependency)
+	default:
+		if protocol.IsSessionCommand(request.Operation) {
+			return t.getCommandDependency(request.SessionId, c.listNames())
+		}
+	}
+	return t.tracker.changedIndex // Guard DELAY_LISTINGS.
+}
+
+func (t *Table) getCommandDependency(sessionID uint64, names []string) uint64 {
+	dependency := t.getSessionDependency(sessionID) // Guard DELAY_SESSION.
+	for _, name := range names {
+		dependency = max(dependency, t.getLockDependency(name)) // Guard DELAY_HANDOVER.
+	}
+	return dependency
+}
+
+func (t *Table) getSessionDependency(id uint64) uint64 {
+	return max(t.tracker.unlistedIndex, t.tracker.getChange(changeKey{kind: changeOfSession, id: id}).index)
+}
+
+// getLockDependency includes the end or the revocation of a holder, which changes no record of the lock.
+func (t *Table) getLockDependency(name string) uint64 {
+	dependency := t.tracker.getChange(changeKey{kind: changeOfLock, name: name}).visibleIndex
+	if index := t.FindLock(name); index != 0 {
+		for holder := range t.IterateHolders(index) {
+			if record := t.Sessions.Get(holder); record.HasEnded || record.IsRevoked { // Guard DELAY_ENDED_HOLDER.
+				dependency = max(dependency, t.getSessionDependency(record.ID))
+			}
+		}
+	}
+	return max(dependency, t.tracker.unlistedIndex) // Guard DELAY_UNLISTED.
+}
+
+// getGrantDependency returns the dependency of the event of a grant.
+func (t *Table) getGrantDependency(granted locktable.Event) uint64 {
+	if !t.awaitsSecondary() {
+		return 0
+	}
+	names := []string{string(t.GetLockName(granted.Key.Lock))}
+	if granted.HasSeveralLocks {
+		names = t.ListGrantedNames(granted.Key.Session, granted.Key.AcquireID)
+	}
+	return t.getCommandDependency(t.Sessions.Get(granted.Key.Session).ID, names)
+}
+
+// delayResponse reports whether it has taken the response of c.
+func (t *Table) delayResponse(c *call) bool {
+	if c.leaseMilliseconds == 0 || c.request.Operation == meridianv1.Operation_OPERATION_DISCONNECT {
+		return false
+	}
+	dependency := t.getRequestDependency(c)
+	if dependency <= t.getReleasedIndex() {
+		return false
+	}
+	if c.delayedBatch == nil {
+		c.delayedBatch = &delayedBatch{}
+	}
+	c.delayedBatch.responseCount++
+	t.delayOutput(delayedOutput{dependency: dependency, route: c.route, response: protocol.Marshal(&c.response), batch: c.delayedBatch})
+	return true
+}
+
+// sendChange keeps the changes of a feed in order. A change of a prefix shows the whole table at one revision.
+func (t *Table) sendChange(source *feed, change *peerpb.LockChange) {
+	if t.awaitsSecondary() {
+		dependency := t.tracker.changedIndex
+		if source.prefix == nil {
+			dependency = t.getLockDependency(change.State.Name)
+		}
+		source.dependency = max(source.dependency, dependency) // Guard DELAY_WATCHES.
+	}
+	if source.dependency > t.getReleasedIndex() {
+		t.delayOutput(delayedOutput{dependency: source.dependency, route: Route{Gateway: source.gateway}, change: change})
+	} else {
+		t.getContext().Output.SendChange(source.gateway, change)
+	}
+}
+
+// delayOutput keeps t.delayed in the order of dependencies, and then of arrival.
+func (t *Table) delayOutput(output delayedOutput) {
+	output.delayedAt, output.size = t.getContext().Now, delayedOutputOverhead+len(output.response)+output.change.SizeVT()
+	if t.shared.delayedSize += output.size; t.shared.delayedSize > maxDelayedSize {
+		t.rejectOutput(&output, meridianv1.Status_STATUS_UNAVAILABLE, "too many responses wait for secondaries")
+		return
+	}
+	position, _ := slices.BinarySearchFunc(t.delayed, output.dependency+1, func(other delayedOutput, next uint64) int {
+		return cmp.Compare(other.dependency, next)
+	})
+	t.delayed = slices.Insert(t.delayed, position, output)
+	t.markCopying()
+}
+
+// releaseOutputs sends the outputs that no longer wait, and rejects those that are overdue.
+func (s *State) releaseOutputs(t *Table) {
+	count, now := 0, s.context.Now
+	for ; count < len(t.delayed); count++ {
+		if output := &t.delayed[count]; !s.ownsTable(t) {
+			// The end of the secondary ID may be the takeover that has activated the copy. Guard DELAY_DISCARDED.
+			t.rejectOutput(output, meridianv1.Status_STATUS_RETRY, "the namespace has changed owner")
+		} else if output.dependency <= t.getReleasedIndex() && t.isServing() { // Guard DELAY_LEASE.
+			t.sendOutput(output)
+		} else {
+			break
+		}
+	}
+	clear(t.delayed[:count])
+	if t.delayed = t.delayed[count:]; len(t.delayed) == 0 || now.Sub(t.delayed[0].delayedAt) <= maxDelay {
+		return
+	}
+	t.delayed = slices.DeleteFunc(t.delayed, func(output delayedOutput) bool {
+		isOverdue := now.Sub(output.delayedAt) > maxDelay
+		if isOverdue {
+			t.rejectOutput(&output, meridianv1.Status_STATUS_UNAVAILABLE,
+				"the secondary of namespace "+t.Namespace.Name+" has not acknowledged a change within "+maxDelay.String())
+		}
+		return isOverdue
+	})
+}
+
+// rejectOutput drops an event or a change. Its recipient sees a gap in their numbers, and asks again.
+func (t *Table) rejectOutput(output *delayedOutput, status meridianv1.Status, message string) {
+	if output.batch == nil {
+		t.shared.delayedSize -= output.size
+		return
+	}
+	output.response = protocol.Marshal(&meridianv1.Response{Id: t.decodeResponse(output).Id, Status: status, Message: message})
+	t.sendOutput(output)
+}
+
+// decodeResponse returns a message that the next event overwrites.
+func (t *Table) decodeResponse(output *delayedOutput) *meridianv1.Response {
+	response := &t.getContext().event
+	*response = meridianv1.Response{}
+	if err := response.UnmarshalVTUnsafe(output.response); err != nil {
+		invariant.Failf("a delayed response of namespace %s cannot be decoded: %v", t.Namespace.Name, err)
+	}
+	return response
+}
+
+func (t *Table) sendOutput(output *delayedOutput) {
+	recipient := t.getContext().Output
+	if t.shared.delayedSize -= output.size; output.change != nil {
+		recipient.SendChange(output.route.Gateway, output.change)
+		return
+	}
+	recipient.SendResponse(output.route, t.decodeResponse(output))
+	if batch := output.batch; batch != nil {
+		if batch.responseCount--; batch.responseCount == 0 && batch.id != 0 {
+			recipient.CompleteBatch(output.route.Gateway, batch.id)
+		}
+	}
+}
+
+// finishBatch follows the last request of a batch.
+func (c *call) finishBatch(id uint64) {
+	switch {
+	case c.Output == nil || c.deferredSegments != nil:
+	case c.delayedBatch != nil && c.delayedBatch.responseCount > 0:
+		c.delayedBatch.id = id
+		c.Output.DelayBatch(c.route.Gateway, id)
+	default:
+		c.Output.CompleteBatch(c.route.Gateway, id)
+	}
+	c.delayedBatch = nil
+}

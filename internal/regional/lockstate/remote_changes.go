@@ -1,0 +1,216 @@
+package lockstate
+
+// While a table has a secondary, every replica lists its changes to remote records, until an acknowledgement covers
+// them. The leader sends those records (copy_stream.go), and delays whatever depends on them (delays.go). A change is
+// numbered by the index of its log entry, because a CANCEL or a FORCE_RELEASE does not advance the table's revision.
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
+)
+
+type changeKind uint8
+
+const (
+	changeOfLock changeKind = iota
+	changeOfSession
+	changeOfSet
+	changeOfTombstones
+)
+
+// changeKey has the name of a lock or an election set, the ID of a session, or the key of a tombstone.
+type changeKey struct {
+	name string
+	id   uint64
+	kind changeKind
+}
+
+// latestChange is the latest change to one record.
+type latestChange struct {
+	changeKey
+	// visibleIndex is that of the latest change that an answer about a lock can show.
+	index, visibleIndex uint64
+}
+
+// listedChange is superseded unless index equals that of change.
+type listedChange struct {
+	index  uint64
+	change *latestChange
+}
+
+// changeTracker implements lockstore.RemoteObserver, for one secondary ID.
+type changeTracker struct {
+	table       *Table
+	secondaryID uint64
+	// changedIndex is that of the latest change, or of the assignment. loggedIndex is the highest
+	// acknowledgement in the log. Both are replicated.
+	changedIndex, loggedIndex uint64
+	// acknowledgedIndex is at least loggedIndex, and exceeds it on the leader.
+	acknowledgedIndex uint64
+	// Nothing waits for the changes up to releasedIndex. They are acknowledged, or precede the first copy.
+	releasedIndex uint64
+	// The changes up to unlistedIndex precede the assignment or this replica's snapshot.
+	unlistedIndex uint64
+	// changes has the values of byKey, in the order of their indexes.
+	changes []listedChange
+	byKey   map[changeKey]*latestChange
+	// stream is nil until this replica sends the copy as a leader.
+	stream *copyStream
+}
+
+// followSecondary follows each change of t.Namespace.
+func (t *Table) followSecondary() {
+	var secondaryID, previousID uint64
+	if t.current != nil {
+		secondaryID = t.Namespace.Secondary.GetId()
+	}
+	if t.tracker != nil {
+		previousID = t.tracker.secondaryID
+	}
+	if secondaryID == previousID {
+		return
+	}
+	if t.tracker, t.Observer = nil, nil; secondaryID != 0 {
+		index := t.getContext().Index
+		t.startTracker(index, 0)
+		t.tracker.releasedIndex = index
+	}
+	t.markCopying()
+}
+
+// restoreTracker is for a table from a snapshot, which does not say what the unacknowledged changes were.
+func (t *Table) restoreTracker(start *statepb.TableStart) {
+	if t.Namespace.Secondary != nil && t.current != nil {
+		t.startTracker(start.ChangedIndex, start.AcknowledgedIndex)
+		t.markCopying()
+	}
+}
+
+func (t *Table) startTracker(changedIndex, loggedIndex uint64) {
+	t.tracker = &changeTracker{
+		table: t, secondaryID: t.Namespace.Secondary.Id, changedIndex: changedIndex, unlistedIndex: changedIndex,
+		loggedIndex: loggedIndex, acknowledgedIndex: loggedIndex, releasedIndex: loggedIndex,
+	}
+	t.Observer = t.tracker
+}
+
+func (k *changeTracker) RecordLockChange(name []byte, isVisible bool) {
+	if change := k.recordChange(changeKey{kind: changeOfLock, name: string(name)}); isVisible {
+		change.visibleIndex = change.index
+	}
+}
+
+func (k *changeTracker) RecordSessionChange(record *lockstore.Session) {
+	k.recordChange(changeKey{kind: changeOfSession, id: record.ID})
+	if record.HasEnded {
+		k.recordChange(changeKey{kind: changeOfTombstones, id: lockstore.GetTombstoneKey(record.ID, record.Nonce)})
+	}
+}
+
+func (k *changeTracker) RecordSetChange(name string) {
+	k.recordChange(changeKey{kind: changeOfSet, name: strings.Clone(name)})
+}
+
+func (k *changeTracker) recordChange(key changeKey) *latestChange {
+	change := k.byKey[key]
+	if change == nil {
+		if k.byKey == nil {
+			k.byKey = map[changeKey]*latestChange{}
+		}
+		change = &latestChange{changeKey: key}
+		k.byKey[key] = change
+	}
+	if index := k.table.getContext().Index; change.index != index {
+		change.index, k.changedIndex = index, index
+		k.changes = append(k.changes, listedChange{index, change})
+		k.table.markCopying()
+	}
+	return change
+}
+
+// getChange returns the zero value if the record has no listed change.
+func (k *changeTracker) getChange(key changeKey) latestChange {
+	if change := k.byKey[key]; change != nil {
+		return *change
+	}
+	return latestChange{}
+}
+
+// countChangesUpTo returns the number of k.changes whose index is at most index.
+func (k *changeTracker) countChangesUpTo(index uint64) int {
+	count, _ := slices.BinarySearchFunc(k.changes, index+1, func(listed listedChange, next uint64) int { return cmp.Compare(listed.index, next) })
+	return count
+}
+
+// listChangedRecords requires that baseIndex is at least unlistedIndex and acknowledgedIndex.
+func (k *changeTracker) listChangedRecords(baseIndex uint64) *lockstore.ChangedRecords {
+	changed := &lockstore.ChangedRecords{}
+	for _, listed := range k.changes[k.countChangesUpTo(baseIndex):] {
+		switch change := listed.change; {
+		case change.index != listed.index:
+		case change.kind == changeOfLock:
+			changed.LockNames = append(changed.LockNames, change.name)
+		case change.kind == changeOfSession:
+			changed.SessionIDs = append(changed.SessionIDs, change.id)
+		case change.kind == changeOfSet:
+			changed.SetNames = append(changed.SetNames, change.name)
+		default:
+			changed.Tombstones = append(changed.Tombstones, change.id)
+		}
+	}
+	return changed
+}
+
+// acknowledgeChanges takes an index that the secondary has committed.
+func (k *changeTracker) acknowledgeChanges(index uint64) {
+	k.acknowledgedIndex = max(k.acknowledgedIndex, min(index, k.changedIndex))
+	k.releasedIndex = max(k.releasedIndex, k.acknowledgedIndex)
+	count := k.countChangesUpTo(k.acknowledgedIndex)
+	for _, listed := range k.changes[:count] {
+		if listed.change.index == listed.index {
+			delete(k.byKey, listed.change.changeKey)
+		}
+	}
+	clear(k.changes[:count])
+	k.changes = k.changes[count:]
+}
+
+// findTracker returns nil unless reply is for the table's present secondary. Guard ACKNOWLEDGEMENT_ID.
+func (s *State) findTracker(reply *peerpb.CopyReply) *changeTracker {
+	if table := s.tablesByName[reply.Namespace]; table != nil && table.tracker != nil && table.tracker.secondaryID == reply.SecondaryId {
+		return table.tracker
+	}
+	return nil
+}
+
+func (s *State) applyAcknowledgements(list *statepb.CopyReplyList) {
+	for _, reply := range list.Replies {
+		if tracker := s.findTracker(reply); tracker != nil {
+			tracker.loggedIndex = max(tracker.loggedIndex, reply.Index)
+			tracker.acknowledgeChanges(reply.Index)
+		}
+	}
+	s.pruneCopyingTables()
+}
+
+// markCopying lists the table for AdvanceCopies.
+func (t *Table) markCopying() {
+	if t.shared.hasCopyWork = true; !t.isCopying {
+		t.isCopying, t.shared.copyingTables = true, append(t.shared.copyingTables, t)
+	}
+}
+
+func (s *State) pruneCopyingTables() {
+	s.copyingTables = slices.DeleteFunc(s.copyingTables, func(t *Table) bool {
+		t.isCopying = len(t.delayed) > 0 || s.ownsTable(t) && t.tracker != nil && t.tracker.loggedIndex < t.tracker.changedIndex
+		return !t.isCopying
+	})
+}
+
+// ownsTable is false once the applied directory has removed or replaced table.
+func (s *State) ownsTable(table *Table) bool { return s.tablesByName[table.Namespace.Name] == table }
