@@ -43,8 +43,8 @@ var safetyMutations = []mutation{
 
 	// Delegation.
 	{"REPLY_DEADLINE", "regional/lockstate/state.go", "c.leaseMilliseconds == 0 && c.Output != nil", "false"},
-	{"CLIENT_DEADLINE_CAP", "regional/lockstate/call.go", "min(t.Sessions.Get(index).TTLMilliseconds, c.leaseMilliseconds)", "t.Sessions.Get(index).TTLMilliseconds"},
-	{"renewal-deadline-cap", "regional/lockstate/renewals.go", "c.response.ValidityMs = c.leaseMilliseconds", "c.response.ValidityMs = c.view.DurationMs"},
+	{"CLIENT_DEADLINE_CAP", "regional/lockstate/call.go", "min(t.Sessions.Get(index).TTLMilliseconds, t.getSessionValidity(index, c))", "t.Sessions.Get(index).TTLMilliseconds"},
+	{"renewal-deadline-cap", "regional/lockstate/renewals.go", "t.getSessionValidity(index, c)", "c.view.DurationMs"},
 	{"lease-from-send-time", "regional/leases.go", "clock.Instant(reply.SentAt)", "r.environment.Now()"},
 	{"share-of-remainder", "regional/replica.go", "min(remainder, protocol", "min(context.Drift.Stretch(remainder), protocol"},
 	{"renewal-quorum", "lease/quorum/quorum.go", "int(terms.GetRenewalQuorum())", "max(int(terms.GetRenewalQuorum())-1, 1)"},

@@ -20,7 +20,7 @@ func init() {
 		{"resumption", "regional/moves.go", "r.getLeaseRemainder(table.Namespace.Policy, now) > 0", "false"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"VALIDITY_LIMIT", "regional/lockstate/context.go", "min(leaseMilliseconds+namespace.LeaseOverrunMs, namespace.MaxTtlMs)", "namespace.MaxTtlMs"},
+		{"VALIDITY_LIMIT", "regional/lockstate/context.go", "min(leaseMilliseconds, namespace.MaxTtlMs)", "namespace.MaxTtlMs"},
 		{"suspended-table", "regional/lockstate/context.go", `table.Namespace.SuspendedGroup != ""`, "false"},
 		{"SHORT_VALIDATION", "regional/lockstate/liveness.go", "max(t.getLeastTTL(index)-", "max(t.getTTL(index)-"},
 		{"SHORT_EXPIRY_CLEARED", "regional/lockstate/short_expiry.go", " || t.Namespace.ResidualValidity != nil {", " {"},

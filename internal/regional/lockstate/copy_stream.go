@@ -251,8 +251,8 @@ func (s *State) ListStalledCopies(since clock.Instant) (namespaces []*meridianv1
 	return namespaces
 }
 
-// GetSecondaryLag returns, on a leader, the age of the oldest chunk that the table's secondary has not acknowledged, or 0.
-func (t *Table) GetSecondaryLag(now clock.Instant) time.Duration {
+// getSecondaryLag returns, on a leader, the age of the oldest chunk that the table's secondary has not acknowledged, or 0.
+func (t *Table) getSecondaryLag(now clock.Instant) time.Duration {
 	switch k := t.tracker; {
 	case k == nil || k.stream == nil:
 		return 0

@@ -88,5 +88,7 @@ func (t *Table) GetStatus(context *Context) *meridianv1.NamespaceStatus {
 		SessionCount: uint64(t.Sessions.GetCount()),
 		LockCount:    uint64(t.Locks.GetCount()),
 		WaiterCount:  uint64(t.Waiters.GetCount()),
+
+		SecondaryLagMs: clock.ToMilliseconds(t.getSecondaryLag(context.Now)),
 	}
 }
