@@ -91,6 +91,8 @@ type AdminRequest struct {
 	// Of all copies of the request with this ticket, at most one takes effect, and
 	// none after a response or more than 8 s after the ticket was issued.
 	Ticket uint64 `protobuf:"fixed64,131,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Limits the namespaces in the response's directory or status. Needs the capability "namespace-pages".
+	NamespacePage *NamespacePage `protobuf:"bytes,250,opt,name=namespace_page,json=namespacePage,proto3" json:"namespace_page,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//
 	//	*AdminRequest_GetDirectory
@@ -178,6 +180,13 @@ func (x *AdminRequest) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *AdminRequest) GetNamespacePage() *NamespacePage {
+	if x != nil {
+		return x.NamespacePage
+	}
+	return nil
 }
 
 func (x *AdminRequest) GetAction() isAdminRequest_Action {
@@ -449,6 +458,61 @@ func (*AdminRequest_AttestStopped) isAdminRequest_Action() {}
 
 func (*AdminRequest_FinishUpgrade) isAdminRequest_Action() {}
 
+// NamespacePage selects the first namespaces, in the order of names, that the identity may read.
+type NamespacePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Earlier names are omitted.
+	FirstName string `protobuf:"bytes,1,opt,name=first_name,json=firstName,proto3" json:"first_name,omitempty"`
+	// At most 4,096. With 0, the response has no namespaces.
+	MaxCount      uint32 `protobuf:"varint,2,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespacePage) Reset() {
+	*x = NamespacePage{}
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespacePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespacePage) ProtoMessage() {}
+
+func (x *NamespacePage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespacePage.ProtoReflect.Descriptor instead.
+func (*NamespacePage) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NamespacePage) GetFirstName() string {
+	if x != nil {
+		return x.FirstName
+	}
+	return ""
+}
+
+func (x *NamespacePage) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
 type GetDirectory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Answer from the gateway's copy, which needs no global quorum.
@@ -462,7 +526,7 @@ type GetDirectory struct {
 
 func (x *GetDirectory) Reset() {
 	*x = GetDirectory{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[1]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +538,7 @@ func (x *GetDirectory) String() string {
 func (*GetDirectory) ProtoMessage() {}
 
 func (x *GetDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[1]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +551,7 @@ func (x *GetDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectory.ProtoReflect.Descriptor instead.
 func (*GetDirectory) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetDirectory) GetCached() bool {
@@ -518,14 +582,17 @@ type CreateNamespace struct {
 	CreationId uint64 `protobuf:"fixed64,20,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	// The longest TTL of a session, or 0 for the delegation duration. At most 20 s, or 5 min
 	// if name starts with "long.". Needs the capability "max-ttl".
-	MaxTtlMs      uint32 `protobuf:"varint,200,opt,name=max_ttl_ms,json=maxTtlMs,proto3" json:"max_ttl_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxTtlMs uint32 `protobuf:"varint,200,opt,name=max_ttl_ms,json=maxTtlMs,proto3" json:"max_ttl_ms,omitempty"`
+	// Up to 255 further namespaces with the same settings. Either all are created, or none.
+	// Needs the capability "bulk-creation".
+	AdditionalNames []string `protobuf:"bytes,250,rep,name=additional_names,json=additionalNames,proto3" json:"additional_names,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateNamespace) Reset() {
 	*x = CreateNamespace{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[2]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +604,7 @@ func (x *CreateNamespace) String() string {
 func (*CreateNamespace) ProtoMessage() {}
 
 func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[2]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +617,7 @@ func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespace.ProtoReflect.Descriptor instead.
 func (*CreateNamespace) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateNamespace) GetName() string {
@@ -602,6 +669,13 @@ func (x *CreateNamespace) GetMaxTtlMs() uint32 {
 	return 0
 }
 
+func (x *CreateNamespace) GetAdditionalNames() []string {
+	if x != nil {
+		return x.AdditionalNames
+	}
+	return nil
+}
+
 // DeleteNamespace starts a deletion, which ends once no holder can be left.
 type DeleteNamespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -615,7 +689,7 @@ type DeleteNamespace struct {
 
 func (x *DeleteNamespace) Reset() {
 	*x = DeleteNamespace{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[3]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +701,7 @@ func (x *DeleteNamespace) String() string {
 func (*DeleteNamespace) ProtoMessage() {}
 
 func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[3]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +714,7 @@ func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespace.ProtoReflect.Descriptor instead.
 func (*DeleteNamespace) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeleteNamespace) GetName() string {
@@ -675,7 +749,7 @@ type MoveNamespace struct {
 
 func (x *MoveNamespace) Reset() {
 	*x = MoveNamespace{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[4]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +761,7 @@ func (x *MoveNamespace) String() string {
 func (*MoveNamespace) ProtoMessage() {}
 
 func (x *MoveNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[4]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +774,7 @@ func (x *MoveNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveNamespace.ProtoReflect.Descriptor instead.
 func (*MoveNamespace) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MoveNamespace) GetName() string {
@@ -749,7 +823,7 @@ type SetFailoverRegions struct {
 
 func (x *SetFailoverRegions) Reset() {
 	*x = SetFailoverRegions{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +835,7 @@ func (x *SetFailoverRegions) String() string {
 func (*SetFailoverRegions) ProtoMessage() {}
 
 func (x *SetFailoverRegions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[5]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +848,7 @@ func (x *SetFailoverRegions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFailoverRegions.ProtoReflect.Descriptor instead.
 func (*SetFailoverRegions) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetFailoverRegions) GetName() string {
@@ -802,7 +876,7 @@ type DrainRegion struct {
 
 func (x *DrainRegion) Reset() {
 	*x = DrainRegion{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +888,7 @@ func (x *DrainRegion) String() string {
 func (*DrainRegion) ProtoMessage() {}
 
 func (x *DrainRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[6]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +901,7 @@ func (x *DrainRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRegion.ProtoReflect.Descriptor instead.
 func (*DrainRegion) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrainRegion) GetRegion() string {
@@ -854,7 +928,7 @@ type AddGroup struct {
 
 func (x *AddGroup) Reset() {
 	*x = AddGroup{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +940,7 @@ func (x *AddGroup) String() string {
 func (*AddGroup) ProtoMessage() {}
 
 func (x *AddGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +953,7 @@ func (x *AddGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroup.ProtoReflect.Descriptor instead.
 func (*AddGroup) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddGroup) GetName() string {
@@ -905,7 +979,7 @@ type RemoveGroup struct {
 
 func (x *RemoveGroup) Reset() {
 	*x = RemoveGroup{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +991,7 @@ func (x *RemoveGroup) String() string {
 func (*RemoveGroup) ProtoMessage() {}
 
 func (x *RemoveGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1004,7 @@ func (x *RemoveGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroup.ProtoReflect.Descriptor instead.
 func (*RemoveGroup) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RemoveGroup) GetName() string {
@@ -951,7 +1025,7 @@ type SetDuration struct {
 
 func (x *SetDuration) Reset() {
 	*x = SetDuration{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1037,7 @@ func (x *SetDuration) String() string {
 func (*SetDuration) ProtoMessage() {}
 
 func (x *SetDuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1050,7 @@ func (x *SetDuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDuration.ProtoReflect.Descriptor instead.
 func (*SetDuration) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetDuration) GetDurationMs() uint32 {
@@ -1006,7 +1080,7 @@ type AttestDestroyed struct {
 
 func (x *AttestDestroyed) Reset() {
 	*x = AttestDestroyed{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1092,7 @@ func (x *AttestDestroyed) String() string {
 func (*AttestDestroyed) ProtoMessage() {}
 
 func (x *AttestDestroyed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1105,7 @@ func (x *AttestDestroyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestDestroyed.ProtoReflect.Descriptor instead.
 func (*AttestDestroyed) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AttestDestroyed) GetVoter() string {
@@ -1064,7 +1138,7 @@ type AddMember struct {
 
 func (x *AddMember) Reset() {
 	*x = AddMember{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1150,7 @@ func (x *AddMember) String() string {
 func (*AddMember) ProtoMessage() {}
 
 func (x *AddMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1163,7 @@ func (x *AddMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
 func (*AddMember) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddMember) GetNode() string {
@@ -1108,7 +1182,7 @@ type RemoveMember struct {
 
 func (x *RemoveMember) Reset() {
 	*x = RemoveMember{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1194,7 @@ func (x *RemoveMember) String() string {
 func (*RemoveMember) ProtoMessage() {}
 
 func (x *RemoveMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1207,7 @@ func (x *RemoveMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
 func (*RemoveMember) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoveMember) GetNode() string {
@@ -1153,7 +1227,7 @@ type TransferLeadership struct {
 
 func (x *TransferLeadership) Reset() {
 	*x = TransferLeadership{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1239,7 @@ func (x *TransferLeadership) String() string {
 func (*TransferLeadership) ProtoMessage() {}
 
 func (x *TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1252,7 @@ func (x *TransferLeadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadership.ProtoReflect.Descriptor instead.
 func (*TransferLeadership) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TransferLeadership) GetNode() string {
@@ -1198,7 +1272,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1284,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1297,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetNodeStatus) GetIdentityId() uint64 {
@@ -1242,7 +1316,7 @@ type AttestDiskCurrent struct {
 
 func (x *AttestDiskCurrent) Reset() {
 	*x = AttestDiskCurrent{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1328,7 @@ func (x *AttestDiskCurrent) String() string {
 func (*AttestDiskCurrent) ProtoMessage() {}
 
 func (x *AttestDiskCurrent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1341,7 @@ func (x *AttestDiskCurrent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestDiskCurrent.ProtoReflect.Descriptor instead.
 func (*AttestDiskCurrent) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 // AttestStopped states that no process of nodes runs, now or in the next minute, apart
@@ -1281,7 +1355,7 @@ type AttestStopped struct {
 
 func (x *AttestStopped) Reset() {
 	*x = AttestStopped{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1367,7 @@ func (x *AttestStopped) String() string {
 func (*AttestStopped) ProtoMessage() {}
 
 func (x *AttestStopped) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1380,7 @@ func (x *AttestStopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestStopped.ProtoReflect.Descriptor instead.
 func (*AttestStopped) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AttestStopped) GetNodes() []string {
@@ -1326,7 +1400,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1412,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1425,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type AdminResponse struct {
@@ -1377,7 +1451,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1463,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1476,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdminResponse) GetDirectory() *Directory {
@@ -1472,7 +1546,7 @@ type PeerAddress struct {
 
 func (x *PeerAddress) Reset() {
 	*x = PeerAddress{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1558,7 @@ func (x *PeerAddress) String() string {
 func (*PeerAddress) ProtoMessage() {}
 
 func (x *PeerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1571,7 @@ func (x *PeerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerAddress.ProtoReflect.Descriptor instead.
 func (*PeerAddress) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PeerAddress) GetNode() string {
@@ -1570,7 +1644,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1656,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1669,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetNode() string {
@@ -1802,7 +1876,7 @@ type SteeringStatus struct {
 
 func (x *SteeringStatus) Reset() {
 	*x = SteeringStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1888,7 @@ func (x *SteeringStatus) String() string {
 func (*SteeringStatus) ProtoMessage() {}
 
 func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1901,7 @@ func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteeringStatus.ProtoReflect.Descriptor instead.
 func (*SteeringStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SteeringStatus) GetDegradation() string {
@@ -1868,7 +1942,7 @@ type StateSize struct {
 
 func (x *StateSize) Reset() {
 	*x = StateSize{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1954,7 @@ func (x *StateSize) String() string {
 func (*StateSize) ProtoMessage() {}
 
 func (x *StateSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1967,7 @@ func (x *StateSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
 func (*StateSize) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StateSize) GetBytes() uint64 {
@@ -1945,7 +2019,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2031,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2044,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeDescription) GetNode() string {
@@ -2032,7 +2106,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2118,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2131,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConsensusStatus) GetState() string {
@@ -2149,7 +2223,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2235,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2248,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaseStatus) GetGroup() string {
@@ -2229,7 +2303,7 @@ type NamespaceStatus struct {
 
 func (x *NamespaceStatus) Reset() {
 	*x = NamespaceStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2315,7 @@ func (x *NamespaceStatus) String() string {
 func (*NamespaceStatus) ProtoMessage() {}
 
 func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2328,7 @@ func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceStatus.ProtoReflect.Descriptor instead.
 func (*NamespaceStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NamespaceStatus) GetName() string {
@@ -2342,7 +2416,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2428,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2441,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RouteStatus) GetGroup() string {
@@ -2416,14 +2490,14 @@ var File_api_meridian_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\"\xcc\n" +
-	"\n" +
+	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\"\x90\v\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.meridian.v1.RoleR\x04role\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12&\n" +
 	"\x0erequest_ticket\x18\x82\x01 \x01(\bR\rrequestTicket\x12\x17\n" +
-	"\x06ticket\x18\x83\x01 \x01(\x06R\x06ticket\x12@\n" +
+	"\x06ticket\x18\x83\x01 \x01(\x06R\x06ticket\x12B\n" +
+	"\x0enamespace_page\x18\xfa\x01 \x01(\v2\x1a.meridian.v1.NamespacePageR\rnamespacePage\x12@\n" +
 	"\rget_directory\x18\x04 \x01(\v2\x19.meridian.v1.GetDirectoryH\x00R\fgetDirectory\x12I\n" +
 	"\x10create_namespace\x18\x05 \x01(\v2\x1c.meridian.v1.CreateNamespaceH\x00R\x0fcreateNamespace\x12I\n" +
 	"\x10delete_namespace\x18\x06 \x01(\v2\x1c.meridian.v1.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12C\n" +
@@ -2443,10 +2517,14 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x13attest_disk_current\x18\x11 \x01(\v2\x1e.meridian.v1.AttestDiskCurrentH\x00R\x11attestDiskCurrent\x12C\n" +
 	"\x0eattest_stopped\x18\x12 \x01(\v2\x1a.meridian.v1.AttestStoppedH\x00R\rattestStopped\x12D\n" +
 	"\x0efinish_upgrade\x18\xac\x02 \x01(\v2\x1a.meridian.v1.FinishUpgradeH\x00R\rfinishUpgradeB\b\n" +
-	"\x06action\"B\n" +
+	"\x06action\"K\n" +
+	"\rNamespacePage\x12\x1d\n" +
+	"\n" +
+	"first_name\x18\x01 \x01(\tR\tfirstName\x12\x1b\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"B\n" +
 	"\fGetDirectory\x12\x16\n" +
 	"\x06cached\x18\x01 \x01(\bR\x06cached\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xeb\x01\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\x97\x02\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -2456,7 +2534,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\vcreation_id\x18\x14 \x01(\x06R\n" +
 	"creationId\x12\x1d\n" +
 	"\n" +
-	"max_ttl_ms\x18\xc8\x01 \x01(\rR\bmaxTtlMs\";\n" +
+	"max_ttl_ms\x18\xc8\x01 \x01(\rR\bmaxTtlMs\x12*\n" +
+	"\x10additional_names\x18\xfa\x01 \x03(\tR\x0fadditionalNames\";\n" +
 	"\x0fDeleteNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\xb1\x01\n" +
@@ -2623,85 +2702,87 @@ func file_api_meridian_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(Role)(0),                  // 0: meridian.v1.Role
 	(*AdminRequest)(nil),       // 1: meridian.v1.AdminRequest
-	(*GetDirectory)(nil),       // 2: meridian.v1.GetDirectory
-	(*CreateNamespace)(nil),    // 3: meridian.v1.CreateNamespace
-	(*DeleteNamespace)(nil),    // 4: meridian.v1.DeleteNamespace
-	(*MoveNamespace)(nil),      // 5: meridian.v1.MoveNamespace
-	(*SetFailoverRegions)(nil), // 6: meridian.v1.SetFailoverRegions
-	(*DrainRegion)(nil),        // 7: meridian.v1.DrainRegion
-	(*AddGroup)(nil),           // 8: meridian.v1.AddGroup
-	(*RemoveGroup)(nil),        // 9: meridian.v1.RemoveGroup
-	(*SetDuration)(nil),        // 10: meridian.v1.SetDuration
-	(*AttestDestroyed)(nil),    // 11: meridian.v1.AttestDestroyed
-	(*AddMember)(nil),          // 12: meridian.v1.AddMember
-	(*RemoveMember)(nil),       // 13: meridian.v1.RemoveMember
-	(*TransferLeadership)(nil), // 14: meridian.v1.TransferLeadership
-	(*GetNodeStatus)(nil),      // 15: meridian.v1.GetNodeStatus
-	(*AttestDiskCurrent)(nil),  // 16: meridian.v1.AttestDiskCurrent
-	(*AttestStopped)(nil),      // 17: meridian.v1.AttestStopped
-	(*FinishUpgrade)(nil),      // 18: meridian.v1.FinishUpgrade
-	(*AdminResponse)(nil),      // 19: meridian.v1.AdminResponse
-	(*PeerAddress)(nil),        // 20: meridian.v1.PeerAddress
-	(*NodeStatus)(nil),         // 21: meridian.v1.NodeStatus
-	(*SteeringStatus)(nil),     // 22: meridian.v1.SteeringStatus
-	(*StateSize)(nil),          // 23: meridian.v1.StateSize
-	(*NodeDescription)(nil),    // 24: meridian.v1.NodeDescription
-	(*ConsensusStatus)(nil),    // 25: meridian.v1.ConsensusStatus
-	(*LeaseStatus)(nil),        // 26: meridian.v1.LeaseStatus
-	(*NamespaceStatus)(nil),    // 27: meridian.v1.NamespaceStatus
-	(*RouteStatus)(nil),        // 28: meridian.v1.RouteStatus
-	nil,                        // 29: meridian.v1.NodeStatus.CountersEntry
-	(Policy)(0),                // 30: meridian.v1.Policy
-	(*Directory)(nil),          // 31: meridian.v1.Directory
-	(*ElectionSetStatus)(nil),  // 32: meridian.v1.ElectionSetStatus
+	(*NamespacePage)(nil),      // 2: meridian.v1.NamespacePage
+	(*GetDirectory)(nil),       // 3: meridian.v1.GetDirectory
+	(*CreateNamespace)(nil),    // 4: meridian.v1.CreateNamespace
+	(*DeleteNamespace)(nil),    // 5: meridian.v1.DeleteNamespace
+	(*MoveNamespace)(nil),      // 6: meridian.v1.MoveNamespace
+	(*SetFailoverRegions)(nil), // 7: meridian.v1.SetFailoverRegions
+	(*DrainRegion)(nil),        // 8: meridian.v1.DrainRegion
+	(*AddGroup)(nil),           // 9: meridian.v1.AddGroup
+	(*RemoveGroup)(nil),        // 10: meridian.v1.RemoveGroup
+	(*SetDuration)(nil),        // 11: meridian.v1.SetDuration
+	(*AttestDestroyed)(nil),    // 12: meridian.v1.AttestDestroyed
+	(*AddMember)(nil),          // 13: meridian.v1.AddMember
+	(*RemoveMember)(nil),       // 14: meridian.v1.RemoveMember
+	(*TransferLeadership)(nil), // 15: meridian.v1.TransferLeadership
+	(*GetNodeStatus)(nil),      // 16: meridian.v1.GetNodeStatus
+	(*AttestDiskCurrent)(nil),  // 17: meridian.v1.AttestDiskCurrent
+	(*AttestStopped)(nil),      // 18: meridian.v1.AttestStopped
+	(*FinishUpgrade)(nil),      // 19: meridian.v1.FinishUpgrade
+	(*AdminResponse)(nil),      // 20: meridian.v1.AdminResponse
+	(*PeerAddress)(nil),        // 21: meridian.v1.PeerAddress
+	(*NodeStatus)(nil),         // 22: meridian.v1.NodeStatus
+	(*SteeringStatus)(nil),     // 23: meridian.v1.SteeringStatus
+	(*StateSize)(nil),          // 24: meridian.v1.StateSize
+	(*NodeDescription)(nil),    // 25: meridian.v1.NodeDescription
+	(*ConsensusStatus)(nil),    // 26: meridian.v1.ConsensusStatus
+	(*LeaseStatus)(nil),        // 27: meridian.v1.LeaseStatus
+	(*NamespaceStatus)(nil),    // 28: meridian.v1.NamespaceStatus
+	(*RouteStatus)(nil),        // 29: meridian.v1.RouteStatus
+	nil,                        // 30: meridian.v1.NodeStatus.CountersEntry
+	(Policy)(0),                // 31: meridian.v1.Policy
+	(*Directory)(nil),          // 32: meridian.v1.Directory
+	(*ElectionSetStatus)(nil),  // 33: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
-	2,  // 1: meridian.v1.AdminRequest.get_directory:type_name -> meridian.v1.GetDirectory
-	3,  // 2: meridian.v1.AdminRequest.create_namespace:type_name -> meridian.v1.CreateNamespace
-	4,  // 3: meridian.v1.AdminRequest.delete_namespace:type_name -> meridian.v1.DeleteNamespace
-	5,  // 4: meridian.v1.AdminRequest.move_namespace:type_name -> meridian.v1.MoveNamespace
-	7,  // 5: meridian.v1.AdminRequest.drain_region:type_name -> meridian.v1.DrainRegion
-	8,  // 6: meridian.v1.AdminRequest.add_group:type_name -> meridian.v1.AddGroup
-	9,  // 7: meridian.v1.AdminRequest.remove_group:type_name -> meridian.v1.RemoveGroup
-	10, // 8: meridian.v1.AdminRequest.set_duration:type_name -> meridian.v1.SetDuration
-	11, // 9: meridian.v1.AdminRequest.attest_destroyed:type_name -> meridian.v1.AttestDestroyed
-	6,  // 10: meridian.v1.AdminRequest.set_failover_regions:type_name -> meridian.v1.SetFailoverRegions
-	12, // 11: meridian.v1.AdminRequest.add_member:type_name -> meridian.v1.AddMember
-	13, // 12: meridian.v1.AdminRequest.remove_member:type_name -> meridian.v1.RemoveMember
-	14, // 13: meridian.v1.AdminRequest.transfer_leadership:type_name -> meridian.v1.TransferLeadership
-	15, // 14: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
-	16, // 15: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
-	17, // 16: meridian.v1.AdminRequest.attest_stopped:type_name -> meridian.v1.AttestStopped
-	18, // 17: meridian.v1.AdminRequest.finish_upgrade:type_name -> meridian.v1.FinishUpgrade
-	30, // 18: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
-	30, // 19: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	30, // 20: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
-	31, // 21: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
-	21, // 22: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
-	20, // 23: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
-	0,  // 24: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	25, // 25: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	26, // 26: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	27, // 27: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	28, // 28: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	29, // 29: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	24, // 30: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	23, // 31: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	26, // 32: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
-	22, // 33: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
-	0,  // 34: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	30, // 35: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	32, // 36: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	2,  // 1: meridian.v1.AdminRequest.namespace_page:type_name -> meridian.v1.NamespacePage
+	3,  // 2: meridian.v1.AdminRequest.get_directory:type_name -> meridian.v1.GetDirectory
+	4,  // 3: meridian.v1.AdminRequest.create_namespace:type_name -> meridian.v1.CreateNamespace
+	5,  // 4: meridian.v1.AdminRequest.delete_namespace:type_name -> meridian.v1.DeleteNamespace
+	6,  // 5: meridian.v1.AdminRequest.move_namespace:type_name -> meridian.v1.MoveNamespace
+	8,  // 6: meridian.v1.AdminRequest.drain_region:type_name -> meridian.v1.DrainRegion
+	9,  // 7: meridian.v1.AdminRequest.add_group:type_name -> meridian.v1.AddGroup
+	10, // 8: meridian.v1.AdminRequest.remove_group:type_name -> meridian.v1.RemoveGroup
+	11, // 9: meridian.v1.AdminRequest.set_duration:type_name -> meridian.v1.SetDuration
+	12, // 10: meridian.v1.AdminRequest.attest_destroyed:type_name -> meridian.v1.AttestDestroyed
+	7,  // 11: meridian.v1.AdminRequest.set_failover_regions:type_name -> meridian.v1.SetFailoverRegions
+	13, // 12: meridian.v1.AdminRequest.add_member:type_name -> meridian.v1.AddMember
+	14, // 13: meridian.v1.AdminRequest.remove_member:type_name -> meridian.v1.RemoveMember
+	15, // 14: meridian.v1.AdminRequest.transfer_leadership:type_name -> meridian.v1.TransferLeadership
+	16, // 15: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
+	17, // 16: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
+	18, // 17: meridian.v1.AdminRequest.attest_stopped:type_name -> meridian.v1.AttestStopped
+	19, // 18: meridian.v1.AdminRequest.finish_upgrade:type_name -> meridian.v1.FinishUpgrade
+	31, // 19: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
+	31, // 20: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
+	31, // 21: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
+	32, // 22: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	22, // 23: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
+	21, // 24: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
+	0,  // 25: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
+	26, // 26: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	27, // 27: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	28, // 28: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	29, // 29: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	30, // 30: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	25, // 31: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	24, // 32: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	27, // 33: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
+	23, // 34: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
+	0,  // 35: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	31, // 36: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	33, // 37: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -2730,14 +2811,14 @@ func file_api_meridian_v1_admin_proto_init() {
 		(*AdminRequest_AttestStopped)(nil),
 		(*AdminRequest_FinishUpgrade)(nil),
 	}
-	file_api_meridian_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_meridian_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_admin_proto_rawDesc), len(file_api_meridian_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

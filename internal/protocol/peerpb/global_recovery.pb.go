@@ -85,6 +85,69 @@ func (x *DirectoryPosition) GetIndex() uint64 {
 	return 0
 }
 
+// DirectoryDelta turns the directory at any of bases into a later one.
+type DirectoryDelta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Bases []*DirectoryPosition   `protobuf:"bytes,1,rep,name=bases,proto3" json:"bases,omitempty"`
+	// The later directory, without the namespaces that are equal in all of bases.
+	Changed *v1.Directory `protobuf:"bytes,2,opt,name=changed,proto3" json:"changed,omitempty"`
+	// The namespaces that it no longer lists. Sorted.
+	RemovedNames  []string `protobuf:"bytes,3,rep,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryDelta) Reset() {
+	*x = DirectoryDelta{}
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryDelta) ProtoMessage() {}
+
+func (x *DirectoryDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryDelta.ProtoReflect.Descriptor instead.
+func (*DirectoryDelta) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DirectoryDelta) GetBases() []*DirectoryPosition {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+func (x *DirectoryDelta) GetChanged() *v1.Directory {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *DirectoryDelta) GetRemovedNames() []string {
+	if x != nil {
+		return x.RemovedNames
+	}
+	return nil
+}
+
 // Challenge is echoed by a reply, which proves that the reply is no older than sent_at.
 type Challenge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -97,7 +160,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +172,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +185,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Challenge) GetBootId() uint64 {
@@ -146,6 +209,8 @@ type DirectoryConfirmation struct {
 	Position  *DirectoryPosition     `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Unset if the query named position.
 	Directory *v1.Directory `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Set instead of directory.
+	DirectoryDelta *DirectoryDelta `protobuf:"bytes,250,opt,name=directory_delta,json=directoryDelta,proto3" json:"directory_delta,omitempty"`
 	// Set instead of every other field: the voter is a member of no global log.
 	Abstention    *Challenge `protobuf:"bytes,70,opt,name=abstention,proto3" json:"abstention,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -154,7 +219,7 @@ type DirectoryConfirmation struct {
 
 func (x *DirectoryConfirmation) Reset() {
 	*x = DirectoryConfirmation{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[2]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +231,7 @@ func (x *DirectoryConfirmation) String() string {
 func (*DirectoryConfirmation) ProtoMessage() {}
 
 func (x *DirectoryConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[2]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +244,7 @@ func (x *DirectoryConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryConfirmation.ProtoReflect.Descriptor instead.
 func (*DirectoryConfirmation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DirectoryConfirmation) GetChallenge() *Challenge {
@@ -199,6 +264,13 @@ func (x *DirectoryConfirmation) GetPosition() *DirectoryPosition {
 func (x *DirectoryConfirmation) GetDirectory() *v1.Directory {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *DirectoryConfirmation) GetDirectoryDelta() *DirectoryDelta {
+	if x != nil {
+		return x.DirectoryDelta
 	}
 	return nil
 }
@@ -236,7 +308,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[3]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +320,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[3]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +333,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecoveryReport) GetGroup() *v1.RecoveryGroup {
@@ -346,7 +418,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +430,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +443,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveryFence) GetRecoveryId() uint64 {
@@ -422,7 +494,7 @@ type UnlistedNode struct {
 
 func (x *UnlistedNode) Reset() {
 	*x = UnlistedNode{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +506,7 @@ func (x *UnlistedNode) String() string {
 func (*UnlistedNode) ProtoMessage() {}
 
 func (x *UnlistedNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +519,7 @@ func (x *UnlistedNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlistedNode.ProtoReflect.Descriptor instead.
 func (*UnlistedNode) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UnlistedNode) GetNode() string {
@@ -481,7 +553,7 @@ type WallClockQuery struct {
 
 func (x *WallClockQuery) Reset() {
 	*x = WallClockQuery{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +565,7 @@ func (x *WallClockQuery) String() string {
 func (*WallClockQuery) ProtoMessage() {}
 
 func (x *WallClockQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +578,7 @@ func (x *WallClockQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WallClockQuery.ProtoReflect.Descriptor instead.
 func (*WallClockQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WallClockQuery) GetChallenge() *Challenge {
@@ -528,7 +600,7 @@ type WallClockReply struct {
 
 func (x *WallClockReply) Reset() {
 	*x = WallClockReply{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +612,7 @@ func (x *WallClockReply) String() string {
 func (*WallClockReply) ProtoMessage() {}
 
 func (x *WallClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +625,7 @@ func (x *WallClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WallClockReply.ProtoReflect.Descriptor instead.
 func (*WallClockReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WallClockReply) GetChallenge() *Challenge {
@@ -587,7 +659,7 @@ type ViewQuery struct {
 
 func (x *ViewQuery) Reset() {
 	*x = ViewQuery{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +671,7 @@ func (x *ViewQuery) String() string {
 func (*ViewQuery) ProtoMessage() {}
 
 func (x *ViewQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +684,7 @@ func (x *ViewQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewQuery.ProtoReflect.Descriptor instead.
 func (*ViewQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ViewQuery) GetChallenge() *Challenge {
@@ -633,7 +705,7 @@ type ViewReply struct {
 
 func (x *ViewReply) Reset() {
 	*x = ViewReply{}
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +717,7 @@ func (x *ViewReply) String() string {
 func (*ViewReply) ProtoMessage() {}
 
 func (x *ViewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +730,7 @@ func (x *ViewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewReply.ProtoReflect.Descriptor instead.
 func (*ViewReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ViewReply) GetChallenge() *Challenge {
@@ -683,14 +755,19 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\x11DirectoryPosition\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x06R\x05logId\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x06R\bbranchId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"=\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x9f\x01\n" +
+	"\x0eDirectoryDelta\x126\n" +
+	"\x05bases\x18\x01 \x03(\v2 .meridian.peer.DirectoryPositionR\x05bases\x120\n" +
+	"\achanged\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\achanged\x12#\n" +
+	"\rremoved_names\x18\x03 \x03(\tR\fremovedNames\"=\n" +
 	"\tChallenge\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xfd\x01\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xc6\x02\n" +
 	"\x15DirectoryConfirmation\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\x12<\n" +
 	"\bposition\x18\x02 \x01(\v2 .meridian.peer.DirectoryPositionR\bposition\x124\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x128\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x12G\n" +
+	"\x0fdirectory_delta\x18\xfa\x01 \x01(\v2\x1d.meridian.peer.DirectoryDeltaR\x0edirectoryDelta\x128\n" +
 	"\n" +
 	"abstention\x18F \x01(\v2\x18.meridian.peer.ChallengeR\n" +
 	"abstention\"\xee\x03\n" +
@@ -739,47 +816,51 @@ func file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_global_recovery_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_global_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_protocol_peerpb_global_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_protocol_peerpb_global_recovery_proto_goTypes = []any{
 	(*DirectoryPosition)(nil),     // 0: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 1: meridian.peer.Challenge
-	(*DirectoryConfirmation)(nil), // 2: meridian.peer.DirectoryConfirmation
-	(*RecoveryReport)(nil),        // 3: meridian.peer.RecoveryReport
-	(*RecoveryFence)(nil),         // 4: meridian.peer.RecoveryFence
-	(*UnlistedNode)(nil),          // 5: meridian.peer.UnlistedNode
-	(*WallClockQuery)(nil),        // 6: meridian.peer.WallClockQuery
-	(*WallClockReply)(nil),        // 7: meridian.peer.WallClockReply
-	(*ViewQuery)(nil),             // 8: meridian.peer.ViewQuery
-	(*ViewReply)(nil),             // 9: meridian.peer.ViewReply
-	(*v1.Directory)(nil),          // 10: meridian.v1.Directory
-	(*v1.RecoveryGroup)(nil),      // 11: meridian.v1.RecoveryGroup
-	(*v1.Recovery)(nil),           // 12: meridian.v1.Recovery
-	(*v1.GroupMembers)(nil),       // 13: meridian.v1.GroupMembers
-	(*v1.Group)(nil),              // 14: meridian.v1.Group
-	(*v1.RecordedMachine)(nil),    // 15: meridian.v1.RecordedMachine
+	(*DirectoryDelta)(nil),        // 1: meridian.peer.DirectoryDelta
+	(*Challenge)(nil),             // 2: meridian.peer.Challenge
+	(*DirectoryConfirmation)(nil), // 3: meridian.peer.DirectoryConfirmation
+	(*RecoveryReport)(nil),        // 4: meridian.peer.RecoveryReport
+	(*RecoveryFence)(nil),         // 5: meridian.peer.RecoveryFence
+	(*UnlistedNode)(nil),          // 6: meridian.peer.UnlistedNode
+	(*WallClockQuery)(nil),        // 7: meridian.peer.WallClockQuery
+	(*WallClockReply)(nil),        // 8: meridian.peer.WallClockReply
+	(*ViewQuery)(nil),             // 9: meridian.peer.ViewQuery
+	(*ViewReply)(nil),             // 10: meridian.peer.ViewReply
+	(*v1.Directory)(nil),          // 11: meridian.v1.Directory
+	(*v1.RecoveryGroup)(nil),      // 12: meridian.v1.RecoveryGroup
+	(*v1.Recovery)(nil),           // 13: meridian.v1.Recovery
+	(*v1.GroupMembers)(nil),       // 14: meridian.v1.GroupMembers
+	(*v1.Group)(nil),              // 15: meridian.v1.Group
+	(*v1.RecordedMachine)(nil),    // 16: meridian.v1.RecordedMachine
 }
 var file_internal_protocol_peerpb_global_recovery_proto_depIdxs = []int32{
-	1,  // 0: meridian.peer.DirectoryConfirmation.challenge:type_name -> meridian.peer.Challenge
-	0,  // 1: meridian.peer.DirectoryConfirmation.position:type_name -> meridian.peer.DirectoryPosition
-	10, // 2: meridian.peer.DirectoryConfirmation.directory:type_name -> meridian.v1.Directory
-	1,  // 3: meridian.peer.DirectoryConfirmation.abstention:type_name -> meridian.peer.Challenge
-	11, // 4: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
-	12, // 5: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
-	0,  // 6: meridian.peer.RecoveryReport.contradicted:type_name -> meridian.peer.DirectoryPosition
-	13, // 7: meridian.peer.RecoveryReport.voter_members:type_name -> meridian.v1.GroupMembers
-	14, // 8: meridian.peer.RecoveryReport.applied_groups:type_name -> meridian.v1.Group
-	15, // 9: meridian.peer.RecoveryReport.fenced_machines:type_name -> meridian.v1.RecordedMachine
-	5,  // 10: meridian.peer.RecoveryFence.unlisted_nodes:type_name -> meridian.peer.UnlistedNode
-	1,  // 11: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
-	1,  // 12: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
-	1,  // 13: meridian.peer.ViewQuery.challenge:type_name -> meridian.peer.Challenge
-	1,  // 14: meridian.peer.ViewReply.challenge:type_name -> meridian.peer.Challenge
-	0,  // 15: meridian.peer.ViewReply.position:type_name -> meridian.peer.DirectoryPosition
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	0,  // 0: meridian.peer.DirectoryDelta.bases:type_name -> meridian.peer.DirectoryPosition
+	11, // 1: meridian.peer.DirectoryDelta.changed:type_name -> meridian.v1.Directory
+	2,  // 2: meridian.peer.DirectoryConfirmation.challenge:type_name -> meridian.peer.Challenge
+	0,  // 3: meridian.peer.DirectoryConfirmation.position:type_name -> meridian.peer.DirectoryPosition
+	11, // 4: meridian.peer.DirectoryConfirmation.directory:type_name -> meridian.v1.Directory
+	1,  // 5: meridian.peer.DirectoryConfirmation.directory_delta:type_name -> meridian.peer.DirectoryDelta
+	2,  // 6: meridian.peer.DirectoryConfirmation.abstention:type_name -> meridian.peer.Challenge
+	12, // 7: meridian.peer.RecoveryReport.group:type_name -> meridian.v1.RecoveryGroup
+	13, // 8: meridian.peer.RecoveryReport.recovery:type_name -> meridian.v1.Recovery
+	0,  // 9: meridian.peer.RecoveryReport.contradicted:type_name -> meridian.peer.DirectoryPosition
+	14, // 10: meridian.peer.RecoveryReport.voter_members:type_name -> meridian.v1.GroupMembers
+	15, // 11: meridian.peer.RecoveryReport.applied_groups:type_name -> meridian.v1.Group
+	16, // 12: meridian.peer.RecoveryReport.fenced_machines:type_name -> meridian.v1.RecordedMachine
+	6,  // 13: meridian.peer.RecoveryFence.unlisted_nodes:type_name -> meridian.peer.UnlistedNode
+	2,  // 14: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
+	2,  // 15: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
+	2,  // 16: meridian.peer.ViewQuery.challenge:type_name -> meridian.peer.Challenge
+	2,  // 17: meridian.peer.ViewReply.challenge:type_name -> meridian.peer.Challenge
+	0,  // 18: meridian.peer.ViewReply.position:type_name -> meridian.peer.DirectoryPosition
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_global_recovery_proto_init() }
@@ -793,7 +874,7 @@ func file_internal_protocol_peerpb_global_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_global_recovery_proto_rawDesc), len(file_internal_protocol_peerpb_global_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -319,6 +319,7 @@ type Envelope struct {
 	//	*Envelope_SyncNotice
 	//	*Envelope_CopyChunk
 	//	*Envelope_CopyReply
+	//	*Envelope_DirectoryDelta
 	//	*Envelope_RevocationList
 	//	*Envelope_DriftQuery
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -757,6 +758,15 @@ func (x *Envelope) GetCopyReply() *CopyReply {
 	return nil
 }
 
+func (x *Envelope) GetDirectoryDelta() *DirectoryDelta {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_DirectoryDelta); ok {
+			return x.DirectoryDelta
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -925,6 +935,10 @@ type Envelope_CopyReply struct {
 	CopyReply *CopyReply `protobuf:"bytes,211,opt,name=copy_reply,json=copyReply,proto3,oneof"`
 }
 
+type Envelope_DirectoryDelta struct {
+	DirectoryDelta *DirectoryDelta `protobuf:"bytes,250,opt,name=directory_delta,json=directoryDelta,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -1005,6 +1019,8 @@ func (*Envelope_SyncNotice) isEnvelope_Body() {}
 func (*Envelope_CopyChunk) isEnvelope_Body() {}
 
 func (*Envelope_CopyReply) isEnvelope_Body() {}
+
+func (*Envelope_DirectoryDelta) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -1829,7 +1845,9 @@ type DirectoryQuery struct {
 	// If set, a directory of another log or branch is sent whatever its index.
 	Known *DirectoryPosition `protobuf:"bytes,2,opt,name=known,proto3" json:"known,omitempty"`
 	// Asks for a DirectoryConfirmation instead.
-	Challenge     *Challenge `protobuf:"bytes,3,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge *Challenge `protobuf:"bytes,3,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// The answer may be a DirectoryDelta from known. Release 0.6.0 does not set it.
+	AcceptsDelta  bool `protobuf:"varint,250,opt,name=accepts_delta,json=acceptsDelta,proto3" json:"accepts_delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1883,6 +1901,13 @@ func (x *DirectoryQuery) GetChallenge() *Challenge {
 		return x.Challenge
 	}
 	return nil
+}
+
+func (x *DirectoryQuery) GetAcceptsDelta() bool {
+	if x != nil {
+		return x.AcceptsDelta
+	}
+	return false
 }
 
 // LeaseRequest renews a group's leases at an acceptor. A follower also sends it to
@@ -2987,8 +3012,10 @@ type AdminCall struct {
 	Ticket uint64 `protobuf:"fixed64,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Set for a deletion by a gateway that withholds its OK until the outcome, as one of release 0.5.0 does not. Never stored.
 	AwaitsOutcome bool `protobuf:"varint,6,opt,name=awaits_outcome,json=awaitsOutcome,proto3" json:"awaits_outcome,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, the reply may have a delta from this directory. Never stored.
+	KnownDirectory *DirectoryPosition `protobuf:"bytes,250,opt,name=known_directory,json=knownDirectory,proto3" json:"known_directory,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminCall) Reset() {
@@ -3063,15 +3090,24 @@ func (x *AdminCall) GetAwaitsOutcome() bool {
 	return false
 }
 
+func (x *AdminCall) GetKnownDirectory() *DirectoryPosition {
+	if x != nil {
+		return x.KnownDirectory
+	}
+	return nil
+}
+
 type AdminReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Sets status, message and admin.
 	Response *v1.Response `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
 	// Set instead of response: the value with which to send the call again.
-	Ticket        uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ticket uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Set instead of the directory in response.
+	DirectoryDelta *DirectoryDelta `protobuf:"bytes,250,opt,name=directory_delta,json=directoryDelta,proto3" json:"directory_delta,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminReply) Reset() {
@@ -3125,11 +3161,18 @@ func (x *AdminReply) GetTicket() uint64 {
 	return 0
 }
 
+func (x *AdminReply) GetDirectoryDelta() *DirectoryDelta {
+	if x != nil {
+		return x.DirectoryDelta
+	}
+	return nil
+}
+
 var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a(internal/protocol/peerpb/secondary.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\x81\x17\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a(internal/protocol/peerpb/secondary.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xcc\x17\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -3190,7 +3233,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"copy_chunk\x18\xd2\x01 \x01(\v2\x18.meridian.peer.CopyChunkH\x00R\tcopyChunk\x12:\n" +
 	"\n" +
-	"copy_reply\x18\xd3\x01 \x01(\v2\x18.meridian.peer.CopyReplyH\x00R\tcopyReply\x12H\n" +
+	"copy_reply\x18\xd3\x01 \x01(\v2\x18.meridian.peer.CopyReplyH\x00R\tcopyReply\x12I\n" +
+	"\x0fdirectory_delta\x18\xfa\x01 \x01(\v2\x1d.meridian.peer.DirectoryDeltaH\x00R\x0edirectoryDelta\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationList\x12<\n" +
 	"\vdrift_query\x18] \x01(\v2\x19.meridian.peer.DriftQueryH\x00R\n" +
 	"driftQueryB\x06\n" +
@@ -3262,12 +3306,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0eis_uncontended\x18d \x01(\bR\risUncontended\x12'\n" +
 	"\x0fis_unregistered\x18e \x01(\bR\x0eisUnregistered\x12(\n" +
 	"\x0flapsed_policies\x18\x82\x01 \x01(\rR\x0elapsedPolicies\x12)\n" +
-	"\x10report_challenge\x18x \x01(\x06R\x0freportChallenge\"\xa1\x01\n" +
+	"\x10report_challenge\x18x \x01(\x06R\x0freportChallenge\"\xc7\x01\n" +
 	"\x0eDirectoryQuery\x12\x1f\n" +
 	"\vknown_index\x18\x01 \x01(\x04R\n" +
 	"knownIndex\x126\n" +
 	"\x05known\x18\x02 \x01(\v2 .meridian.peer.DirectoryPositionR\x05known\x126\n" +
-	"\tchallenge\x18\x03 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"\xe6\x01\n" +
+	"\tchallenge\x18\x03 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\x12$\n" +
+	"\raccepts_delta\x18\xfa\x01 \x01(\bR\facceptsDelta\"\xe6\x01\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x17\n" +
@@ -3367,19 +3412,21 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"chunkCount\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x13\n" +
 	"\x04full\x18\x96\x01 \x01(\bR\x04full\x12\x19\n" +
-	"\aversion\x18\x97\x01 \x01(\rR\aversion\"\xc7\x01\n" +
+	"\aversion\x18\x97\x01 \x01(\rR\aversion\"\x93\x02\n" +
 	"\tAdminCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x123\n" +
 	"\arequest\x18\x03 \x01(\v2\x19.meridian.v1.AdminRequestR\arequest\x12\x1c\n" +
 	"\tforwarded\x18\x04 \x01(\bR\tforwarded\x12\x16\n" +
 	"\x06ticket\x18\x05 \x01(\x06R\x06ticket\x12%\n" +
-	"\x0eawaits_outcome\x18\x06 \x01(\bR\rawaitsOutcome\"g\n" +
+	"\x0eawaits_outcome\x18\x06 \x01(\bR\rawaitsOutcome\x12J\n" +
+	"\x0fknown_directory\x18\xfa\x01 \x01(\v2 .meridian.peer.DirectoryPositionR\x0eknownDirectory\"\xb0\x01\n" +
 	"\n" +
 	"AdminReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\bresponse\x18\x02 \x01(\v2\x15.meridian.v1.ResponseR\bresponse\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\x06R\x06ticket*6\n" +
+	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12G\n" +
+	"\x0fdirectory_delta\x18\xfa\x01 \x01(\v2\x1d.meridian.peer.DirectoryDeltaR\x0edirectoryDelta*6\n" +
 	"\x04Lane\x12\x10\n" +
 	"\fLANE_CONTROL\x10\x00\x12\r\n" +
 	"\tLANE_DATA\x10\x01\x12\r\n" +
@@ -3468,15 +3515,16 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*LogProgress)(nil),           // 46: meridian.peer.LogProgress
 	(*CopyChunk)(nil),             // 47: meridian.peer.CopyChunk
 	(*CopyReply)(nil),             // 48: meridian.peer.CopyReply
-	(*v1.LockState)(nil),          // 49: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 50: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 51: meridian.peer.Challenge
-	(v1.Policy)(0),                // 52: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 53: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 54: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 55: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 56: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 57: meridian.v1.Response
+	(*DirectoryDelta)(nil),        // 49: meridian.peer.DirectoryDelta
+	(*v1.LockState)(nil),          // 50: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 51: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 52: meridian.peer.Challenge
+	(v1.Policy)(0),                // 53: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 54: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 55: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 56: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 57: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 58: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	30, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -3518,40 +3566,43 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	46, // 36: meridian.peer.Envelope.sync_notice:type_name -> meridian.peer.LogProgress
 	47, // 37: meridian.peer.Envelope.copy_chunk:type_name -> meridian.peer.CopyChunk
 	48, // 38: meridian.peer.Envelope.copy_reply:type_name -> meridian.peer.CopyReply
-	6,  // 39: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	5,  // 40: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
-	1,  // 41: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 42: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	12, // 43: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	11, // 44: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	46, // 45: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
-	9,  // 46: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
-	46, // 47: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
-	49, // 48: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	49, // 49: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	50, // 50: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	51, // 51: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	18, // 52: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 53: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 54: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
-	18, // 55: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
-	52, // 56: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	21, // 57: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	53, // 58: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	20, // 59: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	54, // 60: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	18, // 61: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
-	52, // 62: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	23, // 63: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 64: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	55, // 65: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	56, // 66: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	57, // 67: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	49, // 39: meridian.peer.Envelope.directory_delta:type_name -> meridian.peer.DirectoryDelta
+	6,  // 40: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 41: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 42: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 43: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	12, // 44: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	11, // 45: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	46, // 46: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
+	9,  // 47: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
+	46, // 48: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
+	50, // 49: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	50, // 50: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	51, // 51: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	52, // 52: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	18, // 53: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 54: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 55: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
+	18, // 56: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
+	53, // 57: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	21, // 58: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	54, // 59: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	20, // 60: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	55, // 61: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	18, // 62: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
+	53, // 63: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	23, // 64: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 65: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	56, // 66: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	57, // 67: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	51, // 68: meridian.peer.AdminCall.known_directory:type_name -> meridian.peer.DirectoryPosition
+	58, // 69: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	49, // 70: meridian.peer.AdminReply.directory_delta:type_name -> meridian.peer.DirectoryDelta
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3602,6 +3653,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_SyncNotice)(nil),
 		(*Envelope_CopyChunk)(nil),
 		(*Envelope_CopyReply)(nil),
+		(*Envelope_DirectoryDelta)(nil),
 		(*Envelope_RevocationList)(nil),
 		(*Envelope_DriftQuery)(nil),
 	}

@@ -388,6 +388,15 @@ func (m *Envelope_CopyReply) CloneVT() isEnvelope_Body {
 	return r
 }
 
+func (m *Envelope_DirectoryDelta) CloneVT() isEnvelope_Body {
+	if m == nil {
+		return (*Envelope_DirectoryDelta)(nil)
+	}
+	r := new(Envelope_DirectoryDelta)
+	r.DirectoryDelta = m.DirectoryDelta.CloneVT()
+	return r
+}
+
 func (m *Envelope_RevocationList) CloneVT() isEnvelope_Body {
 	if m == nil {
 		return (*Envelope_RevocationList)(nil)
@@ -671,6 +680,7 @@ func (m *DirectoryQuery) CloneVT() *DirectoryQuery {
 	r.KnownIndex = m.KnownIndex
 	r.Known = m.Known.CloneVT()
 	r.Challenge = m.Challenge.CloneVT()
+	r.AcceptsDelta = m.AcceptsDelta
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1022,6 +1032,7 @@ func (m *AdminCall) CloneVT() *AdminCall {
 	r.Forwarded = m.Forwarded
 	r.Ticket = m.Ticket
 	r.AwaitsOutcome = m.AwaitsOutcome
+	r.KnownDirectory = m.KnownDirectory.CloneVT()
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.AdminRequest }); ok {
 			r.Request = vtpb.CloneVT()
@@ -1047,6 +1058,7 @@ func (m *AdminReply) CloneVT() *AdminReply {
 	r := new(AdminReply)
 	r.Id = m.Id
 	r.Ticket = m.Ticket
+	r.DirectoryDelta = m.DirectoryDelta.CloneVT()
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Response }); ok {
 			r.Response = vtpb.CloneVT()
@@ -2079,6 +2091,31 @@ func (this *Envelope_RenewalSuspension) EqualVT(thatIface isEnvelope_Body) bool 
 	return true
 }
 
+func (this *Envelope_DirectoryDelta) EqualVT(thatIface isEnvelope_Body) bool {
+	that, ok := thatIface.(*Envelope_DirectoryDelta)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.DirectoryDelta, that.DirectoryDelta; p != q {
+		if p == nil {
+			p = &DirectoryDelta{}
+		}
+		if q == nil {
+			q = &DirectoryDelta{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *DriftQuery) EqualVT(that *DriftQuery) bool {
 	if this == that {
 		return true
@@ -2467,6 +2504,9 @@ func (this *DirectoryQuery) EqualVT(that *DirectoryQuery) bool {
 		return false
 	}
 	if !this.Challenge.EqualVT(that.Challenge) {
+		return false
+	}
+	if this.AcceptsDelta != that.AcceptsDelta {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3049,6 +3089,9 @@ func (this *AdminCall) EqualVT(that *AdminCall) bool {
 	if this.AwaitsOutcome != that.AwaitsOutcome {
 		return false
 	}
+	if !this.KnownDirectory.EqualVT(that.KnownDirectory) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3076,6 +3119,9 @@ func (this *AdminReply) EqualVT(that *AdminReply) bool {
 		return false
 	}
 	if this.Ticket != that.Ticket {
+		return false
+	}
+	if !this.DirectoryDelta.EqualVT(that.DirectoryDelta) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4211,6 +4257,33 @@ func (m *Envelope_RenewalSuspension) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Envelope_DirectoryDelta) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Envelope_DirectoryDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.DirectoryDelta != nil {
+		size, err := m.DirectoryDelta.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *DriftQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5013,6 +5086,18 @@ func (m *DirectoryQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsDelta {
+		i--
+		if m.AcceptsDelta {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Challenge != nil {
 		size, err := m.Challenge.MarshalToSizedBufferVT(dAtA[:i])
@@ -6092,6 +6177,18 @@ func (m *AdminCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownDirectory != nil {
+		size, err := m.KnownDirectory.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.AwaitsOutcome {
 		i--
 		if m.AwaitsOutcome {
@@ -6184,6 +6281,18 @@ func (m *AdminReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DirectoryDelta != nil {
+		size, err := m.DirectoryDelta.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Ticket != 0 {
 		i -= 8
@@ -6812,6 +6921,20 @@ func (m *Envelope_RenewalSuspension) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Envelope_DirectoryDelta) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DirectoryDelta != nil {
+		l = m.DirectoryDelta.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *DriftQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7117,6 +7240,9 @@ func (m *DirectoryQuery) SizeVT() (n int) {
 	if m.Challenge != nil {
 		l = m.Challenge.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsDelta {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7549,6 +7675,10 @@ func (m *AdminCall) SizeVT() (n int) {
 	if m.AwaitsOutcome {
 		n += 2
 	}
+	if m.KnownDirectory != nil {
+		l = m.KnownDirectory.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7574,6 +7704,10 @@ func (m *AdminReply) SizeVT() (n int) {
 	}
 	if m.Ticket != 0 {
 		n += 9
+	}
+	if m.DirectoryDelta != nil {
+		l = m.DirectoryDelta.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9412,6 +9546,47 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Envelope_RenewalSuspension{RenewalSuspension: v}
+			}
+			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryDelta", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_DirectoryDelta); ok {
+				if err := oneof.DirectoryDelta.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DirectoryDelta{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_DirectoryDelta{DirectoryDelta: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -11264,6 +11439,26 @@ func (m *DirectoryQuery) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDelta", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDelta = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13765,6 +13960,42 @@ func (m *AdminCall) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsOutcome = bool(v != 0)
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownDirectory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KnownDirectory == nil {
+				m.KnownDirectory = &DirectoryPosition{}
+			}
+			if err := m.KnownDirectory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13889,6 +14120,42 @@ func (m *AdminReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryDelta", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DirectoryDelta == nil {
+				m.DirectoryDelta = &DirectoryDelta{}
+			}
+			if err := m.DirectoryDelta.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15762,6 +16029,47 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Envelope_RenewalSuspension{RenewalSuspension: v}
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryDelta", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Envelope_DirectoryDelta); ok {
+				if err := oneof.DirectoryDelta.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DirectoryDelta{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Envelope_DirectoryDelta{DirectoryDelta: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17626,6 +17934,26 @@ func (m *DirectoryQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDelta", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDelta = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20176,6 +20504,42 @@ func (m *AdminCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsOutcome = bool(v != 0)
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownDirectory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KnownDirectory == nil {
+				m.KnownDirectory = &DirectoryPosition{}
+			}
+			if err := m.KnownDirectory.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20300,6 +20664,42 @@ func (m *AdminReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryDelta", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.DirectoryDelta == nil {
+				m.DirectoryDelta = &DirectoryDelta{}
+			}
+			if err := m.DirectoryDelta.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -215,6 +215,7 @@ type Command struct {
 	//
 	//	*Command_Batch
 	//	*Command_ApplyView
+	//	*Command_ApplyViewDelta
 	//	*Command_Expire
 	//	*Command_Disconnect
 	//	*Command_Reclaim
@@ -289,6 +290,15 @@ func (x *Command) GetApplyView() *v1.Directory {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ApplyView); ok {
 			return x.ApplyView
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetApplyViewDelta() *peerpb.DirectoryDelta {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ApplyViewDelta); ok {
+			return x.ApplyViewDelta
 		}
 	}
 	return nil
@@ -478,6 +488,11 @@ type Command_ApplyView struct {
 	ApplyView *v1.Directory `protobuf:"bytes,2,opt,name=apply_view,json=applyView,proto3,oneof"`
 }
 
+type Command_ApplyViewDelta struct {
+	// apply_view, relative to the applied view. From version 6.
+	ApplyViewDelta *peerpb.DirectoryDelta `protobuf:"bytes,250,opt,name=apply_view_delta,json=applyViewDelta,proto3,oneof"`
+}
+
 type Command_Expire struct {
 	// Ends sessions whose TTL has run out.
 	Expire *SessionList `protobuf:"bytes,3,opt,name=expire,proto3,oneof"`
@@ -575,6 +590,8 @@ type Command_AcknowledgeCopies struct {
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_ApplyView) isCommand_Kind() {}
+
+func (*Command_ApplyViewDelta) isCommand_Kind() {}
 
 func (*Command_Expire) isCommand_Kind() {}
 
@@ -2465,17 +2482,18 @@ var File_internal_regional_lockstate_statepb_state_proto protoreflect.FileDescri
 
 const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/regional/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a#internal/protocol/peerpb/peer.proto\x1a(internal/protocol/peerpb/secondary.proto\"\x9e\x01\n" +
+	"/internal/regional/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\x1a(internal/protocol/peerpb/secondary.proto\"\x9e\x01\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
 	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\x94\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\xe0\n" +
 	"\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
 	"\n" +
-	"apply_view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\tapplyView\x129\n" +
+	"apply_view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryH\x00R\tapplyView\x12J\n" +
+	"\x10apply_view_delta\x18\xfa\x01 \x01(\v2\x1d.meridian.peer.DirectoryDeltaH\x00R\x0eapplyViewDelta\x129\n" +
 	"\x06expire\x18\x03 \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\x06expire\x12A\n" +
 	"\n" +
 	"disconnect\x18\x04 \x01(\v2\x1f.meridian.lockstate.SessionListH\x00R\n" +
@@ -2712,79 +2730,81 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
-	(TermEvent)(0),             // 0: meridian.lockstate.TermEvent
-	(AcquisitionState)(0),      // 1: meridian.lockstate.AcquisitionState
-	(*Entry)(nil),              // 2: meridian.lockstate.Entry
-	(*Command)(nil),            // 3: meridian.lockstate.Command
-	(*CopyReplyList)(nil),      // 4: meridian.lockstate.CopyReplyList
-	(*SessionList)(nil),        // 5: meridian.lockstate.SessionList
-	(*AcquisitionList)(nil),    // 6: meridian.lockstate.AcquisitionList
-	(*Acquisition)(nil),        // 7: meridian.lockstate.Acquisition
-	(*GrantList)(nil),          // 8: meridian.lockstate.GrantList
-	(*Grant)(nil),              // 9: meridian.lockstate.Grant
-	(*ElectionSetList)(nil),    // 10: meridian.lockstate.ElectionSetList
-	(*ElectionSet)(nil),        // 11: meridian.lockstate.ElectionSet
-	(*TombstoneTrim)(nil),      // 12: meridian.lockstate.TombstoneTrim
-	(*MoveStep)(nil),           // 13: meridian.lockstate.MoveStep
-	(*Record)(nil),             // 14: meridian.lockstate.Record
-	(*TableHeader)(nil),        // 15: meridian.lockstate.TableHeader
-	(*Header)(nil),             // 16: meridian.lockstate.Header
-	(*TableStart)(nil),         // 17: meridian.lockstate.TableStart
-	(*CopyStart)(nil),          // 18: meridian.lockstate.CopyStart
-	(*Session)(nil),            // 19: meridian.lockstate.Session
-	(*Lock)(nil),               // 20: meridian.lockstate.Lock
-	(*Hold)(nil),               // 21: meridian.lockstate.Hold
-	(*Waiter)(nil),             // 22: meridian.lockstate.Waiter
-	(*TableEnd)(nil),           // 23: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),       // 24: meridian.peer.Batch
-	(*v1.Directory)(nil),       // 25: meridian.v1.Directory
-	(*peerpb.ImportChunk)(nil), // 26: meridian.peer.ImportChunk
-	(*peerpb.CopyChunk)(nil),   // 27: meridian.peer.CopyChunk
-	(*peerpb.CopyReply)(nil),   // 28: meridian.peer.CopyReply
-	(*peerpb.ImportReply)(nil), // 29: meridian.peer.ImportReply
+	(TermEvent)(0),                // 0: meridian.lockstate.TermEvent
+	(AcquisitionState)(0),         // 1: meridian.lockstate.AcquisitionState
+	(*Entry)(nil),                 // 2: meridian.lockstate.Entry
+	(*Command)(nil),               // 3: meridian.lockstate.Command
+	(*CopyReplyList)(nil),         // 4: meridian.lockstate.CopyReplyList
+	(*SessionList)(nil),           // 5: meridian.lockstate.SessionList
+	(*AcquisitionList)(nil),       // 6: meridian.lockstate.AcquisitionList
+	(*Acquisition)(nil),           // 7: meridian.lockstate.Acquisition
+	(*GrantList)(nil),             // 8: meridian.lockstate.GrantList
+	(*Grant)(nil),                 // 9: meridian.lockstate.Grant
+	(*ElectionSetList)(nil),       // 10: meridian.lockstate.ElectionSetList
+	(*ElectionSet)(nil),           // 11: meridian.lockstate.ElectionSet
+	(*TombstoneTrim)(nil),         // 12: meridian.lockstate.TombstoneTrim
+	(*MoveStep)(nil),              // 13: meridian.lockstate.MoveStep
+	(*Record)(nil),                // 14: meridian.lockstate.Record
+	(*TableHeader)(nil),           // 15: meridian.lockstate.TableHeader
+	(*Header)(nil),                // 16: meridian.lockstate.Header
+	(*TableStart)(nil),            // 17: meridian.lockstate.TableStart
+	(*CopyStart)(nil),             // 18: meridian.lockstate.CopyStart
+	(*Session)(nil),               // 19: meridian.lockstate.Session
+	(*Lock)(nil),                  // 20: meridian.lockstate.Lock
+	(*Hold)(nil),                  // 21: meridian.lockstate.Hold
+	(*Waiter)(nil),                // 22: meridian.lockstate.Waiter
+	(*TableEnd)(nil),              // 23: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),          // 24: meridian.peer.Batch
+	(*v1.Directory)(nil),          // 25: meridian.v1.Directory
+	(*peerpb.DirectoryDelta)(nil), // 26: meridian.peer.DirectoryDelta
+	(*peerpb.ImportChunk)(nil),    // 27: meridian.peer.ImportChunk
+	(*peerpb.CopyChunk)(nil),      // 28: meridian.peer.CopyChunk
+	(*peerpb.CopyReply)(nil),      // 29: meridian.peer.CopyReply
+	(*peerpb.ImportReply)(nil),    // 30: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	3,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
 	24, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
 	25, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
-	5,  // 3: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
-	5,  // 4: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	13, // 5: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	26, // 6: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
-	0,  // 7: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	13, // 8: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
-	13, // 9: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
-	5,  // 10: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
-	12, // 11: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
-	6,  // 12: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
-	8,  // 13: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
-	10, // 14: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
-	8,  // 15: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
-	27, // 16: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
-	4,  // 17: meridian.lockstate.Command.acknowledge_copies:type_name -> meridian.lockstate.CopyReplyList
-	28, // 18: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
-	7,  // 19: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
-	9,  // 20: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
-	11, // 21: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
-	16, // 22: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	17, // 23: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	19, // 24: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	20, // 25: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	22, // 26: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	23, // 27: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	15, // 28: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
-	11, // 29: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
-	9,  // 30: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
-	25, // 31: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	29, // 32: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	18, // 33: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
-	21, // 34: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
-	1,  // 35: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	26, // 3: meridian.lockstate.Command.apply_view_delta:type_name -> meridian.peer.DirectoryDelta
+	5,  // 4: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
+	5,  // 5: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
+	13, // 6: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
+	27, // 7: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	0,  // 8: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
+	13, // 9: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
+	13, // 10: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	5,  // 11: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
+	12, // 12: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
+	6,  // 13: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
+	8,  // 14: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
+	10, // 15: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
+	8,  // 16: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
+	28, // 17: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
+	4,  // 18: meridian.lockstate.Command.acknowledge_copies:type_name -> meridian.lockstate.CopyReplyList
+	29, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
+	7,  // 20: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
+	9,  // 21: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
+	11, // 22: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
+	16, // 23: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	17, // 24: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	19, // 25: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	20, // 26: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	22, // 27: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	23, // 28: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	15, // 29: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	11, // 30: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
+	9,  // 31: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
+	25, // 32: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	30, // 33: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	18, // 34: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
+	21, // 35: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 36: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -2795,6 +2815,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 	file_internal_regional_lockstate_statepb_state_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Batch)(nil),
 		(*Command_ApplyView)(nil),
+		(*Command_ApplyViewDelta)(nil),
 		(*Command_Expire)(nil),
 		(*Command_Disconnect)(nil),
 		(*Command_Reclaim)(nil),

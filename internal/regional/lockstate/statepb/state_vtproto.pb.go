@@ -98,6 +98,21 @@ func (m *Command_ApplyView) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_ApplyViewDelta) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_ApplyViewDelta)(nil)
+	}
+	r := new(Command_ApplyViewDelta)
+	if rhs := m.ApplyViewDelta; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *peerpb.DirectoryDelta }); ok {
+			r.ApplyViewDelta = vtpb.CloneVT()
+		} else {
+			r.ApplyViewDelta = proto.Clone(rhs).(*peerpb.DirectoryDelta)
+		}
+	}
+	return r
+}
+
 func (m *Command_Expire) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_Expire)(nil)
@@ -1398,6 +1413,37 @@ func (this *Command_AcknowledgeCopies) EqualVT(thatIface isCommand_Kind) bool {
 			q = &CopyReplyList{}
 		}
 		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_ApplyViewDelta) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_ApplyViewDelta)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ApplyViewDelta, that.ApplyViewDelta; p != q {
+		if p == nil {
+			p = &peerpb.DirectoryDelta{}
+		}
+		if q == nil {
+			q = &peerpb.DirectoryDelta{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*peerpb.DirectoryDelta) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -2825,6 +2871,45 @@ func (m *Command_AcknowledgeCopies) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x9a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ApplyViewDelta) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ApplyViewDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ApplyViewDelta != nil {
+		if vtmsg, ok := interface{}(m.ApplyViewDelta).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ApplyViewDelta)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -4826,6 +4911,26 @@ func (m *Command_AcknowledgeCopies) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_ApplyViewDelta) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ApplyViewDelta != nil {
+		if size, ok := interface{}(m.ApplyViewDelta).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ApplyViewDelta)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *CopyReplyList) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6474,6 +6579,63 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Command_AcknowledgeCopies{AcknowledgeCopies: v}
+			}
+			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyViewDelta", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_ApplyViewDelta); ok {
+				if unmarshal, ok := interface{}(oneof.ApplyViewDelta).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ApplyViewDelta); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &peerpb.DirectoryDelta{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Kind = &Command_ApplyViewDelta{ApplyViewDelta: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -11658,6 +11820,63 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Command_AcknowledgeCopies{AcknowledgeCopies: v}
+			}
+			iNdEx = postIndex
+		case 250:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyViewDelta", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_ApplyViewDelta); ok {
+				if unmarshal, ok := interface{}(oneof.ApplyViewDelta).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ApplyViewDelta); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &peerpb.DirectoryDelta{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Kind = &Command_ApplyViewDelta{ApplyViewDelta: v}
 			}
 			iNdEx = postIndex
 		default:

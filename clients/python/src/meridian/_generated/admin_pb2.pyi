@@ -20,12 +20,13 @@ ROLE_REPLICA: Role
 ROLE_VOTER: Role
 
 class AdminRequest(_message.Message):
-    __slots__ = ("node", "role", "group", "request_ticket", "ticket", "get_directory", "create_namespace", "delete_namespace", "move_namespace", "drain_region", "add_group", "remove_group", "set_duration", "attest_destroyed", "set_failover_regions", "add_member", "remove_member", "transfer_leadership", "get_node_status", "attest_disk_current", "attest_stopped", "finish_upgrade")
+    __slots__ = ("node", "role", "group", "request_ticket", "ticket", "namespace_page", "get_directory", "create_namespace", "delete_namespace", "move_namespace", "drain_region", "add_group", "remove_group", "set_duration", "attest_destroyed", "set_failover_regions", "add_member", "remove_member", "transfer_leadership", "get_node_status", "attest_disk_current", "attest_stopped", "finish_upgrade")
     NODE_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     REQUEST_TICKET_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
+    NAMESPACE_PAGE_FIELD_NUMBER: _ClassVar[int]
     GET_DIRECTORY_FIELD_NUMBER: _ClassVar[int]
     CREATE_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     DELETE_NAMESPACE_FIELD_NUMBER: _ClassVar[int]
@@ -48,6 +49,7 @@ class AdminRequest(_message.Message):
     group: str
     request_ticket: bool
     ticket: int
+    namespace_page: NamespacePage
     get_directory: GetDirectory
     create_namespace: CreateNamespace
     delete_namespace: DeleteNamespace
@@ -65,7 +67,15 @@ class AdminRequest(_message.Message):
     attest_disk_current: AttestDiskCurrent
     attest_stopped: AttestStopped
     finish_upgrade: FinishUpgrade
-    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., request_ticket: bool = ..., ticket: _Optional[int] = ..., get_directory: _Optional[_Union[GetDirectory, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespace, _Mapping]] = ..., delete_namespace: _Optional[_Union[DeleteNamespace, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespace, _Mapping]] = ..., drain_region: _Optional[_Union[DrainRegion, _Mapping]] = ..., add_group: _Optional[_Union[AddGroup, _Mapping]] = ..., remove_group: _Optional[_Union[RemoveGroup, _Mapping]] = ..., set_duration: _Optional[_Union[SetDuration, _Mapping]] = ..., attest_destroyed: _Optional[_Union[AttestDestroyed, _Mapping]] = ..., set_failover_regions: _Optional[_Union[SetFailoverRegions, _Mapping]] = ..., add_member: _Optional[_Union[AddMember, _Mapping]] = ..., remove_member: _Optional[_Union[RemoveMember, _Mapping]] = ..., transfer_leadership: _Optional[_Union[TransferLeadership, _Mapping]] = ..., get_node_status: _Optional[_Union[GetNodeStatus, _Mapping]] = ..., attest_disk_current: _Optional[_Union[AttestDiskCurrent, _Mapping]] = ..., attest_stopped: _Optional[_Union[AttestStopped, _Mapping]] = ..., finish_upgrade: _Optional[_Union[FinishUpgrade, _Mapping]] = ...) -> None: ...
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., request_ticket: bool = ..., ticket: _Optional[int] = ..., namespace_page: _Optional[_Union[NamespacePage, _Mapping]] = ..., get_directory: _Optional[_Union[GetDirectory, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespace, _Mapping]] = ..., delete_namespace: _Optional[_Union[DeleteNamespace, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespace, _Mapping]] = ..., drain_region: _Optional[_Union[DrainRegion, _Mapping]] = ..., add_group: _Optional[_Union[AddGroup, _Mapping]] = ..., remove_group: _Optional[_Union[RemoveGroup, _Mapping]] = ..., set_duration: _Optional[_Union[SetDuration, _Mapping]] = ..., attest_destroyed: _Optional[_Union[AttestDestroyed, _Mapping]] = ..., set_failover_regions: _Optional[_Union[SetFailoverRegions, _Mapping]] = ..., add_member: _Optional[_Union[AddMember, _Mapping]] = ..., remove_member: _Optional[_Union[RemoveMember, _Mapping]] = ..., transfer_leadership: _Optional[_Union[TransferLeadership, _Mapping]] = ..., get_node_status: _Optional[_Union[GetNodeStatus, _Mapping]] = ..., attest_disk_current: _Optional[_Union[AttestDiskCurrent, _Mapping]] = ..., attest_stopped: _Optional[_Union[AttestStopped, _Mapping]] = ..., finish_upgrade: _Optional[_Union[FinishUpgrade, _Mapping]] = ...) -> None: ...
+
+class NamespacePage(_message.Message):
+    __slots__ = ("first_name", "max_count")
+    FIRST_NAME_FIELD_NUMBER: _ClassVar[int]
+    MAX_COUNT_FIELD_NUMBER: _ClassVar[int]
+    first_name: str
+    max_count: int
+    def __init__(self, first_name: _Optional[str] = ..., max_count: _Optional[int] = ...) -> None: ...
 
 class GetDirectory(_message.Message):
     __slots__ = ("cached", "complete")
@@ -76,7 +86,7 @@ class GetDirectory(_message.Message):
     def __init__(self, cached: bool = ..., complete: bool = ...) -> None: ...
 
 class CreateNamespace(_message.Message):
-    __slots__ = ("name", "region", "group", "policy", "failover_regions", "creation_id", "max_ttl_ms")
+    __slots__ = ("name", "region", "group", "policy", "failover_regions", "creation_id", "max_ttl_ms", "additional_names")
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
@@ -84,6 +94,7 @@ class CreateNamespace(_message.Message):
     FAILOVER_REGIONS_FIELD_NUMBER: _ClassVar[int]
     CREATION_ID_FIELD_NUMBER: _ClassVar[int]
     MAX_TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    ADDITIONAL_NAMES_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     group: str
@@ -91,7 +102,8 @@ class CreateNamespace(_message.Message):
     failover_regions: _containers.RepeatedScalarFieldContainer[str]
     creation_id: int
     max_ttl_ms: int
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., failover_regions: _Optional[_Iterable[str]] = ..., creation_id: _Optional[int] = ..., max_ttl_ms: _Optional[int] = ...) -> None: ...
+    additional_names: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., failover_regions: _Optional[_Iterable[str]] = ..., creation_id: _Optional[int] = ..., max_ttl_ms: _Optional[int] = ..., additional_names: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class DeleteNamespace(_message.Message):
     __slots__ = ("name", "force")

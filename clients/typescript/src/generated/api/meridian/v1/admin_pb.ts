@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/meridian/v1/admin.proto.
  */
 export const file_api_meridian_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("ChthcGkvbWVyaWRpYW4vdjEvYWRtaW4ucHJvdG8SC21lcmlkaWFuLnYxIqAICgxBZG1pblJlcXVlc3QSDAoEbm9kZRgBIAEoCRIfCgRyb2xlGAIgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgDIAEoCRIXCg5yZXF1ZXN0X3RpY2tldBiCASABKAgSDwoGdGlja2V0GIMBIAEoBhIyCg1nZXRfZGlyZWN0b3J5GAQgASgLMhkubWVyaWRpYW4udjEuR2V0RGlyZWN0b3J5SAASOAoQY3JlYXRlX25hbWVzcGFjZRgFIAEoCzIcLm1lcmlkaWFuLnYxLkNyZWF0ZU5hbWVzcGFjZUgAEjgKEGRlbGV0ZV9uYW1lc3BhY2UYBiABKAsyHC5tZXJpZGlhbi52MS5EZWxldGVOYW1lc3BhY2VIABI0Cg5tb3ZlX25hbWVzcGFjZRgHIAEoCzIaLm1lcmlkaWFuLnYxLk1vdmVOYW1lc3BhY2VIABIwCgxkcmFpbl9yZWdpb24YCCABKAsyGC5tZXJpZGlhbi52MS5EcmFpblJlZ2lvbkgAEioKCWFkZF9ncm91cBgJIAEoCzIVLm1lcmlkaWFuLnYxLkFkZEdyb3VwSAASMAoMcmVtb3ZlX2dyb3VwGAogASgLMhgubWVyaWRpYW4udjEuUmVtb3ZlR3JvdXBIABIwCgxzZXRfZHVyYXRpb24YCyABKAsyGC5tZXJpZGlhbi52MS5TZXREdXJhdGlvbkgAEjgKEGF0dGVzdF9kZXN0cm95ZWQYDCABKAsyHC5tZXJpZGlhbi52MS5BdHRlc3REZXN0cm95ZWRIABI/ChRzZXRfZmFpbG92ZXJfcmVnaW9ucxg8IAEoCzIfLm1lcmlkaWFuLnYxLlNldEZhaWxvdmVyUmVnaW9uc0gAEiwKCmFkZF9tZW1iZXIYDSABKAsyFi5tZXJpZGlhbi52MS5BZGRNZW1iZXJIABIyCg1yZW1vdmVfbWVtYmVyGA4gASgLMhkubWVyaWRpYW4udjEuUmVtb3ZlTWVtYmVySAASPgoTdHJhbnNmZXJfbGVhZGVyc2hpcBgPIAEoCzIfLm1lcmlkaWFuLnYxLlRyYW5zZmVyTGVhZGVyc2hpcEgAEjUKD2dldF9ub2RlX3N0YXR1cxgQIAEoCzIaLm1lcmlkaWFuLnYxLkdldE5vZGVTdGF0dXNIABI9ChNhdHRlc3RfZGlza19jdXJyZW50GBEgASgLMh4ubWVyaWRpYW4udjEuQXR0ZXN0RGlza0N1cnJlbnRIABI0Cg5hdHRlc3Rfc3RvcHBlZBgSIAEoCzIaLm1lcmlkaWFuLnYxLkF0dGVzdFN0b3BwZWRIABI1Cg5maW5pc2hfdXBncmFkZRisAiABKAsyGi5tZXJpZGlhbi52MS5GaW5pc2hVcGdyYWRlSABCCAoGYWN0aW9uIjAKDEdldERpcmVjdG9yeRIOCgZjYWNoZWQYASABKAgSEAoIY29tcGxldGUYAiABKAgipwEKD0NyZWF0ZU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRINCgVncm91cBgDIAEoCRIjCgZwb2xpY3kYBCABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSGAoQZmFpbG92ZXJfcmVnaW9ucxgFIAMoCRITCgtjcmVhdGlvbl9pZBgUIAEoBhITCgptYXhfdHRsX21zGMgBIAEoDSIuCg9EZWxldGVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRINCgVmb3JjZRgCIAEoCCKKAQoNTW92ZU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRINCgVncm91cBgDIAEoCRIjCgZwb2xpY3kYBCABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSGAoKbWF4X3R0bF9tcxjIASABKA1IAIgBAUINCgtfbWF4X3R0bF9tcyI8ChJTZXRGYWlsb3ZlclJlZ2lvbnMSDAoEbmFtZRgBIAEoCRIYChBmYWlsb3Zlcl9yZWdpb25zGAIgAygJIi8KC0RyYWluUmVnaW9uEg4KBnJlZ2lvbhgBIAEoCRIQCghkcmFpbmluZxgCIAEoCCIoCghBZGRHcm91cBIMCgRuYW1lGAEgASgJEg4KBnJlZ2lvbhgCIAEoCSIbCgtSZW1vdmVHcm91cBIMCgRuYW1lGAEgASgJIkcKC1NldER1cmF0aW9uEhMKC2R1cmF0aW9uX21zGAEgASgNEiMKBnBvbGljeRgCIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeSI/Cg9BdHRlc3REZXN0cm95ZWQSDQoFdm90ZXIYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJIhkKCUFkZE1lbWJlchIMCgRub2RlGAEgASgJIhwKDFJlbW92ZU1lbWJlchIMCgRub2RlGAEgASgJIiIKElRyYW5zZmVyTGVhZGVyc2hpcBIMCgRub2RlGAEgASgJIiUKDUdldE5vZGVTdGF0dXMSFAoLaWRlbnRpdHlfaWQYjAEgASgGIhMKEUF0dGVzdERpc2tDdXJyZW50Ih4KDUF0dGVzdFN0b3BwZWQSDQoFbm9kZXMYASADKAkiDwoNRmluaXNoVXBncmFkZSKOAgoNQWRtaW5SZXNwb25zZRIpCglkaXJlY3RvcnkYASABKAsyFi5tZXJpZGlhbi52MS5EaXJlY3RvcnkSLAoLbm9kZV9zdGF0dXMYAiABKAsyFy5tZXJpZGlhbi52MS5Ob2RlU3RhdHVzEhAKB2NsdXN0ZXIYqgEgASgJEhwKE2NvbXByZXNzZWRfcmVzcG9uc2UYqwEgASgMEg8KBnRpY2tldBiCASABKAYSFwoOdGlja2V0X2V4cGlyZWQYgwEgASgIEhgKD21heF9jbG9ja19kcmlmdBi+ASABKAESMAoOcGVlcl9hZGRyZXNzZXMYRiADKAsyGC5tZXJpZGlhbi52MS5QZWVyQWRkcmVzcyIsCgtQZWVyQWRkcmVzcxIMCgRub2RlGAEgASgJEg8KB2FkZHJlc3MYAiABKAkilAcKCk5vZGVTdGF0dXMSDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSHwoEcm9sZRgDIAEoDjIRLm1lcmlkaWFuLnYxLlJvbGUSDQoFZ3JvdXAYBCABKAkSFwoPZGlyZWN0b3J5X2luZGV4GAUgASgEEi8KCWNvbnNlbnN1cxgGIAEoCzIcLm1lcmlkaWFuLnYxLkNvbnNlbnN1c1N0YXR1cxIoCgZsZWFzZXMYByADKAsyGC5tZXJpZGlhbi52MS5MZWFzZVN0YXR1cxIwCgpuYW1lc3BhY2VzGAggAygLMhwubWVyaWRpYW4udjEuTmFtZXNwYWNlU3RhdHVzEigKBnJvdXRlcxgJIAMoCzIYLm1lcmlkaWFuLnYxLlJvdXRlU3RhdHVzEjcKCGNvdW50ZXJzGAogAygLMiUubWVyaWRpYW4udjEuTm9kZVN0YXR1cy5Db3VudGVyc0VudHJ5Ei4KCHRvcG9sb2d5GAsgAygLMhwubWVyaWRpYW4udjEuTm9kZURlc2NyaXB0aW9uEg4KBmxvZ19pZBgMIAEoBhIqCgpzdGF0ZV9zaXplGBQgASgLMhYubWVyaWRpYW4udjEuU3RhdGVTaXplEisKCHByb21pc2VzGIwBIAMoCzIYLm1lcmlkaWFuLnYxLkxlYXNlU3RhdHVzEh4KFXJlY292ZXJ5X3JlbWFpbmluZ19tcxiNASABKA0SHgoVdG9rZW5zX2FoZWFkX29mX2Nsb2NrGKoBIAEoCBIXCg51bmZlbmNlZF9ub2RlcxiWASADKAkSFwoOdW5saXN0ZWRfbm9kZXMYmAEgAygJEhYKDXRvcG9sb2d5X2hhc2gYlwEgASgGEhYKDWlkZW50aXR5X25hbWUYjgEgASgJEhQKDGJ1c3lfcGVyY2VudBhuIAEoDRIaChJkb21pbmFudF9uYW1lc3BhY2UYbyABKAkSLQoIc3RlZXJpbmcYUCABKAsyGy5tZXJpZGlhbi52MS5TdGVlcmluZ1N0YXR1cxIWCg1hdWRpdF9mYWlsdXJlGL4BIAEoCRIQCgdyZWxlYXNlGKwCIAEoCRIfChZsYXRlc3RfY2x1c3Rlcl92ZXJzaW9uGK0CIAEoDRIXCg5kZWZlcnNfdXBncmFkZRiuAiABKAgaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBIkoKDlN0ZWVyaW5nU3RhdHVzEhMKC2RlZ3JhZGF0aW9uGAEgASgJEhUKDXJvdW5kX3RyaXBfdXMYAiABKA0SDAoEbG9hZBgDIAEoDSKKAQoJU3RhdGVTaXplEg0KBWJ5dGVzGAEgASgEEhEKCW1heF9ieXRlcxgCIAEoBBIdChVsYXJnZXN0X2lkZW50aXR5X25hbWUYAyABKAkSHgoWbGFyZ2VzdF9pZGVudGl0eV9ieXRlcxgEIAEoBBIcChRpZGVudGl0eV9zaGFyZV9ieXRlcxgFIAEoBCJ7Cg9Ob2RlRGVzY3JpcHRpb24SDAoEbm9kZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIAoFcm9sZXMYBCADKA4yES5tZXJpZGlhbi52MS5Sb2xlEhkKEWFkZGl0aW9uYWxfZ3JvdXBzGG4gAygJIu8BCg9Db25zZW5zdXNTdGF0dXMSDQoFc3RhdGUYASABKAkSDgoGbGVhZGVyGAIgASgJEgwKBHRlcm0YAyABKAQSEgoKbGFzdF9pbmRleBgEIAEoBBIVCg1hcHBsaWVkX2luZGV4GAUgASgEEhYKDnNuYXBzaG90X2luZGV4GAYgASgEEg4KBnZvdGVycxgHIAMoCRIQCghsZWFybmVycxgIIAMoCRIVCg1hd2FpdGVkX25vZGVzGAkgAygJEhgKEHVudmVyaWZpZWRfbm9kZXMYCiADKAkSGQoRaGFzX2xvc3RfbWFqb3JpdHkYRiABKAgiZgoLTGVhc2VTdGF0dXMSDQoFZ3JvdXAYASABKAkSIwoGcG9saWN5GAIgASgOMhMubWVyaWRpYW4udjEuUG9saWN5Eg0KBWVwb2NoGAMgASgEEhQKDHJlbWFpbmluZ19tcxgEIAEoDSKHAgoPTmFtZXNwYWNlU3RhdHVzEgwKBG5hbWUYASABKAkSDQoFZXBvY2gYAiABKAQSDwoHc2VydmluZxgDIAEoCBIVCg1zZXNzaW9uX2NvdW50GAQgASgEEhIKCmxvY2tfY291bnQYBSABKAQSFAoMd2FpdGVyX2NvdW50GAYgASgEEhYKDnN1cnJlbmRlcmVkX21zGBQgASgNEhsKE3JlcXVlc3RzX3Blcl9zZWNvbmQYbiABKA0SNQoNZWxlY3Rpb25fc2V0cxhaIAMoCzIeLm1lcmlkaWFuLnYxLkVsZWN0aW9uU2V0U3RhdHVzEhkKEHNlY29uZGFyeV9sYWdfbXMY0gEgASgNInYKC1JvdXRlU3RhdHVzEg0KBWdyb3VwGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIOCgZsZWFkZXIYAyABKAkSEQoJcmVhY2hhYmxlGAQgASgIEhUKDXJvdW5kX3RyaXBfdXMYBSABKA0SDgoFcmVsYXkYjAEgASgJKlAKBFJvbGUSFAoQUk9MRV9VTlNQRUNJRklFRBAAEhAKDFJPTEVfR0FURVdBWRABEhAKDFJPTEVfUkVQTElDQRACEg4KClJPTEVfVk9URVIQA0I7WjlnaXRodWIuY29tL2NpbmRlcmhvbHQvbWVyaWRpYW4vYXBpL21lcmlkaWFuL3YxO21lcmlkaWFudjFiBnByb3RvMw", [file_api_meridian_v1_directory, file_api_meridian_v1_election]);
+  fileDesc("ChthcGkvbWVyaWRpYW4vdjEvYWRtaW4ucHJvdG8SC21lcmlkaWFuLnYxItUICgxBZG1pblJlcXVlc3QSDAoEbm9kZRgBIAEoCRIfCgRyb2xlGAIgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgDIAEoCRIXCg5yZXF1ZXN0X3RpY2tldBiCASABKAgSDwoGdGlja2V0GIMBIAEoBhIzCg5uYW1lc3BhY2VfcGFnZRj6ASABKAsyGi5tZXJpZGlhbi52MS5OYW1lc3BhY2VQYWdlEjIKDWdldF9kaXJlY3RvcnkYBCABKAsyGS5tZXJpZGlhbi52MS5HZXREaXJlY3RvcnlIABI4ChBjcmVhdGVfbmFtZXNwYWNlGAUgASgLMhwubWVyaWRpYW4udjEuQ3JlYXRlTmFtZXNwYWNlSAASOAoQZGVsZXRlX25hbWVzcGFjZRgGIAEoCzIcLm1lcmlkaWFuLnYxLkRlbGV0ZU5hbWVzcGFjZUgAEjQKDm1vdmVfbmFtZXNwYWNlGAcgASgLMhoubWVyaWRpYW4udjEuTW92ZU5hbWVzcGFjZUgAEjAKDGRyYWluX3JlZ2lvbhgIIAEoCzIYLm1lcmlkaWFuLnYxLkRyYWluUmVnaW9uSAASKgoJYWRkX2dyb3VwGAkgASgLMhUubWVyaWRpYW4udjEuQWRkR3JvdXBIABIwCgxyZW1vdmVfZ3JvdXAYCiABKAsyGC5tZXJpZGlhbi52MS5SZW1vdmVHcm91cEgAEjAKDHNldF9kdXJhdGlvbhgLIAEoCzIYLm1lcmlkaWFuLnYxLlNldER1cmF0aW9uSAASOAoQYXR0ZXN0X2Rlc3Ryb3llZBgMIAEoCzIcLm1lcmlkaWFuLnYxLkF0dGVzdERlc3Ryb3llZEgAEj8KFHNldF9mYWlsb3Zlcl9yZWdpb25zGDwgASgLMh8ubWVyaWRpYW4udjEuU2V0RmFpbG92ZXJSZWdpb25zSAASLAoKYWRkX21lbWJlchgNIAEoCzIWLm1lcmlkaWFuLnYxLkFkZE1lbWJlckgAEjIKDXJlbW92ZV9tZW1iZXIYDiABKAsyGS5tZXJpZGlhbi52MS5SZW1vdmVNZW1iZXJIABI+ChN0cmFuc2Zlcl9sZWFkZXJzaGlwGA8gASgLMh8ubWVyaWRpYW4udjEuVHJhbnNmZXJMZWFkZXJzaGlwSAASNQoPZ2V0X25vZGVfc3RhdHVzGBAgASgLMhoubWVyaWRpYW4udjEuR2V0Tm9kZVN0YXR1c0gAEj0KE2F0dGVzdF9kaXNrX2N1cnJlbnQYESABKAsyHi5tZXJpZGlhbi52MS5BdHRlc3REaXNrQ3VycmVudEgAEjQKDmF0dGVzdF9zdG9wcGVkGBIgASgLMhoubWVyaWRpYW4udjEuQXR0ZXN0U3RvcHBlZEgAEjUKDmZpbmlzaF91cGdyYWRlGKwCIAEoCzIaLm1lcmlkaWFuLnYxLkZpbmlzaFVwZ3JhZGVIAEIICgZhY3Rpb24iNgoNTmFtZXNwYWNlUGFnZRISCgpmaXJzdF9uYW1lGAEgASgJEhEKCW1heF9jb3VudBgCIAEoDSIwCgxHZXREaXJlY3RvcnkSDgoGY2FjaGVkGAEgASgIEhAKCGNvbXBsZXRlGAIgASgIIsIBCg9DcmVhdGVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIwoGcG9saWN5GAQgASgOMhMubWVyaWRpYW4udjEuUG9saWN5EhgKEGZhaWxvdmVyX3JlZ2lvbnMYBSADKAkSEwoLY3JlYXRpb25faWQYFCABKAYSEwoKbWF4X3R0bF9tcxjIASABKA0SGQoQYWRkaXRpb25hbF9uYW1lcxj6ASADKAkiLgoPRGVsZXRlTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDQoFZm9yY2UYAiABKAgiigEKDU1vdmVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIwoGcG9saWN5GAQgASgOMhMubWVyaWRpYW4udjEuUG9saWN5EhgKCm1heF90dGxfbXMYyAEgASgNSACIAQFCDQoLX21heF90dGxfbXMiPAoSU2V0RmFpbG92ZXJSZWdpb25zEgwKBG5hbWUYASABKAkSGAoQZmFpbG92ZXJfcmVnaW9ucxgCIAMoCSIvCgtEcmFpblJlZ2lvbhIOCgZyZWdpb24YASABKAkSEAoIZHJhaW5pbmcYAiABKAgiKAoIQWRkR3JvdXASDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkiGwoLUmVtb3ZlR3JvdXASDAoEbmFtZRgBIAEoCSJHCgtTZXREdXJhdGlvbhITCgtkdXJhdGlvbl9tcxgBIAEoDRIjCgZwb2xpY3kYAiABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kiPwoPQXR0ZXN0RGVzdHJveWVkEg0KBXZvdGVyGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRINCgVncm91cBgDIAEoCSIZCglBZGRNZW1iZXISDAoEbm9kZRgBIAEoCSIcCgxSZW1vdmVNZW1iZXISDAoEbm9kZRgBIAEoCSIiChJUcmFuc2ZlckxlYWRlcnNoaXASDAoEbm9kZRgBIAEoCSIlCg1HZXROb2RlU3RhdHVzEhQKC2lkZW50aXR5X2lkGIwBIAEoBiITChFBdHRlc3REaXNrQ3VycmVudCIeCg1BdHRlc3RTdG9wcGVkEg0KBW5vZGVzGAEgAygJIg8KDUZpbmlzaFVwZ3JhZGUijgIKDUFkbWluUmVzcG9uc2USKQoJZGlyZWN0b3J5GAEgASgLMhYubWVyaWRpYW4udjEuRGlyZWN0b3J5EiwKC25vZGVfc3RhdHVzGAIgASgLMhcubWVyaWRpYW4udjEuTm9kZVN0YXR1cxIQCgdjbHVzdGVyGKoBIAEoCRIcChNjb21wcmVzc2VkX3Jlc3BvbnNlGKsBIAEoDBIPCgZ0aWNrZXQYggEgASgGEhcKDnRpY2tldF9leHBpcmVkGIMBIAEoCBIYCg9tYXhfY2xvY2tfZHJpZnQYvgEgASgBEjAKDnBlZXJfYWRkcmVzc2VzGEYgAygLMhgubWVyaWRpYW4udjEuUGVlckFkZHJlc3MiLAoLUGVlckFkZHJlc3MSDAoEbm9kZRgBIAEoCRIPCgdhZGRyZXNzGAIgASgJIpQHCgpOb2RlU3RhdHVzEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEh8KBHJvbGUYAyABKA4yES5tZXJpZGlhbi52MS5Sb2xlEg0KBWdyb3VwGAQgASgJEhcKD2RpcmVjdG9yeV9pbmRleBgFIAEoBBIvCgljb25zZW5zdXMYBiABKAsyHC5tZXJpZGlhbi52MS5Db25zZW5zdXNTdGF0dXMSKAoGbGVhc2VzGAcgAygLMhgubWVyaWRpYW4udjEuTGVhc2VTdGF0dXMSMAoKbmFtZXNwYWNlcxgIIAMoCzIcLm1lcmlkaWFuLnYxLk5hbWVzcGFjZVN0YXR1cxIoCgZyb3V0ZXMYCSADKAsyGC5tZXJpZGlhbi52MS5Sb3V0ZVN0YXR1cxI3Cghjb3VudGVycxgKIAMoCzIlLm1lcmlkaWFuLnYxLk5vZGVTdGF0dXMuQ291bnRlcnNFbnRyeRIuCgh0b3BvbG9neRgLIAMoCzIcLm1lcmlkaWFuLnYxLk5vZGVEZXNjcmlwdGlvbhIOCgZsb2dfaWQYDCABKAYSKgoKc3RhdGVfc2l6ZRgUIAEoCzIWLm1lcmlkaWFuLnYxLlN0YXRlU2l6ZRIrCghwcm9taXNlcxiMASADKAsyGC5tZXJpZGlhbi52MS5MZWFzZVN0YXR1cxIeChVyZWNvdmVyeV9yZW1haW5pbmdfbXMYjQEgASgNEh4KFXRva2Vuc19haGVhZF9vZl9jbG9jaxiqASABKAgSFwoOdW5mZW5jZWRfbm9kZXMYlgEgAygJEhcKDnVubGlzdGVkX25vZGVzGJgBIAMoCRIWCg10b3BvbG9neV9oYXNoGJcBIAEoBhIWCg1pZGVudGl0eV9uYW1lGI4BIAEoCRIUCgxidXN5X3BlcmNlbnQYbiABKA0SGgoSZG9taW5hbnRfbmFtZXNwYWNlGG8gASgJEi0KCHN0ZWVyaW5nGFAgASgLMhsubWVyaWRpYW4udjEuU3RlZXJpbmdTdGF0dXMSFgoNYXVkaXRfZmFpbHVyZRi+ASABKAkSEAoHcmVsZWFzZRisAiABKAkSHwoWbGF0ZXN0X2NsdXN0ZXJfdmVyc2lvbhitAiABKA0SFwoOZGVmZXJzX3VwZ3JhZGUYrgIgASgIGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJKCg5TdGVlcmluZ1N0YXR1cxITCgtkZWdyYWRhdGlvbhgBIAEoCRIVCg1yb3VuZF90cmlwX3VzGAIgASgNEgwKBGxvYWQYAyABKA0iigEKCVN0YXRlU2l6ZRINCgVieXRlcxgBIAEoBBIRCgltYXhfYnl0ZXMYAiABKAQSHQoVbGFyZ2VzdF9pZGVudGl0eV9uYW1lGAMgASgJEh4KFmxhcmdlc3RfaWRlbnRpdHlfYnl0ZXMYBCABKAQSHAoUaWRlbnRpdHlfc2hhcmVfYnl0ZXMYBSABKAQiewoPTm9kZURlc2NyaXB0aW9uEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiAKBXJvbGVzGAQgAygOMhEubWVyaWRpYW4udjEuUm9sZRIZChFhZGRpdGlvbmFsX2dyb3VwcxhuIAMoCSLvAQoPQ29uc2Vuc3VzU3RhdHVzEg0KBXN0YXRlGAEgASgJEg4KBmxlYWRlchgCIAEoCRIMCgR0ZXJtGAMgASgEEhIKCmxhc3RfaW5kZXgYBCABKAQSFQoNYXBwbGllZF9pbmRleBgFIAEoBBIWCg5zbmFwc2hvdF9pbmRleBgGIAEoBBIOCgZ2b3RlcnMYByADKAkSEAoIbGVhcm5lcnMYCCADKAkSFQoNYXdhaXRlZF9ub2RlcxgJIAMoCRIYChB1bnZlcmlmaWVkX25vZGVzGAogAygJEhkKEWhhc19sb3N0X21ham9yaXR5GEYgASgIImYKC0xlYXNlU3RhdHVzEg0KBWdyb3VwGAEgASgJEiMKBnBvbGljeRgCIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgDIAEoBBIUCgxyZW1haW5pbmdfbXMYBCABKA0ihwIKD05hbWVzcGFjZVN0YXR1cxIMCgRuYW1lGAEgASgJEg0KBWVwb2NoGAIgASgEEg8KB3NlcnZpbmcYAyABKAgSFQoNc2Vzc2lvbl9jb3VudBgEIAEoBBISCgpsb2NrX2NvdW50GAUgASgEEhQKDHdhaXRlcl9jb3VudBgGIAEoBBIWCg5zdXJyZW5kZXJlZF9tcxgUIAEoDRIbChNyZXF1ZXN0c19wZXJfc2Vjb25kGG4gASgNEjUKDWVsZWN0aW9uX3NldHMYWiADKAsyHi5tZXJpZGlhbi52MS5FbGVjdGlvblNldFN0YXR1cxIZChBzZWNvbmRhcnlfbGFnX21zGNIBIAEoDSJ2CgtSb3V0ZVN0YXR1cxINCgVncm91cBgBIAEoCRIOCgZyZWdpb24YAiABKAkSDgoGbGVhZGVyGAMgASgJEhEKCXJlYWNoYWJsZRgEIAEoCBIVCg1yb3VuZF90cmlwX3VzGAUgASgNEg4KBXJlbGF5GIwBIAEoCSpQCgRSb2xlEhQKEFJPTEVfVU5TUEVDSUZJRUQQABIQCgxST0xFX0dBVEVXQVkQARIQCgxST0xFX1JFUExJQ0EQAhIOCgpST0xFX1ZPVEVSEANCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM", [file_api_meridian_v1_directory, file_api_meridian_v1_election]);
 
 /**
  * AdminRequest is an operator's action. It goes to node if that is set, else to
@@ -58,6 +58,13 @@ export type AdminRequest = Message<"meridian.v1.AdminRequest"> & {
    * @generated from field: fixed64 ticket = 131;
    */
   ticket: bigint;
+
+  /**
+   * Limits the namespaces in the response's directory or status. Needs the capability "namespace-pages".
+   *
+   * @generated from field: meridian.v1.NamespacePage namespace_page = 250;
+   */
+  namespacePage?: NamespacePage | undefined;
 
   /**
    * @generated from oneof meridian.v1.AdminRequest.action
@@ -181,6 +188,34 @@ export const AdminRequestSchema: GenMessage<AdminRequest> = /*@__PURE__*/
   messageDesc(file_api_meridian_v1_admin, 0);
 
 /**
+ * NamespacePage selects the first namespaces, in the order of names, that the identity may read.
+ *
+ * @generated from message meridian.v1.NamespacePage
+ */
+export type NamespacePage = Message<"meridian.v1.NamespacePage"> & {
+  /**
+   * Earlier names are omitted.
+   *
+   * @generated from field: string first_name = 1;
+   */
+  firstName: string;
+
+  /**
+   * At most 4,096. With 0, the response has no namespaces.
+   *
+   * @generated from field: uint32 max_count = 2;
+   */
+  maxCount: number;
+};
+
+/**
+ * Describes the message meridian.v1.NamespacePage.
+ * Use `create(NamespacePageSchema)` to create a new message.
+ */
+export const NamespacePageSchema: GenMessage<NamespacePage> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_admin, 1);
+
+/**
  * @generated from message meridian.v1.GetDirectory
  */
 export type GetDirectory = Message<"meridian.v1.GetDirectory"> & {
@@ -205,7 +240,7 @@ export type GetDirectory = Message<"meridian.v1.GetDirectory"> & {
  * Use `create(GetDirectorySchema)` to create a new message.
  */
 export const GetDirectorySchema: GenMessage<GetDirectory> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 1);
+  messageDesc(file_api_meridian_v1_admin, 2);
 
 /**
  * @generated from message meridian.v1.CreateNamespace
@@ -255,6 +290,14 @@ export type CreateNamespace = Message<"meridian.v1.CreateNamespace"> & {
    * @generated from field: uint32 max_ttl_ms = 200;
    */
   maxTtlMs: number;
+
+  /**
+   * Up to 255 further namespaces with the same settings. Either all are created, or none.
+   * Needs the capability "bulk-creation".
+   *
+   * @generated from field: repeated string additional_names = 250;
+   */
+  additionalNames: string[];
 };
 
 /**
@@ -262,7 +305,7 @@ export type CreateNamespace = Message<"meridian.v1.CreateNamespace"> & {
  * Use `create(CreateNamespaceSchema)` to create a new message.
  */
 export const CreateNamespaceSchema: GenMessage<CreateNamespace> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 2);
+  messageDesc(file_api_meridian_v1_admin, 3);
 
 /**
  * DeleteNamespace starts a deletion, which ends once no holder can be left.
@@ -289,7 +332,7 @@ export type DeleteNamespace = Message<"meridian.v1.DeleteNamespace"> & {
  * Use `create(DeleteNamespaceSchema)` to create a new message.
  */
 export const DeleteNamespaceSchema: GenMessage<DeleteNamespace> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 3);
+  messageDesc(file_api_meridian_v1_admin, 4);
 
 /**
  * MoveNamespace starts a planned move. Unless the move is aborted, the destination
@@ -335,7 +378,7 @@ export type MoveNamespace = Message<"meridian.v1.MoveNamespace"> & {
  * Use `create(MoveNamespaceSchema)` to create a new message.
  */
 export const MoveNamespaceSchema: GenMessage<MoveNamespace> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 4);
+  messageDesc(file_api_meridian_v1_admin, 5);
 
 /**
  * SetFailoverRegions replaces Namespace.failover_regions. It moves nothing.
@@ -359,7 +402,7 @@ export type SetFailoverRegions = Message<"meridian.v1.SetFailoverRegions"> & {
  * Use `create(SetFailoverRegionsSchema)` to create a new message.
  */
 export const SetFailoverRegionsSchema: GenMessage<SetFailoverRegions> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 5);
+  messageDesc(file_api_meridian_v1_admin, 6);
 
 /**
  * @generated from message meridian.v1.DrainRegion
@@ -383,7 +426,7 @@ export type DrainRegion = Message<"meridian.v1.DrainRegion"> & {
  * Use `create(DrainRegionSchema)` to create a new message.
  */
 export const DrainRegionSchema: GenMessage<DrainRegion> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 6);
+  messageDesc(file_api_meridian_v1_admin, 7);
 
 /**
  * @generated from message meridian.v1.AddGroup
@@ -405,7 +448,7 @@ export type AddGroup = Message<"meridian.v1.AddGroup"> & {
  * Use `create(AddGroupSchema)` to create a new message.
  */
 export const AddGroupSchema: GenMessage<AddGroup> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 7);
+  messageDesc(file_api_meridian_v1_admin, 8);
 
 /**
  * @generated from message meridian.v1.RemoveGroup
@@ -422,7 +465,7 @@ export type RemoveGroup = Message<"meridian.v1.RemoveGroup"> & {
  * Use `create(RemoveGroupSchema)` to create a new message.
  */
 export const RemoveGroupSchema: GenMessage<RemoveGroup> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 8);
+  messageDesc(file_api_meridian_v1_admin, 9);
 
 /**
  * @generated from message meridian.v1.SetDuration
@@ -446,7 +489,7 @@ export type SetDuration = Message<"meridian.v1.SetDuration"> & {
  * Use `create(SetDurationSchema)` to create a new message.
  */
 export const SetDurationSchema: GenMessage<SetDuration> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 9);
+  messageDesc(file_api_meridian_v1_admin, 10);
 
 /**
  * AttestDestroyed states that a voter, a whole region or a group will never run
@@ -476,7 +519,7 @@ export type AttestDestroyed = Message<"meridian.v1.AttestDestroyed"> & {
  * Use `create(AttestDestroyedSchema)` to create a new message.
  */
 export const AttestDestroyedSchema: GenMessage<AttestDestroyed> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 10);
+  messageDesc(file_api_meridian_v1_admin, 11);
 
 /**
  * @generated from message meridian.v1.AddMember
@@ -493,7 +536,7 @@ export type AddMember = Message<"meridian.v1.AddMember"> & {
  * Use `create(AddMemberSchema)` to create a new message.
  */
 export const AddMemberSchema: GenMessage<AddMember> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 11);
+  messageDesc(file_api_meridian_v1_admin, 12);
 
 /**
  * @generated from message meridian.v1.RemoveMember
@@ -510,7 +553,7 @@ export type RemoveMember = Message<"meridian.v1.RemoveMember"> & {
  * Use `create(RemoveMemberSchema)` to create a new message.
  */
 export const RemoveMemberSchema: GenMessage<RemoveMember> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 12);
+  messageDesc(file_api_meridian_v1_admin, 13);
 
 /**
  * @generated from message meridian.v1.TransferLeadership
@@ -529,7 +572,7 @@ export type TransferLeadership = Message<"meridian.v1.TransferLeadership"> & {
  * Use `create(TransferLeadershipSchema)` to create a new message.
  */
 export const TransferLeadershipSchema: GenMessage<TransferLeadership> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 13);
+  messageDesc(file_api_meridian_v1_admin, 14);
 
 /**
  * @generated from message meridian.v1.GetNodeStatus
@@ -548,7 +591,7 @@ export type GetNodeStatus = Message<"meridian.v1.GetNodeStatus"> & {
  * Use `create(GetNodeStatusSchema)` to create a new message.
  */
 export const GetNodeStatusSchema: GenMessage<GetNodeStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 14);
+  messageDesc(file_api_meridian_v1_admin, 15);
 
 /**
  * AttestDiskCurrent is AttestStopped for the name of the receiving node alone.
@@ -563,7 +606,7 @@ export type AttestDiskCurrent = Message<"meridian.v1.AttestDiskCurrent"> & {
  * Use `create(AttestDiskCurrentSchema)` to create a new message.
  */
 export const AttestDiskCurrentSchema: GenMessage<AttestDiskCurrent> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 15);
+  messageDesc(file_api_meridian_v1_admin, 16);
 
 /**
  * AttestStopped states that no process of nodes runs, now or in the next minute, apart
@@ -583,7 +626,7 @@ export type AttestStopped = Message<"meridian.v1.AttestStopped"> & {
  * Use `create(AttestStoppedSchema)` to create a new message.
  */
 export const AttestStoppedSchema: GenMessage<AttestStopped> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 16);
+  messageDesc(file_api_meridian_v1_admin, 17);
 
 /**
  * FinishUpgrade lets a replica that runs with MERIDIAN_UPGRADE=manual agree to its group's
@@ -599,7 +642,7 @@ export type FinishUpgrade = Message<"meridian.v1.FinishUpgrade"> & {
  * Use `create(FinishUpgradeSchema)` to create a new message.
  */
 export const FinishUpgradeSchema: GenMessage<FinishUpgrade> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 17);
+  messageDesc(file_api_meridian_v1_admin, 18);
 
 /**
  * @generated from message meridian.v1.AdminResponse
@@ -664,7 +707,7 @@ export type AdminResponse = Message<"meridian.v1.AdminResponse"> & {
  * Use `create(AdminResponseSchema)` to create a new message.
  */
 export const AdminResponseSchema: GenMessage<AdminResponse> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 18);
+  messageDesc(file_api_meridian_v1_admin, 19);
 
 /**
  * @generated from message meridian.v1.PeerAddress
@@ -688,7 +731,7 @@ export type PeerAddress = Message<"meridian.v1.PeerAddress"> & {
  * Use `create(PeerAddressSchema)` to create a new message.
  */
 export const PeerAddressSchema: GenMessage<PeerAddress> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 19);
+  messageDesc(file_api_meridian_v1_admin, 20);
 
 /**
  * NodeStatus describes one role of one node.
@@ -877,7 +920,7 @@ export type NodeStatus = Message<"meridian.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 20);
+  messageDesc(file_api_meridian_v1_admin, 21);
 
 /**
  * SteeringStatus is what a gateway knows about its own speed.
@@ -912,7 +955,7 @@ export type SteeringStatus = Message<"meridian.v1.SteeringStatus"> & {
  * Use `create(SteeringStatusSchema)` to create a new message.
  */
 export const SteeringStatusSchema: GenMessage<SteeringStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 21);
+  messageDesc(file_api_meridian_v1_admin, 22);
 
 /**
  * StateSize describes the bytes of a group's sessions, locks and waiters.
@@ -956,7 +999,7 @@ export type StateSize = Message<"meridian.v1.StateSize"> & {
  * Use `create(StateSizeSchema)` to create a new message.
  */
 export const StateSizeSchema: GenMessage<StateSize> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 22);
+  messageDesc(file_api_meridian_v1_admin, 23);
 
 /**
  * @generated from message meridian.v1.NodeDescription
@@ -995,7 +1038,7 @@ export type NodeDescription = Message<"meridian.v1.NodeDescription"> & {
  * Use `create(NodeDescriptionSchema)` to create a new message.
  */
 export const NodeDescriptionSchema: GenMessage<NodeDescription> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 23);
+  messageDesc(file_api_meridian_v1_admin, 24);
 
 /**
  * @generated from message meridian.v1.ConsensusStatus
@@ -1072,7 +1115,7 @@ export type ConsensusStatus = Message<"meridian.v1.ConsensusStatus"> & {
  * Use `create(ConsensusStatusSchema)` to create a new message.
  */
 export const ConsensusStatusSchema: GenMessage<ConsensusStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 24);
+  messageDesc(file_api_meridian_v1_admin, 25);
 
 /**
  * @generated from message meridian.v1.LeaseStatus
@@ -1104,7 +1147,7 @@ export type LeaseStatus = Message<"meridian.v1.LeaseStatus"> & {
  * Use `create(LeaseStatusSchema)` to create a new message.
  */
 export const LeaseStatusSchema: GenMessage<LeaseStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 25);
+  messageDesc(file_api_meridian_v1_admin, 26);
 
 /**
  * @generated from message meridian.v1.NamespaceStatus
@@ -1176,7 +1219,7 @@ export type NamespaceStatus = Message<"meridian.v1.NamespaceStatus"> & {
  * Use `create(NamespaceStatusSchema)` to create a new message.
  */
 export const NamespaceStatusSchema: GenMessage<NamespaceStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 26);
+  messageDesc(file_api_meridian_v1_admin, 27);
 
 /**
  * @generated from message meridian.v1.RouteStatus
@@ -1220,7 +1263,7 @@ export type RouteStatus = Message<"meridian.v1.RouteStatus"> & {
  * Use `create(RouteStatusSchema)` to create a new message.
  */
 export const RouteStatusSchema: GenMessage<RouteStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 27);
+  messageDesc(file_api_meridian_v1_admin, 28);
 
 /**
  * @generated from enum meridian.v1.Role
