@@ -7,6 +7,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/cli/backup"
+	"github.com/cinderholt/meridian/internal/client/adminpages"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -19,8 +20,7 @@ needs the read right on "*".`,
 		Args: cobra.ExactArgs(1),
 	}
 	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
-		query := &meridianv1.GetDirectory{Complete: true}
-		response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: query}})
+		response, err := adminpages.ReadDirectory(ctx, call.Client.Admin, &meridianv1.GetDirectory{Complete: true})
 		if err != nil {
 			return err
 		}

@@ -45,8 +45,7 @@ func getMarginLimit(response *meridianv1.AdminResponse, name string) time.Durati
 // No renewal is valid for longer than that limit, which an operator can change during a session.
 func readEffectiveTTL(ctx context.Context, call *invocation, grant heldGrant, ttl, previous time.Duration) time.Duration {
 	// The gateway's copy needs no global majority.
-	read := &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}}
-	response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: read})
+	response, err := queryDirectoryEntry(ctx, call, &meridianv1.GetDirectory{Cached: true}, grant.namespace)
 	limited := min(ttl, getMarginLimit(response, grant.namespace))
 	// The directory has a raised duration before the grant's validity does.
 	if err != nil || limited == 0 || limited > previous && grant.Remaining() < limited/2 {

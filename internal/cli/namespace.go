@@ -21,49 +21,19 @@ func newNamespaceCommand() *cobra.Command {
 		newNamespaceMoveCommand(), newNamespaceSetPolicyCommand(), newNamespaceSetMaxTTLCommand(), newNamespaceSetFailoverCommand())
 }
 
-func newNamespaceCreateCommand() *cobra.Command {
-	var request meridianv1.CreateNamespace
-	command := &cobra.Command{Use: "create NAMESPACE", Short: "Create a namespace, and wait until it serves", Args: cobra.ExactArgs(1)}
-	flags := command.Flags()
-	flags.StringVar(&request.Region, "region", "", "region that owns the namespace (default: the gateway's)")
-	flags.StringVar(&request.Group, "group", "", "group that owns the namespace")
-	flags.StringSliceVar(&request.FailoverRegions, "failover", nil, "regions that may take it over, in order of preference (default: all, nearest first)")
-	policy := flags.String("policy", "", "any-peer, majority, fast or pinned (default: any-peer with three or more regions, else majority)")
-	maxTTL := flags.String("max-ttl", defaultMaxTTL, "longest TTL of a session: "+maxTTLRange)
-	command.MarkFlagsMutuallyExclusive("region", "group")
-	return bindClient(command, residualTimeout, func(ctx context.Context, call *invocation) (err error) {
-		request.Name = call.args[0]
-		if request.Policy, err = protocol.ParsePolicy(*policy); err != nil {
-			return &exitError{exitUsage, err}
-		}
-		if request.MaxTtlMs, err = parseMaxTTL(request.Name, *maxTTL); err != nil {
-			return err
-		}
-		if request.Region == "" && request.Group == "" {
-			request.Region = call.Region()
-		}
-		response, err := call.requestChange(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_CreateNamespace{CreateNamespace: &request}}, moveStartTimeout)
-		if err != nil {
-			return err
-		}
-		current, err := waitForResidualValidity(ctx, call, response.Directory, request.Name)
-		if err != nil {
-			return err
-		}
-		return waitUntilServing(ctx, call, current, request.Name)
-	})
-}
-
-// waitUntilServing reads a lock of the namespace until that succeeds, and then
-// prints the namespace's owner in current.
-func waitUntilServing(ctx context.Context, call *invocation, current *meridianv1.Directory, name string) error {
-	err := call.waitUntilDone(ctx, func() (string, error) {
+// probeUntilServing reads a lock of the namespace until that succeeds.
+func probeUntilServing(ctx context.Context, call *invocation, name string) error {
+	return call.waitUntilDone(ctx, func() (string, error) {
 		if _, err := call.Get(ctx, name+"/probe"); !errors.Is(err, client.ErrUnavailable) {
 			return "", err
 		}
 		return fmt.Sprintf("namespace %s to serve", name), nil
 	})
-	if err != nil {
+}
+
+// waitUntilServing then prints the namespace's owner in current.
+func waitUntilServing(ctx context.Context, call *invocation, current *meridianv1.Directory, name string) error {
+	if err := probeUntilServing(ctx, call, name); err != nil {
 		return err
 	}
 	namespace := directory.FindNamespace(current, name)
@@ -79,7 +49,7 @@ func newNamespaceListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List namespaces with their owners", Args: cobra.NoArgs}
 	asJSON := addJSONFlag(command)
 	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
-		report, err := clusterstatus.BuildReport(ctx, call)
+		report, err := clusterstatus.BuildReport(ctx, call.Client)
 		if err != nil {
 			return err
 		}
@@ -91,7 +61,7 @@ func newNamespaceListCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(call.stdout, report.Namespaces...)
 		}
-		return printNamespaces(call.stdout, report)
+		return printNamespaces(call.stdout, report.Namespaces)
 	})
 }
 

@@ -57,7 +57,7 @@ func waitForResidualValidity(ctx context.Context, call *invocation, current *mer
 		return current, nil
 	}
 	err := call.waitUntilDone(ctx, func() (_ string, err error) {
-		current, err = readDirectory(ctx, call)
+		current, err = readDirectoryEntry(ctx, call, name)
 		if namespace := directory.FindNamespace(current, name); namespace == nil || namespace.Group != "" {
 			return "", err
 		}

@@ -71,16 +71,10 @@ func waitForMove(ctx context.Context, call *invocation, started *meridianv1.Dire
 	}
 	var current *meridianv1.Directory
 	err := call.waitUntilDone(ctx, func() (_ string, err error) {
-		if current, err = readDirectory(ctx, call); directory.FindNamespace(current, name).GetMove().GetId() != move.Id {
+		if current, err = readDirectoryEntry(ctx, call, name); directory.FindNamespace(current, name).GetMove().GetId() != move.Id {
 			return "", err
 		}
 		return "the transfer of namespace " + name, nil
 	})
 	return current, err
-}
-
-// readDirectory is linearizable, so it needs the global quorum.
-func readDirectory(ctx context.Context, call *invocation) (*meridianv1.Directory, error) {
-	response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{}}})
-	return response.GetDirectory(), err
 }

@@ -46,8 +46,7 @@ func checkMoveOutcome(request *meridianv1.MoveNamespace, started, current *merid
 func startDeletion(ctx context.Context, call *invocation, request *meridianv1.DeleteNamespace) (*meridianv1.Directory, error) {
 	response, err := call.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_DeleteNamespace{DeleteNamespace: request}})
 	if errors.Is(err, client.ErrUnavailable) && !request.Force {
-		read := &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}}
-		cached, readErr := call.Admin(ctx, &meridianv1.AdminRequest{Action: read})
+		cached, readErr := queryDirectoryEntry(ctx, call, &meridianv1.GetDirectory{Cached: true}, request.Name)
 		if readErr == nil && directory.IsBeingDeleted(directory.FindNamespace(cached.Directory, request.Name)) {
 			return cached.Directory, nil
 		}
@@ -61,7 +60,7 @@ func waitForDeletion(ctx context.Context, call *invocation, started *meridianv1.
 		return nil
 	}
 	return call.waitUntilDone(ctx, func() (pending string, err error) {
-		current, err := readDirectory(ctx, call)
+		current, err := readDirectoryEntry(ctx, call, name)
 		if err != nil {
 			return "", err
 		}

@@ -106,7 +106,8 @@ func TestOperatorCommandsSendTheirRequest(t *testing.T) {
 		require.NotEmpty(t, requests, commandLine)
 		request := (<-requests).Admin
 		require.True(t, request.RequestTicket)
-		request.RequestTicket = false
+		require.EqualValues(t, 1, request.NamespacePage.GetMaxCount())
+		request.RequestTicket, request.NamespacePage = false, nil
 		if creation := request.GetCreateNamespace(); creation != nil {
 			require.NotZero(t, creation.CreationId)
 			creation.CreationId = 0

@@ -24,7 +24,7 @@ func printStatus(output io.Writer, status statusOutput) error {
 	fmt.Fprintln(output, escapeText(summary))
 	fmt.Fprintf(output, "Summary: %s.\n", escapeText(status.Summary))
 	fmt.Fprintf(output, "Releases: %s.\n", escapeText(clusterstatus.DescribeReleases(status.Releases)))
-	for _, printSection := range []func(io.Writer, *clusterstatus.Report) error{printGroups, printLinks, printNamespaces} {
+	for _, printSection := range []func(io.Writer, *clusterstatus.Report) error{printGroups, printLinks, printNotableNamespaces} {
 		fmt.Fprintln(output)
 		if err := printSection(output, status.Report); err != nil {
 			return err
@@ -118,9 +118,17 @@ func printLinks(output io.Writer, report *clusterstatus.Report) error {
 	})
 }
 
-func printNamespaces(output io.Writer, report *clusterstatus.Report) error {
+func printNotableNamespaces(output io.Writer, report *clusterstatus.Report) error {
+	err := printNamespaces(output, report.ListNotableNamespaces())
+	if note := report.DescribeOmittedNamespaces(); note != "" {
+		fmt.Fprintln(output, note)
+	}
+	return err
+}
+
+func printNamespaces(output io.Writer, namespaces []clusterstatus.Namespace) error {
 	const header = "NAMESPACE REGION GROUP POLICY MAX-TTL EPOCH LEASE SESSIONS LOCKS WAITERS REQUESTS/S STATE"
-	return printTable(output, header, report.Namespaces, func(namespace clusterstatus.Namespace) []any {
+	return printTable(output, header, namespaces, func(namespace clusterstatus.Namespace) []any {
 		var lease string
 		if namespace.LeaseRemainingMs != nil {
 			lease = formatMilliseconds(*namespace.LeaseRemainingMs)

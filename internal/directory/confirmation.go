@@ -59,12 +59,12 @@ func (f *Follower) AcceptConfirmation(voter string, confirmation *peerpb.Directo
 	position, sentAt := GetPosition(confirmation.GetPosition()), clock.Instant(challenge.GetSentAt())
 	f.recordAnswer(voter, voterAnswer{position, sentAt})
 	changed = !Includes(f.current, position)
-	if confirmation.Challenge == nil || changed && confirmation.Directory == nil {
-		return false
-	}
 	candidate := f.current
 	if changed {
-		candidate = confirmation.Directory
+		candidate = cmp.Or(confirmation.Directory, ApplyDelta(f.current, confirmation.DirectoryDelta))
+	}
+	if confirmation.Challenge == nil || changed && candidate == nil {
+		return false
 	}
 	endorsedAt := f.getEndorsedAt(candidate, position, sentAt)
 	if endorsedAt == 0 && changed {
@@ -73,7 +73,8 @@ func (f *Follower) AcceptConfirmation(voter string, confirmation *peerpb.Directo
 	if endorsedAt <= state.confirmedAt {
 		return false
 	}
-	state.confirmedAt, f.current = endorsedAt, candidate
+	state.confirmedAt = endorsedAt
+	f.setCurrent(candidate)
 	return changed
 }
 
@@ -83,14 +84,17 @@ func NewAbstention(query *peerpb.DirectoryQuery) *peerpb.DirectoryConfirmation {
 }
 
 // NewConfirmation answers query with current, the result of a linearizable read.
-func NewConfirmation(query *peerpb.DirectoryQuery, current *meridianv1.Directory) *peerpb.DirectoryConfirmation {
+func (h *History) NewConfirmation(query *peerpb.DirectoryQuery, current *meridianv1.Directory) *peerpb.DirectoryConfirmation {
 	confirmation := &peerpb.DirectoryConfirmation{Challenge: query.Challenge, Position: GetPosition(current).ToMessage()}
-	if GetPosition(query.Known) != GetPosition(current) {
+	if GetPosition(query.Known) == GetPosition(current) {
+		return confirmation
+	}
+	if confirmation.DirectoryDelta = h.buildRequestedDelta(query, current); confirmation.DirectoryDelta == nil {
 		confirmation.Directory = current
 	}
 	return confirmation
 }
 
 func (f *Follower) newQuery() *peerpb.DirectoryQuery {
-	return &peerpb.DirectoryQuery{KnownIndex: f.current.GetIndex(), Known: GetPosition(f.current).ToMessage()}
+	return &peerpb.DirectoryQuery{KnownIndex: f.current.GetIndex(), Known: GetPosition(f.current).ToMessage(), AcceptsDelta: true}
 }

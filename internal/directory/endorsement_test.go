@@ -45,7 +45,7 @@ func (f *twoLogFollower) sendQuery() *peerpb.DirectoryQuery {
 
 func (f *twoLogFollower) answerQuery(query *peerpb.DirectoryQuery, current *meridianv1.Directory, voters ...string) {
 	for _, voter := range voters {
-		f.AcceptConfirmation(voter, NewConfirmation(query, current))
+		f.AcceptConfirmation(voter, new(History).NewConfirmation(query, current))
 	}
 }
 

@@ -22,12 +22,14 @@ const (
 type Follower struct {
 	environment  actor.Environment
 	current      *meridianv1.Directory
+	history      History
 	local        sourceRotation
 	remote       sourceRotation
 	confirmation confirmationState
 	endorsement  endorsementState
 	// nextBroadcastAt is 0 before the first tick.
 	nextBroadcastAt clock.Instant
+	nextRepairAt    clock.Instant
 }
 
 // sourceRotation polls, in turn, the voters outside the node's region, or the voters
@@ -56,11 +58,34 @@ func (f *Follower) Accept(directory *meridianv1.Directory) (changed bool) {
 	switch {
 	case Includes(f.current, GetPosition(directory)):
 	case Includes(directory, GetPosition(f.current)), f.isBetterFirstDirectory(directory):
-		f.current, changed = directory, true
+		f.setCurrent(directory)
+		return true
 	default:
 		f.RequestConfirmation()
 	}
-	return changed
+	return false
+}
+
+// AcceptDelta is Accept for the DirectoryDelta in envelope. If that is not for the current
+// directory, the Follower asks the sender for one that is.
+func (f *Follower) AcceptDelta(envelope *peerpb.Envelope) (changed bool) {
+	delta, now := envelope.GetDirectoryDelta(), f.environment.Now()
+	if Includes(f.current, GetPosition(delta.GetChanged())) {
+		return false
+	}
+	if next := ApplyDelta(f.current, delta); next != nil {
+		return f.Accept(next)
+	}
+	if now >= f.nextRepairAt {
+		f.nextRepairAt = now.Add(minPollInterval)
+		f.Query(envelope.From, envelope.FromRole, envelope.FromGroup)
+	}
+	return false
+}
+
+func (f *Follower) setCurrent(directory *meridianv1.Directory) {
+	f.current = directory
+	f.history.Record(directory)
 }
 
 // Tick sends the queries that are due.
@@ -136,8 +161,6 @@ func (f *Follower) Query(node string, role meridianv1.Role, group string) {
 // AnswerQuery sends the current directory if the DirectoryQuery in envelope knows an older one.
 func (f *Follower) AnswerQuery(envelope *peerpb.Envelope) {
 	if IsUnknownTo(f.current, envelope.GetDirectoryQuery()) {
-		f.environment.Send(&peerpb.Envelope{
-			To: envelope.From, ToRole: envelope.FromRole, ToGroup: envelope.FromGroup, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_Directory{Directory: f.current},
-		})
+		f.environment.Send(f.history.NewAnswer(envelope, f.current))
 	}
 }

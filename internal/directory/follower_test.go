@@ -33,12 +33,12 @@ func TestFollowerChangesLogOrBranchOnlyOnConfirmation(t *testing.T) {
 		require.True(t, follower.Accept(root) && follower.Accept(lost), name)
 		follower.RequestConfirmation()
 		environment.GetLastSent().GetDirectoryQuery().Known = nil
-		delayed := NewConfirmation(environment.GetLastSent().GetDirectoryQuery(), lost)
+		delayed := new(History).NewConfirmation(environment.GetLastSent().GetDirectoryQuery(), lost)
 
 		now += clock.Instant(time.Second)
 		require.True(t, IsUnknownTo(current, follower.newQuery()), name)
 		require.False(t, follower.Accept(current), name)
-		require.True(t, follower.AcceptConfirmation("voter", NewConfirmation(environment.GetLastSent().GetDirectoryQuery(), current)), name)
+		require.True(t, follower.AcceptConfirmation("voter", new(History).NewConfirmation(environment.GetLastSent().GetDirectoryQuery(), current)), name)
 		require.False(t, follower.Accept(lost) || follower.AcceptConfirmation("voter", delayed), name)
 		require.Same(t, current, follower.Current(), name)
 		require.Equal(t, current.LogId == lost.LogId, Lacks(current, GetPosition(lost)), name)

@@ -85,6 +85,7 @@ func (c *client) open(identity string, owner outputOwner) error {
 		GetWatchLimit: c.identity.MaxWatches,
 		CanRead:       func(namespace string) bool { return c.identity.Rights().CanRead(namespace) },
 		FinishAdmin:   c.finishAdmin,
+		EncodeLarge:   c.gateway.encodeLargeResponse,
 	}
 	if socketOwner, hasSocket := owner.(*connection); hasSocket {
 		options.Abort, options.IsCongested, options.FinishPing = socketOwner.abort, socketOwner.isBehind, socketOwner.finishPing

@@ -81,6 +81,8 @@ type Gateway struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
+
+	largeResponses largeResponseEncoder
 }
 
 type counters struct {

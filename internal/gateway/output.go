@@ -133,7 +133,7 @@ func replaceOversizedResponse(message []byte) (item []byte, err error) {
 	compressed, err := protocol.CompressResponse(message)
 	replacement.Status, replacement.Admin = meridianv1.Status_STATUS_UNAVAILABLE, &meridianv1.AdminResponse{CompressedResponse: compressed}
 	if item = protocol.AppendItem(nil, replacement); len(item) > protocol.MaxFrameSize {
-		replacement.Admin = nil
+		replacement.Admin, replacement.Message = nil, replacement.Message+": set namespace_page"
 		item = protocol.AppendItem(nil, replacement)
 	}
 	return item, err

@@ -102,6 +102,10 @@ func (n *testNode) receiveEnvelope(envelope *peerpb.Envelope) {
 	case n.failure != nil:
 	case n.voter != nil:
 		n.voter.Receive(envelope)
+	case envelope.GetDirectoryDelta() != nil:
+		if n.follower.AcceptDelta(envelope) {
+			n.acceptor.SetDirectory(n.follower.Current(), n.Now())
+		}
 	case envelope.GetDirectory() != nil:
 		n.follower.Accept(envelope.GetDirectory())
 		n.acceptor.SetDirectory(n.follower.Current(), n.Now())

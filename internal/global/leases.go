@@ -47,7 +47,7 @@ func (l *leader) sendSuspensions() {
 // announceLeadership tells the replicas where to report. It waits for a quorum's
 // confirmation, so that a leader on the small side of a split attracts no ownership release.
 func (l *leader) announceLeadership(now clock.Instant) (started bool) {
-	if age := now.Sub(l.announcedAt); age < moveAnnouncementInterval || age < announcementInterval && !l.promises.State().HasPendingMove() {
+	if age := now.Sub(l.announcedAt); age < moveAnnouncementInterval || age < announcementInterval && !l.coordinator.HasPendingMove() {
 		return false
 	}
 	l.announcedAt = now

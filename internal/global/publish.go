@@ -12,6 +12,10 @@ type publicationState struct {
 	// directory never ends in entries that a leader has committed for its predecessors
 	// before starting its own term. After a rollback, a lost leader may have replaced them.
 	directory, pushed *meridianv1.Directory
+	// history has every applied directory.
+	history directory.History
+	// lacksDeltas has the nodes whose last query was from release 0.6.0. The upgrade does not wait for gateways.
+	lacksDeltas map[string]bool
 }
 
 // publishDirectory pushes a changed directory to the replicas and gateways of
@@ -24,27 +28,42 @@ func (v *Voter) publishDirectory() {
 	if !v.hasStartedTerm() || publication.directory == publication.pushed {
 		return
 	}
+	delta := publication.history.BuildPush(directory.GetPosition(publication.pushed), publication.directory)
 	publication.pushed = publication.directory
 	for _, node := range v.environment.Config().Nodes {
 		if v.leader == nil && node.Region != v.environment.Node().Region {
 			continue
 		}
 		if node.IsReplica() {
-			v.sendDirectory(node.Name, meridianv1.Role_ROLE_REPLICA, actor.AllGroups)
+			v.sendDirectory(node.Name, meridianv1.Role_ROLE_REPLICA, actor.AllGroups, delta)
 		}
 		if node.IsGateway() {
-			v.sendDirectory(node.Name, meridianv1.Role_ROLE_GATEWAY, "")
+			v.sendDirectory(node.Name, meridianv1.Role_ROLE_GATEWAY, "", delta)
 		}
 	}
 }
 
-func (v *Voter) sendDirectory(node string, role meridianv1.Role, group string) {
-	v.environment.Send(&peerpb.Envelope{
+// sendDirectory sends the whole directory if delta is nil.
+func (v *Voter) sendDirectory(node string, role meridianv1.Role, group string, delta *peerpb.DirectoryDelta) {
+	envelope := &peerpb.Envelope{
 		To: node, ToRole: role, ToGroup: group, Lane: peerpb.Lane_LANE_DATA, Body: &peerpb.Envelope_Directory{Directory: v.publication.directory},
-	})
+	}
+	if delta != nil && !v.publication.lacksDeltas[node] {
+		envelope.Body = &peerpb.Envelope_DirectoryDelta{DirectoryDelta: delta}
+	}
+	v.environment.Send(envelope)
+}
+
+// shortenAdminReply replaces the directory in reply with a delta from the one that the gateway of call knows.
+func (v *Voter) shortenAdminReply(call *peerpb.AdminCall, reply *peerpb.AdminReply) {
+	admin := reply.Response.GetAdmin()
+	if reply.DirectoryDelta = v.publication.history.BuildDelta(directory.GetPosition(call.KnownDirectory), admin.GetDirectory()); reply.DirectoryDelta != nil {
+		admin.Directory = nil
+	}
 }
 
 func (v *Voter) answerDirectoryQuery(envelope *peerpb.Envelope, query *peerpb.DirectoryQuery) {
+	v.publication.lacksDeltas[envelope.From] = !query.GetAcceptsDelta()
 	sendConfirmation := func(confirmation *peerpb.DirectoryConfirmation) {
 		v.environment.Send(&peerpb.Envelope{
 			To: envelope.From, ToRole: envelope.FromRole, ToGroup: envelope.FromGroup, Lane: peerpb.Lane_LANE_DATA,
@@ -55,9 +74,9 @@ func (v *Voter) answerDirectoryQuery(envelope *peerpb.Envelope, query *peerpb.Di
 	case query.GetChallenge() != nil && v.member.IsJoining():
 		sendConfirmation(directory.NewAbstention(query))
 	case query.GetChallenge() != nil:
-		v.readDirectory(func() { sendConfirmation(directory.NewConfirmation(query, v.Directory())) })
+		v.readDirectory(func() { sendConfirmation(v.publication.history.NewConfirmation(query, v.Directory())) })
 	case directory.IsUnknownTo(v.publication.directory, query):
-		v.sendDirectory(envelope.From, envelope.FromRole, envelope.FromGroup)
+		v.environment.Send(v.publication.history.NewAnswer(envelope, v.publication.directory))
 	}
 }
 

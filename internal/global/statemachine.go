@@ -25,6 +25,7 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	}
 	previous, now := s.Directory(), s.environment.Now()
 	result := s.promises.Apply(index, command, now)
+	s.publication.history.Record(s.Directory())
 	for _, destination := range result.TransferredTo {
 		s.transfers.byDestination[destination.Group] = transfer{index, now}
 	}
@@ -86,6 +87,7 @@ func (s stateMachine) replaceState(data []byte) error {
 	clear(s.fencedByAttestation)
 	s.transfers = latestTransfers{map[string]transfer{}, transfer{state.Directory.Index, s.environment.Now()}}
 	s.promises.InstallSnapshot(state, s.environment.Now())
+	s.publication.history.Record(s.Directory())
 	return nil
 }
 

@@ -78,6 +78,7 @@ func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter
 	node := environment.Node()
 	v := &Voter{environment: environment, counters: newCounters(), unlistedUntil: map[unlistedSender]clock.Instant{}, fencedByAttestation: map[replicaID]bool{}}
 	v.promises = delegation.NewPromiseTable(node.Name, func() clock.Drift { return environment.Config().Timing.MaxClockDrift }, environment.Now())
+	v.publication.lacksDeltas = map[string]bool{}
 	v.sampleWallClock() // Sets the baseline.
 	var err error
 	v.member, err = replication.Open(replication.Options{
@@ -92,6 +93,7 @@ func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter
 		Tuning:          tuning,
 		MayChangeVoters: v.mayChangeVoters,
 		ReadRecord:      v.readRecord,
+		EditAdminReply:  v.shortenAdminReply,
 		// A superseded voter keeps acknowledging the leases whose terms name it.
 		IsPredecessorEffective: func() bool { return v.acceptor.IsPredecessorEffective() },
 	})

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -36,5 +37,5 @@ func validateAdminFields(request *meridianv1.AdminRequest) error {
 	if size := request.SizeVT(); size > maxAdminRequestSize {
 		return newLengthError("admin", size, maxAdminRequestSize)
 	}
-	return validateIdentifier("group", request.GetAttestDestroyed().GetGroup())
+	return cmp.Or(validateIdentifier("group", request.GetAttestDestroyed().GetGroup()), validateNamespacePage(request.GetNamespacePage()))
 }

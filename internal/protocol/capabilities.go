@@ -47,6 +47,10 @@ var capabilities = []capability{
 		return request.Operation == meridianv1.Operation_OPERATION_ABANDON_SESSION
 	}},
 	{name: "max-ttl", minClusterVersion: 5},
+	{name: NamespacePagesCapability},
+	{name: BulkCreationCapability, minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool {
+		return len(request.Admin.GetCreateNamespace().GetAdditionalNames()) > 0
+	}},
 	{name: "min-hold", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool {
 		return request.MinHoldMs != 0
 	}},

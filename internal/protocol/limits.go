@@ -22,7 +22,7 @@ const (
 	MaxWaitersPerSession = 16384
 	// MaxLocksPerSession bounds one session's locks in a namespace.
 	MaxLocksPerSession = 1 << 20
-	MaxNamespaceCount  = 4096
+	MaxNamespaceCount  = 1 << 16
 	MaxPageSize        = 1000
 	// A page takes no further item once it has MaxPageBytes, or after a scan of
 	// MaxScannedRecords. That bounds the time for which it occupies a leader.

@@ -256,7 +256,8 @@ func validateAdminRequest(request *meridianv1.AdminRequest) error {
 func validateAdminAction(request *meridianv1.AdminRequest) error {
 	switch action := request.Action.(type) {
 	case *meridianv1.AdminRequest_CreateNamespace:
-		return cmp.Or(validateFailoverRegions(action.CreateNamespace.GetFailoverRegions()), validatePlacement(action.CreateNamespace))
+		return cmp.Or(validateFailoverRegions(action.CreateNamespace.GetFailoverRegions()), validatePlacement(action.CreateNamespace),
+			validateCreatedNames(action.CreateNamespace))
 	case *meridianv1.AdminRequest_SetFailoverRegions:
 		return cmp.Or(validateFailoverRegions(action.SetFailoverRegions.GetFailoverRegions()), ValidateNamespace(action.SetFailoverRegions.GetName()))
 	case *meridianv1.AdminRequest_MoveNamespace:

@@ -85,7 +85,7 @@ func (r *Replica) SetLeadership(isLeader bool) {
 	now := r.environment.Now()
 	r.checkRecordScope(now)
 	r.leadership = &leadership{startedAt: now, version: r.state.Version(), voterAges: r.newVoterAges()}
-	r.leadership.view.queued = directory.GetPosition(r.state.View())
+	r.leadership.view = viewState{queued: directory.GetPosition(r.state.View()), source: r.state.View()}
 	r.state.StartLeading(now)
 	r.leases.startLeading(now)
 	if r.state.LogID() == 0 {
@@ -107,7 +107,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 
 	if now.Sub(leader.watchersExpiredAt) > protocol.WatchSubscriptionTTL {
 		leader.watchersExpiredAt = now
-		for _, table := range r.state.Tables() {
+		for _, table := range r.state.ActiveTables() {
 			table.ExpireWatchers(now)
 		}
 	}

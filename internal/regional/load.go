@@ -16,8 +16,7 @@ const (
 	loadSampleInterval = time.Second
 	// A new sample is 1/loadSampleCount of a moving average.
 	loadSampleCount = 5
-	// maxReportedNamespaces is more than a tenth of a cluster's namespaces, so
-	// the reported ones always carry enough of a group's load for a round of moves.
+	// maxReportedNamespaces bounds a report to the busiest ones, and so the moves of one round.
 	maxReportedNamespaces = 512
 	// maxMovableLockCount is the size of a table whose move pauses it for about half a second.
 	maxMovableLockCount = 100_000
@@ -61,7 +60,7 @@ func (m *loadMeter) takeSample(state *lockstate.State, now clock.Instant) bool {
 	}
 	report := &peerpb.LoadReport{}
 	m.tables, m.busiest = make(map[*lockstate.Table]tableLoad, len(previous)), nil
-	for _, table := range state.Tables() {
+	for _, table := range state.ActiveTables() {
 		load, isKnown := previous[table]
 		if isKnown {
 			load.rate.addSample(float64(table.RequestCount()-load.requestCount) / elapsed.Seconds())

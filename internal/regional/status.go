@@ -30,7 +30,7 @@ func (r *Replica) receiveAdminCall(call *peerpb.AdminCall) {
 		r.isUpgradeManual = false
 		r.member.ReplyToAdminCall(call, &meridianv1.Response{})
 	case call.Request.GetGetNodeStatus() != nil:
-		r.member.ReplyToAdminCall(call, &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: r.GetStatus()}})
+		r.member.ReplyToAdminCall(call, &meridianv1.Response{Admin: &meridianv1.AdminResponse{NodeStatus: r.getStatusPage(call.Request.NamespacePage)}})
 	default:
 		r.member.ReplyToAdminCall(call, &meridianv1.Response{
 			Status:  meridianv1.Status_STATUS_INVALID_ARGUMENT,
@@ -40,7 +40,9 @@ func (r *Replica) receiveAdminCall(call *peerpb.AdminCall) {
 }
 
 // GetStatus describes the replica to an operator.
-func (r *Replica) GetStatus() *meridianv1.NodeStatus {
+func (r *Replica) GetStatus() *meridianv1.NodeStatus { return r.getStatusPage(nil) }
+
+func (r *Replica) getStatusPage(page *meridianv1.NamespacePage) *meridianv1.NodeStatus {
 	node, context, counters := r.environment.Node(), r.refreshContext(), r.state.Counters()
 	status := &meridianv1.NodeStatus{
 		Node:                 node.Name,
@@ -77,14 +79,15 @@ func (r *Replica) GetStatus() *meridianv1.NodeStatus {
 	if r.leadership != nil {
 		electionSets = r.state.SummarizeElectionSets(context.Now)
 	}
-	for _, table := range r.state.Tables() {
+	tables := r.state.SelectTables(page)
+	for _, table := range tables {
 		described := table.GetStatus(context)
 		described.SurrenderedMs = clock.ToMilliseconds(r.getOwnershipReleaseAge(table, context.Now))
 		described.ElectionSets = electionSets[described.Name]
 		status.Namespaces = append(status.Namespaces, described)
 	}
 	if r.leadership != nil {
-		r.leadership.load.addToStatus(status, r.state.Tables())
+		r.leadership.load.addToStatus(status, tables)
 		if r.isAwaitedByRecovery() {
 			status.UnfencedNodes = r.listBlockingVoters()
 		}

@@ -16,7 +16,9 @@ import (
 // viewState is a leader's progress in following the global log.
 type viewState struct {
 	// queued is the position of the view after the last queued command.
-	queued     directory.Position
+	queued directory.Position
+	// source is the view that the queued commands lead to, or its directory.
+	source     *meridianv1.Directory
 	reportedAt clock.Instant
 }
 
@@ -40,7 +42,15 @@ func (r *Replica) applyDirectory() {
 		return
 	}
 	view.queued = directory.GetPosition(newest)
-	r.queueCommand(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: lockstate.BuildView(newest, r.group)}})
+	switch {
+	case lockstate.IsViewObsolete(newest, view.source):
+		return
+	case r.leadership.version >= lockstate.ViewDeltaVersion:
+		r.queueCommand(&statepb.Command{Kind: &statepb.Command_ApplyViewDelta{ApplyViewDelta: lockstate.BuildViewDelta(view.source, newest, r.group)}})
+	default:
+		r.queueCommand(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: lockstate.BuildView(newest, r.group)}})
+	}
+	view.source = newest
 }
 
 // discardEarlierMoves forgets the moves of a log that the group has left, because the

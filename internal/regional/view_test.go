@@ -36,7 +36,7 @@ func (n *viewTestNode) Send(envelope *peerpb.Envelope) {
 		n.reportedMembers = members
 	}
 	if query := envelope.GetDirectoryQuery(); query.GetChallenge() != nil && n.confirmed != nil {
-		body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: directory.NewConfirmation(query, n.confirmed)}
+		body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: new(directory.History).NewConfirmation(query, n.confirmed)}
 		n.postEvent(n.name, func(r *Replica) {
 			r.Receive(&peerpb.Envelope{From: cmp.Or(n.confirmingVoter, envelope.To), Body: body})
 		})

@@ -17,14 +17,14 @@ import (
 )
 
 // The names are random, because Helm stores a compressed copy of the release in one Secret.
-func TestHelmRestoresTheMaximumNamespaceCount(t *testing.T) {
+func TestHelmRestores4096Namespaces(t *testing.T) {
 	t.Parallel()
 	r := &release{podRunner: podRunner{startControlPlane(t), map[string]string{}}}
 	r.prepareFiles()
 	saved := &meridianv1.Directory{
 		Version: directory.LatestVersion, Voters: []*meridianv1.Voter{{Node: "us-east-1", Region: usEast}}, Groups: []*meridianv1.Group{{Name: usEast, Region: usEast}},
 	}
-	for index := range uint64(protocol.MaxNamespaceCount) {
+	for index := range uint64(4096) {
 		saved.Namespaces = append(saved.Namespaces, &meridianv1.Namespace{
 			Name:  strings.ToLower(rand.Text() + rand.Text() + rand.Text())[:protocol.MaxNamespaceLength],
 			Group: usEast, HomeGroup: usEast, Policy: meridianv1.Policy_POLICY_ANY_PEER, Epoch: 1, TableId: index, TokenFloor: 1 << 60, TokenLimit: 1<<60 + 1<<40,

@@ -20,7 +20,7 @@ import (
 func TestDirectoryAboveTheFrameLimit(t *testing.T) {
 	region := strings.Repeat("r", 54)
 	c := startCluster(t, devcluster.Options{Regions: []string{region}, EditConfig: func(cfg *config.Config) {
-		for index := len(cfg.Namespaces); index < protocol.MaxNamespaceCount-1; index++ {
+		for index := len(cfg.Namespaces); index < protocol.MaxNamespacesPerPage; index++ {
 			cfg.Namespaces = append(cfg.Namespaces, config.Namespace{Name: fmt.Sprintf("book-%058d", index), Group: region, FailoverRegions: []string{region}})
 		}
 	}})

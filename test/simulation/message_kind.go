@@ -58,7 +58,7 @@ func classifyEnvelope(envelope *peerpb.Envelope) kindSet {
 		return kindBatchReply
 	case *peerpb.Envelope_LeaderInfo:
 		return kindLeaderInfo
-	case *peerpb.Envelope_Directory:
+	case *peerpb.Envelope_Directory, *peerpb.Envelope_DirectoryDelta:
 		return kindDirectory
 	case *peerpb.Envelope_LeaseRequest:
 		return kindLeaseRequest

@@ -29,6 +29,7 @@ import (
 	"github.com/cinderholt/meridian/internal/consensus/storage"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // StateMachine is the replicated state. It is called on the actor's thread.
@@ -109,6 +110,8 @@ type Options struct {
 	// ReadRecord, if set, is called at each tick while the member recovers without a leader. It returns the group's
 	// record if the other tier has recently vouched for it, and otherwise asks for that and returns the zero value.
 	ReadRecord func() recovery.Record
+	// EditAdminReply, if set, may modify each answer. call is the copy that gets it.
+	EditAdminReply func(call *peerpb.AdminCall, reply *peerpb.AdminReply)
 	// Attachments may be nil.
 	Attachments Attachments
 }

@@ -125,6 +125,10 @@ func (m *Member) ReplyToAdminCall(call *peerpb.AdminCall, response *meridianv1.R
 		call = issued.call
 	}
 	if call.Gateway != "" {
-		m.sendAdminReply(call.Gateway, &peerpb.AdminReply{Id: call.Id, Response: response})
+		reply := &peerpb.AdminReply{Id: call.Id, Response: response}
+		if m.options.EditAdminReply != nil {
+			m.options.EditAdminReply(call, reply)
+		}
+		m.sendAdminReply(call.Gateway, reply)
 	}
 }

@@ -82,6 +82,11 @@ func (r *Rights) Authorize(request *meridianv1.Request) error {
 			return r.authorizeQuery(request.Admin)
 		}
 		namespace = getActionScope(request.Admin)
+		for _, name := range request.Admin.GetCreateNamespace().GetAdditionalNames() {
+			if !r.hasRight(required, name) {
+				namespace = name
+			}
+		}
 	}
 	if !r.hasRight(required, namespace) {
 		return fmt.Errorf("identity %q needs the %s right on namespace %q", r.identity, rightNames[required], namespace)

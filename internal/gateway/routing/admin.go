@@ -9,6 +9,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -65,6 +66,8 @@ type adminCall struct {
 	probeID uint64
 	// withheldResponse is the global leader's OK to a deletion that its owner can still abort.
 	withheldResponse *meridianv1.Response
+	// knownDirectory is the gateway's directory at the start. A voter may answer with a delta from it.
+	knownDirectory *meridianv1.Directory
 }
 
 func newAdminRelay(router *Router) *adminRelay {
@@ -80,7 +83,7 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 		return
 	}
 	action := request.CloneVT()
-	action.RequestTicket, action.Ticket = false, 0
+	action.RequestTicket, action.Ticket, action.NamespacePage = false, 0, getForwardedPage(connection, request)
 	call := &adminCall{
 		connection: connection,
 		requestID:  requestID,
@@ -91,6 +94,8 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 		sentAt:     router.now.Add(-adminRetryInterval),
 	}
 	call.message.AwaitsOutcome = action.GetDeleteNamespace() != nil
+	call.knownDirectory = router.Directory()
+	call.message.KnownDirectory = directory.GetPosition(call.knownDirectory).ToMessage()
 	response := a.resolveRecipients(call)
 	if response == nil && !protocol.IsAdminQuery(request) && !request.RequestTicket && request.Ticket == 0 {
 		response = newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT,
@@ -265,7 +270,14 @@ func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
 		return
 	}
 	call := a.calls[index]
-	var response *meridianv1.Response
+	response, isValid := call.expandDelta(reply)
+	if !isValid {
+		return
+	}
+	if reply.DirectoryDelta != nil {
+		a.router.acceptDirectory(response.Admin.Directory)
+		reply = &peerpb.AdminReply{Id: reply.Id, Response: response}
+	}
 	if call.probeID == reply.Id {
 		response = a.handleProbeReply(call, from, reply.Response.GetAdmin().GetNodeStatus())
 	} else {
@@ -293,7 +305,7 @@ func (a *adminRelay) handleMemberReply(call *adminCall, member string, reply *pe
 		}
 		return rejection
 	case call.isAbortableDeletion(reply.Response):
-		call.withheldResponse = reply.Response.CloneVT()
+		call.withheldResponse = reply.Response
 		return nil
 	}
 	return reply.Response
@@ -311,10 +323,10 @@ func (a *adminRelay) handleCall(call *peerpb.AdminCall) {
 
 // finish answers the client with a copy of response, which may be shared.
 func (c *adminCall) finish(response *meridianv1.Response) {
-	response = response.CloneVT()
+	response = c.selectPage(response)
 	response.Id = c.requestID
 	if finishAdmin := c.connection.options.FinishAdmin; finishAdmin != nil {
 		finishAdmin(c.request, response)
 	}
-	c.connection.sendResponse(c.requestID, response)
+	c.sendResponse(response)
 }

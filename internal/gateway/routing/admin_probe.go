@@ -61,6 +61,7 @@ func (a *adminRelay) probeOwner(call *adminCall, namespace string) {
 
 func (a *adminRelay) sendProbe(call *adminCall, node string, role meridianv1.Role, group string) {
 	request := &meridianv1.AdminRequest{Node: node, Role: role, Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: &meridianv1.GetNodeStatus{}}}
+	request.NamespacePage = &meridianv1.NamespacePage{FirstName: call.request.GetDeleteNamespace().GetName(), MaxCount: 1}
 	probe := &peerpb.AdminCall{Id: call.probeID, Gateway: call.message.Gateway, Request: request}
 	a.router.environment.Send(&peerpb.Envelope{To: node, ToRole: role, ToGroup: group, Body: &peerpb.Envelope_AdminCall{AdminCall: probe}})
 }

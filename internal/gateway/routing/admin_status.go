@@ -13,7 +13,13 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-const statusIntervalPerNamespace = 100 * time.Microsecond
+const (
+	statusIntervalPerNamespace = 100 * time.Microsecond
+	// maxStatusInterval leaves time for several queries within nodeCallTimeout.
+	maxStatusInterval = 400 * time.Millisecond
+	// pageIntervalPerNamespace is for a query with a page, whose cost is bounded.
+	pageIntervalPerNamespace = 10 * time.Microsecond
+)
 
 // statusKey has no node for a group's leader. It is zero for a call that is no status query for a replica.
 type statusKey struct{ node, group string }
@@ -25,6 +31,11 @@ func (c *adminCall) getStatusKey() statusKey {
 	return statusKey{c.request.Node, c.group}
 }
 
+func (c *adminCall) sharesReplyWith(other *adminCall) bool {
+	key := c.getStatusKey()
+	return key != (statusKey{}) && other.getStatusKey() == key && c.message.Request.NamespacePage.EqualVT(other.message.Request.NamespacePage)
+}
+
 // selectMessage returns the message to send for call, or nil if it must wait.
 func (a *adminRelay) selectMessage(call *adminCall) (message *peerpb.AdminCall) {
 	key, now := call.getStatusKey(), a.router.now
@@ -34,10 +45,14 @@ func (a *adminRelay) selectMessage(call *adminCall) (message *peerpb.AdminCall) 
 	if now < a.nextStatusAt[key] {
 		return nil
 	}
-	interval := time.Duration(len(a.router.Directory().GetNamespaces())) * statusIntervalPerNamespace
+	namespaceCount := len(a.router.Directory().GetNamespaces())
+	interval := min(time.Duration(namespaceCount)*statusIntervalPerNamespace, maxStatusInterval)
+	if page := call.message.Request.NamespacePage; page != nil {
+		interval = time.Duration(min(namespaceCount, int(page.MaxCount))) * pageIntervalPerNamespace
+	}
 	a.nextStatusAt[key] = now.Add(interval.Round(actor.TickInterval)) // Only a tick sends a waiting query.
 	for _, other := range a.calls {
-		if other.getStatusKey() == key {
+		if other.sharesReplyWith(call) {
 			message, other.sentAt = other.message, now
 		}
 	}
@@ -47,9 +62,9 @@ func (a *adminRelay) selectMessage(call *adminCall) (message *peerpb.AdminCall) 
 // finishCall answers the call at index, and the earlier ones that share its response.
 func (a *adminRelay) finishCall(index int, response *meridianv1.Response) {
 	answered := a.calls[index]
-	key, isEarlier := answered.getStatusKey(), true
+	isEarlier := true
 	a.calls = slices.DeleteFunc(a.calls, func(call *adminCall) bool {
-		isAnswered := call == answered || isEarlier && key != (statusKey{}) && call.getStatusKey() == key
+		isAnswered := call == answered || isEarlier && call.sharesReplyWith(answered)
 		if isEarlier = isEarlier && call != answered; isAnswered {
 			call.finish(response)
 		}

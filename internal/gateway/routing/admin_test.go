@@ -112,7 +112,7 @@ func TestActionNeedsTheTicketOfItsCaller(t *testing.T) {
 func TestStatusQueriesForOneReplicaShareAMessage(t *testing.T) {
 	f := newFixture(t)
 	owners := map[string]string{}
-	for index := range protocol.MaxNamespaceCount {
+	for index := range protocol.MaxNamespacesPerPage {
 		owners[fmt.Sprint("namespace-", index)] = "west"
 	}
 	f.publishOwners(owners)

@@ -49,10 +49,12 @@ type ConnectionOptions struct {
 	IsCongested func() bool
 	// GetWatchLimit bounds the watches of all connections with this Identity.
 	GetWatchLimit func() int
-	// CanRead is consulted by Router.ReauthorizeWatches.
+	// CanRead is consulted by Router.ReauthorizeWatches, and for the namespaces in an admin response.
 	CanRead func(namespace string) bool
-	// FinishAdmin sees, and may modify, the response to each admin request.
+	// FinishAdmin sees the response to each admin request. It may modify the lists of namespaces and the names in a status.
 	FinishAdmin func(request *meridianv1.AdminRequest, response *meridianv1.Response)
+	// EncodeLarge, if set, encodes an admin response with more than a page of namespaces, and calls deliver on the router's thread.
+	EncodeLarge func(response *meridianv1.Response, isQuery bool, deliver func(item []byte))
 }
 
 // Connection is the router's state for one client connection.

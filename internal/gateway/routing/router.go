@@ -45,12 +45,14 @@ type Router struct {
 	// views are the local groups' parts of directories that are newer than the follower's.
 	views []*meridianv1.Directory
 	// routes and groups mirror the follower's directory and the views.
-	routes       map[string]route
-	groups       []*group
-	unrouted     []unroutedRun
-	unroutedSize int
-	outages      outageTable
-	connections  map[protocol.ConnectionID]*Connection
+	routes map[string]route
+	// routedNamespaces has the entries from which routes was built.
+	routedNamespaces []*meridianv1.Namespace
+	groups           []*group
+	unrouted         []unroutedRun
+	unroutedSize     int
+	outages          outageTable
+	connections      map[protocol.ConnectionID]*Connection
 	// localGatewayCount is derived from windowConfig.
 	localGatewayCount int
 	windowConfig      *config.Config
@@ -81,6 +83,7 @@ func NewRouter(environment actor.Environment) *Router {
 		lastID:      environment.Random().Uint64() >> 1,
 		follower:    directory.NewFollower(environment),
 		balancer:    steering.NewBalancer(environment),
+		routes:      map[string]route{},
 		connections: map[protocol.ConnectionID]*Connection{},
 		batches:     map[uint64]*batch{},
 		outages:     outageTable{byNamespace: map[string]*outage{}},
@@ -193,6 +196,10 @@ func (r *Router) Receive(envelope *peerpb.Envelope) {
 		r.balancer.ReceiveReport(envelope.From, body.GatewayReport)
 	case *peerpb.Envelope_Directory:
 		r.acceptDirectory(body.Directory)
+	case *peerpb.Envelope_DirectoryDelta:
+		if r.follower.AcceptDelta(envelope) {
+			r.updateRoutes()
+		}
 	case *peerpb.Envelope_DirectoryConfirmation:
 		r.acceptConfirmation(envelope.From, body.DirectoryConfirmation)
 	case *peerpb.Envelope_AppliedView:

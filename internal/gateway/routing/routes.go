@@ -126,7 +126,8 @@ func (r *Router) updateRoutes() {
 	version := cmp.Or(r.follower.Current().GetVersion(), 1)
 	for _, view := range r.views {
 		version = max(version, view.Version)
-		if namespaces = slices.Concat(namespaces, view.Namespaces); directory.FindGroup(r.follower.Current(), view.Groups[0].Name) == nil {
+		namespaces = directory.MergeSorted(namespaces, view.Namespaces, nil, (*meridianv1.Namespace).GetName)
+		if directory.FindGroup(r.follower.Current(), view.Groups[0].Name) == nil {
 			groups = slices.Concat(groups, view.Groups[:1])
 		}
 	}
@@ -134,14 +135,9 @@ func (r *Router) updateRoutes() {
 	if current := r.follower.Current(); current != nil {
 		r.directoryPosition.Store(&protocol.DirectoryPosition{LogID: current.LogId, Index: current.Index})
 	}
+	previousGroups := r.groups
 	r.updateGroups(groups)
-	previousRoutes := r.routes
-	r.routes = make(map[string]route, len(namespaces))
-	for _, namespace := range namespaces {
-		if !namespace.Deleted {
-			r.routes[namespace.Name] = route{namespace: namespace, group: r.findGroup(namespace.Group)}
-		}
-	}
+	previousRoutes := r.replaceRoutes(namespaces, !slices.Equal(previousGroups, r.groups))
 
 	// Waiting requests go first, which keeps each namespace's writes in order.
 	r.unrouted = slices.DeleteFunc(r.unrouted, func(run unroutedRun) bool {
@@ -169,6 +165,26 @@ func (r *Router) updateRoutes() {
 			}
 		}
 	}
+}
+
+// replaceRoutes makes r.routes mirror namespaces, and returns the earlier value of each route that it has replaced or removed.
+func (r *Router) replaceRoutes(namespaces []*meridianv1.Namespace, haveGroupsChanged bool) (previousRoutes map[string]route) {
+	previousRoutes, previous := map[string]route{}, r.routedNamespaces
+	if r.routedNamespaces = namespaces; haveGroupsChanged {
+		previousRoutes, previous, r.routes = r.routes, nil, make(map[string]route, len(namespaces))
+	}
+	for change := range directory.IterateChanges(previous, namespaces) {
+		r.counters.routeUpdateCount++
+		if replaced, isKnown := r.routes[change.Name()]; isKnown {
+			previousRoutes[change.Name()] = replaced
+		}
+		if namespace := change.After; namespace == nil || namespace.Deleted {
+			delete(r.routes, change.Name())
+		} else {
+			r.routes[namespace.Name] = route{namespace: namespace, group: r.findGroup(namespace.Group)}
+		}
+	}
+	return previousRoutes
 }
 
 // recoverEvents compensates for the grants and changes that an earlier leader

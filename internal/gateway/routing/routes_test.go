@@ -18,7 +18,7 @@ import (
 func (f *fixture) confirmDirectory() {
 	for _, sent := range takeSent[*peerpb.Envelope_DirectoryQuery](f) {
 		if query := sent.GetDirectoryQuery(); query.Challenge != nil {
-			confirmation := directory.NewConfirmation(query, f.router.follower.Current())
+			confirmation := new(directory.History).NewConfirmation(query, f.router.follower.Current())
 			body := &peerpb.Envelope_DirectoryConfirmation{DirectoryConfirmation: confirmation}
 			f.receive(&peerpb.Envelope{From: sent.To, Body: body})
 		}

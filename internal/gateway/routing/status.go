@@ -14,6 +14,7 @@ type counters struct {
 	leaderChangeCount   uint64
 	overloadedCount     uint64
 	unavailableCount    uint64
+	routeUpdateCount    uint64
 }
 
 func (c *counters) countRejection(status meridianv1.Status) {

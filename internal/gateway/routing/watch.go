@@ -58,7 +58,7 @@ func (r *Router) ReauthorizeWatches() {
 
 // checkReadRight returns a failure if the connection may no longer read namespace.
 func (c *Connection) checkReadRight(namespace string) *meridianv1.Response {
-	if canRead := c.options.CanRead; canRead != nil && !canRead(namespace) {
+	if !c.canRead(namespace) {
 		return newFailure(meridianv1.Status_STATUS_PERMISSION_DENIED, "the read right on namespace %q was revoked", namespace)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package delegation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -39,7 +40,7 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 	if protocol.SetsMaxTTL(call.Request) && !state.HasResidualValidity() {
 		return nil, rejectPrecondition("a namespace can have a maximum TTL only once every node is upgraded")
 	}
-	if rejection := state.checkLongPrefixCreation(call.Request.GetCreateNamespace()); rejection != nil {
+	if rejection := cmp.Or(state.checkBulkCreation(call.Request.GetCreateNamespace()), state.checkLongPrefixCreation(call.Request.GetCreateNamespace())); rejection != nil {
 		return nil, rejection
 	}
 	if deletion := call.Request.GetDeleteNamespace(); deletion != nil && !deletion.Force && state.Version < conditionalDeletionVersion {
@@ -122,7 +123,7 @@ func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
 	}
 	switch action := request.GetAction().(type) {
 	case *meridianv1.AdminRequest_CreateNamespace:
-		return t.createNamespace(action.CreateNamespace, newPlacement(t.State, command.Renewing))
+		return t.createNamespaces(action.CreateNamespace, newPlacement(t.State, command.Renewing))
 	case *meridianv1.AdminRequest_DeleteNamespace:
 		return t.deleteNamespace(action.DeleteNamespace)
 	case *meridianv1.AdminRequest_MoveNamespace:

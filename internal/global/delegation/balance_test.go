@@ -102,12 +102,12 @@ func TestLastingImbalanceMovesANamespaceWithinItsRegion(t *testing.T) {
 	f.runUnderLoad(minImbalanceDuration-time.Second, unevenRates)
 	f.runUnderLoad(2*time.Second, nil)
 	f.runUnderLoad(minImbalanceDuration-time.Second, unevenRates)
-	require.False(t, f.state.HasPendingMove())
+	require.False(t, f.coordinator.HasPendingMove())
 
 	f.runUnderLoad(3*time.Second, unevenRates)
 	f.releaseOwnership("busy")
 	f.runUnderLoad(20*testHoldDown, unevenRates)
-	require.False(t, f.state.HasPendingMove())
+	require.False(t, f.coordinator.HasPendingMove())
 	require.Equal(t, []string{"a", "a2", "a2"}, []string{f.findNamespace("a").Group, f.findNamespace("busy").Group, f.findNamespace("busy").HomeGroup})
 }
 
@@ -134,7 +134,7 @@ func TestBalancingNeverLeavesTheRegion(t *testing.T) {
 	f := newFixture(t)
 	f.requireAdminSuccess(`create_namespace {name: "busy" group: "a"}`)
 	f.runUnderLoad(minImbalanceDuration+3*time.Second, unevenRates)
-	require.False(t, f.state.HasPendingMove())
+	require.False(t, f.coordinator.HasPendingMove())
 	start := &StartMoveCommand{Namespace: "busy", Epoch: f.findNamespace("busy").Epoch, DestinationGroup: "b", BalancesLoad: true}
 	require.NotNil(t, f.commitAction(&Command_StartMove{start}))
 }
@@ -166,7 +166,7 @@ func TestSharedNodesAndLoadWaitForTheUpgrade(t *testing.T) {
 	f.config.FindNode("b").AdditionalGroups = []string{"b2"}
 	require.Contains(t, f.callAdmin(`add_group {name: "b2" region: "b"}`).Message, "once every node is upgraded")
 	f.runUnderLoad(minImbalanceDuration+3*time.Second, unevenRates)
-	require.False(t, f.state.HasPendingMove())
+	require.False(t, f.coordinator.HasPendingMove())
 }
 
 func TestAcceptorsCountAMachineOnce(t *testing.T) {

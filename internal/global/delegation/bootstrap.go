@@ -104,7 +104,7 @@ func (t *transition) addConfiguredNamespace(namespace config.Namespace, p *place
 			return err
 		}
 	}
-	if _, rejection := t.placeNamespace(request, p); rejection != nil {
+	if _, rejection := t.placeNamespace(request.Name, request, p); rejection != nil {
 		return errors.New(rejection.Message)
 	}
 	return nil

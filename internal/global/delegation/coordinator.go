@@ -34,6 +34,9 @@ type Coordinator struct {
 	moveAttempts map[string]moveAttempt
 	balance      balanceState
 	secondaries  secondaryState
+	census       *census
+
+	moveScans, tokenScans scanPacer
 }
 
 // NewCoordinator returns the coordinator of a voter that became leader at now.
@@ -52,6 +55,7 @@ func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 		moveAttempts:    map[string]moveAttempt{},
 		balance:         newBalanceState(),
 		secondaries:     newSecondaryState(),
+		census:          newCensus(),
 	}
 }
 
@@ -118,6 +122,7 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 // or a duration that is raised and lowered again, cannot inherit an earlier wait.
 func (c *Coordinator) ObserveState(state *State, now clock.Instant) {
 	c.duration.observeDirectory(state.Directory)
+	c.census.observeDirectory(state.Directory)
 	for _, voter := range slices.Concat(state.FormerVoters, state.Directory.Voters) {
 		if voter.Destroyed {
 			c.destroyedVoters.observeKey(voter.Node, now)

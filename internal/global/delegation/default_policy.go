@@ -30,8 +30,11 @@ func hasOutdatedPolicy(namespace *meridianv1.Namespace, defaultPolicy meridianv1
 // planPolicyChanges starts up to maxCount moves to the default policy.
 func (p *planner) planPolicyChanges(owners *placement, maxCount int) {
 	policy := p.state.getDefaultPolicy()
-	for _, namespace := range p.state.Directory.Namespaces {
-		if maxCount > 0 && hasOutdatedPolicy(namespace, policy) && p.mayStartMove(namespace, owners) && owners.isRenewing[LeaseID{namespace.Group, policy}] {
+	isDue := func(class placementClass) bool {
+		return class.usesDefaultPolicy && class.policy != policy && owners.isRenewing[LeaseID{class.group, policy}]
+	}
+	for namespace := range p.iterateClasses(isDue) {
+		if maxCount > 0 && p.mayStartMove(namespace, owners) {
 			p.addCommand(&Command_StartMove{&StartMoveCommand{Namespace: namespace.Name, Epoch: namespace.Epoch, DestinationGroup: namespace.Group}})
 			maxCount--
 		}

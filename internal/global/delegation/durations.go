@@ -77,7 +77,7 @@ func (p *planner) planLongestDuration() {
 		return
 	}
 	if !slices.ContainsFunc(current.Groups, func(group *meridianv1.Group) bool {
-		return p.reports.appliedIndexes[group.Name] < p.duration.index && p.state.isLeaseUsed(LeaseID{group.Name, policyPinned})
+		return p.reports.appliedIndexes[group.Name] < p.duration.index && p.census.isLeaseUsed(LeaseID{group.Name, policyPinned})
 	}) {
 		p.duration.appliedAt = min(p.duration.appliedAt, p.now)
 	}

@@ -1,6 +1,7 @@
 package delegation
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/cinderholt/meridian/internal/lease/acceptor"
 	"github.com/cinderholt/meridian/internal/lease/quorum"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
@@ -186,6 +188,10 @@ func (f *fixture) commitAction(action isCommand_Action) *Rejection {
 	command, err := DecodeCommand(data)
 	require.NoError(f.t, err)
 	f.index++
+	previous, encoded := f.state, protocol.Marshal(f.state)
+	defer func() {
+		require.True(f.t, bytes.Equal(encoded, protocol.Marshal(previous)), "a command has modified an entry that it shares with the previous state")
+	}()
 	for _, voter := range f.voters {
 		voter.Apply(f.index, command, f.now)
 	}

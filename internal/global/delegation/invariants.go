@@ -24,8 +24,10 @@ func (t *transition) assertInvariants(previous *State, command *Command) {
 	for id, lease := range t.iterateLeases() {
 		t.assertLeaseChange(id, previous.findLease(id), lease, command)
 	}
-	for _, before := range previous.Directory.Namespaces {
-		t.assertNamespaceChange(previous, before, command)
+	for change := range directory.IterateChanges(previous.Directory.Namespaces, t.Directory.Namespaces) {
+		if change.Before != nil {
+			t.assertNamespaceChange(previous, change.Before, command)
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func (p *planner) planSuspensions() {
 			if hasLapsedBefore {
 				p.lapses[id] = lapseRecord{hasResumed: true}
 			}
-		case lease.Terms == nil || !p.hasLapsed(id, lease) || !p.state.isLeaseUsed(id):
+		case lease.Terms == nil || !p.hasLapsed(id, lease) || !p.census.isLeaseUsed(id):
 		case !hasLapsedBefore:
 			p.lapses[id] = lapseRecord{}
 		case record.hasResumed && p.now.Sub(record.suspendedAt) >= ReportInterval && p.hasOtherRenewingGroup(id):

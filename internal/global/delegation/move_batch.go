@@ -1,7 +1,7 @@
 package delegation
 
-// Every log entry costs a copy of the state, and every changed directory is sent to
-// all nodes. A drain or a failback moves thousands of namespaces, so the leader joins
+// Every changed directory costs a message to all nodes, and an entry in every
+// regional log. A drain or a failback moves thousands of namespaces, so the leader joins
 // the steps of their moves into few entries.
 
 import (
@@ -50,7 +50,7 @@ func (t *transition) applyMoveBatch(batch *MoveBatchCommand) {
 	}
 }
 
-// HasPendingMove reports whether a namespace is being moved or deleted.
-func (s *State) HasPendingMove() bool {
-	return slices.ContainsFunc(s.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool { return namespace.Move != nil })
+// HasPendingMove reports whether a namespace is being moved or deleted in the state that c has last observed.
+func (c *Coordinator) HasPendingMove() bool {
+	return slices.ContainsFunc(c.census.pending, func(namespace *meridianv1.Namespace) bool { return namespace.Move != nil })
 }

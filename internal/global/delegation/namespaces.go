@@ -6,7 +6,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -83,9 +82,12 @@ func (s *State) listTombstones() []*meridianv1.Namespace {
 // lowest ranges, since every new name starts above the floor.
 func (t *transition) pruneTombstones() {
 	tombstones := t.listTombstones()
+	if len(tombstones) <= maxTombstoneCount {
+		return
+	}
 	slices.SortStableFunc(tombstones, func(a, b *meridianv1.Namespace) int { return cmp.Compare(getTokenLimit(a), getTokenLimit(b)) })
 	isPruned := map[string]bool{}
-	for _, tombstone := range tombstones[:max(len(tombstones)-maxTombstoneCount, 0)] {
+	for _, tombstone := range tombstones[:len(tombstones)-maxTombstoneCount] {
 		t.forgetTokenRange(tombstone)
 		isPruned[tombstone.Name] = true
 	}
@@ -98,8 +100,8 @@ func (t *transition) insertNamespace(name string, policy meridianv1.Policy, fail
 	if directory.FindNamespace(t.Directory, name) != nil {
 		return nil, newRejection(meridianv1.Status_STATUS_ALREADY_EXISTS, "namespace %q already exists", name)
 	}
-	if count := len(t.Directory.Namespaces); count >= protocol.MaxNamespaceCount && count-len(t.listTombstones()) >= protocol.MaxNamespaceCount {
-		return nil, newRejection(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "namespace %q exceeds the limit of %d namespaces", name, protocol.MaxNamespaceCount)
+	if rejection := t.checkNamespaceLimit(name); rejection != nil {
+		return nil, rejection
 	}
 	namespace := &meridianv1.Namespace{
 		Name: name, Policy: cmp.Or(policy, t.getDefaultPolicy()), Epoch: t.NamespaceEpochFloor, FailoverRegions: slices.Clone(failoverRegions),
@@ -115,27 +117,12 @@ func (t *transition) insertNamespace(name string, policy meridianv1.Policy, fail
 	return namespace, nil
 }
 
-func (t *transition) createNamespace(request *meridianv1.CreateNamespace, p *placement) *Rejection {
-	index, isListed := directory.SearchNamespace(t.Directory, request.Name)
-	if isListed && request.CreationId != 0 && t.Directory.Namespaces[index].CreationId == request.CreationId {
-		return nil
-	}
-	namespace, rejection := t.placeNamespace(request, p)
-	if rejection != nil {
-		return rejection
-	}
-	if t.inheritLongPrefixValidity(namespace); namespace.ResidualValidity != nil {
-		return nil
-	}
-	return t.assignEmptyTable(namespace, namespace.HomeGroup)
-}
-
 // placeNamespace adds a namespace with a home group and no owner.
-func (t *transition) placeNamespace(request *meridianv1.CreateNamespace, p *placement) (*meridianv1.Namespace, *Rejection) {
+func (t *transition) placeNamespace(name string, request *meridianv1.CreateNamespace, p *placement) (*meridianv1.Namespace, *Rejection) {
 	if rejection := t.checkRegionsExist(request.FailoverRegions); rejection != nil {
 		return nil, rejection
 	}
-	namespace, rejection := t.insertNamespace(request.Name, request.Policy, request.FailoverRegions)
+	namespace, rejection := t.insertNamespace(name, request.Policy, request.FailoverRegions)
 	if rejection != nil {
 		return nil, rejection
 	}
@@ -195,7 +182,7 @@ func (t *transition) clearOwnerForRecovery(namespace *meridianv1.Namespace) {
 func (t *transition) completeDeferredDeletions() {
 	for _, namespace := range slices.Clone(t.Directory.Namespaces) {
 		if isDeleting(namespace) && needsOwner(namespace) {
-			t.completeDeletion(namespace)
+			t.completeDeletion(t.editNamespace(namespace))
 		}
 	}
 }

@@ -21,6 +21,15 @@ type placement struct {
 }
 
 func newPlacement(state *State, renewing []*RenewingLease) *placement {
+	groupCounts := map[string]int{}
+	for _, namespace := range state.Directory.Namespaces {
+		groupCounts[cmp.Or(namespace.Move.GetDestinationGroup(), namespace.Group)]++
+	}
+	return newCountedPlacement(state, renewing, groupCounts)
+}
+
+// newCountedPlacement takes census.groupCounts.
+func newCountedPlacement(state *State, renewing []*RenewingLease, groupCounts map[string]int) *placement {
 	p := &placement{state: state, isRenewing: map[LeaseID]bool{}, loads: map[string]int{}}
 	totalRate := 0
 	for _, lease := range renewing {
@@ -29,8 +38,8 @@ func newPlacement(state *State, renewing []*RenewingLease) *placement {
 		totalRate += int(lease.RequestsPerSecond)
 	}
 	p.namespaceLoad = 1 + totalRate/max(4*len(state.Directory.Namespaces), 1)
-	for _, namespace := range state.Directory.Namespaces {
-		p.countNamespace(cmp.Or(namespace.Move.GetDestinationGroup(), namespace.Group))
+	for group, count := range groupCounts {
+		p.loads[group] += count * p.namespaceLoad
 	}
 	return p
 }

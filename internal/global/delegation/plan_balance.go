@@ -142,7 +142,7 @@ func (p *planner) advanceBalancingRound(region string) {
 
 // listGroupLoads returns, by region, the groups that renew all of their leases and report their load.
 func (p *planner) listGroupLoads() map[string][]*groupLoad {
-	loads, owners := map[string][]*groupLoad{}, newPlacement(p.state, p.renewing)
+	loads, owners := map[string][]*groupLoad{}, newCountedPlacement(p.state, p.renewing, p.census.groupCounts)
 	for _, group := range p.state.Directory.Groups {
 		report := p.findLoadReport(p.state, group.Name, p.now)
 		isUnavailable := func(policy meridianv1.Policy) bool { return !owners.isAvailable(group, policy) }

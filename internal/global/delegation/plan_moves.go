@@ -1,6 +1,7 @@
 package delegation
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ const (
 	// stableHoldDownCount is how many base hold-downs a group must renew for,
 	// after its own hold-down, before its expiry count is reset.
 	stableHoldDownCount = 10
+	// moveScanIntervalPerNamespace paces the planning of assignments and moves: 40 ms for 20,000 namespaces.
+	moveScanIntervalPerNamespace = 2 * time.Microsecond
 )
 
 // moveKey identifies a move. Moves that start in one entry share an ID.
@@ -52,16 +55,19 @@ func computeBackoff(base time.Duration, failureCount uint32) time.Duration {
 }
 
 func (p *planner) planNamespaces() {
+	if !p.moveScans.admitScan(len(p.state.Directory.Namespaces), moveScanIntervalPerNamespace, p.now) {
+		return
+	}
 	maps.DeleteFunc(p.moveAttempts, func(name string, attempt moveAttempt) bool {
 		return protocol.NamespaceEpoch(directory.FindNamespace(p.state.Directory, name).GetEpoch()) != attempt.epoch
 	})
-	owners := newPlacement(p.state, p.renewing)
-	if slices.ContainsFunc(p.state.Directory.Namespaces, func(namespace *meridianv1.Namespace) bool {
+	owners := newCountedPlacement(p.state, p.renewing, p.census.groupCounts)
+	if slices.ContainsFunc(p.census.pending, func(namespace *meridianv1.Namespace) bool {
 		return needsOwner(namespace) && owners.selectNewOwner(namespace) != ""
 	}) {
 		p.addCommand(&Command_Assign{&AssignCommand{Renewing: p.renewing}})
 	}
-	for _, namespace := range p.state.Directory.Namespaces {
+	for _, namespace := range p.census.pending {
 		if namespace.Move != nil && !isDeleting(namespace) {
 			p.superviseMove(namespace, owners)
 		}
@@ -75,7 +81,7 @@ func (p *planner) planNamespaces() {
 	if moveCount > maxConcurrentMoves/2 {
 		return // The next batch of starts would be small.
 	}
-	for _, namespace := range p.state.Directory.Namespaces {
+	for namespace := range p.iterateClasses(func(class placementClass) bool { return p.isDrainOrFailbackDue(class, owners) }) {
 		if moveCount >= maxMoveCount {
 			return
 		}
@@ -131,7 +137,7 @@ func (p *planner) mayStartMove(namespace *meridianv1.Namespace, owners *placemen
 }
 
 // selectDestination returns the group that a drain or a failback moves namespace
-// to now, or "".
+// to now, or "". It requires isDrainOrFailbackDue.
 func (p *planner) selectDestination(namespace *meridianv1.Namespace, owners *placement) string {
 	if !p.mayStartMove(namespace, owners) {
 		return ""
@@ -139,14 +145,34 @@ func (p *planner) selectDestination(namespace *meridianv1.Namespace, owners *pla
 	if directory.FindGroup(p.state.Directory, namespace.Group).Draining {
 		return owners.selectFailoverGroup(namespace)
 	}
-	if namespace.HomeGroup == namespace.Group {
-		return ""
+	return namespace.HomeGroup
+}
+
+func (p *planner) isDrainOrFailbackDue(class placementClass, owners *placement) bool {
+	switch home := directory.FindGroup(p.state.Directory, class.homeGroup); {
+	case !owners.isRenewing[LeaseID{class.group, class.policy}]:
+		return false
+	case directory.FindGroup(p.state.Directory, class.group).Draining:
+		return true
+	default:
+		return class.homeGroup != class.group && owners.isAvailable(home, class.policy) &&
+			p.renewingLeases.hasHeld(LeaseID{home.Name, class.policy}, p.computeHoldDown(home), p.now)
 	}
-	home := directory.FindGroup(p.state.Directory, namespace.HomeGroup)
-	if owners.isAvailable(home, namespace.Policy) && p.renewingLeases.hasHeld(LeaseID{home.Name, namespace.Policy}, p.computeHoldDown(home), p.now) {
-		return home.Name
+}
+
+// iterateClasses yields the namespaces whose class is due, in the order of names. It reads none if no class is.
+func (p *planner) iterateClasses(isDue func(placementClass) bool) iter.Seq[*meridianv1.Namespace] {
+	return func(yield func(*meridianv1.Namespace) bool) {
+		dueClasses := maps.Clone(p.census.placementCounts)
+		if maps.DeleteFunc(dueClasses, func(class placementClass, _ int) bool { return !isDue(class) }); len(dueClasses) == 0 {
+			return
+		}
+		for _, namespace := range p.state.Directory.Namespaces {
+			if p.census.visitCount++; dueClasses[getPlacementClass(namespace)] > 0 && !yield(namespace) {
+				return
+			}
+		}
 	}
-	return ""
 }
 
 func (p *planner) computeHoldDown(group *meridianv1.Group) time.Duration {

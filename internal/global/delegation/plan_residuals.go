@@ -22,7 +22,9 @@ const (
 // voter keeps them, so that a change of the leader delays nothing. The zero value is ready for use.
 type ResidualTimers struct {
 	byIndex map[uint64]residualTimer
-	// observed is the directory from which byIndex was built.
+	// distinct has one of each set of equal residual validities. The moves of one entry share theirs.
+	distinct []*meridianv1.ResidualValidity
+	// observed is the directory from which byIndex and distinct were built.
 	observed *meridianv1.Directory
 }
 
@@ -59,8 +61,12 @@ func (t *ResidualTimers) ObserveState(state *State, now clock.Instant) {
 		return
 	}
 	previous := t.byIndex
-	t.byIndex, t.observed = map[uint64]residualTimer{}, state.Directory
+	t.byIndex, t.distinct, t.observed = map[uint64]residualTimer{}, nil, state.Directory
+	distinctByIndex := map[uint64][]*meridianv1.ResidualValidity{}
 	for residual := range state.iterateResiduals() {
+		if !slices.ContainsFunc(distinctByIndex[residual.Index], residual.EqualVT) {
+			distinctByIndex[residual.Index], t.distinct = append(distinctByIndex[residual.Index], residual), append(t.distinct, residual)
+		}
 		observation := residualObservation{clock.FromMilliseconds(residual.ElapsedMs), now}
 		timer, isRunning := previous[residual.Index]
 		if !isRunning {
@@ -75,7 +81,7 @@ func (t *ResidualTimers) ObserveState(state *State, now clock.Instant) {
 // planResiduals rounds each value down to one at which something changes, so that a repeated command is recognized.
 func (p *planner) planResiduals() {
 	elapsedByIndex, indexBySource := map[uint64]uint32{}, map[string]uint64{}
-	for residual := range p.state.iterateResiduals() {
+	for _, residual := range p.residuals.distinct {
 		if source := residual.SourceGroup; source != "" {
 			if p.reports.registeredIndexes[source] >= protocol.DirectoryIndex(residual.Index) { // Guard SOURCE_APPLIED.
 				indexBySource[source] = max(indexBySource[source], residual.Index)

@@ -38,7 +38,7 @@ func (p *planner) planLease(group *meridianv1.Group, lease *meridianv1.Lease) {
 		p.addCommand(&Command_Expire{&ExpireCommand{Lease: newTarget(), Renewing: p.renewing, LapseCount: p.countExpiry(group)}})
 	case p.state.mayReinstateLease(group, lease) && p.isRenewedDespiteRevocation(id, lease):
 		p.addCommand(&Command_ReinstateLease{newTarget()})
-	case !lease.Revoked && p.havePromisesExpired(group, lease) && p.state.isLeaseUsed(id):
+	case !lease.Revoked && p.havePromisesExpired(group, lease) && p.census.isLeaseUsed(id):
 		p.addCommand(&Command_Revoke{newTarget()})
 	case lease.PreviousTerms != nil && (p.arePreviousPromisesCovered(id, lease) || p.havePreviousPromisesExpired(id, lease)):
 		p.addCommand(&Command_RetireTerms{newTarget()})

@@ -126,7 +126,7 @@ func (t *transition) endSourceRenewals(namespace *meridianv1.Namespace, validity
 func (t *transition) confirmSource(progress *SourceProgress) {
 	for _, namespace := range t.Directory.Namespaces {
 		if directory.AwaitsSource(namespace) && getSourceLease(namespace).Group == progress.GetGroup() && namespace.ResidualValidity.Index <= progress.Index {
-			t.endSourceRenewals(namespace, namespace.ResidualValidity.DurationMs) // Guard SOURCE_END_VALIDITY.
+			t.endSourceRenewals(t.editNamespace(namespace), namespace.ResidualValidity.DurationMs) // Guard SOURCE_END_VALIDITY.
 		}
 	}
 }
@@ -145,7 +145,10 @@ func advanceResidual(residual *meridianv1.ResidualValidity, progress *ResidualPr
 func (t *transition) advanceResiduals(progress *ResidualProgress) {
 	t.Directory.LongPrefixValidity = advanceResidual(t.Directory.LongPrefixValidity, progress)
 	for _, namespace := range t.Directory.Namespaces {
-		namespace.ResidualValidity = advanceResidual(namespace.ResidualValidity, progress)
+		if namespace.ResidualValidity != nil && namespace.ResidualValidity.Index == progress.GetIndex() {
+			namespace = t.editNamespace(namespace)
+			namespace.ResidualValidity = advanceResidual(namespace.ResidualValidity, progress)
+		}
 	}
 	if !t.Restoring {
 		t.completeDeferredDeletions()
@@ -158,7 +161,9 @@ func (t *transition) updateLeaseOverruns() {
 	for _, namespace := range t.Directory.Namespaces {
 		if namespace.MaxTtlMs != 0 && namespace.Group != "" && namespace.Policy != policyFast {
 			leaseMilliseconds := min(t.Directory.DurationMs, clock.ToMilliseconds(protocol.MaxValidity), namespace.MaxTtlMs)
-			namespace.LeaseOverrunMs = max(namespace.LeaseOverrunMs, namespace.MaxTtlMs-leaseMilliseconds)
+			if overrunMilliseconds := namespace.MaxTtlMs - leaseMilliseconds; overrunMilliseconds > namespace.LeaseOverrunMs {
+				t.editNamespace(namespace).LeaseOverrunMs = overrunMilliseconds
+			}
 		}
 	}
 }

@@ -112,6 +112,8 @@ type transition struct {
 	clockToken protocol.Token
 	// tokenSupply is measured when the command first needs it.
 	tokenSupply *tokenSupply
+	// sharedDirectory is nil if every namespace is a private copy (sharing.go).
+	sharedDirectory *meridianv1.Directory
 }
 
 // Apply returns the outcome of command as log entry index. It does not modify s.
@@ -119,7 +121,8 @@ func (s *State) Apply(index uint64, command *Command) Result {
 	if rejection := s.checkUnfrozen(command); rejection != nil {
 		return Result{State: s, Rejection: rejection}
 	}
-	t := transition{State: s.CloneVT(), index: protocol.DirectoryIndex(index), clockToken: s.getClockToken(command.WallClock)}
+	t := transition{index: protocol.DirectoryIndex(index), clockToken: s.getClockToken(command.WallClock)}
+	t.copyState(s, command)
 	if rejection := t.applyCommand(command); rejection != nil {
 		return Result{State: s, Rejection: rejection}
 	}
@@ -129,6 +132,7 @@ func (s *State) Apply(index uint64, command *Command) Result {
 	t.concludeVerification()
 	t.updateTerms()
 	t.updateLeaseOverruns()
+	t.shareUnchangedNamespaces(s)
 	t.assertInvariants(s, command)
 	// Each term publishes its branch at once, so that a group that is ahead can object.
 	if t.Directory.EqualVT(s.Directory) && t.Directory.BranchId == t.BranchId {

@@ -15,9 +15,11 @@ package delegation
 import (
 	"math"
 	"slices"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -124,6 +126,14 @@ func (t *transition) extendTokenRange(namespace *meridianv1.Namespace) {
 		t.setTokenRange(namespace, floor, limit+min(limit-floor, maxRangeSize))
 	}
 	namespace.Epoch++
+}
+
+// tokenScanIntervalPerNamespace paces the search for short ranges: 2 s for 20,000 namespaces.
+const tokenScanIntervalPerNamespace = 100 * time.Microsecond
+
+// IsTokenGrowthDue is HasShortTokenRange, but false between paced scans. An owner that runs short asks by itself.
+func (c *Coordinator) IsTokenGrowthDue(state *State, wallClock int64, now clock.Instant) bool {
+	return c.tokenScans.admitScan(len(state.Directory.Namespaces), tokenScanIntervalPerNamespace, now) && state.HasShortTokenRange(wallClock)
 }
 
 // HasShortTokenRange reports whether growTokenRanges would double a range at wallClock.

@@ -18,9 +18,11 @@ func BuildReport(ctx context.Context, source Source) (*Report, error) {
 		return nil, err
 	}
 	b := builder{
-		observation: observed,
-		isReachable: map[string]bool{},
-		leaders:     map[string]*meridianv1.NodeStatus{},
+		observation:   observed,
+		isReachable:   map[string]bool{},
+		isWarned:      map[warningKey]bool{},
+		warningCounts: map[string]int{},
+		leaders:       map[string]*meridianv1.NodeStatus{},
 		report: &Report{
 			Gateway:              observed.gateway.GetNode(),
 			GatewayRegion:        observed.gateway.GetRegion(),
@@ -53,7 +55,10 @@ type builder struct {
 	// isReachable is indexed by region.
 	isReachable map[string]bool
 	// leaders is indexed by group. The value is nil for a group without a leader.
-	leaders map[string]*meridianv1.NodeStatus
+	leaders  map[string]*meridianv1.NodeStatus
+	isWarned map[warningKey]bool
+	// warningCounts is indexed by code, and includes omitted warnings.
+	warningCounts map[string]int
 }
 
 func (b *builder) addRegions() {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/client/adminpages"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/retry"
@@ -59,16 +60,20 @@ func collectObservation(ctx context.Context, source Source) (*observation, error
 	if err != nil {
 		return nil, fmt.Errorf("get the gateway's status: %w", err)
 	}
-	response, err := sendQuery(ctx, source, &meridianv1.AdminRequest{
-		Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{Cached: true}},
-	})
+	response, err := adminpages.ReadDirectory(ctx, newSender(source), &meridianv1.GetDirectory{Cached: true})
 	if isOverloaded(err) {
 		return nil, fmt.Errorf("get the directory: %w", err)
 	}
 	o := &observation{gateway: gateway, directory: response.GetDirectory(), directoryErr: err, drift: clock.Drift(response.GetMaxClockDrift())}
-	queriedAt := time.Now()
+	queriedAt, tables := time.Now(), newTableReader(source, o.directory)
+	for _, route := range gateway.GetRoutes() {
+		tables.startReading(ctx, nodeRole{route.Leader, meridianv1.Role_ROLE_REPLICA, route.Group})
+	}
 	if o.statuses, err = queryNodes(ctx, source, listTargets(gateway), &meridianv1.GetNodeStatus{}); err != nil {
 		return nil, err
+	}
+	if err := tables.completeStatuses(ctx, o.statuses); err != nil {
+		return nil, fmt.Errorf("get the namespaces of a group: %w", err)
 	}
 	o.resolveIdentities(ctx, source)
 	o.age = time.Since(queriedAt)
@@ -151,10 +156,22 @@ func queryNodes(ctx context.Context, source Source, targets []nodeRole, query *m
 }
 
 func getNodeStatus(ctx context.Context, source Source, target nodeRole, query *meridianv1.GetNodeStatus) (*meridianv1.NodeStatus, error) {
-	response, err := sendQuery(ctx, source, &meridianv1.AdminRequest{
+	return getStatusPage(ctx, source, target, query, &meridianv1.NamespacePage{MaxCount: firstPageSize})
+}
+
+func getStatusPage(
+	ctx context.Context, source Source, target nodeRole, query *meridianv1.GetNodeStatus, page *meridianv1.NamespacePage,
+) (*meridianv1.NodeStatus, error) {
+	response, _, err := adminpages.SendWithPage(ctx, newSender(source), &meridianv1.AdminRequest{
 		Node: target.node, Role: target.role, Group: target.group, Action: &meridianv1.AdminRequest_GetNodeStatus{GetNodeStatus: query},
-	})
+	}, page)
 	return response.GetNodeStatus(), err
+}
+
+func newSender(source Source) adminpages.Sender {
+	return func(ctx context.Context, request *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
+		return sendQuery(ctx, source, request)
+	}
 }
 
 // sendQuery repeats request for up to nodeTimeout while the gateway is overloaded.

@@ -33,6 +33,7 @@ func (o output) addSample(sample *Sample) {
 	o.addNode(sample)
 	o.addDirectory(sample)
 	for index, status := range sample.Roles {
+		status = limitNamespaces(status)
 		labels := prometheus.Labels{"role": formatRole(status.Role), "group": status.Group}
 		for name, total := range status.Counters {
 			// A gateway's status repeats the node's counters.

@@ -27,13 +27,11 @@ func (o output) addDirectory(sample *Sample) {
 	listsNamespaces := slices.ContainsFunc(sample.Roles, func(status *meridianv1.NodeStatus) bool {
 		return status.Role == meridianv1.Role_ROLE_VOTER && (status.Consensus.GetState() == "leader" || status.Consensus.GetLeader() == "")
 	})
-	if listsNamespaces {
-		o.addMissingCopies(sample.Directory)
+	if !listsNamespaces {
+		return
 	}
-	for _, namespace := range sample.Directory.Namespaces {
-		if !listsNamespaces || namespace.Deleted {
-			continue
-		}
+	o.addMissingCopies(sample.Directory)
+	for _, namespace := range listDirectoryNamespaces(sample.Directory) {
 		o.addFlag("namespace_info", "The namespaces in the directory, with their owners.",
 			prometheus.Labels{"group": namespace.Group, "namespace": namespace.Name, "policy": protocol.FormatPolicy(namespace.Policy)}, true)
 		if namespace.Group == "" {

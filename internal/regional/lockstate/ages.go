@@ -33,7 +33,8 @@ const (
 // ListAges returns the page at cursor, and the next cursor or nil. A follower lists every session.
 // A leader lists those that it has inherited, and those with a lock or a waiter that have missed a renewal.
 func (s *State) ListAges(cursor *peerpb.SessionCursor, isLeader bool, now clock.Instant) (page []*peerpb.SessionAges, next *peerpb.SessionCursor) {
-	first, isFound := slices.BinarySearchFunc(s.tables, cursor.GetNamespace(), func(table *Table, name string) int {
+	tables := s.ActiveTables()
+	first, isFound := slices.BinarySearchFunc(tables, cursor.GetNamespace(), func(table *Table, name string) int {
 		return strings.Compare(table.Namespace.Name, name)
 	})
 	var index lockstore.SessionSlot
@@ -41,7 +42,7 @@ func (s *State) ListAges(cursor *peerpb.SessionCursor, isLeader bool, now clock.
 		index = lockstore.SessionSlot(cursor.GetSlot())
 	}
 	ageCount, slotCount := 0, 0
-	for _, table := range s.tables[first:] {
+	for _, table := range tables[first:] {
 		var ages *peerpb.SessionAges
 		for ; int(index) < table.liveness.length; index++ {
 			if slotCount++; ageCount == maxAgesPerPage || slotCount > maxSlotsPerPage {

@@ -27,25 +27,29 @@ func (s *State) GetStateSize(getName func(protocol.IdentityID) string) *meridian
 	return described
 }
 
-// recountCapacity must follow every addition or removal of a table.
+// recountCapacity counts every table, import and copy.
 func (s *State) recountCapacity() {
 	s.capacity.Size, s.capacity.SizesByIdentity = 0, lockstore.IdentitySizes{}
-	countTable := func(table *lockstore.Store) {
-		table.Capacity = &s.capacity
-		s.capacity.Size += table.Size
-		for identity, size := range table.SizesByIdentity.Flush() {
-			s.capacity.SizesByIdentity.AddSize(identity, size)
-		}
-	}
 	for _, table := range s.tables {
-		countTable(table.Store)
+		s.countStore(table.Store, 1)
 	}
 	for _, arriving := range s.imports {
-		countTable(arriving.table)
+		s.countStore(arriving.table, 1)
+	}
+}
+
+// countStore must follow the addition (sign 1) or removal (sign -1) of a table or an import.
+func (s *State) countStore(records *lockstore.Store, sign int) {
+	if records.Capacity = &s.capacity; sign < 0 {
+		records.Capacity = &lockstore.GroupCapacity{}
+	}
+	s.capacity.Size += sign * records.Size
+	for identity, size := range records.SizesByIdentity.Flush() {
+		s.capacity.SizesByIdentity.AddSize(identity, sign*size)
 	}
 	for _, held := range s.copies {
 		for _, version := range held.listVersions() {
-			countTable(version.records)
+			s.countStore(version.records, 1)
 		}
 	}
 }

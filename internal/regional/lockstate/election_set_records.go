@@ -41,10 +41,11 @@ func (s *State) appendSetCommands(commands []*statepb.Command, now clock.Instant
 		if table := s.tablesByName[summary.Namespace]; table != nil {
 			if change := table.compareSet(summary); change != nil {
 				changes[table] = append(changes[table], change)
+				s.getWorklist().activateTable(table)
 			}
 		}
 	}
-	for _, table := range s.tables {
+	for _, table := range s.ActiveTables() {
 		if table.current == nil || table.IsFrozen() || len(changes) == 0 && len(table.ElectionSets()) == 0 {
 			continue
 		}
@@ -133,7 +134,7 @@ func describeAbsentSet(name string, record lockstore.ElectionSet) *meridianv1.El
 // SummarizeElectionSets returns the sets of each namespace. Only a leader may report them.
 func (s *State) SummarizeElectionSets(now clock.Instant) map[string][]*meridianv1.ElectionSetStatus {
 	var absent []electionset.NamespaceSet
-	for _, table := range s.tables {
+	for _, table := range s.ActiveTables() {
 		namespace := table.Namespace.Name
 		mayLackMembers := s.electionSets.StartedAt() == 0 || s.electionSets.MayLackMembers(table.arrivedAt, now)
 		for _, name := range slices.Sorted(maps.Keys(table.ElectionSets())) {

@@ -41,8 +41,7 @@ func BuildView(full *meridianv1.Directory, groupName string) *meridianv1.Directo
 		view.Groups = slices.Insert(others, 0, group)
 	}
 	for _, namespace := range full.Namespaces {
-		if directory.GetTableGroup(namespace) == groupName || namespace.Move.GetDestinationGroup() == groupName ||
-			namespace.Secondary.GetGroup() == groupName {
+		if concernsGroup(namespace, groupName) {
 			view.Namespaces = append(view.Namespaces, namespace)
 		}
 	}
@@ -57,53 +56,59 @@ func (s *State) Group() *meridianv1.Group {
 	return s.view.Groups[0]
 }
 
-// setView copies view, whose strings alias a log entry or a snapshot.
-func (s *State) setView(view *meridianv1.Directory) error {
+// copyView returns a copy of view, whose strings alias a log entry or a snapshot.
+func copyView(view *meridianv1.Directory) (*meridianv1.Directory, error) {
+	copied := &meridianv1.Directory{}
+	return copied, cmp.Or(checkPolicies(view), copied.UnmarshalVT(protocol.Marshal(view)))
+}
+
+func checkPolicies(view *meridianv1.Directory) error {
 	for _, namespace := range view.GetNamespaces() {
 		if namespace.Policy < 0 || namespace.Policy >= PolicyCount {
 			return fmt.Errorf("namespace %s has the unknown policy %d", namespace.Name, namespace.Policy)
 		}
 	}
-	s.view, s.fastTiming = &meridianv1.Directory{}, directory.GetLeaseTiming(view, meridianv1.Policy_POLICY_FAST)
+	return nil
+}
+
+func (s *State) setView(view *meridianv1.Directory) {
+	s.view, s.fastTiming = view, directory.GetLeaseTiming(view, meridianv1.Policy_POLICY_FAST)
 	if len(view.GetGroups()) > 0 {
 		s.region = protocol.GetRegionID(view.Groups[0].Region)
 	}
-	return s.view.UnmarshalVT(protocol.Marshal(view))
 }
 
 func (s *State) applyDirectory(view *meridianv1.Directory, now clock.Instant) error {
-	previous, previousTiming := s.view, s.fastTiming
-	if view.GetLogId() == previous.LogId && view.GetIndex() <= previous.Index {
+	if IsViewObsolete(view, s.view) {
 		return nil
 	}
-	if err := s.setView(view); err != nil {
-		return err
+	next, err := copyView(view)
+	if err == nil {
+		s.switchView(next, now)
 	}
+	return err
+}
+
+// switchView takes ownership of next.
+func (s *State) switchView(next *meridianv1.Directory, now clock.Instant) {
+	previous, previousTiming, previousNamespaces := s.view, s.fastTiming, s.view.Namespaces
+	s.setView(next)
 	s.leaveView(previous)
 	if previous.Index == 0 || previous.LogId != s.view.LogId || previous.Recovery != nil && !previous.Recovery.Verifying {
 		s.globalLogTime = s.clock.time
 	}
-	previousTables := s.tablesByName
-	s.tables, s.tablesByName = nil, map[string]*Table{}
-	for _, namespace := range s.view.Namespaces {
-		if directory.GetTableGroup(namespace) != s.Group().GetName() {
-			continue
-		}
-		if table := s.selectTable(namespace, previousTables[namespace.Name], now); table != nil {
-			previousEntry := cmp.Or(table.Namespace, namespace)
-			s.addTable(namespace, table)
-			table.rescheduleShortExpiries(previousEntry, previousTiming)
+	if previous.LogId != s.view.LogId {
+		previousNamespaces = nil
+	}
+	s.updateTables(previousNamespaces, previousTiming, now)
+	for name, arriving := range s.imports {
+		if s.hasMoveEnded(name, protocol.MoveID(arriving.progress.MoveId)) {
+			s.dropImport(name)
 		}
 	}
-	maps.DeleteFunc(s.imports, func(name string, arriving *tableImport) bool {
-		return s.hasMoveEnded(name, protocol.MoveID(arriving.progress.MoveId))
-	})
 	maps.DeleteFunc(s.missingTables, func(name string, period *retryPeriod) bool {
 		return s.tablesByName[name] != nil || period.hasEnded(now)
 	})
-	s.dropEndedCopies()
-	s.recountCapacity()
-	return nil
 }
 
 // leaveView discards what is meaningful only in the global log of previous. It adds
@@ -112,11 +117,11 @@ func (s *State) leaveView(previous *meridianv1.Directory) {
 	outlasted := &meridianv1.Directory{Recovery: previous.Recovery}
 	if previous.LogId != s.view.LogId {
 		outlasted = previous
-		clear(s.tablesByName)
-		clear(s.copies)
+		s.dropAllTables()
 	}
-	if previous.LogId != s.view.LogId || s.view.Recovery != nil && !s.view.Recovery.Verifying {
+	if s.view.Recovery != nil && !s.view.Recovery.Verifying {
 		clear(s.imports) // No move is pending, and the ID of a lost one may be used again.
+		s.recountCapacity()
 	}
 	if s.view.Recovery != nil {
 		directory.OutlastDirectory(s.view.Recovery, outlasted)
@@ -142,7 +147,7 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 	case s.hasActivatedCopy(namespace):
 		return s.activateCopy(namespace, now)
 	case arriving != nil && arriving.progress.MoveId == namespace.TableId && arriving.progress.Complete:
-		delete(s.imports, namespace.Name)
+		s.dropImport(namespace.Name)
 		isLegacy := !arriving.table.HasHeader
 		imported := newTable(arriving.table, &s.sharedState, now)
 		if isLegacy && imported.HasHeader {
@@ -174,15 +179,6 @@ func (s *State) newEmptyStore(namespace *meridianv1.Namespace) *lockstore.Store 
 	return records
 }
 
-func (s *State) addTable(namespace *meridianv1.Namespace, table *Table) {
-	table.Namespace = namespace
-	floor, _ := directory.GetTokenRange(namespace)
-	table.Revision = max(table.Revision, floor)
-	table.followSecondary()
-	s.tables, s.tablesByName[namespace.Name] = append(s.tables, table), table
-	s.mayNeedReclaim = s.mayNeedReclaim || table.HasEndedSessions()
-}
-
 // NeedsEpoch reports whether the table should ask the global group for more tokens.
 func (t *Table) NeedsEpoch() bool {
 	return directory.NeedsTokenRange(t.Namespace, t.Revision) || t.LacksTokensForRecords()
@@ -203,15 +199,15 @@ func (s *State) importChunk(chunk *peerpb.ImportChunk) *peerpb.ImportReply {
 	if arriving == nil || arriving.progress.MoveId < chunk.MoveId || !arriving.progress.Complete && arriving.progress.StreamId < chunk.StreamId {
 		name := strings.Clone(chunk.Namespace)
 		arriving = &tableImport{table: lockstore.New(), progress: &peerpb.ImportReply{Namespace: name, MoveId: chunk.MoveId, StreamId: chunk.StreamId}}
+		s.dropImport(name)
 		s.imports[name] = arriving
-		s.recountCapacity()
+		s.countStore(arriving.table, 1)
 	}
 	progress := arriving.progress
 	if !progress.Complete && progress.StreamId == chunk.StreamId && progress.ChunkCount == chunk.Sequence {
 		if err := loadChunk(arriving.table, chunk.Data, s.version); err != nil || s.capacity.Size > s.capacity.MaxSize {
 			// The move makes no progress, so the global group aborts it.
-			delete(s.imports, chunk.Namespace)
-			s.recountCapacity()
+			s.dropImport(chunk.Namespace)
 			return &peerpb.ImportReply{Namespace: progress.Namespace, MoveId: progress.MoveId, Full: err == nil}
 		}
 		progress.ChunkCount, progress.Complete = progress.ChunkCount+1, chunk.Final

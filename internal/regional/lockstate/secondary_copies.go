@@ -60,12 +60,25 @@ func (s *State) findCopiedNamespace(name string, secondaryID uint64) *meridianv1
 	return nil
 }
 
-// dropEndedCopies follows each applied directory, once that has activated its copies.
-func (s *State) dropEndedCopies() {
-	maps.DeleteFunc(s.copies, func(name string, held *secondaryCopy) bool {
-		return s.findCopiedNamespace(name, held.secondaryID) == nil
-	})
-	s.pruneCopyingTables()
+// dropEndedCopy follows each change of the directory's entry for name, once that has activated its copy.
+func (s *State) dropEndedCopy(name string) {
+	if held := s.copies[name]; held != nil && s.findCopiedNamespace(name, held.secondaryID) == nil {
+		s.dropCopy(name)
+	}
+}
+
+func (s *State) dropCopy(name string) {
+	for _, version := range s.copies[name].listVersions() {
+		s.uncountVersion(version)
+	}
+	delete(s.copies, name)
+}
+
+// uncountVersion precedes the removal of version, which may be nil.
+func (s *State) uncountVersion(version *copyVersion) {
+	if version != nil {
+		s.countStore(version.records, -1)
+	}
 }
 
 func (s *State) applyCopyChunk(context *Context, chunk *peerpb.CopyChunk) {
@@ -91,8 +104,8 @@ func (s *State) applyCopyChunk(context *Context, chunk *peerpb.CopyChunk) {
 		reply.HasGap = !s.applyPiece(held, chunk)
 	}
 	if pending := held.pending; pending != nil && pending.index <= held.getIndex() {
+		s.uncountVersion(pending)
 		held.pending = nil
-		s.recountCapacity()
 	} else if pending != nil {
 		reply.PendingTerm, reply.PendingIndex, reply.PieceCount = pending.term, pending.index, pending.pieceCount
 	}
@@ -116,22 +129,17 @@ func (s *State) applyPiece(held *secondaryCopy, piece *peerpb.CopyChunk) bool {
 		order = cmp.Or(cmp.Compare(piece.Term, held.pending.term), cmp.Compare(piece.Index, held.pending.index))
 	}
 	if order > 0 && piece.Piece == 0 {
-		isReplacement := held.pending != nil
+		s.uncountVersion(held.pending)
 		held.pending, order = &copyVersion{records: lockstore.New(), index: piece.Index, term: piece.Term}, 0
-		if held.pending.records.Capacity = &s.capacity; isReplacement {
-			s.recountCapacity()
-		}
+		s.countStore(held.pending.records, 1)
 	}
 	if order > 0 || order == 0 && piece.Piece > held.pending.pieceCount {
 		return false
 	}
 	if pending := held.pending; order == 0 && piece.Piece == pending.pieceCount { // Guard COPY_PIECE_ORDER.
 		if pending.pieceCount++; s.loadCopyChunk(pending, piece) && piece.IsLastPiece {
-			isReplacement := held.complete != nil
+			s.uncountVersion(held.complete)
 			held.complete, held.pending, pending.term, pending.pieceCount, s.hasCopyReports = pending, nil, 0, 0, true
-			if isReplacement {
-				s.recountCapacity()
-			}
 		}
 	}
 	return true
@@ -169,7 +177,7 @@ func (s *State) hasActivatedCopy(namespace *meridianv1.Namespace) bool {
 // local sessions of the lost owner, whose tombstones and minimum holds it lacks.
 func (s *State) activateCopy(namespace *meridianv1.Namespace, now clock.Instant) *Table {
 	version := s.copies[namespace.Name].complete
-	delete(s.copies, namespace.Name)
+	s.dropCopy(namespace.Name)
 	records := version.records
 	records.RestartAge(records.Age + s.clock.time - version.time)
 	records.TableHeader = lockstore.TableHeader{HasHeader: true, HasPredecessor: true, StartIndex: namespace.TableId}

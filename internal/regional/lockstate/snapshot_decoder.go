@@ -66,7 +66,9 @@ func (s *State) loadHeader(header *statepb.Header) error {
 	s.unstableTermCount, s.logID, s.historyID = header.UnstableTermCount, header.LogId, header.HistoryId
 	s.clock.applyTime(header.TimeMs, 0)
 	s.globalLogTime = time.Duration(header.GlobalLogTimeMs) * time.Millisecond
-	return s.setView(header.View)
+	view, err := copyView(header.View)
+	s.setView(view)
+	return err
 }
 
 // FinishState returns the decoded state. Every session gets a full TTL from now.

@@ -46,6 +46,9 @@ type Table struct {
 
 	// requestCount is local knowledge: followers do not see reads.
 	requestCount uint64
+	// isActive is true while the worklist has the table as active. It last checked at checkedRequestCount.
+	isActive            bool
+	checkedRequestCount uint64
 
 	// tracker is nil unless the table has a secondary.
 	tracker *changeTracker
@@ -108,6 +111,9 @@ func (t *Table) Capture() *lockstore.TableCapture {
 	t.refreshAge()
 	return t.Store.Capture()
 }
+
+// GetName returns the name of the table's namespace.
+func (t *Table) GetName() string { return t.Namespace.Name }
 
 // LockCount returns the number of locks that have a holder or waiters.
 func (t *Table) LockCount() int { return t.Locks.GetCount() }

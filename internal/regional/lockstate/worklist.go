@@ -6,46 +6,74 @@ import (
 	"strings"
 	"time"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 // worklist finds the tables that have background work, so that the cost of a tick
 // or of a reclaim command does not grow with the number of namespaces. It is derived
-// from the tables, which update it, and is rebuilt for each applied directory.
+// from the tables, which update it.
 type worklist struct {
-	view *meridianv1.Directory
 	// scans has every table, ordered by nextScanTime.
 	scans tableHeap
 	// reclaimable has every table with ended sessions, and possibly others. It is
 	// sorted by name, because the order of reclaiming is replicated behavior.
 	reclaimable []*Table
+	// active is sorted by name (activity.go).
+	active          []*Table
+	nextIdleCheckAt clock.Instant
+	// nextPhase is the scanPhase of the next table.
+	nextPhase time.Duration
 }
 
+// scanPhaseStep is the golden section of scanInterval, whose multiples spread evenly whatever their number.
+const scanPhaseStep = scanInterval * 618034 / 1000000
+
 func (s *State) getWorklist() *worklist {
-	if s.worklist == nil || s.worklist.view != s.view {
-		s.worklist = &worklist{view: s.view}
-		for index, table := range s.tables {
-			table.worklist, table.scanPhase = s.worklist, scanInterval*time.Duration(index)/time.Duration(len(s.tables))
-			heap.Push(&s.worklist.scans, table)
-			if table.HasEndedSessions() {
-				s.worklist.addReclaimable(table)
-			}
+	if s.worklist == nil {
+		s.worklist = &worklist{}
+		for _, table := range s.tables {
+			s.worklist.addTable(table)
 		}
 	}
 	return s.worklist
 }
 
-// addReclaimable does nothing for the nil worklist of a table that is not listed yet.
+func (w *worklist) addTable(table *Table) {
+	table.worklist, table.scanPhase, w.nextPhase = w, w.nextPhase, (w.nextPhase+scanPhaseStep)%scanInterval
+	heap.Push(&w.scans, table)
+	if table.HasEndedSessions() {
+		w.addReclaimable(table)
+	}
+	w.activateIfBusy(table)
+}
+
+// removeTable must be followed by purgeDroppedTables.
+func (w *worklist) removeTable(table *Table) {
+	heap.Remove(&w.scans, table.heapIndex)
+	table.worklist = nil
+}
+
+func (w *worklist) purgeDroppedTables() {
+	isDropped := func(table *Table) bool { return table.worklist == nil }
+	w.reclaimable, w.active = slices.DeleteFunc(w.reclaimable, isDropped), slices.DeleteFunc(w.active, isDropped)
+}
+
+// addReclaimable does nothing for the nil worklist of a table that is not listed.
 func (w *worklist) addReclaimable(table *Table) {
-	if w == nil {
-		return
+	if w != nil {
+		w.reclaimable = insertByName(w.reclaimable, table)
 	}
-	compareNames := func(a, b *Table) int { return strings.Compare(a.Namespace.Name, b.Namespace.Name) }
-	if index, isListed := slices.BinarySearchFunc(w.reclaimable, table, compareNames); !isListed {
-		w.reclaimable = slices.Insert(w.reclaimable, index, table)
+}
+
+// insertByName replaces a table of the same name.
+func insertByName(tables []*Table, table *Table) []*Table {
+	index, isListed := slices.BinarySearchFunc(tables, table, func(a, b *Table) int { return strings.Compare(a.GetName(), b.GetName()) })
+	if !isListed {
+		return slices.Insert(tables, index, table)
 	}
+	tables[index] = table
+	return tables
 }
 
 // listReclaimable returns the tables that have ended sessions, sorted by name.
@@ -96,4 +124,9 @@ func (h *tableHeap) Push(value any) {
 	table.heapIndex, *h = len(*h), append(*h, table)
 }
 
-func (*tableHeap) Pop() any { panic("a table leaves a worklist only when that is rebuilt") }
+func (h *tableHeap) Pop() any {
+	last := len(*h) - 1
+	table := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return table
+}

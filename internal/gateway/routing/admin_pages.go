@@ -1,0 +1,71 @@
+package routing
+
+// An admin response costs the router's thread time only for the namespaces that the client gets.
+
+import (
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+)
+
+func (c *Connection) canRead(namespace string) bool {
+	return c.options.CanRead == nil || c.options.CanRead(namespace)
+}
+
+// getForwardedPage returns the page that the recipient of request may apply, or nil. A replica
+// knows no rights, and a voter must return a directory that the gateway can adopt.
+func getForwardedPage(connection *Connection, request *meridianv1.AdminRequest) *meridianv1.NamespacePage {
+	if request.GetGetNodeStatus() != nil && (request.NamespacePage.GetMaxCount() == 0 || connection.canRead(config.Wildcard)) {
+		return request.NamespacePage
+	}
+	return nil
+}
+
+// expandDelta puts the directory that the delta in reply stands for into its response. It is false if that fails.
+func (c *adminCall) expandDelta(reply *peerpb.AdminReply) (response *meridianv1.Response, isValid bool) {
+	if reply.DirectoryDelta == nil {
+		return reply.Response, true
+	}
+	response = reply.Response.CloneVT()
+	if response.GetAdmin() == nil {
+		return nil, false
+	}
+	response.Admin.Directory = directory.ApplyDelta(c.knownDirectory, reply.DirectoryDelta)
+	return response, response.Admin.Directory != nil
+}
+
+// selectPage returns a copy of response with the requested namespaces. It shares their entries, and the directory's fields.
+func (c *adminCall) selectPage(response *meridianv1.Response) *meridianv1.Response {
+	response = protocol.CopyShallow(response)
+	if response.Admin == nil {
+		return response
+	}
+	admin, page := protocol.CopyShallow(response.Admin), c.request.NamespacePage
+	if admin.Directory != nil {
+		namespaces := protocol.SelectPage(admin.Directory.Namespaces, page, (*meridianv1.Namespace).GetName, c.connection.canRead)
+		admin.Directory = directory.ReplaceNamespaces(admin.Directory, namespaces)
+	}
+	if admin.NodeStatus != nil {
+		status := protocol.CopyShallow(admin.NodeStatus)
+		status.Namespaces = protocol.SelectPage(status.Namespaces, page, (*meridianv1.NamespaceStatus).GetName, c.connection.canRead)
+		status.StateSize, admin.NodeStatus = status.StateSize.CloneVT(), status
+	}
+	response.Admin = admin
+	return response
+}
+
+func (c *adminCall) sendResponse(response *meridianv1.Response) {
+	connection := c.connection
+	namespaceCount := len(response.Admin.GetDirectory().GetNamespaces()) + len(response.Admin.GetNodeStatus().GetNamespaces())
+	if namespaceCount <= protocol.MaxNamespacesPerPage || connection.options.EncodeLarge == nil {
+		connection.sendResponse(c.requestID, response)
+		return
+	}
+	connection.options.EncodeLarge(response, protocol.IsAdminQuery(c.request), func(item []byte) {
+		if !connection.isClosed {
+			connection.options.Deliver(item)
+		}
+	})
+}
