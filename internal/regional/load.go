@@ -62,7 +62,10 @@ func (m *loadMeter) takeSample(state *lockstate.State, now clock.Instant) bool {
 	m.tables, m.busiest = make(map[*lockstate.Table]tableLoad, len(previous)), nil
 	for _, table := range state.ActiveTables() {
 		load, isKnown := previous[table]
-		if isKnown {
+		if !isKnown {
+			load.requestCount = table.ActivationRequestCount()
+		}
+		if previous != nil {
 			load.rate.addSample(float64(table.RequestCount()-load.requestCount) / elapsed.Seconds())
 		}
 		m.tables[table] = tableLoad{table.RequestCount(), load.rate}

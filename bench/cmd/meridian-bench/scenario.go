@@ -44,6 +44,7 @@ func newScenarioCommand() *cobra.Command {
 	flags.DurationVar(&options.SlowLinkDuration, "slow-link-duration", 3*time.Minute, "slow-link, fast-slow-link: total time with slow links")
 	flags.StringVar(&options.Policy, "policy", "", "the `POLICY` of the hot region's namespace (default: the scenario's)")
 	flags.StringSliceVar(&options.FloodNames, "floods", nil, "noisy-neighbor: `NAMES` of the floods, such as gets,listings (default: all)")
+	flags.IntVar(&options.NamespaceCount, "namespace-count", 20_000, "namespaces that the many-namespaces scenarios create")
 	flags.StringArrayVar(&options.LoadFlags, "load-flag", nil, "a further `FLAG` for the workers, as in --load-flag=--rate=30000; repeatable")
 	flags.IntVar(&options.IdentityCount, "identities", identities.DefaultCount, "identities of Meridian's clients")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "replicas per region: 3 or 5")

@@ -43,6 +43,8 @@ type Options struct {
 	SlowLinkDuration time.Duration
 	// Policy replaces the policy of the hot region's namespace.
 	Policy string
+	// NamespaceCount is the number that the many-namespaces scenarios create. Scale does not apply.
+	NamespaceCount int
 	// FloodNames are the floods of a noisy neighbor, in order. The default is all.
 	FloodNames []string
 	// LoadFlags follow, and so override, the flags that a scenario gives its workers.
@@ -78,6 +80,16 @@ func ListScenarios() []Scenario {
 		{Name: "renewals", Description: "T6: steady and synchronized renewals, then a gateway dies", loadsAllRegions: true, run: runRenewals},
 		{Name: "renewals-1000", Description: "T6: in 1,000 namespaces instead of 20", loadsAllRegions: true, run: runRenewalsInManyNamespaces},
 		{Name: "mixed", Description: "T16: a tenth of the peak in 1,000 namespaces, with long names, reads, watches and waits", loadsAllRegions: true, run: runMixed},
+		{
+			Name: "many-namespaces", Description: "T25: 20,000 namespaces are created beside a tenth of the peak; then status, a backup, a drain and a failback",
+			timing: config.Timing{FailbackHoldDown: moveHoldDown}, run: runManyNamespaces,
+		},
+		{Name: "many-namespaces-peak", Description: "T25: hot-peak beside 20,000 namespaces", run: addManyNamespaces(runPeak)},
+		{Name: "many-namespaces-renewals", Description: "T25: renewals-1000 beside 20,000 namespaces", loadsAllRegions: true, run: addManyNamespaces(runRenewalsInManyNamespaces)},
+		{
+			Name: "many-namespaces-region-loss", Description: "T25: region-loss beside 20,000 namespaces",
+			loadsAllRegions: true, votersPerRegion: 3, run: addManyNamespaces(runRegionLoss),
+		},
 		{Name: "mass-expiry", Description: "T7: 30,000 sessions die, and their connections close", run: expiryVariant{}.run},
 		{Name: "mass-expiry-silent", Description: "T7: their connections stay open", run: expiryVariant{isUnresponsive: true}.run},
 		{Name: "mass-expiry-leader-kill", Description: "T7: the leader is killed while they expire", run: expiryVariant{killsLeader: true}.run},

@@ -55,6 +55,9 @@ func (w *worklist) activateIfBusy(table *Table) {
 // activateTable does nothing for the nil worklist of a table that is not listed yet.
 func (w *worklist) activateTable(table *Table) {
 	if w != nil && !table.isActive {
-		table.isActive, w.active = true, insertByName(w.active, table)
+		table.isActive, table.activationRequestCount, w.active = true, table.requestCount, insertByName(w.active, table)
 	}
 }
+
+// ActivationRequestCount returns the value of RequestCount when the table last became active.
+func (t *Table) ActivationRequestCount() uint64 { return t.activationRequestCount }

@@ -47,8 +47,8 @@ type Table struct {
 	// requestCount is local knowledge: followers do not see reads.
 	requestCount uint64
 	// isActive is true while the worklist has the table as active. It last checked at checkedRequestCount.
-	isActive            bool
-	checkedRequestCount uint64
+	isActive                                    bool
+	checkedRequestCount, activationRequestCount uint64
 
 	// tracker is nil unless the table has a secondary.
 	tracker *changeTracker
