@@ -122,7 +122,7 @@ func (p *planner) advanceBalancingRound(region string) {
 		return
 	}
 	balance.regionHolds[region] = p.now.Add(max(p.timing.FailbackHoldDown, minImbalanceDuration))
-	owners, dueAt := newPlacement(p.state, p.renewing), p.now
+	owners, dueAt := newCountedPlacement(p.state, p.renewing, p.census.groupCounts), p.now
 	for ; len(round.moves) > 0 && dueAt.Sub(p.now) < minBalancingStep; round.moves = round.moves[1:] {
 		move := round.moves[0]
 		namespace, destination := directory.FindNamespace(p.state.Directory, move.namespace), directory.FindGroup(p.state.Directory, move.destination)

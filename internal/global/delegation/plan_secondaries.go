@@ -89,7 +89,7 @@ func (p *planner) planSecondaries() {
 }
 
 func newSecondaryPlanner(p *planner) *secondaryPlanner {
-	s := &secondaryPlanner{planner: p, groups: newPlacement(p.state, p.renewing), hasLapsed: map[string]bool{}}
+	s := &secondaryPlanner{planner: p, groups: newCountedPlacement(p.state, p.renewing, p.census.groupCounts), hasLapsed: map[string]bool{}}
 	for id, lease := range p.state.iterateLeases() {
 		if id.Policy == policyFast {
 			s.hasLapsed[id.Group] = lease.Revoked || p.hasLapsed(id, lease)
