@@ -30,7 +30,7 @@ func printStatus(output io.Writer, status statusOutput) error {
 			return err
 		}
 	}
-	if err := printSecondaries(output, status.Namespaces); err != nil {
+	if err := printSecondaries(output, status.ListNotableNamespaces()); err != nil {
 		return err
 	}
 	if err := printElectionSetCounts(output, status.ElectionSets); err != nil {

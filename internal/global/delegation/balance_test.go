@@ -221,7 +221,7 @@ func TestBalancingPausesASmallShareOfTheLoadAtATime(t *testing.T) {
 func TestBalancingRoundSkipsObsoleteMoves(t *testing.T) {
 	f := newSharedNodeFixture(t)
 	rates := f.createEvenNamespaces(20)
-	for !f.state.HasPendingMove() {
+	for !f.coordinator.HasPendingMove() {
 		f.runUnderLoad(time.Second, rates)
 	}
 	f.completeMoves()
@@ -232,6 +232,6 @@ func TestBalancingRoundSkipsObsoleteMoves(t *testing.T) {
 	f.completeMoves()
 	for range fullRoundDuration / time.Second {
 		f.runUnderLoad(time.Second, rates)
-		require.False(t, f.state.HasPendingMove())
+		require.False(t, f.coordinator.HasPendingMove())
 	}
 }

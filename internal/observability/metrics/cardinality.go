@@ -38,6 +38,7 @@ func limitNamespaces(status *meridianv1.NodeStatus) *meridianv1.NodeStatus {
 			continue
 		}
 		aggregate.Serving = aggregate.Serving && namespace.Serving
+		aggregate.SecondaryLagMs = max(aggregate.SecondaryLagMs, namespace.SecondaryLagMs)
 		aggregate.SessionCount += namespace.SessionCount
 		aggregate.LockCount += namespace.LockCount
 		aggregate.WaiterCount += namespace.WaiterCount
