@@ -47,6 +47,10 @@ type fixture struct {
 	isRemote      bool
 	commitDelay   time.Duration
 	importReply   *peerpb.ImportReply
+	// gatewayRegion is that of a remote gateway.
+	gatewayRegion protocol.RegionID
+	onApply       func(entry []byte)
+	onRequest     func(*meridianv1.Request)
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -125,7 +129,11 @@ func (f *fixture) setLease(milliseconds uint32) {
 func (f *fixture) apply(commands ...*statepb.Command) {
 	entry := f.state.EncodeLeaderEntry(f.context, nil, f.state.version, commands)
 	f.entries, f.context.SharedAt = append(f.entries, entry), f.context.Now.Add(-f.commitDelay)
+	f.context.Index++
 	require.NoError(f.t, f.state.Apply(f.context, entry))
+	if f.onApply != nil {
+		f.onApply(entry)
+	}
 	for _, table := range f.state.tables {
 		if table.current != nil && table.Sessions.GetCapacity() <= lockstore.RecordsPerPage && table.Locks.GetCapacity() <= lockstore.RecordsPerPage {
 			require.NoError(f.t, table.current.records.CheckInvariants())
@@ -167,7 +175,10 @@ func (f *fixture) buildBatch(request *meridianv1.Request) *peerpb.Batch {
 		request.Attach = &meridianv1.Attach{TtlMs: clock.ToMilliseconds(testTTL), Label: getSessionLabel(request.SessionId)}
 	}
 	segment := protocol.Segment{Connection: f.connection, Identity: f.identity, Items: protocol.AppendItem(nil, request)}
-	return &peerpb.Batch{Gateway: f.gateway, Segments: protocol.AppendSegment(nil, segment), IsRemote: f.isRemote, HasMarkedRenewals: request.Operation == meridianv1.Operation_OPERATION_RENEW}
+	if f.onRequest != nil {
+		f.onRequest(request)
+	}
+	return &peerpb.Batch{Id: request.Id, RegionId: uint32(f.gatewayRegion), Gateway: f.gateway, Segments: protocol.AppendSegment(nil, segment), IsRemote: f.isRemote, HasMarkedRenewals: request.Operation == meridianv1.Operation_OPERATION_RENEW}
 }
 
 func getSessionLabel(sessionID uint64) string { return "session-" + string(rune('a'+sessionID%26)) }

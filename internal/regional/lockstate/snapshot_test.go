@@ -35,7 +35,7 @@ func (f *fixture) applyRandomCommands(random *rand.Rand, count int) {
 		for _, i := range random.Perm(12)[:1+random.IntN(5)/3*random.IntN(3)] {
 			names = append(names, fmt.Sprint(strings.Repeat("n", i*9), i))
 		}
-		sessionID, holder := 1+random.Uint64N(8), f.getLock(names[0])
+		sessionID, holder := 1+random.Uint64N(8), f.getTable().describeLock(names[0], "")
 		value := bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(2)*random.IntN(150))
 		request := buildAcquire(sessionID, random.IntN(4) > 0, names...)
 		switch choice := random.IntN(24); {
