@@ -36,9 +36,14 @@ func (s *State) recountCapacity() {
 	for _, arriving := range s.imports {
 		s.countStore(arriving.table, 1)
 	}
+	for _, held := range s.copies {
+		for _, version := range held.listVersions() {
+			s.countStore(version.records, 1)
+		}
+	}
 }
 
-// countStore must follow the addition (sign 1) or removal (sign -1) of a table or an import.
+// countStore must follow the addition (sign 1) or removal (sign -1) of a table, an import or a copy.
 func (s *State) countStore(records *lockstore.Store, sign int) {
 	if records.Capacity = &s.capacity; sign < 0 {
 		records.Capacity = &lockstore.GroupCapacity{}
@@ -46,10 +51,5 @@ func (s *State) countStore(records *lockstore.Store, sign int) {
 	s.capacity.Size += sign * records.Size
 	for identity, size := range records.SizesByIdentity.Flush() {
 		s.capacity.SizesByIdentity.AddSize(identity, sign*size)
-	}
-	for _, held := range s.copies {
-		for _, version := range held.listVersions() {
-			s.countStore(version.records, 1)
-		}
 	}
 }
