@@ -72,7 +72,7 @@ func TestActivationKeepsRemoteMinimumHoldsAndOutlastsLocalOnes(t *testing.T) {
 	require.True(t, remainder >= hold/2 && remainder < hold, remainder)
 	require.Equal(t, statusLocked, owner.write(buildAcquire(4, false, "remote")).Status)
 	require.Equal(t, statusQueued, owner.write(repeatAcquire(waiter)).Status)
-	owner.advanceClock(hold + time.Second)
+	owner.advanceClock(owner.context.Drift.Stretch(hold) + time.Second)
 	require.Equal(t, statusOK, owner.write(buildAcquire(4, false, "remote")).Status)
 	require.Equal(t, statusOK, owner.write(repeatAcquire(waiter)).Status)
 }
