@@ -87,7 +87,7 @@ func (t *trial) measureQueries(ctx context.Context) error {
 		case arguments[0] == "status":
 			t.outcome.ExpectAtMost("meridian status, ms", toMilliseconds(elapsed), 1000)
 		default:
-			t.outcome.RecordValue("meridian "+arguments[0]+", ms", toMilliseconds(elapsed))
+			t.outcome.RecordValue("meridian "+strings.Join(slices.DeleteFunc(arguments, filepath.IsAbs), " ")+", ms", toMilliseconds(elapsed))
 		}
 	}
 	return nil

@@ -270,7 +270,7 @@ func (a *adminRelay) handleReply(from string, reply *peerpb.AdminReply) {
 		return
 	}
 	call := a.calls[index]
-	response, isValid := call.expandDelta(reply)
+	response, isValid := call.expandDelta(reply, a.router.Directory())
 	if !isValid {
 		return
 	}

@@ -24,7 +24,7 @@ func getForwardedPage(connection *Connection, request *meridianv1.AdminRequest) 
 }
 
 // expandDelta puts the directory that the delta in reply stands for into its response. It is false if that fails.
-func (c *adminCall) expandDelta(reply *peerpb.AdminReply) (response *meridianv1.Response, isValid bool) {
+func (c *adminCall) expandDelta(reply *peerpb.AdminReply, current *meridianv1.Directory) (response *meridianv1.Response, isValid bool) {
 	if reply.DirectoryDelta == nil {
 		return reply.Response, true
 	}
@@ -32,7 +32,11 @@ func (c *adminCall) expandDelta(reply *peerpb.AdminReply) (response *meridianv1.
 	if response.GetAdmin() == nil {
 		return nil, false
 	}
-	response.Admin.Directory = directory.ApplyDelta(c.knownDirectory, reply.DirectoryDelta)
+	if directory.GetPosition(current) == directory.GetPosition(reply.DirectoryDelta.Changed) { // The push has arrived first.
+		response.Admin.Directory = current
+	} else {
+		response.Admin.Directory = directory.ApplyDelta(c.knownDirectory, reply.DirectoryDelta)
+	}
 	return response, response.Admin.Directory != nil
 }
 

@@ -31,6 +31,9 @@ const (
 	// maxCoveredLead exceeds the lead that a restore can cover by the wall clock. Beyond it, short ranges protect nothing.
 	maxCoveredLead = protocol.Token(2 * time.Minute)
 
+	// maxReplacedRanges bounds the work that one entry causes on every gateway's and replica's thread.
+	maxReplacedRanges = 4096
+
 	// A namespace's weight rises by weightFactor whenever its owner asks for more tokens.
 	weightFactor = 1 << 8
 )
@@ -144,10 +147,11 @@ func (s *State) hasShortShare(clockToken protocol.Token) bool {
 
 // replaceShortRanges includes the ranges that would soon be due, so that one entry serves many namespaces.
 func (t *transition) replaceShortRanges() {
-	supply := t.getTokenSupply()
+	supply, replacedCount := t.getTokenSupply(), 0
 	for _, namespace := range t.Directory.Namespaces {
-		if supply.needsRange(namespace, 150) && t.checkEpochAvailable(namespace) == nil {
-			t.cutTokenRange(namespace, 0)
+		if replacedCount < maxReplacedRanges && supply.needsRange(namespace, 150) && t.checkEpochAvailable(namespace) == nil {
+			t.cutTokenRange(t.editNamespace(namespace), 0)
+			replacedCount++
 		}
 	}
 }
