@@ -14,7 +14,7 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save the namespaces, their owners and their token ranges",
-		Long: `Replace FILE atomically with a linearizable copy of the directory, for
+		Long: `Replace FILE atomically with a current copy of the directory, for
 "meridian init --from-backup". Locks and sessions are not saved. The identity
 needs the read right on "*".`,
 		Args: cobra.ExactArgs(1),

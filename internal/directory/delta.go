@@ -2,8 +2,11 @@ package directory
 
 import (
 	"slices"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
@@ -18,6 +21,9 @@ const (
 	// A pushed delta repeats earlier steps up to these totals, so that a lost message needs no query.
 	maxRepeatedStepCount = 8
 	maxRepeatedNameCount = 64
+	// Whole directories go to one recipient at about 2 MB/s.
+	maxUnpacedNamespaceCount   = 1024
+	answerIntervalPerNamespace = 50 * time.Microsecond
 )
 
 // History has the names that the latest directories of one lineage have changed. The zero value is empty.
@@ -26,6 +32,14 @@ type History struct {
 	// steps lead to current, oldest first. They have nameCount names.
 	steps     []historyStep
 	nameCount int
+
+	nextWholeAnswerAt map[recipient]clock.Instant
+}
+
+type recipient struct {
+	node  string
+	role  meridianv1.Role
+	group string
 }
 
 // historyStep has the names whose entries differ between base and the next recorded directory.
@@ -81,8 +95,25 @@ func (h *History) BuildPush(base Position, target *meridianv1.Directory) *peerpb
 	return h.BuildDelta(base, target)
 }
 
-// NewAnswer returns an envelope with target or its delta, for the sender of the DirectoryQuery in request.
-func (h *History) NewAnswer(request *peerpb.Envelope, target *meridianv1.Directory) *peerpb.Envelope {
+// SendAnswer answers the DirectoryQuery in request with target. A node without a directory repeats
+// its query every 100 ms, so it gets no second copy of a large one while the first may be in transit.
+func (h *History) SendAnswer(environment actor.Environment, request *peerpb.Envelope, target *meridianv1.Directory) {
+	answer, now := h.newAnswer(request, target), environment.Now()
+	if excessCount := len(answer.GetDirectory().GetNamespaces()) - maxUnpacedNamespaceCount; excessCount > 0 {
+		key := recipient{request.From, request.FromRole, request.FromGroup}
+		if now < h.nextWholeAnswerAt[key] {
+			return
+		}
+		if h.nextWholeAnswerAt == nil {
+			h.nextWholeAnswerAt = map[recipient]clock.Instant{}
+		}
+		h.nextWholeAnswerAt[key] = now.Add(time.Duration(excessCount) * answerIntervalPerNamespace)
+	}
+	environment.Send(answer)
+}
+
+// newAnswer returns an envelope with target or its delta, for the sender of the DirectoryQuery in request.
+func (h *History) newAnswer(request *peerpb.Envelope, target *meridianv1.Directory) *peerpb.Envelope {
 	answer := &peerpb.Envelope{
 		To: request.From, ToRole: request.FromRole, ToGroup: request.FromGroup, Lane: peerpb.Lane_LANE_DATA,
 		Body: &peerpb.Envelope_Directory{Directory: target},

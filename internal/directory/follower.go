@@ -161,6 +161,6 @@ func (f *Follower) Query(node string, role meridianv1.Role, group string) {
 // AnswerQuery sends the current directory if the DirectoryQuery in envelope knows an older one.
 func (f *Follower) AnswerQuery(envelope *peerpb.Envelope) {
 	if IsUnknownTo(f.current, envelope.GetDirectoryQuery()) {
-		f.environment.Send(f.history.NewAnswer(envelope, f.current))
+		f.history.SendAnswer(f.environment, envelope, f.current)
 	}
 }

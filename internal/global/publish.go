@@ -76,7 +76,7 @@ func (v *Voter) answerDirectoryQuery(envelope *peerpb.Envelope, query *peerpb.Di
 	case query.GetChallenge() != nil:
 		v.readDirectory(func() { sendConfirmation(v.publication.history.NewConfirmation(query, v.Directory())) })
 	case directory.IsUnknownTo(v.publication.directory, query):
-		v.environment.Send(v.publication.history.NewAnswer(envelope, v.publication.directory))
+		v.publication.history.SendAnswer(v.environment, envelope, v.publication.directory)
 	}
 }
 

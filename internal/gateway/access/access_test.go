@@ -33,20 +33,22 @@ var testConfig = &config.Config{
 func TestAuthorize(t *testing.T) {
 	controller := NewController(testConfig, true)
 	for text, expected := range map[string]string{
-		`GET namespace:"orders"`:                                    "reader worker owner operator",
-		`WATCH namespace:"orders-eu"`:                               "worker owner operator",
-		`LIST namespace:"payments"`:                                 "operator",
-		`ACQUIRE namespace:"orders"`:                                "worker owner operator",
-		`RENEW namespace:"orders"`:                                  "worker owner operator",
-		`FORCE_RELEASE namespace:"orders"`:                          "owner operator",
-		`ADMIN admin{get_directory{}}`:                              "reader worker owner operator",
-		`ADMIN admin{get_directory{complete:true}}`:                 "operator",
-		`ADMIN admin{move_namespace{name:"orders"}}`:                "owner operator",
-		`ADMIN admin{delete_namespace{name:"other"}}`:               "owner operator",
-		`ADMIN admin{create_namespace{name:"payments"}}`:            "operator",
-		`ADMIN admin{group:"east" delete_namespace{name:"other"}}`:  "operator",
-		`ADMIN admin{node:"east-1" delete_namespace{name:"other"}}`: "operator",
-		`ADMIN admin{attest_disk_current{}}`:                        "operator",
+		`GET namespace:"orders"`:                                                             "reader worker owner operator",
+		`WATCH namespace:"orders-eu"`:                                                        "worker owner operator",
+		`LIST namespace:"payments"`:                                                          "operator",
+		`ACQUIRE namespace:"orders"`:                                                         "worker owner operator",
+		`RENEW namespace:"orders"`:                                                           "worker owner operator",
+		`FORCE_RELEASE namespace:"orders"`:                                                   "owner operator",
+		`ADMIN admin{get_directory{}}`:                                                       "reader worker owner operator",
+		`ADMIN admin{get_directory{complete:true}}`:                                          "operator",
+		`ADMIN admin{move_namespace{name:"orders"}}`:                                         "owner operator",
+		`ADMIN admin{delete_namespace{name:"other"}}`:                                        "owner operator",
+		`ADMIN admin{create_namespace{name:"payments"}}`:                                     "operator",
+		`ADMIN admin{group:"east" delete_namespace{name:"other"}}`:                           "operator",
+		`ADMIN admin{node:"east-1" delete_namespace{name:"other"}}`:                          "operator",
+		`ADMIN admin{create_namespace{name:"other" additional_names:"orders-eu"}}`:           "owner operator",
+		`ADMIN admin{create_namespace{name:"other" additional_names:["payments","orders"]}}`: "operator",
+		`ADMIN admin{attest_disk_current{}}`:                                                 "operator",
 	} {
 		var request meridianv1.Request
 		require.NoError(t, prototext.Unmarshal([]byte("operation:OPERATION_"+text), &request))

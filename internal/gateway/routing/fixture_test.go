@@ -2,6 +2,7 @@ package routing
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +73,7 @@ func (f *fixture) buildDirectory(owners map[string]string) *meridianv1.Directory
 	for name, group := range owners {
 		directory.Namespaces = append(directory.Namespaces, &meridianv1.Namespace{Name: name, Group: group})
 	}
+	slices.SortFunc(directory.Namespaces, func(a, b *meridianv1.Namespace) int { return strings.Compare(a.Name, b.Name) })
 	return directory
 }
 

@@ -124,7 +124,7 @@ func TestCopyOfACreationHasNoEffect(t *testing.T) {
 func newFullFixture(t testing.TB) *fixture {
 	f := newStartingFixture(t, "a")
 	for i := range protocol.MaxNamespaceCount - 1 {
-		f.config.Namespaces = append(f.config.Namespaces, config.Namespace{Name: fmt.Sprintf("n%04d", i), Group: "a"})
+		f.config.Namespaces = append(f.config.Namespaces, config.Namespace{Name: fmt.Sprintf("n%05d", i), Group: "a"})
 	}
 	f.state = bootstrapState(t, f.config)
 	f.voters = nil
@@ -141,7 +141,7 @@ func TestNamespaceLimitExcludesTombstones(t *testing.T) {
 
 func BenchmarkApplyAtNamespaceLimit(b *testing.B) {
 	f := newFullFixture(b)
-	command, _ := f.newAdminCommand(`delete_namespace {name: "n4000"}`)
+	command, _ := f.newAdminCommand(`delete_namespace {name: "n40000"}`)
 	for b.Loop() {
 		f.state.Apply(2, command)
 	}
