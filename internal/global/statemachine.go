@@ -9,6 +9,9 @@ import (
 	"github.com/cinderholt/meridian/internal/global/delegation"
 )
 
+// maxReplayCost bounds the time of a restart to about a second. An entry is small, but applying it scans the namespaces.
+const maxReplayCost = 1 << 24
+
 // stateMachine implements replication.StateMachine, and keeps those methods out
 // of Voter's exported API.
 type stateMachine struct{ *Voter }
@@ -26,6 +29,10 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	previous, now := s.Directory(), s.environment.Now()
 	result := s.promises.Apply(index, command, now)
 	s.publication.history.Record(s.Directory())
+	if s.replayCost += len(s.Directory().Namespaces); s.replayCost > maxReplayCost {
+		s.replayCost = 0
+		s.member.RequestSnapshot()
+	}
 	for _, destination := range result.TransferredTo {
 		s.transfers.byDestination[destination.Group] = transfer{index, now}
 	}
@@ -61,6 +68,7 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 
 func (s stateMachine) CaptureSnapshot() func(io.Writer) error {
 	state, hasFailed := s.promises.State(), s.hasFailed
+	s.replayCost = 0
 	return func(writer io.Writer) error {
 		if hasFailed {
 			return errors.New("the global state lacks an entry that could not be decoded")

@@ -59,7 +59,9 @@ type Voter struct {
 	highestMedian int64
 
 	// hasFailed keeps the rest of the current Flush from building on a skipped entry.
-	hasFailed   bool
+	hasFailed bool
+	// replayCost is the number of namespaces, summed over the entries since the last snapshot.
+	replayCost  int
 	publication publicationState
 	replicaSet  replicaSet
 	transfers   latestTransfers

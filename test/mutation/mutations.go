@@ -38,7 +38,7 @@ var safetyMutations = []mutation{
 	{"AGE_MAJORITY", "regional/lockstate/ages.go", "records[voterCount/2]", "records[0]"},
 	{"no-renewal-while-expiring", "regional/lockstate/liveness.go", "return !known.isExpiring", "return true"},
 	{"forced-release-wait", "regional/locktable/sessions.go", "t.Sessions.Edit(holder).IsRevoked = true", "t.EndSession(holder)"},
-	{"token-floor", "regional/lockstate/ownership.go", "max(table.Revision, floor)", "max(table.Revision, min(floor, 1))"},
+	{"token-floor", "regional/lockstate/view_changes.go", "max(table.Revision, floor)", "max(table.Revision, min(floor, 1))"},
 	{"single-use-acquire", "regional/locktable/acquire.go", "command.IsSingleUse && t.IsUsedID(sessionIndex, command.AcquireID)", "false"},
 
 	// Delegation.
@@ -65,7 +65,7 @@ var safetyMutations = []mutation{
 	{"PROMISE_SPANS_EPOCHS", "lease/acceptor/promises.go", "entry.previousDeadline = entry.deadline", "entry = promise{}"},
 	{"BOTH_TERMS", "lease/quorum/quorum.go", " && IntersectsEveryQuorum(lease.PreviousTerms, matches)", ""},
 	{"RETIRE_EXPIRED", "global/delegation/plan_takeover.go", "|| p.havePreviousPromisesExpired(id, lease)", "|| true"},
-	{"ATOMIC_VIEW", "regional/lockstate/ownership.go", "s.tables, s.tablesByName = nil, map[string]*Table{}", "s.tables = nil"},
+	{"ATOMIC_VIEW", "regional/lockstate/view_changes.go", "delete(s.tablesByName, table.Namespace.Name)", ""},
 	{"log-registration", "regional/registration.go", "GetLogId() == r.state.LogID()", "GetLogId() != 0"},
 
 	// Moves and deletion.

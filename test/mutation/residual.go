@@ -36,7 +36,7 @@ func init() {
 		{"OLD_FORMAT_CREATION", longPrefix, "request.GetName()) && s.mayLackLongNamespaces()", "request.GetName()) && false"},
 		{"OLD_FORMAT_UPGRADE", "global/delegation/upgrade.go", "t.recordLongPrefixValidity()", ""},
 		{"SOURCE_BLOCKS_RESIDUAL", residual, ` || residual.SourceGroup != ""`, ""},
-		{"SOURCE_END_VALIDITY", residual, "(namespace, namespace.ResidualValidity.DurationMs)", "(namespace, 0)"},
+		{"SOURCE_END_VALIDITY", residual, "(namespace), namespace.ResidualValidity.DurationMs)", "(namespace), 0)"},
 		{"SOURCE_END_OVERRUN", "global/delegation/lease.go", "namespace.ResidualValidity.SourceOverrunMs", "0"},
 		{"SOURCE_BLOCKS_MOVE", "global/delegation/moves.go", "if directory.AwaitsSource(namespace) {", "if false {"},
 		{"SOURCE_APPLIED", "global/delegation/plan_residuals.go", ">= protocol.DirectoryIndex(residual.Index)", ">= 0"},

@@ -143,7 +143,7 @@ func BenchmarkApplyAtNamespaceLimit(b *testing.B) {
 	f := newFullFixture(b)
 	command, _ := f.newAdminCommand(`delete_namespace {name: "n40000"}`)
 	for b.Loop() {
-		f.state.Apply(2, command)
+		f.state.Apply(f.index+1, command)
 	}
 }
 

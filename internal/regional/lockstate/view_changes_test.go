@@ -3,6 +3,7 @@ package lockstate
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -89,4 +90,16 @@ func TestTableIsActiveUntilItIsEmptyAndUnused(t *testing.T) {
 		require.Empty(t, f.state.ActiveTables())
 		require.Zero(t, f.getTable().Sessions.GetCapacity())
 	}
+}
+
+func TestIdleTableTakesLittleMemory(t *testing.T) {
+	const namespaceCount = 4000
+	f, full := newFixture(t), newIdleDirectory(namespaceCount)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	require.NoError(t, f.state.applyViewDelta(BuildViewDelta(f.state.view, full, "local"), f.context.Now))
+	runtime.ReadMemStats(&after)
+	size := (after.TotalAlloc - before.TotalAlloc) / namespaceCount
+	t.Logf("%d bytes for each table", size)
+	require.Less(t, size, uint64(4<<10))
 }

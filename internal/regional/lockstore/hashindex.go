@@ -22,12 +22,22 @@ type indexShard[T any] struct {
 
 // hashIndex finds slab records by a hash of their key. Unlike a map keyed by
 // string it holds no pointers, and it leaves no tombstones under single-use keys.
-type hashIndex[T any] [1 << shardBits]indexShard[T]
+type hashIndex[T any] struct {
+	// shards is nil until the first insertion, because it would be most of the memory of an idle table.
+	shards *[1 << shardBits]indexShard[T]
+}
 
-func (h *hashIndex[T]) getShard(hash uint32) *indexShard[T] { return &h[hash>>(32-shardBits)] }
+func (h *hashIndex[T]) getShard(hash uint32) *indexShard[T] { return &h.shards[hash>>(32-shardBits)] }
+
+func (h *hashIndex[T]) getEntries(hash uint32) []indexEntry[T] {
+	if h.shards == nil {
+		return nil
+	}
+	return h.getShard(hash).entries
+}
 
 func (h *hashIndex[T]) find(hash uint32, matches func(Slot[T]) bool) Slot[T] {
-	entries := h.getShard(hash).entries
+	entries := h.getEntries(hash)
 	if len(entries) == 0 {
 		return 0
 	}
@@ -46,12 +56,15 @@ func (h *hashIndex[T]) FindHash(hash uint32) Slot[T] {
 
 // Prefetch loads the entry where the search for hash starts.
 func (h *hashIndex[T]) Prefetch(hash uint32) {
-	if entries := h.getShard(hash).entries; len(entries) > 0 {
+	if entries := h.getEntries(hash); len(entries) > 0 {
 		cpucache.Prefetch(&entries[hash&uint32(len(entries)-1)])
 	}
 }
 
 func (h *hashIndex[T]) insert(hash uint32, record Slot[T]) {
+	if h.shards == nil {
+		h.shards = new([1 << shardBits]indexShard[T])
+	}
 	shard := h.getShard(hash)
 	if shard.count++; shard.count*3 > len(shard.entries)*2 {
 		previous := shard.entries
