@@ -91,12 +91,15 @@ func (t *Table) getCommandDependency(sessionID uint64, names []string) uint64 {
 }
 
 func (t *Table) getSessionDependency(id uint64) uint64 {
-	return max(t.tracker.unlistedIndex, t.tracker.getChange(changeKey{kind: changeOfSession, id: id}).index)
+	return max(t.tracker.unlistedIndex, t.tracker.bySessionID[id].getVisibleIndex())
 }
 
 // getLockDependency includes the end or the revocation of a holder, which changes no record of the lock.
 func (t *Table) getLockDependency(name string) uint64 {
-	dependency := t.tracker.getChange(changeKey{kind: changeOfLock, name: name}).visibleIndex
+	dependency := max(t.tracker.byName[name].getVisibleIndex(), t.tracker.unlistedIndex) // Guard DELAY_UNLISTED.
+	if t.tracker.endedIndex <= t.tracker.releasedIndex {
+		return dependency
+	}
 	if index := t.FindLock(name); index != 0 {
 		for holder := range t.IterateHolders(index) {
 			if record := t.Sessions.Get(holder); record.HasEnded || record.IsRevoked { // Guard DELAY_ENDED_HOLDER.
@@ -104,7 +107,7 @@ func (t *Table) getLockDependency(name string) uint64 {
 			}
 		}
 	}
-	return max(dependency, t.tracker.unlistedIndex) // Guard DELAY_UNLISTED.
+	return dependency
 }
 
 // getGrantDependency returns the dependency of the event of a grant.

@@ -23,17 +23,13 @@ const (
 	changeOfTombstones
 )
 
-// changeKey has the name of a lock or an election set, the ID of a session, or the key of a tombstone.
-type changeKey struct {
-	name string
-	id   uint64
-	kind changeKind
-}
-
 // latestChange is the latest change to one record.
 type latestChange struct {
-	changeKey
-	// visibleIndex is that of the latest change that an answer about a lock can show.
+	kind changeKind
+	// name is that of a lock or an election set. id is that of a session, or the key of a tombstone.
+	name string
+	id   uint64
+	// visibleIndex is that of the latest change that the answer to a request for the record can show.
 	index, visibleIndex uint64
 }
 
@@ -56,9 +52,13 @@ type changeTracker struct {
 	releasedIndex uint64
 	// The changes up to unlistedIndex precede the assignment or this replica's snapshot.
 	unlistedIndex uint64
-	// changes has the values of byKey, in the order of their indexes.
-	changes []listedChange
-	byKey   map[changeKey]*latestChange
+	// endedIndex is that of the latest change to a session that has ended or is revoked.
+	endedIndex uint64
+	// changes has the values of both maps, in the order of their indexes. Every request looks up its
+	// lock and its session, and a map is several times faster with a plain key.
+	changes     []listedChange
+	byName      map[string]*latestChange
+	bySessionID map[uint64]*latestChange
 	// stream is nil until this replica sends the copy as a leader.
 	stream *copyStream
 }
@@ -95,50 +95,55 @@ func (t *Table) startTracker(changedIndex, loggedIndex uint64) {
 	t.tracker = &changeTracker{
 		table: t, secondaryID: t.Namespace.Secondary.Id, changedIndex: changedIndex, unlistedIndex: changedIndex,
 		loggedIndex: loggedIndex, acknowledgedIndex: loggedIndex, releasedIndex: loggedIndex,
+		byName: map[string]*latestChange{}, bySessionID: map[uint64]*latestChange{},
 	}
 	t.Observer = t.tracker
 }
 
 func (k *changeTracker) RecordLockChange(name []byte, isVisible bool) {
-	if change := k.recordChange(changeKey{kind: changeOfLock, name: string(name)}); isVisible {
+	change := k.byName[string(name)]
+	if change == nil {
+		change = &latestChange{kind: changeOfLock, name: string(name)}
+		k.byName[change.name] = change
+	}
+	if k.listChange(change); isVisible {
 		change.visibleIndex = change.index
 	}
 }
 
 func (k *changeTracker) RecordSessionChange(record *lockstore.Session) {
-	k.recordChange(changeKey{kind: changeOfSession, id: record.ID})
+	change := k.bySessionID[record.ID]
+	if change == nil {
+		change = &latestChange{kind: changeOfSession, id: record.ID}
+		k.bySessionID[record.ID] = change
+	}
+	k.listChange(change)
+	if change.visibleIndex = change.index; record.HasEnded || record.IsRevoked {
+		k.endedIndex = change.index
+	}
 	if record.HasEnded {
-		k.recordChange(changeKey{kind: changeOfTombstones, id: lockstore.GetTombstoneKey(record.ID, record.Nonce)})
+		k.listChange(&latestChange{kind: changeOfTombstones, id: lockstore.GetTombstoneKey(record.ID, record.Nonce)})
 	}
 }
 
 func (k *changeTracker) RecordSetChange(name string) {
-	k.recordChange(changeKey{kind: changeOfSet, name: strings.Clone(name)})
+	k.listChange(&latestChange{kind: changeOfSet, name: strings.Clone(name)})
 }
 
-func (k *changeTracker) recordChange(key changeKey) *latestChange {
-	change := k.byKey[key]
-	if change == nil {
-		if k.byKey == nil {
-			k.byKey = map[changeKey]*latestChange{}
-		}
-		change = &latestChange{changeKey: key}
-		k.byKey[key] = change
-	}
+func (k *changeTracker) listChange(change *latestChange) {
 	if index := k.table.getContext().Index; change.index != index {
 		change.index, k.changedIndex = index, index
 		k.changes = append(k.changes, listedChange{index, change})
 		k.table.markCopying()
 	}
-	return change
 }
 
-// getChange returns the zero value if the record has no listed change.
-func (k *changeTracker) getChange(key changeKey) latestChange {
-	if change := k.byKey[key]; change != nil {
-		return *change
+// getVisibleIndex returns 0 for nil, which stands for a record without a listed change.
+func (c *latestChange) getVisibleIndex() uint64 {
+	if c == nil {
+		return 0
 	}
-	return latestChange{}
+	return c.visibleIndex
 }
 
 // countChangesUpTo returns the number of k.changes whose index is at most index.
@@ -172,8 +177,12 @@ func (k *changeTracker) acknowledgeChanges(index uint64) {
 	k.releasedIndex = max(k.releasedIndex, k.acknowledgedIndex)
 	count := k.countChangesUpTo(k.acknowledgedIndex)
 	for _, listed := range k.changes[:count] {
-		if listed.change.index == listed.index {
-			delete(k.byKey, listed.change.changeKey)
+		switch change := listed.change; {
+		case change.index != listed.index:
+		case change.kind == changeOfLock:
+			delete(k.byName, change.name)
+		case change.kind == changeOfSession:
+			delete(k.bySessionID, change.id)
 		}
 	}
 	clear(k.changes[:count])

@@ -43,7 +43,7 @@ func (e *TableEncoder) includesAnyWaiter(record *Lock) bool {
 	return false
 }
 
-// ChangedRecords names the records that a copy may have in an earlier state. No name or ID is repeated.
+// ChangedRecords names the records that a copy may have in an earlier state. No lock or session is repeated.
 type ChangedRecords struct {
 	LockNames, SetNames []string
 	SessionIDs          []uint64
