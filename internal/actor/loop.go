@@ -304,6 +304,10 @@ func (l *Loop) Yield() {
 
 // ScheduleFlush implements Environment.
 func (l *Loop) ScheduleFlush(delay time.Duration) {
+	if delay <= 0 {
+		l.requestPass() // The caller's pass is in progress, so this one follows it.
+		return
+	}
 	if remainder := time.Until(l.flushAt); remainder > 0 && remainder <= delay {
 		return
 	}

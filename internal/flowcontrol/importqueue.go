@@ -28,6 +28,9 @@ type importFlow struct{ chunks []*peerpb.ImportChunk }
 // GetImportSize returns what chunk, which may be nil, takes from the window.
 func GetImportSize(chunk *peerpb.ImportChunk) int { return chunk.SizeVT() }
 
+// IsEmpty reports whether no chunk waits.
+func (q *ImportQueue) IsEmpty() bool { return len(q.turns) == 0 }
+
 // AddChunk drops a copy of a waiting chunk, and any chunk while the queue is full. Its source sends that again.
 func (q *ImportQueue) AddChunk(chunk *peerpb.ImportChunk) {
 	flow := q.byNamespace[chunk.Namespace]

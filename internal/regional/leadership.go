@@ -128,8 +128,8 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	r.spreadLeaders(now)
 }
 
-// flushLeadership reports whether it gave the Raft member more work.
-func (r *Replica) flushLeadership() bool {
+// flushLeadership reports whether it gave the Raft member more work for this pass.
+func (r *Replica) flushLeadership(isSliceOver bool) bool {
 	r.applyDirectory()
 	r.discardEarlierMoves()
 	if r.isRegistered() {
@@ -137,6 +137,10 @@ func (r *Replica) flushLeadership() bool {
 	}
 	r.flushCopies()
 	hasReads := r.confirmReads(&r.leadership.reads, len(r.leadership.reads.waiting), peerpb.Lane_LANE_DATA, func() {})
+	if isSliceOver {
+		r.environment.ScheduleFlush(0)
+		return false
+	}
 	return r.proposeCommands() || hasReads
 }
 

@@ -208,12 +208,15 @@ func (m *Member) Tick() {
 // Flush sends messages, starts disk writes, and applies committed entries. It
 // applies a bounded size, so that a backlog delays neither heartbeats nor the
 // proposals that keep the disks and the followers busy.
-func (m *Member) Flush() {
+func (m *Member) Flush() { m.FlushUpTo(raftadapter.MaxApplySize) }
+
+// FlushUpTo is a Flush that stops applying entries once it has applied maxAppliedSize bytes. It returns their size.
+func (m *Member) FlushUpTo(maxAppliedSize int) (appliedSize int) {
 	// A follower applies more than it receives. So a slow one delays its acknowledgements,
 	// and the leader's window bounds its backlog.
-	maxAppliedSize := raftadapter.MaxApplySize + m.receivedSize
+	maxAppliedSize += m.receivedSize
 	m.receivedSize = 0
-	for appliedSize := 0; !m.hasFailed; {
+	for !m.hasFailed {
 		if !m.node.HasReady() {
 			m.startWrite()
 			if m.node.HasReady() {
@@ -224,13 +227,13 @@ func (m *Member) Flush() {
 				m.refreshHardwareIDs(m.environment.Now()) // A new voter may be named before the next tick.
 			}
 			m.maintainSnapshots()
-			return
+			return appliedSize
 		}
 		if appliedSize >= maxAppliedSize {
 			m.maintainSnapshots() // A saturated member always has more to apply.
 			// The completion of empty work schedules the next Flush.
 			m.environment.RunInBackground(func() error { return nil }, func(error) {})
-			return
+			return appliedSize
 		}
 		size, err := m.node.HandleReady(m.startWrite)
 		if err != nil {
@@ -239,6 +242,7 @@ func (m *Member) Flush() {
 		appliedSize += size
 		m.snapshots.unsavedLogSize += size
 	}
+	return appliedSize
 }
 
 func (m *Member) getID() uint64 { return m.node.HardState().MemberID }
