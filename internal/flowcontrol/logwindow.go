@@ -16,6 +16,9 @@ const (
 	normalLatencyDivisor = 16
 	// During a flood, the log is drained for one such sample after every probeEntryCount entries.
 	probeEntryCount = 256
+	// A follower learns of a commit from a later entry, and its apply then delays the next one. A sample that
+	// included that delay would grow with the window, and enlarge it further. So it follows drainingEntryCount light entries.
+	drainingEntryCount = 3
 )
 
 // logWindow bounds the bulk writes that a leader has logged and not yet applied. Its size follows the
@@ -28,6 +31,8 @@ type logWindow struct {
 	normalLatency time.Duration
 	// loadedEntryCount is the number of entries since the last of those.
 	loadedEntryCount int
+	// lightEntryCount is the number of consecutive applied entries that were light.
+	lightEntryCount int
 	// lastLatency is that of the last applied entry.
 	lastLatency time.Duration
 }
@@ -35,8 +40,11 @@ type logWindow struct {
 // LoggedEntry describes an entry between its proposal and its apply.
 type LoggedEntry struct {
 	bulkSize int
-	// isUnloaded is set if the entry and those before it have too few bulk writes to delay it.
-	isUnloaded bool
+	// isLight is set if the entry and the unapplied ones before it have too few bulk writes to delay it.
+	// isUnloaded adds that the followers have applied all others too.
+	isLight, isUnloaded bool
+	// isProbe is set if a probe has limited the entry. Its latency then says nothing about the window's size.
+	isProbe bool
 }
 
 // getMinSize allows about minBulkRate at once if commits take longer than maxCommitDelay. normalLatency needs dozens of them to follow.
@@ -61,12 +69,18 @@ func (w *logWindow) getFreeSize() int {
 func (w *logWindow) recordProposal(bulkSize int) LoggedEntry {
 	w.pendingSize, w.unappliedSize = w.pendingSize-bulkSize, w.unappliedSize+bulkSize
 	isMinimal := w.isProbing() && w.unappliedSize <= w.getMinSize()+maxQueuedRunSize
-	return LoggedEntry{bulkSize: bulkSize, isUnloaded: w.unappliedSize == 0 || isMinimal}
+	isLight := w.unappliedSize == 0 || isMinimal
+	return LoggedEntry{
+		bulkSize: bulkSize, isLight: isLight, isUnloaded: isLight && w.lightEntryCount >= drainingEntryCount, isProbe: w.loadedEntryCount >= probeEntryCount,
+	}
 }
 
 // recordApply lets the window grow only if isLimiting, which says that writes wait for it.
 func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration, isLimiting bool) {
 	w.unappliedSize, w.lastLatency = w.unappliedSize-entry.bulkSize, latency
+	if w.lightEntryCount++; !entry.isLight {
+		w.lightEntryCount = 0
+	}
 	if w.loadedEntryCount++; entry.isUnloaded {
 		w.loadedEntryCount = 0
 	}
@@ -78,7 +92,7 @@ func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration, isLimi
 	case latency < w.normalLatency:
 		w.normalLatency -= w.normalLatency / normalLatencyDivisor
 	}
-	if target := loadedLatencyFactor * w.normalLatency; entry.bulkSize > 0 && (isLimiting || latency > target) {
+	if target := loadedLatencyFactor * w.normalLatency; entry.bulkSize > 0 && (isLimiting && !entry.isProbe || latency > target) {
 		// The bounds keep one stalled entry from emptying the window.
 		ratio := min(max(float64(target)/float64(max(latency, 1)), 0.5), 2)
 		w.size = min(max(w.size+int(float64(w.size)*(ratio-1)/averagingDivisor), minLogWindow), maxLogWindow)

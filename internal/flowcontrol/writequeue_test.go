@@ -219,3 +219,19 @@ func TestQueueDrainsBeforeRetransmissionsWhenCommitsBecomeSlow(t *testing.T) {
 		require.Zero(t, f.Size(), "commit delay %s", commitDelay)
 	}
 }
+
+// Each entry waits for the followers' apply of the one before it, and for its own transfer.
+func TestFollowersApplyDoesNotRaiseTheNormalLatency(t *testing.T) {
+	const commitDelay, timePerByte = time.Millisecond, 50 * time.Nanosecond
+	f, previousSize := newQueueFixture(), 0
+	f.countAppliedRequests(t, 10)
+	for range 20 * probeEntryCount {
+		for f.Size() < maxLogWindow {
+			f.addBatch(true, 1000, 10)
+		}
+		_, entry := f.proposeEntry()
+		f.RecordApply(entry, commitDelay+time.Duration(previousSize+entry.bulkSize)*timePerByte)
+		previousSize = entry.bulkSize
+	}
+	require.Less(t, f.window.normalLatency, commitDelay*3/2)
+}
