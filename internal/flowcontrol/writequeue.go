@@ -38,12 +38,12 @@ func (q *WriteQueue) Size() int { return q.size }
 // SetDemand takes the group's current demand.
 func (q *WriteQueue) SetDemand(demand Demand) { q.isContended = demand.isContended() }
 
-// AddBatch takes a batch that arrived at the time now, and calls logPart for what is to be logged at once.
-func (q *WriteQueue) AddBatch(batch *peerpb.Batch, now clock.Instant, logPart func(*peerpb.Batch)) {
+// AddBatch takes a batch that arrived at arrivedAt, and calls logPart for what is to be logged at once.
+func (q *WriteQueue) AddBatch(batch *peerpb.Batch, arrivedAt, now clock.Instant, logPart func(*peerpb.Batch)) {
 	if batch.HasBulk && q.isContended {
 		source := &queuedBatch{Batch: batch}
 		for segment, rest, err := protocol.CutSegment(batch.Segments); err == nil; segment, rest, err = protocol.CutSegment(rest) {
-			q.pushSegment(source, segment, now)
+			q.pushSegment(source, segment, arrivedAt)
 		}
 		if source.runCount > 0 {
 			q.size += len(batch.Segments)
@@ -73,7 +73,7 @@ func (q *WriteQueue) removeEarlierRuns(batch *peerpb.Batch) []Run {
 }
 
 // pushSegment divides segment into runs of about Quantum bytes.
-func (q *WriteQueue) pushSegment(source *queuedBatch, segment protocol.Segment, now clock.Instant) {
+func (q *WriteQueue) pushSegment(source *queuedBatch, segment protocol.Segment, arrivedAt clock.Instant) {
 	for rest, isFirst := segment.Items, true; isFirst || len(rest) > 0; isFirst = false {
 		segment.Items, rest = rest, nil
 		if len(segment.Items) > maxQueuedRunSize {
@@ -82,7 +82,7 @@ func (q *WriteQueue) pushSegment(source *queuedBatch, segment protocol.Segment, 
 			}
 		}
 		source.runCount++
-		q.backlog.pushRun(Run{Segment: segment, Cost: protocol.SegmentHeaderSize + len(segment.Items), ArrivedAt: now, source: source})
+		q.backlog.pushRun(Run{Segment: segment, Cost: protocol.SegmentHeaderSize + len(segment.Items), ArrivedAt: arrivedAt, source: source})
 	}
 }
 

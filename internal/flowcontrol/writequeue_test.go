@@ -43,7 +43,7 @@ func (f *queueFixture) addBatch(hasBulk bool, requestCount int, connections ...p
 		}
 		batch.Segments = protocol.AppendSegment(batch.Segments, segment)
 	}
-	f.AddBatch(batch, f.now, f.logPart)
+	f.AddBatch(batch, f.now, f.now, f.logPart)
 }
 
 func (f *queueFixture) logPart(part *peerpb.Batch) { f.pending = append(f.pending, part) }

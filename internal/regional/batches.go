@@ -40,8 +40,8 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 		queue = &leader.renewals
 	}
 	switch isWrite := batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE; {
-	case isWrite && r.canQueueBatch(batch, leader.pendingSize+leader.writes.Size()):
-		r.queueWrites(batch)
+	case isWrite && r.canQueueBatch(batch, leader.pendingSize+leader.writes.Size()+leader.remoteWrites.Size()):
+		r.receiveWrites(batch)
 	case !isWrite && r.canQueueBatch(batch, queue.size):
 		queue.waiting, queue.size = append(queue.waiting, batch), queue.size+len(batch.Segments)
 	default:
@@ -62,16 +62,39 @@ func (r *Replica) isLocalGateway(name string) bool {
 	return gateway != nil && gateway.Region == r.environment.Node().Region
 }
 
-func (r *Replica) queueWrites(batch *peerpb.Batch) {
+func (r *Replica) receiveWrites(batch *peerpb.Batch) {
 	leader, now := r.leadership, r.environment.Now()
+	if batch.IsRemote {
+		leader.remoteWrites.AddBatch(batch, now)
+	} else {
+		leader.remoteWrites.RecordLocalBatch(batch)
+		r.queueWrites(batch, now, now)
+	}
+	r.queueRemoteWrites()
+}
+
+func (r *Replica) queueRemoteWrites() {
+	for leader := r.leadership; !leader.remoteWrites.IsEmpty(); {
+		now := r.environment.Now()
+		batch, arrivedAt := leader.remoteWrites.TakeBatch(leader.pendingSize >= fullEntrySize, now)
+		if batch == nil {
+			return
+		}
+		r.queueWrites(batch, arrivedAt, now)
+	}
+}
+
+func (r *Replica) queueWrites(batch *peerpb.Batch, arrivedAt, now clock.Instant) {
+	leader := r.leadership
 	if batch.HasBulk {
 		leader.writes.SetDemand(leader.demand.GetDemand(now))
 	}
-	leader.writes.AddBatch(batch, now, r.queueBatch)
+	leader.writes.AddBatch(batch, arrivedAt, now, r.queueBatch)
 }
 
 // queueWaitingWrites must be called before each decision to propose an entry.
 func (r *Replica) queueWaitingWrites() {
+	r.queueRemoteWrites()
 	if writes := &r.leadership.writes; writes.Size() > 0 {
 		writes.LogWaitingWrites(r.environment.Now(), r.queueBatch)
 	}

@@ -1,6 +1,7 @@
 package regional
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,21 @@ func TestFewLargeBulkBatchesOutweighManySparseOnes(t *testing.T) {
 	require.False(t, p.isMostlyBulk())
 	p.countBatch(&peerpb.Batch{Segments: make([]byte, 64<<10), HasBulk: true})
 	require.True(t, p.isMostlyBulk(), "a flood must cause no handover")
+}
+
+func TestLocalWriteOvertakesABacklogOfRemoteOnes(t *testing.T) {
+	const firstRemoteID, remoteCount = 100, 64
+	leader := startContendedLeader(t)
+	for index := range uint64(remoteCount) {
+		leader.receiveBatch(&peerpb.Batch{Id: firstRemoteID + index, IsRemote: true, Segments: make([]byte, fullEntrySize)})
+	}
+	leader.receiveRequest(newAcquire(2, "free"))
+	var answeredIDs []uint64
+	for range remoteCount {
+		answeredIDs = append(answeredIDs, leader.takeAnsweredIDs()...)
+	}
+	require.Len(t, answeredIDs, remoteCount+1)
+	index := slices.Index(answeredIDs, leader.lastID)
+	require.Less(t, index, maxUnappliedEntries)
+	require.True(t, slices.IsSorted(slices.Delete(answeredIDs, index, index+1)))
 }

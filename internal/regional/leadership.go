@@ -42,6 +42,7 @@ type leadership struct {
 
 	writes          flowcontrol.WriteQueue
 	imports         flowcontrol.ImportQueue
+	remoteWrites    flowcontrol.RemoteQueue
 	pendingCommands []*statepb.Command
 	pendingSize     int
 	// deferredUntil is 0 unless deferWaiters has delayed pendingCommands.
