@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -70,8 +71,8 @@ func (f *fixture) buildDirectory(owners map[string]string) *meridianv1.Directory
 		Index:  f.directoryIndex,
 		Groups: []*meridianv1.Group{{Name: "east", Region: "us-east"}, {Name: "west", Region: "us-west"}},
 	}
-	for name, group := range owners {
-		directory.Namespaces = append(directory.Namespaces, &meridianv1.Namespace{Name: name, Group: group})
+	for _, name := range slices.Sorted(maps.Keys(owners)) {
+		directory.Namespaces = append(directory.Namespaces, &meridianv1.Namespace{Name: name, Group: owners[name]})
 	}
 	slices.SortFunc(directory.Namespaces, func(a, b *meridianv1.Namespace) int { return strings.Compare(a.Name, b.Name) })
 	return directory
