@@ -7,7 +7,16 @@ import "slices"
 // campaigners are an election's target, standby, previous or temporary standby, and remote standby. Each may be nil.
 type campaigners [4]*member
 
+// setCampaigners omits a repeated member, and one that no longer lists e. A pass that only fills vacancies leaves such standbys.
 func (e *election) setCampaigners(next campaigners) {
+	for position, m := range next {
+		if m == nil {
+			continue
+		}
+		if _, isListed := e.findIndex(m); !isListed || slices.Contains(next[:position], m) {
+			next[position] = nil
+		}
+	}
 	if next == e.campaigners {
 		return
 	}

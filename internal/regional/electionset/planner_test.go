@@ -292,3 +292,21 @@ func TestLeavingLeaderWaitsForALateSuccessor(t *testing.T) {
 		require.Equal(t, []int{0, 1}, f.listLoads())
 	}
 }
+
+// While it fills vacancies, the planner does not replace a standby that has become the target.
+func TestTakeoverJustAfterTheFirstPlanGivesNoMemberACampaignTwice(t *testing.T) {
+	f, elections := newFleet(t), listElections(10)
+	f.addInstances(1, elections)
+	f.runFor(startDelay + 3*busyInterval)
+	standby := f.addInstances(1, elections)
+	f.runFor(3 * busyInterval)
+	f.takenOverAt = f.now
+	f.instances[0].poll.Leaving, f.instances[0].pollAt = true, f.now
+	f.runFor(3 * busyInterval)
+	for _, e := range f.registry.sets[0].elections {
+		require.NotEqual(t, e.campaigners[0], e.campaigners[1])
+	}
+	f.setElections(standby, elections[:1])
+	f.runFor(settleTime)
+	require.Equal(t, 1, f.countLeaderships(standby))
+}

@@ -125,9 +125,6 @@ func (p *pass) selectCampaigners(e *election) campaigners {
 			selected[2] = p.selectTemporaryStandby(e)
 		}
 	}
-	if selected[2] == selected[3] {
-		selected[3] = nil
-	}
 	return selected
 }
 
