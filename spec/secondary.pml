@@ -133,7 +133,8 @@ inline check_shown_token() {
 }
 
 inline start_table(group, source) {
-  table_count++; table_group = group; table_id++; table_source = source; is_suspended = false; has_overrun = false
+  table_count++; table_group = group; table_id++; table_source = source; is_suspended = false;
+  has_overrun = has_overrun && source != empty_table
 }
 
 inline record_lease_end() { residual_timer = MAX(residual_timer, (has_overrun && OMIT != SECONDARY_OVERRUN -> TTL - DURATION : 0)) }

@@ -8,7 +8,7 @@ func init() {
 		{"SECONDARY_UPGRADED", secondary, "directory.FindLease(group, policyFast) != nil", "true"},
 		{"COMPLETION_ID", secondary, " || secondary.Id != report.SecondaryId", ""},
 		{"ACTIVATE_COMPLETE", secondary, "if !namespace.Secondary.GetIsComplete() {", "if namespace.Secondary == nil {"},
-		{"SECONDARY_OVERRUN", secondary, "namespace.LeaseOverrunMs = max(", "_ = max("},
+		{"SECONDARY_OVERRUN", secondary, "\t\t\tt.raiseSecondaryOverrun(namespace)\n", ""},
 		{"TRANSFER_ENDS_SECONDARY", delegation + "moves.go", "namespace.Secondary = nil // Guard", "// Guard"},
 		{"DELETION_ENDS_SECONDARY", delegation + "namespaces.go", "namespace.Secondary = nil", ""},
 		{"HISTORY_ENDS_SECONDARY", delegation + "registration.go", "t.endSecondaries(group.Name)", ""},

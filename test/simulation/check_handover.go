@@ -13,6 +13,8 @@ func (s *simulation) recordDirectory(next *meridianv1.Directory) {
 	s.countGroupChanges(previous, next)
 	for _, before := range previous.GetNamespaces() {
 		switch after := directory.FindNamespace(next, before.Name); {
+		case after.GetActivatedSecondaryId() != 0 && after.TableId != before.TableId:
+			s.countEvent("activated copies") // The checks of each grant show whether the copy lacks a holder.
 		case before.SuspendedGroup != "" && after.GetGroup() == before.SuspendedGroup && after.TableId == before.TableId:
 			s.countEvent("resumed tables")
 		case after.GetGroup() == "" && after.GetResidualValidity() != nil:

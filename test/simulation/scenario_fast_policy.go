@@ -35,22 +35,20 @@ func (s *simulation) setScriptPolicy(policy meridianv1.Policy) {
 	s.waitForCondition("the policy changes", func() bool { return s.getScriptNamespace().Policy == policy })
 }
 
-// runFastTakeover cuts off the owner and, in half of the runs, a second region. One of them has the global leader.
+// runFastTakeover cuts off the owner and, in half of the runs, a second region other than its secondary. One of them has the global leader.
 //
 // Expected: a waiter in a third region has the lock within 5.5 s.
 func runFastTakeover(s *simulation) {
 	s.startFastScript("fast", true)
-	lostRegions := []string{"a", "b"}[:1+s.random.IntN(2)]
-	voter := s.global.nodes[len(lostRegions)-1]
-	s.transferLeadership(s.global, voter)
-	s.waitForCondition("the voter leads", func() bool { return s.global.findLeader() != nil && s.global.findLeader().node == voter })
+	lostRegions := []string{"a", s.drawOtherRegion("a", "c", s.waitForCompleteCopy())}[:1+s.random.IntN(2)]
+	s.moveGlobalLeader(lostRegions[len(lostRegions)-1])
 	held := s.holdLock("a", fastScriptTTL)
 	waiter := s.requestLock("c", fastScriptTTL, func(*grant) {})
 	s.runFor(s.random.drawDuration(2*time.Second, 3*time.Second))
 	for _, region := range lostRegions {
 		s.isolateNodes(s.selectRegion(region))
 	}
-	s.runFor(5500 * time.Millisecond)
+	s.runFor(maxFastTakeoverTime)
 	s.expectLost(held)
 	s.expectCondition(waiter.grant != nil, "the waiter has the lock")
 	s.finishScript()

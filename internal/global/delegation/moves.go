@@ -235,6 +235,7 @@ func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejecti
 	if rejection := t.passTokenRange(namespace); rejection != nil {
 		return rejection
 	}
+	hasHadSecondary := namespace.Policy == policyFast && namespace.LeaseOverrunMs != 0
 	t.recordTransfer(namespace)
 	namespace.MaxTtlMs = namespace.Move.MaxTtlMs
 	namespace.Secondary = nil // Guard TRANSFER_ENDS_SECONDARY.
@@ -246,6 +247,9 @@ func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejecti
 		namespace.HomeGroup = destination.Group
 	}
 	namespace.Group, namespace.Policy, namespace.Move, namespace.LastAbort = destination.Group, destination.Policy, nil, nil
+	if hasHadSecondary {
+		t.raiseSecondaryOverrun(namespace)
+	}
 	if !slices.Contains(t.transferredTo, destination) {
 		t.transferredTo = append(t.transferredTo, destination)
 	}

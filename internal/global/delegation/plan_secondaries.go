@@ -11,9 +11,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// assignsSecondaries is false until the regional groups can keep a copy.
-const assignsSecondaries = false
-
 const (
 	// secondaryPlanInterval is the least time between two scans of the namespaces.
 	secondaryPlanInterval = ReportInterval
@@ -59,7 +56,7 @@ type secondaryPlanner struct {
 }
 
 func (p *planner) planSecondaries() {
-	if !assignsSecondaries || p.now.Sub(p.secondaries.plannedAt) < secondaryPlanInterval {
+	if p.now.Sub(p.secondaries.plannedAt) < secondaryPlanInterval {
 		return
 	}
 	p.secondaries.plannedAt = p.now

@@ -9,13 +9,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-func newPlannedSecondaryFixture(t *testing.T) *fixture {
-	if !assignsSecondaries {
-		t.Skip("no secondary is assigned")
-	}
-	return newSecondaryFixture(t)
-}
-
 func (f *fixture) getSecondaryGroup() string { return f.findNamespace("fast").Secondary.GetGroup() }
 
 func (f *fixture) reportStalledCopy() {
@@ -23,7 +16,7 @@ func (f *fixture) reportStalledCopy() {
 }
 
 func TestLapsedSecondaryIsReplacedUntilItIsStable(t *testing.T) {
-	f := newPlannedSecondaryFixture(t)
+	f := newSecondaryFixture(t)
 	f.stoppedGroups = []string{"c"}
 	f.requireTransitionAfter(3500*time.Millisecond, func() bool { return f.getSecondaryGroup() == "d" })
 	f.stoppedGroups = nil
@@ -31,7 +24,7 @@ func TestLapsedSecondaryIsReplacedUntilItIsStable(t *testing.T) {
 }
 
 func TestStalledSecondaryIsRetriedWithBackoff(t *testing.T) {
-	f := newPlannedSecondaryFixture(t)
+	f := newSecondaryFixture(t)
 	for _, delay := range []time.Duration{testHoldDown, 2 * testHoldDown} {
 		f.reportStalledCopy()
 		f.runFor(ReportInterval)
@@ -41,7 +34,7 @@ func TestStalledSecondaryIsRetriedWithBackoff(t *testing.T) {
 }
 
 func TestStalledSecondaryEndsWithoutAReplacement(t *testing.T) {
-	f := newPlannedSecondaryFixture(t)
+	f := newSecondaryFixture(t)
 	f.requireAdminSuccess(`set_failover_regions {name: "fast" failover_regions: ["c"]}`)
 	f.reportStalledCopy()
 	f.runFor(ReportInterval)
@@ -49,7 +42,7 @@ func TestStalledSecondaryEndsWithoutAReplacement(t *testing.T) {
 }
 
 func TestSecondaryFollowsFailoverRegionsAndDrains(t *testing.T) {
-	f := newPlannedSecondaryFixture(t)
+	f := newSecondaryFixture(t)
 	f.requireAdminSuccess(`set_failover_regions {name: "fast" failover_regions: ["a", "b", "e"]}`)
 	f.runFor(ReportInterval)
 	require.Equal(t, "b", f.getSecondaryGroup())
@@ -59,7 +52,7 @@ func TestSecondaryFollowsFailoverRegionsAndDrains(t *testing.T) {
 }
 
 func TestWorkingCopyOutlastsLeaderChangesAndSimilarRoundTrips(t *testing.T) {
-	f := newPlannedSecondaryFixture(t)
+	f := newSecondaryFixture(t)
 	expected := f.findNamespace("fast").Secondary
 	f.changeLeader()
 	require.Nil(t, f.commitAction(&Command_SetRoundTrips{&GroupRoundTrips{Group: "a", RoundTrips: []*peerpb.RoundTrip{{Region: "d", DurationMs: 35}}}}))

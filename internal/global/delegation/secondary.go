@@ -45,9 +45,14 @@ func (t *transition) setSecondaries(command *SetSecondariesCommand) {
 		if t.needsSecondary(namespace) && t.mayBeSecondary(namespace, directory.FindGroup(t.Directory, change.Group)) {
 			// A log that is rolled back uses an index again, but not a branch ID.
 			namespace.Secondary = &meridianv1.Secondary{Group: change.Group, Id: cmp.Or(t.BranchId+uint64(t.index), 1)}
-			namespace.LeaseOverrunMs = max(namespace.LeaseOverrunMs, clock.ToMilliseconds(directory.GetSecondaryOverrun(t.Directory, namespace)))
+			t.raiseSecondaryOverrun(namespace)
 		}
 	}
+}
+
+// raiseSecondaryOverrun lets the remote sessions of a fast namespace outlast its lease. Guard SECONDARY_OVERRUN.
+func (t *transition) raiseSecondaryOverrun(namespace *meridianv1.Namespace) {
+	namespace.LeaseOverrunMs = max(namespace.LeaseOverrunMs, clock.ToMilliseconds(directory.GetSecondaryOverrun(t.Directory, namespace)))
 }
 
 func checkCopyCompletion(namespace *meridianv1.Namespace, report *peerpb.NamespaceReport) *Rejection {
@@ -70,11 +75,12 @@ func (p *placement) mayActivateSecondary(namespace *meridianv1.Namespace) bool {
 }
 
 // activateSecondary keeps the residual validity, which covers the deadlines of the sessions in the copy.
+// It keeps the overrun too, so that remote holders outlast a stall before the next secondary, and a takeover right after it.
 func (t *transition) activateSecondary(namespace *meridianv1.Namespace) *Rejection {
 	if rejection := t.startTokenRange(namespace); rejection != nil {
 		return rejection
 	}
-	namespace.Group, namespace.SuspendedGroup, namespace.LeaseOverrunMs = namespace.Secondary.Group, "", 0
+	namespace.Group, namespace.SuspendedGroup = namespace.Secondary.Group, ""
 	namespace.TableId, namespace.Imported = uint64(t.index), true
 	namespace.ActivatedSecondaryId, namespace.Secondary = namespace.Secondary.Id, nil
 	return nil

@@ -18,9 +18,6 @@ func newSecondaryFixture(t *testing.T) *fixture {
 	f := newFastFixture(t)
 	f.setRoundTrips("a", "c", "d", "e", "b")
 	f.runFor(time.Second)
-	if !assignsSecondaries {
-		f.assignSecondary("c")
-	}
 	require.Equal(t, "c", f.findNamespace("fast").Secondary.GetGroup())
 	require.Nil(t, f.commitAction(f.newCopyCompletion()))
 	return f
@@ -67,7 +64,7 @@ func TestTakeoverActivatesTheCompleteCopy(t *testing.T) {
 	require.True(t, after.Imported)
 	require.Greater(t, after.TableId, before.TableId)
 	require.GreaterOrEqual(t, after.TokenFloor, before.TokenLimit)
-	require.Zero(t, after.LeaseOverrunMs)
+	require.Equal(t, before.LeaseOverrunMs, after.LeaseOverrunMs)
 
 	f.assignSecondary("d")
 	require.Nil(t, f.findNamespace("fast").Secondary, "a new copy would lack local sessions with deadlines from group a")

@@ -6,7 +6,9 @@ import (
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/electionset"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
@@ -33,6 +35,9 @@ func (t *Table) pollElectionSet(c *call) {
 		t.shared.nextSetCheck = 0 // The next leader must not report a clean stop as a crash.
 	}
 	sender := electionset.Sender{Identity: c.identity, Gateway: uint32(c.route.Gateway), Connection: c.route.Connection, IsRemote: c.isRemote}
+	if secondary := directory.FindGroup(c.view, t.Namespace.Secondary.GetGroup()); secondary != nil {
+		sender.IsInSecondaryRegion = c.gatewayRegion == protocol.GetRegionID(secondary.Region)
+	}
 	reply, err := c.electionSets.AnswerPoll(c.Now, plannerView{t, c.Context}, sender, c.request)
 	if errors.Is(err, electionset.ErrAwaitingUpload) {
 		c.reject(meridianv1.Status_STATUS_RETRY, "%s", err)
@@ -111,7 +116,7 @@ func (v plannerView) GetLeaseAnswerTime() clock.Instant {
 	return v.context.GetLeaseAnswerTime(v.table.Namespace.Policy)
 }
 
-// KeepsRemoteSessions stays true between two secondaries, so that no standby prepares again.
+// KeepsRemoteSessions stays true between two secondaries and after a move, so that no standby prepares again.
 func (v plannerView) KeepsRemoteSessions() bool {
 	return v.table.Namespace.LeaseOverrunMs != 0 && isFast(v.table.Namespace)
 }
