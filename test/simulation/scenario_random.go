@@ -17,7 +17,10 @@ var triggerKinds = []kindSet{
 }
 
 // startRandomRun starts the cluster and a workload, and sets faultsEndAt.
-func (s *simulation) startRandomRun() {
+func (s *simulation) startRandomRun() { s.startRandomRunFor(0) }
+
+// startRandomRunFor is startRandomRun with faults that last for extension longer.
+func (s *simulation) startRandomRunFor(extension time.Duration) {
 	// defaultLivenessTimeout includes the expiry of a lease or a session of up to scriptDuration.
 	drift := s.timing.MaxClockDrift
 	s.livenessTimeout += drift.Stretch(drift.Stretch(max(s.timing.DelegationDuration-scriptDuration, 0)))
@@ -28,7 +31,7 @@ func (s *simulation) startRandomRun() {
 	}
 	s.startRepairs()
 	s.runFor(drawItem(s.random, 0, time.Second, time.Second))
-	s.faultsEndAt = s.now + s.random.drawDuration(4*time.Second, 12*time.Second) + 2*s.timing.DelegationDuration
+	s.faultsEndAt = s.now + s.random.drawDuration(4*time.Second, 12*time.Second) + 2*s.timing.DelegationDuration + extension
 	s.operations = drawSubset(s.random, operations, 0.6)
 	for range 2 + s.random.IntN(4) {
 		s.startWorkload()

@@ -1,0 +1,13 @@
+package simulation
+
+import "testing"
+
+func TestRandomSecondaries(t *testing.T) {
+	t.Parallel()
+	requireEvents(t, runSeeds(t, RandomSecondaries, 12), "grants", "activated copies")
+}
+
+func TestRandomSecondaryMixes(t *testing.T) {
+	t.Parallel()
+	requireEvents(t, runSeeds(t, RandomSecondaryMixes, 6), "grants")
+}
