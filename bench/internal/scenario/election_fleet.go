@@ -35,8 +35,8 @@ type electionFleet struct {
 	instances    []*fleetInstance
 	// processGroups has, by index, the process group that an instance joins.
 	processGroups map[int]int
-	// spansRegions is set if only the first environment is of the hot region.
-	spansRegions bool
+	// regions has the region of each environment, or is nil if all are of the hot region.
+	regions []string
 	// expectsLosses is set if a takeover ends the terms.
 	expectsLosses bool
 
@@ -51,13 +51,14 @@ type electionFleet struct {
 // fleetTerm has times on the machine's clock. Its End is math.MaxInt64 while it runs.
 type fleetTerm struct {
 	exclusion.Interval
-	hasFailed bool
+	region            string
+	hasFailed, isLost bool
 }
 
 type fleetInstance struct {
 	command     *exec.Cmd
 	input       io.Closer
-	isRemote    bool
+	region      string
 	leaderCount atomic.Int64
 	killedAt    atomic.Int64
 	// waitForExit returns once all of the process's terms are recorded.
@@ -93,7 +94,10 @@ func (f *electionFleet) startInstance(ctx context.Context, index int, failsEvery
 	if err := errors.Join(err, inputErr, outputErr, command.Start()); err != nil {
 		return err
 	}
-	instance := &fleetInstance{command: command, input: input, isRemote: f.spansRegions && index%len(f.environments) != 0}
+	instance := &fleetInstance{command: command, input: input, region: hotRegion}
+	if f.regions != nil {
+		instance.region = f.regions[index%len(f.regions)]
+	}
 	var reader errgroup.Group
 	reader.Go(func() error { return errors.Join(f.recordTerms(instance, output), command.Wait()) })
 	instance.waitForExit, f.instances[index] = reader.Wait, instance
@@ -164,14 +168,14 @@ func (f *electionFleet) recordTerms(instance *fleetInstance, output io.Reader) e
 		}
 		f.mutex.Lock()
 		if event == termStarted {
-			running[token] = &fleetTerm{Interval: exclusion.Interval{Token: token, Start: now, End: math.MaxInt64}}
+			running[token] = &fleetTerm{Interval: exclusion.Interval{Token: token, Start: now, End: math.MaxInt64}, region: instance.region}
 			f.terms[election] = append(f.terms[election], running[token])
 		} else {
-			running[token].End, running[token].hasFailed = now, event == termFailed
+			running[token].End, running[token].hasFailed, running[token].isLost = now, event == termFailed, event == termLost
 			delete(running, token)
 		}
 		if event == termLost {
-			if f.lostCount++; instance.isRemote {
+			if f.lostCount++; instance.region != hotRegion {
 				f.remoteLostCount++
 			}
 		}
@@ -250,7 +254,7 @@ func (f *electionFleet) checkHistory() error {
 		}
 	}
 	violations := exclusion.CheckHistory(history, 0)
-	if f.spansRegions && !f.expectsLosses {
+	if f.regions != nil && !f.expectsLosses {
 		f.outcome.ExpectZero("terms lost in the owner's region", f.lostCount-f.remoteLostCount)
 	}
 	if f.expectsLosses {

@@ -19,10 +19,10 @@ import (
 
 const (
 	maxFastTakeoverTime = 5500 * time.Millisecond
-	// oldTermLimit follows the end of every term that a cut-off owner granted, and precedes its takeover.
-	oldTermLimit = directory.DefaultFastDuration + 250*time.Millisecond
-	// takeoverObservation is how long the regions stay cut off.
-	takeoverObservation = 10 * time.Second
+	// maxUncopiedTakeoverTime applies to a lock whose holder had a remote deadline, and cannot be reached or is in no copy.
+	maxUncopiedTakeoverTime = 18 * time.Second
+	// thirdRegion is not the secondary of the hot region, which is nearestRegion.
+	thirdRegion = "sa-east"
 )
 
 // fastTakeover cuts off the owner of a fast namespace, whose electors are spread over all regions.
@@ -34,29 +34,47 @@ type fastTakeover struct {
 }
 
 func (v fastTakeover) run(ctx context.Context, t *trial) error {
+	keepsCopy, observation := !slices.Contains(v.lostRegions, nearestRegion), 10*time.Second
+	if len(v.lostRegions) > 1 {
+		observation = maxUncopiedTakeoverTime + 2*time.Second
+	}
 	return t.runGlobalFleet(ctx, v.globalLeaderRegion, func(f *electionFleet) error {
 		f.expectsLosses = true
+		queues, err := t.startRemoteQueues(ctx, v.lostRegions)
+		if err != nil {
+			return err
+		}
+		defer queues.closeClients()
 		var cutAt time.Duration
-		measured, err := t.runLoad(ctx, baseline+takeoverObservation, []string{"--allow-loss=" + strings.Join(v.lostRegions, ",")}, func() (err error) {
+		measured, err := t.runLoad(ctx, baseline+observation, []string{"--allow-loss=" + strings.Join(v.lostRegions, ",")}, func() (err error) {
 			t.sleepUntil(ctx, baseline)
 			cutAt = readMachineClock()
 			for _, region := range v.lostRegions {
 				err = errors.Join(err, t.cluster.Partition(region))
 			}
-			t.sleepUntil(ctx, baseline+takeoverObservation)
+			t.sleepUntil(ctx, baseline+observation)
 			t.cluster.Heal()
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		delays, leaderlessCount := f.measureNextTerms(cutAt)
-		percentiles := delays.ComputePercentiles()
-		t.outcome.ExpectZero("elections without a new leader", leaderlessCount)
-		t.outcome.RecordValue("until a new leader, p50, ms", percentiles.P50)
-		t.outcome.ExpectAtMost("until a new leader, max, ms", percentiles.Max, toMilliseconds(maxFastTakeoverTime))
+		terms := f.measureNextTerms(cutAt, observation, v.lostRegions)
+		t.outcome.ExpectZero("elections without a new leader", terms.leaderlessCount)
 		t.outcome.RecordValue("local p99 before the cut, ms", getLocalP99(measured, 0, baseline, hotRegion))
-		return nil
+		t.outcome.RecordValue("leaders in other regions that kept their terms", float64(terms.keptCount))
+		local, remote := terms.afterLocalLeader.ComputePercentiles(), terms.afterRemoteLeader.ComputePercentiles()
+		t.outcome.RecordValue("until a new leader, p50, ms", local.P50)
+		if len(v.lostRegions) > 1 {
+			t.outcome.ExpectAtMost("until a new leader after one outside the owner's region, max, ms", remote.Max, toMilliseconds(maxUncopiedTakeoverTime))
+		}
+		if !keepsCopy {
+			t.outcome.ExpectAtMost("until a new leader, max, ms", local.Max, toMilliseconds(maxUncopiedTakeoverTime))
+			return nil
+		}
+		t.outcome.ExpectAtMost("until a new leader, max, ms", local.Max, toMilliseconds(maxFastTakeoverTime))
+		t.outcome.ExpectZero("leaders in other regions that lost their terms", terms.lostCount)
+		return queues.checkTokensAndOrder(ctx, t.outcome)
 	})
 }
 
@@ -91,8 +109,8 @@ func (t *trial) runGlobalFleet(ctx context.Context, globalLeaderRegion string, m
 	timing := t.cluster.Config().Timing
 	promisesEndAt := time.Now().Add(timing.MaxClockDrift.Stretch(timing.DelegationDuration))
 	return t.runElectionFleet(0, func(f *electionFleet) error {
-		f.environments, f.spansRegions = nil, true
-		for _, region := range t.cluster.ListRegions() {
+		f.environments, f.regions = nil, t.cluster.ListRegions()
+		for _, region := range f.regions {
 			settings, err := t.cluster.GetClientSettings(region)
 			if err != nil {
 				return err
@@ -107,7 +125,24 @@ func (t *trial) runGlobalFleet(ctx context.Context, globalLeaderRegion string, m
 			return err
 		}
 		load.SleepUntil(ctx, promisesEndAt)
+		if err := t.waitForSecondary(ctx); err != nil {
+			return err
+		}
 		return measure(f)
+	})
+}
+
+// waitForSecondary returns once nearestRegion has a complete copy of the hot region's namespace.
+func (t *trial) waitForSecondary(ctx context.Context) error {
+	operator, err := t.cluster.Connect(ctx, hotRegion)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	return harness.WaitUntil(ctx, nearestRegion+" has a complete copy", func(ctx context.Context) (bool, error) {
+		response, err := operator.Admin(ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{}}})
+		secondary := directory.FindNamespace(response.GetDirectory(), hotRegion).GetSecondary()
+		return secondary.GetIsComplete() && secondary.Group == nearestRegion, err
 	})
 }
 
@@ -138,22 +173,42 @@ func (t *trial) readGlobalTerm(ctx context.Context) (uint64, error) {
 	return status.GetConsensus().GetTerm(), err
 }
 
-// measureNextTerms returns the time from cutAt to the start of each election's first term under the next owner.
-func (f *electionFleet) measureNextTerms(cutAt time.Duration) (delays result.Histogram, leaderlessCount int64) {
+// nextTerms is what a cut did to the elections.
+type nextTerms struct {
+	// The histograms have the time from the cut to the next term, by the region of the leader that was lost.
+	afterLocalLeader, afterRemoteLeader result.Histogram
+	// keptCount and lostCount count the leaders outside the lost regions. A handover for balance is no loss.
+	keptCount, lostCount, leaderlessCount int64
+}
+
+func (f *electionFleet) measureNextTerms(cutAt, observation time.Duration, lostRegions []string) (next nextTerms) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, terms := range f.terms {
-		first := cutAt + takeoverObservation
+		// The last term that the owner granted may have started just after the cut.
+		last, nextStart := &fleetTerm{region: hotRegion}, cutAt+observation
 		for _, term := range terms {
-			if term.Start > cutAt && term.End > cutAt+oldTermLimit {
-				first = min(first, term.Start)
+			if term.Start <= cutAt+directory.DefaultFastDuration && term.Start > last.Start {
+				last = term
+			} else if term.Start > cutAt+directory.DefaultFastDuration {
+				nextStart = min(nextStart, term.Start)
 			}
 		}
-		if first == cutAt+takeoverObservation {
-			leaderlessCount++
-		} else {
-			delays.Record(first - cutAt)
+		isReachable := !slices.Contains(lostRegions, last.region)
+		if isReachable && last.End > cutAt && (!last.isLost || last.End > cutAt+observation) {
+			next.keptCount++
+			continue
+		} else if isReachable && last.isLost {
+			next.lostCount++
+		}
+		switch {
+		case nextStart == cutAt+observation:
+			next.leaderlessCount++
+		case last.region == hotRegion || !last.isLost:
+			next.afterLocalLeader.Record(nextStart - cutAt)
+		default:
+			next.afterRemoteLeader.Record(nextStart - cutAt)
 		}
 	}
-	return delays, leaderlessCount
+	return next
 }

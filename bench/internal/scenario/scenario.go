@@ -117,7 +117,11 @@ func ListScenarios() []Scenario {
 			loadsAllRegions: true, policy: "fast", run: fastTakeover{[]string{hotRegion}, hotRegion}.run,
 		},
 		{
-			Name: "fast-takeover-two-regions", Description: "T20: the nearest region, which has the global leader, is cut off too",
+			Name: "fast-takeover-two-regions", Description: "T20: another region, which has the global leader, is cut off too",
+			loadsAllRegions: true, policy: "fast", run: fastTakeover{[]string{hotRegion, thirdRegion}, thirdRegion}.run,
+		},
+		{
+			Name: "fast-takeover-with-secondary", Description: "T20: the secondary's region, which has the global leader, is cut off too",
 			loadsAllRegions: true, policy: "fast", run: fastTakeover{[]string{hotRegion, nearestRegion}, nearestRegion}.run,
 		},
 		{Name: "fast-slow-link", Description: "T20: 2 s stalls and 3% loss on all links of that owner at once", policy: "fast", run: runFastSlowLink},
