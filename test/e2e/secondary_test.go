@@ -20,7 +20,9 @@ func TestRemoteHoldersAndWaitersOutlastTheLossOfAFastOwner(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: threeRegions, Timing: config.Timing{DelegationDuration: 4 * time.Second}})
 	remote := c.newCLI(saEast)
 	remote.runCommand("namespace", "create", namespace, "--region", usEast, "--policy", "fast", "--max-ttl", ttl.String(), "--failover", euCentral+","+saEast)
-	waitUntil(t, func(t *assert.CollectT) { require.Equal(t, euCentral, remote.getNamespace(namespace).DescribeSecondary()) })
+	waitUntil(t, func(t *assert.CollectT) {
+		require.Equal(t, euCentral, remote.getNamespace(namespace).DescribeSecondary())
+	})
 	require.Regexp(t, namespace+` +`+euCentral+` .*takeover after .*, with the remote holders`, remote.runCommand("status"))
 
 	job := remote.startCommand("lock", "--ttl", ttl.String(), namespace+"/cli", "--", "sh", "-c", "echo $MERIDIAN_TOKEN; exec sleep 600")

@@ -73,13 +73,14 @@ func (b *builder) addFailureEffects(kind, subject string, next availability, nam
 		if isLostRegion {
 			stopped = fmt.Sprintf("its %s namespaces", policy)
 		}
-		if blocker := next.findBlocker(namespace); blocker != "" {
+		switch blocker := next.findBlocker(namespace); {
+		case blocker != "":
 			b.addRisk(kind, subject, fmt.Sprintf("%s stop with no takeover, because %s", stopped, blockerTexts[blocker].cause))
-		} else if !isLostRegion && next.canActivateSecondary(namespace) {
+		case !isLostRegion && next.canActivateSecondary(namespace):
 			b.addRisk(kind, subject, stopped+" stop, and are taken over with only their remote holders")
-		} else if !isLostRegion {
+		case !isLostRegion:
 			b.addRisk(kind, subject, stopped+" stop, and are taken over without their locks")
-		} else if next.lacksCopy(namespace) {
+		case next.lacksCopy(namespace):
 			b.addRisk(kind, subject, "some of its fast namespaces lose their remote holders too, because no secondary has a complete copy")
 		}
 	}
