@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
@@ -17,7 +16,10 @@ type Leadership struct {
 // Campaign waits until the session leads the election at path, or ctx ends.
 // Observers see value, typically the leader's address.
 func (s *Session) Campaign(ctx context.Context, path string, value []byte, options ...CallOption) (*Leadership, error) {
-	grant, err := s.Acquire(ctx, path, append(slices.Clip(options), WithValue(value))...)
+	if merged := mergeCallOptions(options); merged.isShared || merged.isPermit {
+		return nil, fmt.Errorf("%w: a campaign is exclusive, so it takes neither WithShared nor WithPermits", ErrInvalidArgument)
+	}
+	grant, err := s.Acquire(ctx, path, appendOption(options, WithValue(value))...)
 	if err != nil {
 		return nil, err
 	}

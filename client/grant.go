@@ -22,13 +22,13 @@ type Grant struct {
 }
 
 // Token returns the fencing token, which exceeds that of every earlier grant of
-// the lock. Pass it with each write to a guarded resource.
+// the lock, in any mode. Pass it with each write to a guarded resource.
 func (g *Grant) Token() int64 { return g.acquisition.Token() }
 
 // Valid reads the clock and reports whether the lock is still held.
 func (g *Grant) Valid() bool { return g.Remaining() > 0 }
 
-// Remaining returns how long nobody else can be granted the lock even if no
+// Remaining returns how long no conflicting grant can start even if no
 // further renewal succeeds, or 0 if the grant has ended.
 func (g *Grant) Remaining() time.Duration {
 	c := g.client

@@ -11,6 +11,9 @@ import (
 // WaiterState describes a queued acquisition.
 type WaiterState = meridianv1.WaiterState
 
+// HolderState describes one grant of one lock.
+type HolderState = meridianv1.HolderState
+
 // SessionState describes a namespace session.
 type SessionState = meridianv1.SessionState
 
@@ -21,6 +24,12 @@ type SessionState = meridianv1.SessionState
 func (c *Client) ListLocks(ctx context.Context, namespace, prefix string, options ...CallOption) iter.Seq2[*LockState, error] {
 	query := &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_LOCKS, Prefix: prefix}
 	return protocol.FlattenPages(c.newPageReader(ctx, namespace, query, options), (*meridianv1.ListPage).GetLocks)
+}
+
+// ListHolders is like ListLocks, with one item for each holder of those locks.
+func (c *Client) ListHolders(ctx context.Context, namespace, prefix string, options ...CallOption) iter.Seq2[*HolderState, error] {
+	query := &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_HOLDERS, Prefix: prefix}
+	return protocol.FlattenPages(c.newPageReader(ctx, namespace, query, options), (*meridianv1.ListPage).GetHolders)
 }
 
 // ListWaiters is like ListLocks, for the waiters of those locks.

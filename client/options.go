@@ -48,6 +48,8 @@ type callOptions struct {
 	value               []byte
 	minHold             time.Duration
 	waitForAvailability bool
+	isShared, isPermit  bool
+	permitCount         int
 }
 
 // WithValue publishes value with an acquired lock. Other calls ignore it.

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -26,17 +27,36 @@ func (c *Client) Get(ctx context.Context, path string, options ...CallOption) (*
 
 // ValidateToken returns how long the grant of path under token cannot expire, or
 // ErrNotHeld if that grant has ended. The holder can still release it earlier.
+// The grant must be exclusive, unless options have its mode: WithShared or WithPermits.
 func (c *Client) ValidateToken(ctx context.Context, path string, token int64, options ...CallOption) (time.Duration, error) {
-	query, err := c.queryLock(ctx, meridianv1.Operation_OPERATION_VALIDATE_TOKEN, path, token, options)
-	if err != nil {
-		return 0, err
+	_, validity, err := c.validateGrant(ctx, path, token, options)
+	return validity, err
+}
+
+// ValidatePermit is ValidateToken for one of permitCount permits. It also returns the permit's slot.
+func (c *Client) ValidatePermit(ctx context.Context, path string, token int64, permitCount int, options ...CallOption) (slot int, validity time.Duration, err error) {
+	return c.validateGrant(ctx, path, token, appendOption(options, WithPermits(permitCount)))
+}
+
+func (c *Client) validateGrant(ctx context.Context, path string, token int64, options []CallOption) (slot int, validity time.Duration, err error) {
+	mode, modeErr := mergeCallOptions(options).getMode(1)
+	namespace, name, err := splitPath(path)
+	if err = cmp.Or(err, modeErr); err != nil {
+		return 0, 0, err
 	}
-	return max(query.ValidUntil.Sub(clock.Now()), 0), nil
+	query, err := c.runQuery(ctx, &meridianv1.Request{
+		Operation: meridianv1.Operation_OPERATION_VALIDATE_TOKEN, Namespace: namespace, Name: name, Token: token,
+		Shared: mode.IsShared(), Permits: mode.GetPermitCount(),
+	}, options)
+	if err != nil {
+		return 0, 0, err
+	}
+	return query.Slot, max(query.ValidUntil.Sub(clock.Now()), 0), nil
 }
 
 // ForceRelease stops the renewals of the session that holds path, and returns
-// that holder or ErrNotHeld. A token other than 0 must be the holder's. All of
-// that session's locks in the namespace are free once it expires. If only the
+// that holder or ErrNotHeld. A token other than 0 must be the holder's, and a lock with several holders needs one.
+// All of that session's locks in the namespace are free once it expires. If only the
 // minimum hold of an ended grant remains, it ends that, and the result has RetainedToken.
 func (c *Client) ForceRelease(ctx context.Context, path string, token int64, options ...CallOption) (*LockState, error) {
 	if token == 0 {
@@ -44,6 +64,9 @@ func (c *Client) ForceRelease(ctx context.Context, path string, token int64, opt
 		state, err := c.Get(ctx, path, options...)
 		if err != nil {
 			return nil, err
+		}
+		if state.GetHolderCount() > 1 {
+			return nil, fmt.Errorf("%w: the lock has %d holders, so token must name one", ErrFailedPrecondition, state.HolderCount)
 		}
 		if token = cmp.Or(state.GetToken(), state.GetRetainedToken()); token == 0 {
 			return nil, ErrNotHeld

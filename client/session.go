@@ -134,6 +134,10 @@ func (s *Session) newGrant(paths []string, wait bool, options []CallOption) (*Gr
 	if merged.minHold < 0 || merged.minHold > protocol.MaxMinHold {
 		return nil, fmt.Errorf("%w: the minimum hold (%s) must be from 0 to %s", ErrInvalidArgument, merged.minHold, protocol.MaxMinHold)
 	}
+	var err error
+	if acquisition.Mode, err = merged.getMode(len(paths)); err != nil {
+		return nil, err
+	}
 	acquisition.MinHoldMs = clock.ToMilliseconds(merged.minHold + time.Millisecond - 1) // Rounds up.
 	for i, path := range paths {
 		namespace, name, err := splitPath(path)

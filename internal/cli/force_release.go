@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cinderholt/meridian/client"
 )
 
 func newForceReleaseCommand() *cobra.Command {
@@ -13,7 +16,7 @@ func newForceReleaseCommand() *cobra.Command {
 		Short: "Revoke the session that holds a lock, and wait until the grant has ended",
 		Long: `Stop the renewals of the holder's session. The lock is released once the holder's
 deadline has passed, so there are never two holders. The session loses all of its
-locks in the namespace.
+locks in the namespace. Of several holders, --token names one.
 
 If the grant has already ended and only its minimum hold remains, end that hold.`,
 		Args: requirePathArguments(1),
@@ -36,7 +39,7 @@ If the grant has already ended and only its minimum hold remains, end that hold.
 		}
 		grant := fmt.Sprintf("the grant of %s to %q under token %d", path, revoked.GetLabel(), revoked.GetToken())
 		err = call.waitUntilDone(ctx, func() (string, error) {
-			if state, err := call.Get(ctx, path); !state.GetHeld() || state.Token != revoked.GetToken() {
+			if isHeld, err := checkStillHeld(ctx, call, path, revoked); !isHeld {
 				return "", err
 			}
 			return grant + " to expire", nil
@@ -46,4 +49,19 @@ If the grant has already ended and only its minimum hold remains, end that hold.
 		}
 		return call.printResult("%s has ended", grant)
 	})
+}
+
+// checkStillHeld reports whether the holder that revoked describes still has its grant of path.
+func checkStillHeld(ctx context.Context, call *invocation, path string, revoked *client.LockState) (bool, error) {
+	if revoked.HolderCount == 0 {
+		state, err := call.Get(ctx, path)
+		return state.GetHeld() && state.Token == revoked.Token, err
+	}
+	// A read describes only the oldest of many holders.
+	mode := modeFlags{revoked.Shared, int(revoked.Permits)}
+	_, err := call.ValidateToken(ctx, path, revoked.Token, mode.listOptions()...)
+	if errors.Is(err, client.ErrNotHeld) {
+		return false, nil
+	}
+	return err == nil, err
 }

@@ -171,12 +171,13 @@ func (h *lockHolder) runCommand(call *invocation, grant *client.Grant) error {
 	held := heldGrant{grant, namespace}
 	initialTTL := readInitialTTL(call, held, ttl)
 	go watchEffectiveTTL(grant.Context(), call, held, ttl, initialTTL, ttlChanges)
+	environment := []string{"MERIDIAN_TOKEN=" + strconv.FormatInt(grant.Token(), 10), "MERIDIAN_LOCK=" + strings.Join(h.paths, "\n")}
+	if grant.Permits() != 0 {
+		environment = append(environment, "MERIDIAN_SLOT="+strconv.Itoa(grant.Slot()), "MERIDIAN_PERMITS="+strconv.Itoa(grant.Permits()))
+	}
 	status, err := supervisor.Run(supervisor.Options{
-		Arguments: h.commandLine,
-		Environment: []string{
-			"MERIDIAN_TOKEN=" + strconv.FormatInt(grant.Token(), 10),
-			"MERIDIAN_LOCK=" + strings.Join(h.paths, "\n"),
-		},
+		Arguments:     h.commandLine,
+		Environment:   environment,
 		Lease:         grant,
 		TTL:           initialTTL,
 		TTLChanges:    ttlChanges,

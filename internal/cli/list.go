@@ -15,11 +15,12 @@ import (
 )
 
 func newListCommand() *cobra.Command {
-	return newParentCommand("list", "List the locks, waiters or sessions of a namespace",
+	return newParentCommand("list", "List the locks, holders, waiters or sessions of a namespace",
 		newListingCommand("locks", "List held locks by name prefix", listLocks,
-			"LOCK TOKEN SESSION LABEL WAITERS VALUE", func(lock clusterstatus.Lock) []any {
-				return []any{lock.Path, lock.Token, lock.SessionID, lock.Label, lock.WaiterCount, getLockValue(lock)}
+			"LOCK TOKEN SESSION LABEL WAITERS VALUE MODE HOLDERS", func(lock clusterstatus.Lock) []any {
+				return []any{lock.Path, lock.Token, lock.SessionID, lock.Label, lock.WaiterCount, getLockValue(lock), lock.FormatMode(), max(lock.HolderCount, 1)}
 			}),
+		newListingCommand("holders", "List every holder, oldest first, by lock name prefix", listHolders, holderHeader, getHolderCells),
 		newListingCommand("waiters", "List waiters in queue order by lock name prefix", listWaiters, waiterHeader, getWaiterCells),
 		newListingCommand("sessions", "List sessions by label prefix", listSessions, sessionHeader, getSessionCells),
 	)
@@ -64,6 +65,16 @@ func listLocks(ctx context.Context, call *invocation, namespace, prefix string) 
 	return locks, err
 }
 
+func listHolders(ctx context.Context, call *invocation, namespace, prefix string) ([]clusterstatus.Holder, error) {
+	holders, err := collectRows(call.ListHolders(ctx, namespace, prefix), func(state *client.HolderState) clusterstatus.Holder {
+		return clusterstatus.DescribeHolder(namespace, state)
+	})
+	slices.SortFunc(holders, func(a, b clusterstatus.Holder) int {
+		return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Token, b.Token))
+	})
+	return holders, err
+}
+
 func listWaiters(ctx context.Context, call *invocation, namespace, prefix string) ([]clusterstatus.Waiter, error) {
 	states, err := collectRows(call.ListWaiters(ctx, namespace, prefix), func(state *client.WaiterState) *client.WaiterState { return state })
 	return clusterstatus.DescribeWaiters(namespace, states), err
@@ -77,17 +88,17 @@ func listSessions(ctx context.Context, call *invocation, namespace, prefix strin
 	return sessions, err
 }
 
-const waiterHeader = "LOCK POSITION SESSION LABEL STATE"
+const waiterHeader = "LOCK POSITION SESSION LABEL STATE MODE IDENTITY WAITED"
 
 func getWaiterCells(waiter clusterstatus.Waiter) []any {
 	state := "queued"
 	if waiter.Suspended {
 		state = "suspended"
 	}
-	return []any{waiter.Path, waiter.Position, waiter.SessionID, waiter.Label, state}
+	return []any{waiter.Path, waiter.Position, waiter.SessionID, waiter.Label, state, waiter.FormatMode(), waiter.Identity, formatElapsedTime(waiter.WaitedMs)}
 }
 
-const sessionHeader = "SESSION LABEL STATE TTL EXPIRES-IN LOCKS WAITERS"
+const sessionHeader = "SESSION LABEL STATE TTL EXPIRES-IN LOCKS WAITERS IDENTITY"
 
 func getSessionCells(session clusterstatus.Session) []any {
 	state := "active"
@@ -102,6 +113,6 @@ func getSessionCells(session clusterstatus.Session) []any {
 	}
 	return []any{
 		session.SessionID, session.Label, state, ttl, formatMilliseconds(session.ExpiresInMs),
-		session.LockCount, session.WaiterCount,
+		session.LockCount, session.WaiterCount, session.Identity,
 	}
 }

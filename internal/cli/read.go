@@ -19,7 +19,7 @@ import (
 func newGetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "get NAMESPACE/NAME",
-		Short: "Print the holder of a lock or the leader of an election",
+		Short: "Print the holders of a lock or the leader of an election",
 		Long:  "Print the state of a lock from a linearizable read. The exit code is 0 for a free lock too.",
 		Args:  requirePathArguments(1),
 	}
@@ -29,7 +29,10 @@ func newGetCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("get %s: %w", call.args[0], err)
 		}
-		return printLockState(call.stdout, call.args[0], state, *asJSON)
+		if err := printLockState(call.stdout, call.args[0], state, *asJSON); err != nil || *asJSON || state.HolderCount == 0 {
+			return err
+		}
+		return printHolders(call.stdout, call.args[0], state)
 	})
 }
 
@@ -67,15 +70,17 @@ func newValidateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "validate NAMESPACE/NAME TOKEN",
 		Short: "Check that a lock is held under a fencing token",
-		Long:  "Exit with 0 if the lock is held under TOKEN, and with 65 if it is not.",
-		Args:  requirePathArguments(2),
+		Long:  "Exit with 0 if the lock is held under TOKEN, and with 65 if it is not.\nThe grant must be exclusive, unless --shared or --permits gives its mode.",
 	}
+	var mode modeFlags
+	mode.addFlags(command, "require a shared grant", "require one of `N` permits")
+	command.Args = cobra.MatchAll(requirePathArguments(2), func(command *cobra.Command, _ []string) error { return mode.validateFlags(command, 1) })
 	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
 		token, err := parseToken(call.args[1])
 		if err != nil {
 			return err
 		}
-		validity, err := call.ValidateToken(ctx, call.args[0], token)
+		validity, err := call.ValidateToken(ctx, call.args[0], token, mode.listOptions()...)
 		if err != nil {
 			return fmt.Errorf("validate token %d of %s: %w", token, call.args[0], err)
 		}
@@ -98,6 +103,9 @@ func printLockState(output io.Writer, path string, state *client.LockState, asJS
 		return printJSON(output, lock)
 	}
 	line := formatLock(lock)
+	if lock.Identity != "" {
+		line += fmt.Sprintf(" identity=%q for=%s", lock.Identity, formatElapsedTime(lock.HeldMs))
+	}
 	if lock.Stale {
 		line += " stale"
 	}
@@ -113,6 +121,9 @@ func formatLockHolder(lock clusterstatus.Lock) string {
 	state := "free"
 	if lock.Held {
 		state = fmt.Sprintf("held token=%d session=%s label=%q", lock.Token, lock.SessionID, lock.Label)
+		if !lock.IsExclusive() {
+			state += fmt.Sprintf(" %s holders=%d", lock.FormatMode(), lock.HolderCount)
+		}
 	} else if lock.RetainedToken != 0 {
 		state = fmt.Sprintf("retained token=%d remaining=%s", lock.RetainedToken, clock.FromMilliseconds(lock.RetainedMs))
 	}

@@ -76,6 +76,7 @@ func (c *client) open(identity string, owner outputOwner) error {
 	}
 	options := routing.ConnectionOptions{
 		Identity:      c.identity.ID,
+		IdentityName:  c.identity.Name,
 		LocalAddress:  c.localAddress,
 		Deliver:       deliver,
 		Admit:         c.ownRequester.admitRequest,

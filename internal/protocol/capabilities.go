@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -54,7 +53,7 @@ var capabilities = []capability{
 	{name: "min-hold", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool {
 		return request.MinHoldMs != 0
 	}},
-	{name: "lock-modes", minClusterVersion: math.MaxUint32, isUsedBy: UsesLockModes},
+	{name: "lock-modes", minClusterVersion: 5, isUsedBy: UsesLockModes},
 	{name: "fast-policy", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool { return UsesFastPolicy(request.Admin) }},
 }
 

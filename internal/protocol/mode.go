@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -78,6 +79,13 @@ func validateModeOperands(request *meridianv1.Request) error {
 		return fmt.Errorf("%s must not set shared or permits", request.Operation)
 	}
 	return ValidateMode(request.Shared, request.Permits, 1+len(request.AdditionalNames), len(request.Value))
+}
+
+// HaveSameHolders reports whether two states of a lock have the same holders and value. A watch
+// delivers a state only if that is false. Either state may be nil, which stands for a free lock.
+func HaveSameHolders(a, b *meridianv1.LockState) bool {
+	return a.GetToken() == b.GetToken() && a.GetHolderCount() == b.GetHolderCount() && a.GetNewestToken() == b.GetNewestToken() &&
+		bytes.Equal(a.GetValue(), b.GetValue())
 }
 
 // UsesLockModes reports whether request needs the capability "lock-modes".

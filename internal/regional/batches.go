@@ -34,6 +34,9 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 	if !r.admitBatch(batch) {
 		return
 	}
+	if batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE && !r.state.RejectUnsupportedModes(r.refreshContext, batch) {
+		return
+	}
 	r.placement.countBatch(batch)
 	queue := &leader.reads
 	if batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW {

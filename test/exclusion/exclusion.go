@@ -1,11 +1,12 @@
 // Package exclusion checks mutual exclusion and token order: the grants of one lock have
-// distinct tokens, and each ends before the one with the next higher token starts.
+// distinct tokens, and each ends before any conflicting one with a higher token starts.
+// Mode says which grants conflict.
 //
 // The simulator, the end-to-end tests, the fault suite and the benchmarks all apply that rule
 // through checkPair. They differ in what they know about a grant:
 //
-//   - Monitor takes live grants, and asks the previous one whether it is still valid.
-//   - Lock takes each interval as it ends, from one clock.
+//   - Monitor takes live grants, and asks the previous ones whether they are still valid.
+//   - Lock takes each exclusive interval as it ends, from one clock.
 //   - CheckIntervals and CheckHistory take recorded intervals, from several clocks.
 package exclusion
 
@@ -21,6 +22,7 @@ type Interval struct {
 	// Token is 0 for a system that has no fencing tokens.
 	Token      int64
 	Start, End time.Duration
+	Mode       Mode
 }
 
 // Kind classifies a Violation.
@@ -56,6 +58,7 @@ func checkPair(first, second Interval, tolerance time.Duration) *Violation {
 	switch {
 	case first.Token != 0 && first.Token == second.Token:
 		return &Violation{DuplicateToken, first, second}
+	case !first.Mode.ConflictsWith(second.Mode):
 	case second.End < first.Start-tolerance:
 		return &Violation{DecreasingToken, first, second}
 	case second.Start < first.End-tolerance:

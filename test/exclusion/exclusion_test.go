@@ -7,18 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func newInterval(token int64, start, end time.Duration) Interval {
+	return Interval{Token: token, Start: start, End: end}
+}
+
 func TestOnlineAndHistoryChecksAgree(t *testing.T) {
 	for name, test := range map[string]struct {
 		a, b     Interval
 		expected string
 	}{
-		"sequential":                {Interval{1, 10, 20}, Interval{5, 20, 30}, ""},
-		"sequential without tokens": {Interval{0, -20, -10}, Interval{0, 25, 30}, ""},
-		"overlap":                   {Interval{1, 10, 20}, Interval{2, 19, 30}, "two holders"},
-		"overlap without tokens":    {Interval{0, 10, 20}, Interval{0, 19, 30}, "two holders"},
-		"nested":                    {Interval{2, 10, 40}, Interval{1, 20, 30}, "two holders"},
-		"equal tokens":              {Interval{3, 10, 20}, Interval{3, 30, 40}, "duplicate token"},
-		"lower token later":         {Interval{3, 10, 20}, Interval{2, 30, 40}, "decreasing token"},
+		"sequential":                {newInterval(1, 10, 20), newInterval(5, 20, 30), ""},
+		"sequential without tokens": {newInterval(0, -20, -10), newInterval(0, 25, 30), ""},
+		"overlap":                   {newInterval(1, 10, 20), newInterval(2, 19, 30), "two holders"},
+		"overlap without tokens":    {newInterval(0, 10, 20), newInterval(0, 19, 30), "two holders"},
+		"nested":                    {newInterval(2, 10, 40), newInterval(1, 20, 30), "two holders"},
+		"equal tokens":              {newInterval(3, 10, 20), newInterval(3, 30, 40), "duplicate token"},
+		"lower token later":         {newInterval(3, 10, 20), newInterval(2, 30, 40), "decreasing token"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, pair := range []Intervals{{test.a, test.b}, {test.b, test.a}} {
@@ -39,16 +43,16 @@ func TestOnlineAndHistoryChecksAgree(t *testing.T) {
 }
 
 func TestToleranceCoversOnlyClockOffset(t *testing.T) {
-	overlap := History{"a": {{1, 0, 100}, {2, 90, 200}}}
+	overlap := History{"a": {newInterval(1, 0, 100), newInterval(2, 90, 200)}}
 	require.Zero(t, CheckHistory(overlap, 10).Count)
 	require.EqualValues(t, 1, CheckHistory(overlap, 9).Count)
-	require.EqualValues(t, 1, CheckHistory(History{"a": {{1, 0, 1}, {1, 5, 6}}}, time.Hour).Count)
+	require.EqualValues(t, 1, CheckHistory(History{"a": {newInterval(1, 0, 1), newInterval(1, 5, 6)}}, time.Hour).Count)
 	// The tolerance does not accumulate along a chain of holders.
-	require.EqualValues(t, 1, CheckHistory(History{"a": {{1, 0, 100}, {2, 91, 92}, {3, 83, 84}}}, 10).Count)
+	require.EqualValues(t, 1, CheckHistory(History{"a": {newInterval(1, 0, 100), newInterval(2, 91, 92), newInterval(3, 83, 84)}}, 10).Count)
 }
 
 func TestIntervalsRoundTrip(t *testing.T) {
-	expected := Intervals{{1 << 50, -time.Second, time.Microsecond}, {7, time.Minute, time.Hour}}
+	expected := Intervals{newInterval(1<<50, -time.Second, time.Microsecond), newInterval(7, time.Minute, time.Hour), {Mode: Mode{Shared: true}}, {Mode: Mode{Permits: 3, Slot: 2}}}
 	data, err := expected.MarshalBinary()
 	require.NoError(t, err)
 	var actual Intervals

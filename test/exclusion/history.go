@@ -1,7 +1,6 @@
 package exclusion
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -19,19 +18,38 @@ type Intervals []Interval
 // at most one violation for each.
 func CheckIntervals(intervals Intervals, tolerance time.Duration) (violations []*Violation) {
 	slices.SortFunc(intervals, compareIntervals)
-	lastEndingIndex := 0
-	for index := 1; index < len(intervals); index++ {
-		// The second comparison keeps the tolerance from accumulating along a chain of holders.
-		if violation := cmp.Or(
-			checkPair(intervals[index-1], intervals[index], tolerance),
-			checkPair(intervals[lastEndingIndex], intervals[index], tolerance)); violation != nil {
-			violations = append(violations, violation)
+	// A run is a sequence of intervals that can join each other. Any interval of an earlier run must have ended
+	// before it. Comparing with the last to end keeps the tolerance from accumulating along a chain of holders.
+	var lastEnding, lastEndingBeforeRun *Interval
+	lastEndingBySlot := map[int]*Interval{}
+	for index := range intervals {
+		interval, previous := &intervals[index], &intervals[max(index-1, 0)]
+		if !interval.Mode.canJoin(previous.Mode) {
+			lastEndingBeforeRun = lastEnding
+			clear(lastEndingBySlot)
 		}
-		if intervals[index].End > intervals[lastEndingIndex].End {
-			lastEndingIndex = index
+		for _, earlier := range []*Interval{previous, lastEndingBeforeRun, lastEndingBySlot[interval.Mode.Slot], lastEnding} {
+			if earlier == nil || earlier == interval {
+				continue
+			}
+			if violation := checkPair(*earlier, *interval, tolerance); violation != nil {
+				violations = append(violations, violation)
+				break
+			}
+		}
+		if lastEnding = selectLastEnding(lastEnding, interval); interval.Mode.Permits > 0 {
+			lastEndingBySlot[interval.Mode.Slot] = selectLastEnding(lastEndingBySlot[interval.Mode.Slot], interval)
 		}
 	}
 	return violations
+}
+
+// selectLastEnding accepts nil as earlier.
+func selectLastEnding(earlier, later *Interval) *Interval {
+	if earlier == nil || later.End > earlier.End {
+		return later
+	}
+	return earlier
 }
 
 // CheckHistory applies CheckIntervals to each lock.
@@ -53,6 +71,11 @@ func (intervals Intervals) MarshalBinary() ([]byte, error) {
 		data = binary.AppendVarint(data, interval.Token-previous.Token)
 		data = binary.AppendVarint(data, interval.Start.Microseconds()-previous.End.Microseconds())
 		data = binary.AppendVarint(data, interval.End.Microseconds()-interval.Start.Microseconds())
+		permitCount := int64(interval.Mode.Permits)
+		if interval.Mode.Shared {
+			permitCount = -1
+		}
+		data = binary.AppendVarint(binary.AppendVarint(data, permitCount), int64(interval.Mode.Slot))
 		previous = interval
 	}
 	return data, nil
@@ -63,7 +86,7 @@ func (intervals *Intervals) UnmarshalBinary(data []byte) error {
 	*intervals = nil
 	var interval Interval
 	for len(data) > 0 {
-		var deltas [3]int64
+		var deltas [5]int64
 		for index := range deltas {
 			delta, size := binary.Varint(data)
 			if size <= 0 {
@@ -74,6 +97,7 @@ func (intervals *Intervals) UnmarshalBinary(data []byte) error {
 		interval.Token += deltas[0]
 		interval.Start = interval.End + time.Duration(deltas[1])*time.Microsecond
 		interval.End = interval.Start + time.Duration(deltas[2])*time.Microsecond
+		interval.Mode = Mode{Shared: deltas[3] < 0, Permits: int(max(deltas[3], 0)), Slot: int(deltas[4])}
 		*intervals = append(*intervals, interval)
 	}
 	return nil

@@ -1,11 +1,13 @@
 package exclusion
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"sync"
 )
 
-// Lock checks the grants of one lock within one process, in constant space and
+// Lock checks the exclusive grants of one lock within one process, in constant space and
 // with no clock tolerance. The zero value is ready for concurrent use.
 type Lock struct {
 	mutex  sync.Mutex
@@ -41,22 +43,40 @@ type Grant interface {
 // Monitor checks each grant of one lock at its start. The zero value is ready for use.
 // Calls must not be concurrent.
 type Monitor struct {
-	latest Grant
+	// run has the latest grants, which can all join each other. beforeRun has the highest token of the earlier ones.
+	run       []monitoredGrant
+	beforeRun monitoredGrant
 }
 
-// CheckGrant returns the previous grant and the kind of its conflict with grant, or nil if there is none.
-func (m *Monitor) CheckGrant(grant Grant) (Grant, Kind) {
-	previous := m.latest
-	if m.latest = grant; previous == nil {
-		return nil, ""
+type monitoredGrant struct {
+	Grant
+	mode Mode
+}
+
+// CheckGrant is CheckGrantInMode for an exclusive grant.
+func (m *Monitor) CheckGrant(grant Grant) (Grant, Kind) { return m.CheckGrantInMode(grant, Mode{}) }
+
+// CheckGrantInMode returns an earlier grant and the kind of its conflict with grant, or nil if there is none.
+func (m *Monitor) CheckGrantInMode(grant Grant, mode Mode) (conflicting Grant, kind Kind) {
+	for _, previous := range append(m.run, m.beforeRun) {
+		if previous.Grant == nil || conflicting != nil {
+			continue
+		}
+		// In logical time, previous started at 0 and grant starts at 1.
+		interval := Interval{Token: previous.Token(), Mode: previous.mode}
+		if previous.Valid() {
+			interval.End = math.MaxInt64
+		}
+		if violation := checkPair(interval, Interval{Token: grant.Token(), Start: 1, End: math.MaxInt64, Mode: mode}, 0); violation != nil {
+			conflicting, kind = previous.Grant, violation.Kind
+		}
 	}
-	// In logical time, previous started at 0 and grant starts at 1.
-	interval := Interval{Token: previous.Token()}
-	if previous.Valid() {
-		interval.End = math.MaxInt64
+	if len(m.run) > 0 && !mode.canJoin(m.run[0].mode) {
+		m.beforeRun = slices.MaxFunc(m.run, func(a, b monitoredGrant) int { return cmp.Compare(a.Token(), b.Token()) })
+		m.run = nil
 	}
-	if violation := checkPair(interval, Interval{Token: grant.Token(), Start: 1, End: math.MaxInt64}, 0); violation != nil {
-		return previous, violation.Kind
+	if m.run = append(m.run, monitoredGrant{grant, mode}); mode.IsExclusive() {
+		m.beforeRun = monitoredGrant{} // The next grant is compared with this one.
 	}
-	return nil, ""
+	return conflicting, kind
 }

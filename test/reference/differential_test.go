@@ -1,6 +1,7 @@
 package reference_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -35,6 +36,8 @@ type run struct {
 	model  *model
 	table  *table
 	trace  []string
+	// exclusiveProbability is that of an exclusive acquisition.
+	exclusiveProbability float64
 
 	sessions     []*session
 	acquisitions []*acquisition
@@ -42,6 +45,7 @@ type run struct {
 	incarnations, lastConnections map[*session]uint64
 	lastRequestIDs                map[*acquisition]uint64
 	tokens                        map[*grant]int64
+	slots                         map[*grant]uint32
 	lastTokens                    map[string]int64
 }
 
@@ -58,11 +62,11 @@ func TestTableMatchesModel(t *testing.T) {
 		hasPredecessor := seed%4 == 0
 		r := &run{
 			T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), table: newTable(t, hasPredecessor),
-			model:        &model{hasPredecessor: hasPredecessor, grants: map[string]*grant{}, ruleCounts: ruleCounts},
+			model:        &model{hasPredecessor: hasPredecessor, ruleCounts: ruleCounts},
 			incarnations: map[*session]uint64{}, lastConnections: map[*session]uint64{}, lastRequestIDs: map[*acquisition]uint64{},
-			tokens: map[*grant]int64{}, lastTokens: map[string]int64{},
+			tokens: map[*grant]int64{}, slots: map[*grant]uint32{}, lastTokens: map[string]int64{},
 		}
-		r.model.connection = 1
+		r.model.connection, r.exclusiveProbability = 1, []float64{1, 0.4, 0.1}[seed%3]
 		for range sessionCount {
 			r.openSession()
 		}
@@ -77,6 +81,7 @@ func TestTableMatchesModel(t *testing.T) {
 	for _, rule := range []string{
 		"direct grant", "offer", "claim", "withdrawn offer", "suspension after a disconnect", "resumption", "try during an offer",
 		"named successor", "missed turn", "retention", "end of a retention", "wait for a predecessor's hold",
+		"further reader", "further permit", "other number of permits",
 	} {
 		require.Positive(t, ruleCounts[rule], rule)
 	}
@@ -91,15 +96,21 @@ func (r *run) drawSession() *session { return drawItem(r, r.sessions[len(r.sessi
 // drawAcquisition favors waiters and holders. Any other stands for a delayed copy.
 func (r *run) drawAcquisition() *acquisition {
 	candidates := slices.Clone(r.model.waiters)
-	for _, name := range lockNames {
-		if g := r.model.grants[name]; g != nil {
-			candidates = append(candidates, g.acquisition)
-		}
+	for _, g := range r.model.grants {
+		candidates = append(candidates, g.acquisition)
 	}
 	if len(candidates) == 0 || r.drawBool(0.15) {
 		return drawItem(r, r.acquisitions)
 	}
 	return drawItem(r, candidates)
+}
+
+// drawGrant returns nil if the lock that it draws has no grant.
+func (r *run) drawGrant() *grant {
+	if grants := r.model.listGrants(drawItem(r, lockNames)); len(grants) > 0 {
+		return drawItem(r, grants)
+	}
+	return nil
 }
 
 func (r *run) recordStep(format string, values ...any) {
@@ -137,6 +148,13 @@ func (r *run) startAcquisition() {
 	for _, index := range r.random.Perm(len(lockNames))[:drawItem(r, []int{1, 1, 1, 1, 2, 3})] {
 		a.names = append(a.names, lockNames[index])
 	}
+	switch {
+	case r.drawBool(r.exclusiveProbability):
+	case len(a.names) == 1 && r.drawBool(map[bool]float64{true: 0.8, false: 0.1}[a.names[0] == lockNames[0]]):
+		a.permitCount = drawItem(r, []int{1, 2, 3, 3, 3, 3})
+	default:
+		a.isShared = true
+	}
 	if r.drawBool(0.2) {
 		a.minHold = time.Duration(1+r.random.IntN(5)) * time.Second
 	}
@@ -152,19 +170,22 @@ func (r *run) sendAcquire(a *acquisition, wait, existingOnly bool) {
 	request := &meridianv1.Request{
 		Operation: meridianv1.Operation_OPERATION_ACQUIRE, AcquireId: a.id, Name: a.names[0], AdditionalNames: a.names[1:],
 		Wait: wait, ExistingOnly: existingOnly, SingleUse: a.isSingleUse, MinHoldMs: clock.ToMilliseconds(a.minHold),
+		Shared: a.isShared, Permits: uint32(a.permitCount),
 	}
 	response := r.sendCommand(a.session, request, r.model.acquire(a, wait, existingOnly))
 	if r.lastRequestIDs[a] = request.Id; response.Status == meridianv1.Status_STATUS_OK {
-		require.Equal(r, r.readLock(a.names[0]).Token, response.Token, "%s", r)
+		r.learnGrants()
+		g := r.model.listHeldGrants(a)[0]
+		require.Equal(r, fmt.Sprint(r.tokens[g], r.slots[g]), fmt.Sprint(response.Token, response.Slot), "%s", r)
 	}
 }
 
 func (r *run) releaseGrant() {
-	name := drawItem(r, lockNames)
-	g := r.model.grants[name]
+	g := r.drawGrant()
 	if g == nil || !g.isHeld {
 		return
 	}
+	name := g.name
 	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_RELEASE, Name: name, Token: r.tokens[g]}
 	var successor *session
 	if r.drawBool(0.2) {
@@ -246,20 +267,21 @@ func (r *run) advanceTime() {
 	r.table.logTime = r.model.age
 	r.recordStep("the age is %s", r.model.age)
 	r.table.apply()
-	if name := drawItem(r, lockNames); r.model.grants[name] != nil {
-		list := &statepb.GrantList{Namespace: namespace, TableId: tableID, Grants: []*statepb.Grant{{Name: name, Token: r.tokens[r.model.grants[name]]}}}
-		r.model.endRetention(name)
+	if g := r.drawGrant(); g != nil {
+		list := &statepb.GrantList{Namespace: namespace, TableId: tableID, Grants: []*statepb.Grant{{Name: g.name, Token: r.tokens[g]}}}
+		r.model.endRetention(g)
 		r.applyCommand(&statepb.Command{Kind: &statepb.Command_EndRetention{EndRetention: list}})
 	}
 }
 
 func (r *run) injectRareCommand() {
-	name := drawItem(r, lockNames)
-	if g := r.model.grants[name]; g != nil && r.drawBool(0.4) {
-		r.model.forceRelease(name)
-		r.recordStep("forced release of %s", name)
-		response := r.table.send(1, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: name, Token: r.tokens[g]})
+	if g := r.drawGrant(); g != nil && r.drawBool(0.4) {
+		isHeld := g.isHeld
+		r.model.forceRelease(g)
+		r.recordStep("forced release of %s under %d", g.name, r.tokens[g])
+		response := r.table.send(1, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: g.name, Token: r.tokens[g]})
 		require.Equal(r, meridianv1.Status_STATUS_OK, response.Status, "%s", r)
+		require.Equal(r, fmt.Sprint(isHeld, r.tokens[g]), fmt.Sprint(response.State.Held, cmp.Or(response.State.Token, response.State.RetainedToken)), "%s", r)
 	} else {
 		r.recordStep("snapshot")
 		r.table.reloadSnapshot()
@@ -268,6 +290,56 @@ func (r *run) injectRareCommand() {
 
 func (r *run) readLock(name string) *meridianv1.LockState {
 	return r.table.send(1, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_GET, Name: name}).State
+}
+
+// learnGrants compares the listed holders with the model's, and takes the token and the slot of each new one.
+func (r *run) learnGrants() {
+	query := &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_HOLDERS}
+	listed := r.table.send(1, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_LIST, List: query}).Page.GetHolders()
+	slices.SortFunc(listed, func(a, b *meridianv1.HolderState) int { return cmp.Compare(a.Token, b.Token) })
+	for _, g := range r.model.grants {
+		if !g.isHeld {
+			continue
+		}
+		index := slices.IndexFunc(listed, func(holder *meridianv1.HolderState) bool { return holder.Name == g.name })
+		require.GreaterOrEqual(r, index, 0, "lock %s lacks a holder; %s", g.name, r)
+		holder, a := listed[index], g.acquisition
+		if listed = slices.Delete(listed, index, index+1); r.tokens[g] == 0 {
+			require.Greater(r, holder.Token, r.lastTokens[g.name], "the token of %s; %s", g.name, r)
+			require.Less(r, int(holder.Slot), max(a.permitCount, 1), "%s", r)
+			isSlotUsed := func(other *grant) bool { return r.tokens[other] != 0 && r.slots[other] == holder.Slot }
+			require.False(r, !a.isShared && slices.ContainsFunc(r.model.listGrants(g.name), isSlotUsed), "%s", r)
+			r.tokens[g], r.slots[g], r.lastTokens[g.name] = holder.Token, holder.Slot, holder.Token
+		}
+		expected := r.describeHolder(g)
+		expected.Name, expected.Shared, expected.Permits = g.name, a.isShared, uint32(a.permitCount)
+		require.True(r, expected.EqualVT(holder), "a holder is {%v}, expected {%v}; %s", holder, expected, r)
+	}
+	require.Empty(r, listed, "%s", r)
+}
+
+func (r *run) describeHolder(g *grant) *meridianv1.HolderState {
+	id, heldTime := g.acquisition.session.id, r.model.age-g.startAge
+	return &meridianv1.HolderState{Token: r.tokens[g], SessionId: id, Label: formatLabel(id), HeldMs: uint64(heldTime.Milliseconds()), Slot: r.slots[g]}
+}
+
+func (r *run) describeLock(name string) *meridianv1.LockState {
+	state := &meridianv1.LockState{Name: name, WaiterCount: uint32(r.model.countWaiters(name))}
+	for _, g := range r.model.listGrants(name) {
+		if !g.isHeld {
+			state.RetainedToken = cmp.Or(state.RetainedToken, r.tokens[g])
+			continue
+		}
+		holder, a := r.describeHolder(g), g.acquisition
+		if !state.Held {
+			state.Held, state.Token, state.SessionId, state.Label, state.HeldMs = true, holder.Token, holder.SessionId, holder.Label, holder.HeldMs
+		}
+		if !a.isExclusive() {
+			state.Shared, state.Permits, state.HolderCount, state.NewestToken = a.isShared, uint32(a.permitCount), state.HolderCount+1, holder.Token
+			state.Holders = append(state.Holders, holder)[:min(len(state.Holders)+1, 16)]
+		}
+	}
+	return state
 }
 
 // compareStates compares everything that a client can observe. The model leaves the values of tokens open.
@@ -282,29 +354,21 @@ func (r *run) compareStates() {
 	require.ElementsMatch(r, r.model.notifications, r.table.notifications, "%s", r)
 	r.model.notifications, r.table.notifications = nil, nil
 	var expectedWaiters, actualWaiters []string
+	r.learnGrants()
 	for _, name := range lockNames {
-		state, g := r.readLock(name), r.model.grants[name]
-		expected := &meridianv1.LockState{WaiterCount: uint32(r.model.countWaiters(name))}
-		if g != nil && r.tokens[g] == 0 {
-			require.Greater(r, state.Token, r.lastTokens[name], "the token of %s; %s", name, r)
-			r.tokens[g], r.lastTokens[name] = state.Token, state.Token
-		}
-		if g != nil && g.isHeld {
-			expected.Held, expected.Token, expected.SessionId = true, r.tokens[g], g.acquisition.session.id
-		} else {
-			expected.RetainedToken = r.tokens[g]
-		}
-		state.Name, state.Label, state.Revision, state.RetainedMs = "", "", 0, 0
+		state, expected := r.readLock(name), r.describeLock(name)
+		state.Revision, state.RetainedMs = 0, 0
 		require.True(r, expected.EqualVT(state), "lock %s is {%v}, expected {%v}; %s", name, state, expected, r)
 	}
+	require.NoError(r, r.table.state.CheckInvariants(), "%s", r)
 	for _, a := range r.model.waiters {
 		for _, name := range a.names {
-			expectedWaiters = append(expectedWaiters, fmt.Sprint(name, a.session.id, a.isSuspended))
+			expectedWaiters = append(expectedWaiters, fmt.Sprint(name, a.session.id, a.isSuspended, a.isShared, a.permitCount))
 		}
 	}
 	query := &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_WAITERS}
 	for _, waiter := range r.table.send(1, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_LIST, List: query}).Page.GetWaiters() {
-		actualWaiters = append(actualWaiters, fmt.Sprint(waiter.Name, waiter.SessionId, waiter.Suspended))
+		actualWaiters = append(actualWaiters, fmt.Sprint(waiter.Name, waiter.SessionId, waiter.Suspended, waiter.Shared, waiter.Permits))
 	}
 	slices.Sort(expectedWaiters)
 	slices.Sort(actualWaiters)

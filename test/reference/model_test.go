@@ -1,4 +1,4 @@
-// Package reference_test compares the lock table with a model of the rules in docs/using/queues.md.
+// Package reference_test compares the lock table with a model of the rules in docs/using/queues.md and shared-locks.md.
 //
 // The model shares no code or data structure with the table. It has no queues and tracks no changes: it keeps
 // one list of acquisitions, and after each command applies the rules to all of them until none applies.
@@ -28,6 +28,8 @@ type acquisition struct {
 	names       []string
 	minHold     time.Duration
 	isSingleUse bool
+	isShared    bool
+	permitCount int
 	// connection is that of its latest ACQUIRE.
 	connection uint64
 	// A waiter with a promotion precedes all without. Lower values are earlier.
@@ -39,9 +41,10 @@ type acquisition struct {
 
 // grant is one lock of a granted acquisition. It is retained while it has no holder.
 type grant struct {
-	acquisition *acquisition
-	isHeld      bool
-	holdEnd     time.Duration
+	name              string
+	acquisition       *acquisition
+	isHeld            bool
+	startAge, holdEnd time.Duration
 }
 
 // notification is an event for an acquisition.
@@ -54,9 +57,10 @@ type model struct {
 	age            time.Duration
 	hasPredecessor bool
 	// connection carries the current command.
-	connection    uint64
-	waiters       []*acquisition
-	grants        map[string]*grant
+	connection uint64
+	waiters    []*acquisition
+	// grants is in the order of their starts.
+	grants        []*grant
 	sequence      int
 	notifications []notification
 	// ruleCounts shows that a run has reached each rule.
@@ -88,20 +92,74 @@ func (m *model) countWaiters(name string) (count int) {
 	return count
 }
 
-// countTurns returns the number of a's locks that have no grant, and for which it is first.
-func (m *model) countTurns(a *acquisition) (count int) {
-	for _, name := range a.names {
-		if queue := m.listQueue(name); m.grants[name] == nil && len(queue) > 0 && queue[0] == a {
-			count++
-		}
-	}
-	return count
+func (a *acquisition) isExclusive() bool { return !a.isShared && a.permitCount == 0 }
+
+// fitsBeside reports whether a can hold a lock together with all of others.
+func (a *acquisition) fitsBeside(others []*acquisition) bool {
+	return !slices.ContainsFunc(others, func(other *acquisition) bool {
+		return !(a.isShared && other.isShared) && (a.permitCount != other.permitCount || len(others) >= a.permitCount)
+	})
 }
 
-func (m *model) listHeldNames(a *acquisition) []string {
-	return slices.DeleteFunc(slices.Clone(a.names), func(name string) bool {
-		return m.grants[name] == nil || !m.grants[name].isHeld || m.grants[name].acquisition != a
+func (m *model) listGrants(name string) []*grant {
+	return slices.DeleteFunc(slices.Clone(m.grants), func(g *grant) bool { return g.name != name })
+}
+
+func (m *model) listGrantees(name string) (grantees []*acquisition) {
+	for _, g := range m.listGrants(name) {
+		grantees = append(grantees, g.acquisition)
+	}
+	return grantees
+}
+
+func isQueued(a *acquisition) bool { return !a.isOffered }
+
+// listOccupants returns the acquisitions that have a grant or an offer of name.
+func (m *model) listOccupants(name string) []*acquisition {
+	return append(m.listGrantees(name), slices.DeleteFunc(m.listQueue(name), isQueued)...)
+}
+
+// listPredecessors returns the waiters ahead of a in the queue of name.
+func (m *model) listPredecessors(a *acquisition, name string) []*acquisition {
+	queue := m.listQueue(name)
+	return queue[:slices.Index(queue, a)]
+}
+
+// hasTurns reports whether only offers precede a in its queues, and it fits beside those and the grants.
+func (m *model) hasTurns(a *acquisition) bool {
+	return !slices.ContainsFunc(a.names, func(name string) bool {
+		predecessors := m.listPredecessors(a, name)
+		return slices.ContainsFunc(predecessors, isQueued) || !a.fitsBeside(append(m.listGrantees(name), predecessors...))
 	})
+}
+
+// isNextForRoom reports whether only offers precede a in the queue of a lock that has room for some acquisition.
+func (m *model) isNextForRoom(a *acquisition) bool {
+	return slices.ContainsFunc(a.names, func(name string) bool {
+		predecessors := m.listPredecessors(a, name)
+		occupants := append(m.listGrantees(name), predecessors...)
+		return !slices.ContainsFunc(predecessors, isQueued) && (len(occupants) == 0 || occupants[0].fitsBeside(occupants))
+	})
+}
+
+// canPassOffers reports whether a, which has just entered its queues, can be granted without affecting any offer.
+func (m *model) canPassOffers(a *acquisition) bool {
+	return !slices.ContainsFunc(a.names, func(name string) bool {
+		return slices.ContainsFunc(m.listPredecessors(a, name), isQueued) || !a.fitsBeside(m.listOccupants(name))
+	})
+}
+
+// admitsNewcomer reports whether a, which is in no queue, would get name at once.
+func (m *model) admitsNewcomer(a *acquisition, name string) bool {
+	return !slices.ContainsFunc(m.listQueue(name), isQueued) && a.fitsBeside(m.listOccupants(name))
+}
+
+func (m *model) listHeldGrants(a *acquisition) []*grant {
+	return slices.DeleteFunc(slices.Clone(m.grants), func(g *grant) bool { return !g.isHeld || g.acquisition != a })
+}
+
+func (m *model) removeGrant(removed *grant) {
+	m.grants = slices.DeleteFunc(m.grants, func(g *grant) bool { return g == removed })
 }
 
 func (*model) isReachable(a *acquisition) bool { return a.isSingleUse || !a.session.isDisconnected }
@@ -122,7 +180,10 @@ func (m *model) removeWaiters(matches func(*acquisition) bool) {
 func (m *model) grantLocks(a *acquisition) {
 	m.removeWaiters(func(other *acquisition) bool { return other == a })
 	for _, name := range a.names {
-		m.grants[name] = &grant{acquisition: a, isHeld: true, holdEnd: m.age + a.minHold}
+		if len(m.listGrants(name)) > 0 {
+			m.ruleCounts[map[bool]string{true: "further reader", false: "further permit"}[a.isShared]]++
+		}
+		m.grants = append(m.grants, &grant{name: name, acquisition: a, isHeld: true, startAge: m.age, holdEnd: m.age + a.minHold})
 	}
 }
 
@@ -133,6 +194,9 @@ func (m *model) suspend(a *acquisition) {
 
 // settle applies the rules of the queue until none applies. claimant has sent the current ACQUIRE, or is nil.
 func (m *model) settle(claimant *acquisition) {
+	for slices.ContainsFunc(m.waiters, m.withdrawOffer) {
+		continue
+	}
 	for slices.ContainsFunc(slices.Clone(m.waiters), func(a *acquisition) bool {
 		rule := m.applyRule(a, a == claimant)
 		m.ruleCounts[rule]++
@@ -142,16 +206,25 @@ func (m *model) settle(claimant *acquisition) {
 	}
 }
 
+// withdrawOffer reports whether it has withdrawn the offer of a, which a waiter that entered ahead of it has displaced.
+func (m *model) withdrawOffer(a *acquisition) bool {
+	if !a.isOffered || m.hasTurns(a) {
+		return false
+	}
+	a.isOffered = false
+	m.ruleCounts["withdrawn offer"]++
+	return true
+}
+
 // applyRule returns the name of the rule that it has applied to a, or "".
 func (m *model) applyRule(a *acquisition, isClaimant bool) string {
-	switch turnCount := m.countTurns(a); {
-	case turnCount > 0 && !m.isReachable(a):
+	switch {
+	case a.isSuspended:
+		return ""
+	case !m.isReachable(a) && m.isNextForRoom(a):
 		m.suspend(a)
 		return "suspension after a disconnect"
-	case turnCount < len(a.names) && a.isOffered:
-		a.isOffered = false
-		return "withdrawn offer"
-	case turnCount < len(a.names):
+	case !m.hasTurns(a):
 		return ""
 	case isClaimant:
 		m.grantLocks(a)
@@ -179,7 +252,7 @@ func (*model) admit(s *session) bool {
 }
 
 func (m *model) acquire(a *acquisition, wait, existingOnly bool) meridianv1.Status {
-	switch heldCount := len(m.listHeldNames(a)); {
+	switch heldCount := len(m.listHeldGrants(a)); {
 	case !m.admit(a.session):
 		return meridianv1.Status_STATUS_SESSION_EXPIRED
 	case heldCount == len(a.names):
@@ -190,10 +263,17 @@ func (m *model) acquire(a *acquisition, wait, existingOnly bool) meridianv1.Stat
 		if a.isSuspended && !m.mustOutwaitPredecessor(a) {
 			a.isSuspended = false
 			m.ruleCounts["resumption"]++
+			if m.canPassOffers(a) {
+				m.grantLocks(a)
+			}
 		}
 	case existingOnly || a.isUsed:
 		return meridianv1.Status_STATUS_NOT_HELD
-	case !m.mustOutwaitPredecessor(a) && !slices.ContainsFunc(a.names, func(name string) bool { return m.grants[name] != nil || len(m.listQueue(name)) > 0 }):
+	case m.hasOtherPermitCount(a):
+		a.isUsed = a.isSingleUse
+		m.ruleCounts["other number of permits"]++
+		return meridianv1.Status_STATUS_FAILED_PRECONDITION
+	case !m.mustOutwaitPredecessor(a) && !slices.ContainsFunc(a.names, func(name string) bool { return !m.admitsNewcomer(a, name) }):
 		a.isUsed = a.isSingleUse
 		m.grantLocks(a)
 		return meridianv1.Status_STATUS_OK
@@ -203,20 +283,29 @@ func (m *model) acquire(a *acquisition, wait, existingOnly bool) meridianv1.Stat
 		m.enqueue(a)
 	}
 	a.connection = m.connection
-	if m.settle(a); len(m.listHeldNames(a)) > 0 {
+	if m.settle(a); len(m.listHeldGrants(a)) > 0 {
 		return meridianv1.Status_STATUS_OK
 	}
 	return meridianv1.Status_STATUS_QUEUED
 }
 
+func (m *model) hasOtherPermitCount(a *acquisition) bool {
+	return a.permitCount != 0 && slices.ContainsFunc(append(m.listGrantees(a.names[0]), m.waiters...), func(other *acquisition) bool {
+		return other.permitCount != 0 && other.permitCount != a.permitCount && other.names[0] == a.names[0]
+	})
+}
+
 // isReserved reports whether name has no grant, but a multi-lock waiter that still lacks another lock.
 func (m *model) isReserved(name string) bool {
-	queue := m.listQueue(name)
-	return m.grants[name] == nil && len(queue) > 0 && !queue[0].isOffered
+	return len(m.listOccupants(name)) == 0 && len(m.listQueue(name)) > 0
 }
 
 func (m *model) rejectTry(a *acquisition) meridianv1.Status {
-	if !m.mustOutwaitPredecessor(a) && !slices.ContainsFunc(a.names, func(name string) bool { return m.grants[name] != nil || m.isReserved(name) }) {
+	isLocked := func(name string) bool {
+		queue := m.listQueue(name)
+		return !a.fitsBeside(m.listGrantees(name)) || len(queue) > 0 && !queue[0].isOffered
+	}
+	if !m.mustOutwaitPredecessor(a) && !slices.ContainsFunc(a.names, isLocked) {
 		m.ruleCounts["try during an offer"]++
 		return meridianv1.Status_STATUS_RETRY
 	}
@@ -229,7 +318,7 @@ func (m *model) enqueue(a *acquisition) {
 	if a.isSuspended = m.mustOutwaitPredecessor(a); a.isSuspended {
 		m.ruleCounts["wait for a predecessor's hold"]++
 	} else {
-		if len(a.names) == 1 && a.session.missedLock == a.names[0] && !m.isReserved(a.names[0]) {
+		if len(a.names) == 1 && !a.isShared && a.session.missedLock == a.names[0] && !m.isReserved(a.names[0]) {
 			a.promotion, a.session.promoted = a.arrival, a
 			m.ruleCounts["missed turn"]++
 		}
@@ -239,9 +328,9 @@ func (m *model) enqueue(a *acquisition) {
 }
 
 // endGrant keeps the grant for its minimum hold, unless no application has seen it.
-func (m *model) endGrant(name string, mayHaveBeenUsed bool) {
-	if m.grants[name].isHeld = false; !mayHaveBeenUsed || m.grants[name].holdEnd <= m.age {
-		delete(m.grants, name)
+func (m *model) endGrant(g *grant, mayHaveBeenUsed bool) {
+	if g.isHeld = false; !mayHaveBeenUsed || g.holdEnd <= m.age {
+		m.removeGrant(g)
 	} else {
 		m.ruleCounts["retention"]++
 	}
@@ -252,26 +341,28 @@ func (m *model) release(a *acquisition, names []string, successor *session) meri
 	if !m.admit(a.session) {
 		return meridianv1.Status_STATUS_SESSION_EXPIRED
 	}
-	for _, name := range m.listHeldNames(a) {
-		if !slices.Contains(names, name) {
+	for _, g := range m.listHeldGrants(a) {
+		if !slices.Contains(names, g.name) {
 			continue
 		}
-		if queue := m.listQueue(name); successor != nil {
-			index := slices.IndexFunc(queue, func(w *acquisition) bool { return w.session == successor && len(w.names) == 1 && m.isReachable(w) })
-			if index < 0 {
+		if queue := m.listQueue(g.name); successor != nil {
+			index := slices.IndexFunc(queue, func(w *acquisition) bool {
+				return w.session == successor && len(w.names) == 1 && w.isExclusive() && m.isReachable(w)
+			})
+			if index < 0 || !a.isExclusive() {
 				return meridianv1.Status_STATUS_FAILED_PRECONDITION
 			}
 			queue[index].promotion = -m.takeSequence()
 			m.ruleCounts["named successor"]++
 		}
-		m.endGrant(name, true)
+		m.endGrant(g, true)
 	}
 	m.settle(nil)
 	return meridianv1.Status_STATUS_OK
 }
 
 func (m *model) hasTurn(a *acquisition) bool {
-	return len(m.listHeldNames(a)) > 0 || a.isOffered && slices.Contains(m.waiters, a)
+	return len(m.listHeldGrants(a)) > 0 || a.isOffered && slices.Contains(m.waiters, a)
 }
 
 func (m *model) cancel(a *acquisition) meridianv1.Status {
@@ -280,10 +371,10 @@ func (m *model) cancel(a *acquisition) meridianv1.Status {
 	}
 	hadTurn := m.hasTurn(a)
 	m.removeWaiters(func(other *acquisition) bool { return other == a })
-	for _, name := range m.listHeldNames(a) {
-		m.endGrant(name, a.isSingleUse)
+	for _, g := range m.listHeldGrants(a) {
+		m.endGrant(g, a.isSingleUse)
 	}
-	if hadTurn && !a.isSingleUse && a.session.promoted != a && len(m.listQueue(a.names[0])) > 0 {
+	if hadTurn && !a.isShared && !a.isSingleUse && a.session.promoted != a && len(m.listQueue(a.names[0])) > 0 {
 		a.session.missedLock = a.names[0]
 	}
 	a.isUsed = a.isSingleUse
@@ -294,9 +385,9 @@ func (m *model) cancel(a *acquisition) meridianv1.Status {
 func (m *model) endSession(s *session) {
 	s.isEnded = true
 	m.removeWaiters(func(a *acquisition) bool { return a.session == s })
-	for name, g := range m.grants {
+	for _, g := range slices.Clone(m.grants) {
 		if g.isHeld && g.acquisition.session == s {
-			m.endGrant(name, true)
+			m.endGrant(g, true)
 		}
 	}
 	m.settle(nil)
@@ -312,19 +403,19 @@ func (m *model) timeOut(matches func(*acquisition) bool) {
 	m.settle(nil)
 }
 
-func (m *model) forceRelease(name string) {
-	if g := m.grants[name]; g.isHeld {
+func (m *model) forceRelease(g *grant) {
+	if g.isHeld {
 		g.acquisition.session.isRevoked = true
 		m.removeWaiters(func(a *acquisition) bool { return a.session == g.acquisition.session })
 	} else {
-		delete(m.grants, name)
+		m.removeGrant(g)
 	}
 	m.settle(nil)
 }
 
-func (m *model) endRetention(name string) {
-	if g := m.grants[name]; !g.isHeld && g.holdEnd <= m.age {
-		delete(m.grants, name)
+func (m *model) endRetention(g *grant) {
+	if !g.isHeld && g.holdEnd <= m.age {
+		m.removeGrant(g)
 		m.ruleCounts["end of a retention"]++
 	}
 	m.settle(nil)

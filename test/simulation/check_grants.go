@@ -14,10 +14,11 @@ import (
 
 // grant is what a client was told about one successful acquisition.
 type grant struct {
-	// For a singleUseCaller, client is nil and Acquisition has only the lock's path.
+	// For a singleUseCaller, client is nil and Acquisition has only the lock's path and the mode.
 	*clientcore.Acquisition
 	client      *client
 	token       int64
+	slot        int
 	holderName  string
 	holderClock *driftingClock
 	names       []string
@@ -53,9 +54,8 @@ type namespaceHistory struct {
 	grants, activeGrants []*grant
 	grantsByToken        map[int64]*grant
 	monitors             map[string]exclusion.Monitor
-	// maxTokens has the highest token, from a grant or a read, of each lock.
-	maxTokens   map[string]int64
-	maxRevision int64
+	maxTokens            highestTokens
+	maxRevision          int64
 	// tokenFloor is below the tokens of the current table and above those of
 	// every table that was dropped.
 	tokenFloor int64
@@ -63,9 +63,31 @@ type namespaceHistory struct {
 	forcedHolders []string
 }
 
+// highestTokens has the highest token, from a grant or a read, of each lock in each mode.
+type highestTokens map[lockInMode]int64
+
+type lockInMode struct {
+	name string
+	mode exclusion.Mode
+}
+
+func (h highestTokens) recordToken(name string, mode exclusion.Mode, token int64) {
+	h[lockInMode{name, mode}] = max(h[lockInMode{name, mode}], token)
+}
+
+// getConflictingToken returns the highest token of the lock name that supersedes a grant with mode and a lower token.
+func (h highestTokens) getConflictingToken(name string, mode exclusion.Mode) (highest int64) {
+	for key, token := range h {
+		if key.name == name && key.mode.ConflictsWith(mode) {
+			highest = max(highest, token)
+		}
+	}
+	return highest
+}
+
 func (s *simulation) getHistory(namespace string) *namespaceHistory {
 	if s.namespaces[namespace] == nil {
-		s.namespaces[namespace] = &namespaceHistory{grantsByToken: map[int64]*grant{}, monitors: map[string]exclusion.Monitor{}, maxTokens: map[string]int64{}}
+		s.namespaces[namespace] = &namespaceHistory{grantsByToken: map[int64]*grant{}, monitors: map[string]exclusion.Monitor{}, maxTokens: highestTokens{}}
 	}
 	return s.namespaces[namespace]
 }
@@ -75,6 +97,10 @@ func (g *grant) String() string {
 }
 
 func (g *grant) Token() int64 { return g.token }
+
+func (g *grant) getMode() exclusion.Mode {
+	return exclusion.Mode{Shared: g.Mode.IsShared(), Permits: int(g.Mode.GetPermitCount()), Slot: g.slot}
+}
 
 func (g *grant) Valid() bool { return g.isProtected() }
 
@@ -89,14 +115,14 @@ func (h *namespaceHistory) listProtectedGrants() []*grant {
 	return h.activeGrants
 }
 
-// findHolder returns the protected grant of the lock name, or nil.
-func (h *namespaceHistory) findHolder(name string) *grant {
+// listHolders returns the protected grants of the lock name.
+func (h *namespaceHistory) listHolders(name string) (holders []*grant) {
 	for _, g := range h.listProtectedGrants() {
 		if slices.Contains(g.names, name) {
-			return g
+			holders = append(holders, g)
 		}
 	}
-	return nil
+	return holders
 }
 
 // recordGrant checks a grant as its client receives it. An overlap of two grants
@@ -105,19 +131,25 @@ func (s *simulation) recordGrant(g *grant) {
 	history, token := s.getHistory(g.Namespace), g.Token()
 	s.tracef("%s starts, valid for %s", g, g.deadline.Sub(g.holderClock.read()))
 	s.countEvent("grants")
+	if g.slot >= max(g.getMode().Permits, 1) {
+		s.failCheck(checkOneHolder, "%s has slot %d in the mode %s", g, g.slot, g.Mode)
+	}
 	for _, name := range g.names {
+		if !g.getMode().IsExclusive() && len(history.listHolders(name)) > 0 {
+			s.countEvent(map[bool]string{true: "overlapping readers", false: "overlapping permits"}[g.Mode.IsShared()])
+		}
 		monitor := history.monitors[name]
-		if previous, kind := monitor.CheckGrant(g); previous != nil && previous.Valid() {
+		if previous, kind := monitor.CheckGrantInMode(g, g.getMode()); previous != nil && previous.Valid() {
 			s.failCheck(checkOneHolder, "%s overlaps %s", g, previous)
 		} else if previous != nil {
 			s.failCheck(checkTokenOrder, "%s: %s follows %s", kind, g, previous)
 		}
 		history.monitors[name] = monitor
 		// Tokens that only readers saw count too, and a namespace's locks share one sequence.
-		if token < history.maxTokens[name] || history.grantsByToken[token] != nil {
-			s.failCheck(checkTokenOrder, "%s follows token %#x of %s", g, history.maxTokens[name], name)
+		if highest := history.maxTokens.getConflictingToken(name, g.getMode()); token < highest || history.grantsByToken[token] != nil {
+			s.failCheck(checkTokenOrder, "%s follows token %#x of %s", g, highest, name)
 		}
-		history.maxTokens[name] = token
+		history.maxTokens.recordToken(name, g.getMode(), token)
 	}
 	s.checkTokenIsUnique(g)
 	if token < history.tokenFloor {

@@ -3,12 +3,14 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // read holds what was known when a read started, which its result must reflect.
@@ -18,7 +20,7 @@ type read struct {
 	history     *namespaceHistory
 	startedAt   time.Duration
 	minRevision int64
-	minTokens   map[string]int64
+	minTokens   highestTokens
 }
 
 func (c *client) startRead(namespace string) *read {
@@ -37,17 +39,22 @@ func (r *read) checkState(state *meridianv1.LockState) {
 		r.fail("has revision %#x, expected at least %#x", state.Revision, r.minRevision)
 	}
 	r.history.maxRevision = max(r.history.maxRevision, state.Revision)
-	if holder := r.history.findHolder(state.Name); holder != nil && state.Revision >= holder.Token() && state.Token != holder.Token() {
-		r.fail("shows token %#x at revision %#x during %s", state.Token, state.Revision, holder)
-	}
-	if !state.Held {
-		return
-	}
-	r.checkHeldToken(state.Name, state.Token)
-	if g := r.history.grantsByToken[state.Token]; g != nil {
-		if state.Label != g.holderName || !slices.Contains(g.names, state.Name) {
-			r.fail("shows %v, which contradicts %s", state, g)
+	for _, holder := range r.history.listHolders(state.Name) {
+		if state.Revision >= holder.Token() && omitsToken(state, holder.Token()) {
+			r.fail("shows {%v} during %s", state, holder)
 		}
+	}
+	shown := listShownHolders(state)
+	for index, holder := range shown {
+		r.checkHolder(holder)
+		conflictsWithHolder := func(other *meridianv1.HolderState) bool {
+			return other.Token >= holder.Token || getHolderMode(other).ConflictsWith(getHolderMode(holder))
+		}
+		if slices.ContainsFunc(shown[:index], conflictsWithHolder) || shown[0].Token != state.Token {
+			r.fail("shows {%v}, whose holders conflict or are out of order", state)
+		}
+	}
+	if g := r.history.grantsByToken[state.Token]; g != nil {
 		for _, proclaimed := range g.values {
 			if proclaimed.acknowledgedAt < r.startedAt && bytes.Compare(state.Value, proclaimed.value) < 0 {
 				r.fail("shows value %x of %s, expected at least %x", state.Value, g, proclaimed.value)
@@ -56,14 +63,47 @@ func (r *read) checkState(state *meridianv1.LockState) {
 	}
 }
 
-func (r *read) checkHeldToken(name string, token int64) {
-	if token < r.minTokens[name] {
-		r.fail("shows token %#x of %s, expected at least %#x", token, name, r.minTokens[name])
+// listShownHolders returns the holders in state, in any mode, as a listing of holders has them.
+func listShownHolders(state *meridianv1.LockState) (holders []*meridianv1.HolderState) {
+	if state.Held && state.HolderCount == 0 {
+		return []*meridianv1.HolderState{{Name: state.Name, Token: state.Token, Label: state.Label}}
+	}
+	for _, holder := range state.Holders {
+		holder = holder.CloneVT()
+		holder.Name, holder.Shared, holder.Permits = state.Name, state.Shared, state.Permits
+		holders = append(holders, holder)
+	}
+	return holders
+}
+
+// omitsToken reports whether state says that the grant with token does not hold the lock.
+func omitsToken(state *meridianv1.LockState, token int64) bool {
+	if int(state.HolderCount) > len(state.Holders) && token > state.Holders[len(state.Holders)-1].Token {
+		return token > state.NewestToken
+	}
+	return !slices.ContainsFunc(listShownHolders(state), func(holder *meridianv1.HolderState) bool { return holder.Token == token })
+}
+
+func getHolderMode(holder *meridianv1.HolderState) exclusion.Mode {
+	return exclusion.Mode{Shared: holder.Shared, Permits: int(holder.Permits), Slot: int(holder.Slot)}
+}
+
+func (r *read) checkHolder(holder *meridianv1.HolderState) {
+	r.checkHeldToken(holder.Name, getHolderMode(holder), holder.Token)
+	g := r.history.grantsByToken[holder.Token]
+	if g != nil && (holder.Label != g.holderName || !slices.Contains(g.names, holder.Name) || getHolderMode(holder) != g.getMode()) {
+		r.fail("shows {%v}, which contradicts %s", holder, g)
+	}
+}
+
+func (r *read) checkHeldToken(name string, mode exclusion.Mode, token int64) {
+	if minToken := r.minTokens.getConflictingToken(name, mode); token < minToken {
+		r.fail("shows token %#x of %s, expected at least %#x", token, name, minToken)
 	}
 	if g := r.history.grantsByToken[token]; g != nil && g.releaseAcknowledgedAt != 0 && g.releaseAcknowledgedAt < r.startedAt {
 		r.fail("shows %s, whose release was acknowledged at %s", g, g.releaseAcknowledgedAt)
 	}
-	r.history.maxTokens[name] = max(r.history.maxTokens[name], token)
+	r.history.maxTokens.recordToken(name, mode, token)
 }
 
 func (c *client) sendQuery(request *meridianv1.Request, done func(*clientcore.Query, error)) *clientcore.Query {
@@ -85,6 +125,7 @@ func (c *client) readLock(namespace, name string) {
 func (c *client) validateToken(g *grant) {
 	started := c.startRead(g.Namespace)
 	request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_VALIDATE_TOKEN, Namespace: g.Namespace, Name: g.Name, Token: g.Token()}
+	request.Shared, request.Permits = g.Mode.IsShared(), g.Mode.GetPermitCount()
 	c.sendQuery(request, func(query *clientcore.Query, err error) {
 		if errors.Is(err, clientcore.ErrNotHeld) && g.isProtected() {
 			started.fail("rejects the token during %s", g)
@@ -95,9 +136,9 @@ func (c *client) validateToken(g *grant) {
 		s, history := c.simulation, started.history
 		s.countEvent("validated tokens")
 		s.tracef("%s validates %s for %s", c.name, g, query.ValidUntil.Sub(c.clock.read()))
-		started.checkHeldToken(g.Name, g.Token())
+		started.checkHeldToken(g.Name, g.getMode(), g.Token())
 		g.validations = append(g.validations, validation{c.clock, query.ValidUntil})
-		if g.isProtected() && g.Token() < max(history.maxTokens[g.Name], history.tokenFloor) {
+		if g.isProtected() && g.Token() < max(history.maxTokens.getConflictingToken(g.Name, g.getMode()), history.tokenFloor) {
 			s.failCheck(checkOneHolder, "%s was told that %s is still valid, but it was superseded", c.name, g)
 		}
 		if !slices.Contains(history.activeGrants, g) {
@@ -120,19 +161,27 @@ func (r *read) listPages(kind meridianv1.ListKind, pageToken string, listedNames
 			r.checkState(state)
 			listedNames = append(listedNames, state.Name)
 		}
+		for _, holder := range query.Page.GetHolders() {
+			r.checkHolder(holder)
+			listedNames = append(listedNames, formatHolder(holder.Name, holder.Token))
+		}
 		if next := query.Page.GetNextPageToken(); next != "" {
 			r.listPages(kind, next, listedNames)
 		} else if kind == meridianv1.ListKind_LIST_KIND_LOCKS {
-			r.checkListing(listedNames)
+			r.checkListing(listedNames, func(g *grant) string { return g.Name })
+		} else if kind == meridianv1.ListKind_LIST_KIND_HOLDERS {
+			r.checkListing(listedNames, func(g *grant) string { return formatHolder(g.Name, g.Token()) })
 		}
 	})
 }
 
-// checkListing requires each lock that was held throughout to be listed exactly once.
-func (r *read) checkListing(listedNames []string) {
+func formatHolder(name string, token int64) string { return fmt.Sprintf("%s@%#x", name, token) }
+
+// checkListing requires the item of each grant that was held throughout to be listed exactly once.
+func (r *read) checkListing(listedNames []string, formatItem func(*grant) string) {
 	for _, g := range r.history.listProtectedGrants() {
-		index := slices.Index(listedNames, g.Name)
-		if g.Token() <= r.minRevision && (index < 0 || slices.Contains(listedNames[index+1:], g.Name)) {
+		index := slices.Index(listedNames, formatItem(g))
+		if g.Token() <= r.minRevision && (index < 0 || slices.Contains(listedNames[index+1:], formatItem(g))) {
 			r.fail("lists %v during %s", listedNames, g)
 		}
 	}

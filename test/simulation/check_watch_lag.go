@@ -33,17 +33,22 @@ func (r *read) checkWatchLag(name string, getState func() (state *meridianv1.Loc
 	check()
 }
 
-// findContradictingToken returns the token of state if that grant has ended, that of the
-// holder if state is free, and otherwise 0.
+// findContradictingToken returns a token in state whose grant has ended, or else that of a
+// holder that state omits, or else 0.
 func (r *read) findContradictingToken(name string, state *meridianv1.LockState) int64 {
 	if state == nil || state.Stale {
 		return 0
 	}
-	if holder := r.history.findHolder(name); holder != nil && !state.Held {
-		return holder.Token()
+	for _, holder := range listShownHolders(state) {
+		shown := r.history.grantsByToken[holder.Token]
+		if holder.Token < r.history.maxTokens.getConflictingToken(name, getHolderMode(holder)) || shown != nil && shown.releaseAcknowledgedAt != 0 {
+			return holder.Token
+		}
 	}
-	if shown := r.history.grantsByToken[state.Token]; state.Token < r.history.maxTokens[name] || shown != nil && shown.releaseAcknowledgedAt != 0 {
-		return state.Token
+	for _, holder := range r.history.listHolders(name) {
+		if omitsToken(state, holder.Token()) {
+			return holder.Token()
+		}
 	}
 	return 0
 }

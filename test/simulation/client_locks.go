@@ -51,7 +51,7 @@ func (c *client) acquire(acquisition *clientcore.Acquisition, onGrant func(*gran
 // trackGrant checks a grant now, and until it ends.
 func (c *client) trackGrant(acquisition *clientcore.Acquisition, names []string, ttl time.Duration) *grant {
 	granted := &grant{
-		Acquisition: acquisition, client: c, token: acquisition.Token(), holderName: c.name, holderClock: c.clock,
+		Acquisition: acquisition, client: c, token: acquisition.Token(), slot: acquisition.Slot(), holderName: c.name, holderClock: c.clock,
 		names: names, ttl: ttl, deadline: acquisition.Deadline(),
 	}
 	c.simulation.recordGrant(granted)

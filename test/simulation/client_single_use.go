@@ -7,6 +7,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // callRetryInterval is below the latency of some calls, so copies overlap.
@@ -127,6 +128,8 @@ func (c *singleUseCaller) startAcquisition() {
 	c.lastAcquireID++
 	a := &singleUseAcquisition{singleUseCaller: c, request: c.newCommand(meridianv1.Operation_OPERATION_ACQUIRE)}
 	a.request.Name, a.request.AcquireId, a.request.SingleUse, a.request.Wait = s.drawLockName(), c.lastAcquireID, true, s.random.drawBool(0.5)
+	mode := s.drawMode(a.request.Name, 1)
+	a.request.Shared, a.request.Permits = mode.IsShared(), mode.GetPermitCount()
 	s.tracef("%s acquires %s/%s with ID %d, wait %t", c.name, c.namespace, a.request.Name, c.lastAcquireID, a.request.Wait)
 	c.repeatCall(a.request, &a.isDecided, a.handleOutcome)
 	s.scheduleAfter(s.random.drawLogDuration(time.Millisecond, 4*time.Second), func() {
@@ -146,18 +149,19 @@ func (a *singleUseAcquisition) handleOutcome(response *meridianv1.Response, subm
 		}
 	case a.isDecided:
 	case isGranted:
-		a.holdGrant(response.Token)
-	case response.Status == meridianv1.Status_STATUS_LOCKED, response.Status == meridianv1.Status_STATUS_NOT_HELD:
+		a.holdGrant(response.Token, int(response.Slot))
+	case response.Status == meridianv1.Status_STATUS_LOCKED, response.Status == meridianv1.Status_STATUS_NOT_HELD,
+		response.Reason == meridianv1.ErrorReason_ERROR_REASON_PERMIT_MISMATCH:
 		a.finish() // The ID is used, so the caller need not cancel its other copies.
 	}
 }
 
-func (a *singleUseAcquisition) holdGrant(token int64) {
+func (a *singleUseAcquisition) holdGrant(token int64, slot int) {
 	s := a.simulation
 	s.countEvent("single-use grants")
 	a.isDecided, a.held = true, &grant{
-		Acquisition: &clientcore.Acquisition{Namespace: a.namespace, Name: a.request.Name},
-		token:       token, holderName: a.name, holderClock: a.clock, names: []string{a.request.Name}, ttl: a.ttl, deadline: a.deadline,
+		Acquisition: &clientcore.Acquisition{Namespace: a.namespace, Name: a.request.Name, Mode: protocol.NewMode(a.request.Shared, a.request.Permits)},
+		token:       token, slot: slot, holderName: a.name, holderClock: a.clock, names: []string{a.request.Name}, ttl: a.ttl, deadline: a.deadline,
 	}
 	s.recordGrant(a.held)
 	s.scheduleAt(s.drawReleaseTime(), func() {

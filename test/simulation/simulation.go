@@ -93,6 +93,8 @@ type simulation struct {
 	operations []func(*client)
 	// hasPrefixWatches makes each client of the workload follow a prefix.
 	hasPrefixWatches bool
+	// hasLockModes makes most acquisitions of the workload shared ones or permits.
+	hasLockModes bool
 	// faultsEndAt is when the last random fault and the workload end.
 	faultsEndAt     time.Duration
 	livenessTimeout time.Duration

@@ -86,7 +86,8 @@ func (c *client) acquireRandomLocks() {
 		acquisition.AdditionalNames = slices.DeleteFunc(drawSubset(s.random, lockNames, 0.5), func(name string) bool { return name == acquisition.Name })
 	}
 	successor := ""
-	if len(acquisition.AdditionalNames) == 0 && s.random.drawBool(0.3) {
+	acquisition.Mode = s.drawMode(acquisition.Name, 1+len(acquisition.AdditionalNames))
+	if len(acquisition.AdditionalNames) == 0 && acquisition.Mode == protocol.ModeExclusive && s.random.drawBool(0.3) {
 		acquisition.Value, successor = s.newValue(), drawItem(s.random, "", drawItem(s.random, s.clients...).name)
 	}
 	c.acquire(acquisition, func(g *grant) { c.runStepAt(s.drawReleaseTime(), func() { g.release(successor) }) })
@@ -113,6 +114,9 @@ func (c *client) validateRecentToken() {
 func (c *client) listRandomKind() {
 	kind := drawItem(c.simulation.random, meridianv1.ListKind_LIST_KIND_LOCKS, meridianv1.ListKind_LIST_KIND_LOCKS,
 		meridianv1.ListKind_LIST_KIND_WAITERS, meridianv1.ListKind_LIST_KIND_SESSIONS)
+	if c.simulation.hasLockModes && c.simulation.random.drawBool(0.5) {
+		kind = meridianv1.ListKind_LIST_KIND_HOLDERS
+	}
 	c.startRead(c.simulation.drawNamespace()).listPages(kind, "", nil)
 }
 

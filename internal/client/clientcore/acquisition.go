@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 type phase uint8
@@ -28,6 +29,7 @@ type Acquisition struct {
 	Value           []byte
 	// MinHoldMs is Request.MinHoldMs.
 	MinHoldMs uint32
+	Mode      protocol.Mode
 	// Wait queues for a lock that is taken, instead of failing with ErrLocked.
 	Wait bool
 	// WaitForAvailability retries instead of reporting ErrUnavailable or
@@ -36,6 +38,7 @@ type Acquisition struct {
 
 	phase     phase
 	wasQueued bool
+	slot      uint16
 	call
 	acquireID uint64
 	token     int64
@@ -100,8 +103,8 @@ func (a *Acquisition) setPhase(next phase) {
 
 // acceptGrant requires a confirmed namespace session. By the invariant on Core.now, its
 // deadline has not passed.
-func (a *Acquisition) acceptGrant(token int64) {
-	a.token, a.Value = token, nil
+func (a *Acquisition) acceptGrant(granted *meridianv1.Response) {
+	a.token, a.slot, a.Value = granted.Token, uint16(granted.Slot), nil
 	a.setPhase(phaseHeld)
 	a.finish(nil)
 	a.namespaceSession.grants.moveToBack(&a.call)
@@ -122,6 +125,7 @@ func (a *Acquisition) buildRequest() *meridianv1.Request {
 	default:
 		request.Operation, request.AcquireId = meridianv1.Operation_OPERATION_ACQUIRE, a.acquireID
 		request.Wait, request.Value, request.MinHoldMs = a.Wait, a.Value, a.MinHoldMs
+		request.Shared, request.Permits = a.Mode.IsShared(), a.Mode.GetPermitCount()
 	}
 	return request
 }
@@ -144,7 +148,7 @@ func (a *Acquisition) handleResponse(response *meridianv1.Response) {
 	case response.Status == meridianv1.Status_STATUS_OK && a.namespaceSession.isNearlyExpired(response.ValidityMs):
 		a.core.transmit(&a.call)
 	case response.Status == meridianv1.Status_STATUS_OK:
-		a.acceptGrant(response.Token)
+		a.acceptGrant(response)
 	case response.Status == meridianv1.Status_STATUS_QUEUED:
 		a.wasQueued = true
 		a.unschedule()

@@ -72,7 +72,7 @@ func (c *Core) handleWaiterEvent(event *meridianv1.Response) {
 		c.endNamespaceSession(a, errIncarnationChanged)
 	default:
 		if isWaiting && event.Event == meridianv1.Event_EVENT_GRANTED {
-			acquisition.acceptGrant(event.Token)
+			acquisition.acceptGrant(event)
 		} else if isWaiting {
 			c.transmit(&acquisition.call)
 		}

@@ -14,6 +14,9 @@ import (
 // Token returns the fencing token.
 func (a *Acquisition) Token() int64 { return a.token }
 
+// Slot returns the slot of a permit, or else 0.
+func (a *Acquisition) Slot() int { return int(a.slot) }
+
 // Deadline returns the instant before which the grant is valid, or 0 if it has
 // ended. Renewals move it forward.
 func (a *Acquisition) Deadline() clock.Instant {

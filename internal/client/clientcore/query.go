@@ -23,6 +23,8 @@ type Query struct {
 	ElectionSet  *meridianv1.ElectionSetStatus
 	// ValidUntil is the instant before which a validated token cannot expire.
 	ValidUntil clock.Instant
+	// Slot is that of a validated permit.
+	Slot int
 
 	call
 }
@@ -46,7 +48,7 @@ func (q *Query) buildRequest() *meridianv1.Request { return q.Request }
 func (q *Query) handleResponse(response *meridianv1.Response) {
 	if response.Status == meridianv1.Status_STATUS_OK {
 		q.State, q.Page, q.Admin, q.Capabilities = response.State, response.Page, response.Admin, response.Capabilities
-		q.ElectionSet = response.ElectionSetStatus
+		q.ElectionSet, q.Slot = response.ElectionSetStatus, int(response.Slot)
 		q.ValidUntil = q.sentAt.Add(clock.FromMilliseconds(response.ValidityMs))
 	}
 	err := GetResponseError(response)

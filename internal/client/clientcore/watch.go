@@ -24,7 +24,8 @@ type Watch struct {
 // value matches no state.
 type stateKey struct {
 	isSet, isHeld, isStale bool
-	token                  int64
+	token, newestToken     int64
+	holderCount            uint32
 	value                  string
 }
 
@@ -36,14 +37,17 @@ func (c *Core) StartWatch(watch *Watch, done Handler) {
 	}
 }
 
-// TakeState returns the latest state, or nil if its holder, value and staleness are those
+// TakeState returns the latest state, or nil if its holders, value and staleness are those
 // of the previous one taken. Revisions never decrease.
 func (w *Watch) TakeState() *meridianv1.LockState {
 	if !w.isSignaled {
 		return nil
 	}
 	previous := w.lastTaken
-	w.isSignaled, w.lastTaken = false, stateKey{isSet: true, isHeld: w.latest.Held, isStale: w.isStale, token: w.latest.Token, value: string(w.latest.Value)}
+	w.isSignaled, w.lastTaken = false, stateKey{
+		isSet: true, isHeld: w.latest.Held, isStale: w.isStale, token: w.latest.Token, value: string(w.latest.Value),
+		newestToken: w.latest.NewestToken, holderCount: w.latest.HolderCount,
+	}
 	if w.lastTaken == previous {
 		return nil
 	}

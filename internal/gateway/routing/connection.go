@@ -29,6 +29,8 @@ var Deferred = &meridianv1.Response{}
 // must neither block nor call the router.
 type ConnectionOptions struct {
 	Identity protocol.IdentityID
+	// IdentityName is the name whose hash is Identity. Each Attach gets it, so that reads can show it.
+	IdentityName string
 	// LocalAddress is the gateway's end of the client's socket.
 	LocalAddress netip.AddrPort
 	// Deliver receives response items, which are valid only during the call. A

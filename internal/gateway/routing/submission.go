@@ -39,10 +39,10 @@ type sessionUpdate struct {
 type Submission struct {
 	runs []run
 	// data holds each run's namespace and then its items.
-	data           []byte
-	sessionUpdates []sessionUpdate
-	request        meridianv1.Request
-	responses      []byte
+	data            []byte
+	sessionUpdates  []sessionUpdate
+	request         meridianv1.Request
+	item, responses []byte
 	// responseStreamID is that of the last selector in responses, or 0.
 	responseStreamID uint64
 }
@@ -82,7 +82,7 @@ func (s *Submission) addRequest(connection *Connection, item []byte) {
 		connection.addLocalCost(flowcontrol.NestedMessageCost)
 	}
 	if response := connection.checkRequest(&s.request, len(item)); response == nil {
-		s.AddAdmittedRequest(connection, &s.request, item)
+		s.AddAdmittedRequest(connection, &s.request, s.addIdentityName(connection, item))
 	} else if response != Deferred {
 		connection.addLocalCost(flowcontrol.GetLocalCost(len(item), 1))
 		if connection.streamID != s.responseStreamID {
@@ -91,6 +91,17 @@ func (s *Submission) addRequest(connection *Connection, item []byte) {
 		response.Id = s.request.Id
 		s.responses = protocol.AppendItem(s.responses, response)
 	}
+}
+
+// addIdentityName returns item, or the encoding of s.request with the connection's identity if that has an Attach.
+func (s *Submission) addIdentityName(connection *Connection, item []byte) []byte {
+	name := connection.options.IdentityName
+	if s.request.Attach == nil || name == "" || len(name) > protocol.MaxLabelLength {
+		return item
+	}
+	s.request.Attach.Identity = name
+	s.item = protocol.AppendItem(s.item[:0], &s.request)
+	return s.item
 }
 
 // Append adds a copy of the requests in other.

@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"slices"
 	"strings"
@@ -198,12 +197,14 @@ func (t *watchTable) endSubscription(subscription *subscription, failure *meridi
 
 func (t *watchTable) updateState(subscription *subscription, state *meridianv1.LockState) {
 	previous := subscription.state
-	if previous != nil && state.GetRevision() <= previous.Revision {
-		return
+	switch {
+	case previous == nil:
+		subscription.state = state
+	case state.GetRevision() < previous.Revision:
+	case protocol.HaveSameHolders(previous, state):
+		subscription.state = state // A new watch gets the current held_ms.
+	case state.GetRevision() > previous.Revision:
+		subscription.state = state
+		t.notifyWatches(subscription)
 	}
-	subscription.state = state
-	if previous == nil || state.Held == previous.Held && state.Token == previous.Token && bytes.Equal(state.Value, previous.Value) {
-		return
-	}
-	t.notifyWatches(subscription)
 }

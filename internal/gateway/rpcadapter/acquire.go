@@ -35,7 +35,7 @@ func (s *Service) Acquire(ctx context.Context, call *meridianv1.AcquireRequest) 
 		return nil, newMissingNumberError("acquire_id", "number the session's acquisitions 1, 2, 3 and so on")
 	}
 	request.AcquireId, request.SingleUse, request.Wait, request.Value = call.AcquireId, true, wait > 0, call.Value
-	request.MinHoldMs = call.MinHoldMs
+	request.MinHoldMs, request.Shared, request.Permits = call.MinHoldMs, call.Shared, call.Permits
 
 	caller := getCaller(ctx)
 	ctx, interrupt := context.WithCancelCause(ctx)
@@ -89,7 +89,9 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 			// The caller sent its request before receivedAt, so its clock had advanced
 			// by at least Shrink(elapsed) at this transmission.
 			validity := s.getDrift().Shrink(elapsed) + clock.FromMilliseconds(response.ValidityMs)
-			return &meridianv1.AcquireResponse{Token: response.Token, ValidityMs: clock.ToMilliseconds(validity), AcquireId: w.request.AcquireId}, nil
+			return &meridianv1.AcquireResponse{
+				Token: response.Token, Slot: response.Slot, ValidityMs: clock.ToMilliseconds(validity), AcquireId: w.request.AcquireId,
+			}, nil
 		case w.timeout == nil:
 			w.timeout = time.After(wait - clock.Now().Sub(receivedAt))
 			w.request.ExistingOnly = true // While it is queued, such a request renews no session that holds a lock.

@@ -16,8 +16,13 @@ func (*Service) Get(ctx context.Context, call *meridianv1.GetRequest) (*meridian
 
 // ValidateToken implements LockService.
 func (*Service) ValidateToken(ctx context.Context, call *meridianv1.ValidateTokenRequest) (*meridianv1.ValidateTokenResponse, error) {
-	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_VALIDATE_TOKEN, call.Lock, call.Token)
-	return &meridianv1.ValidateTokenResponse{ValidityMs: response.GetValidityMs()}, err
+	request, err := buildLockQuery(meridianv1.Operation_OPERATION_VALIDATE_TOKEN, call.Lock)
+	if err != nil {
+		return nil, err
+	}
+	request.Token, request.Shared, request.Permits = call.Token, call.Shared, call.Permits
+	response, err := getCaller(ctx).queries.execute(ctx, request)
+	return &meridianv1.ValidateTokenResponse{ValidityMs: response.GetValidityMs(), Slot: response.GetSlot()}, err
 }
 
 // ForceRelease implements LockService.

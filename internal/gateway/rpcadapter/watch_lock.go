@@ -1,13 +1,13 @@
 package rpcadapter
 
 import (
-	"bytes"
 	"context"
 
 	"connectrpc.com/connect"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // Watch implements LockService.
@@ -16,7 +16,7 @@ func (s *Service) Watch(ctx context.Context, call *meridianv1.WatchRequest, stre
 }
 
 // WatchLock calls sendState with the state of call.Lock, and again after
-// each change of holder, value or staleness. It returns the error that ends the watch.
+// each change of holders, value or staleness. It returns the error that ends the watch.
 func (*Service) WatchLock(ctx context.Context, call *meridianv1.WatchRequest, sendState func(*meridianv1.LockState) error) error {
 	request, err := buildLockQuery(meridianv1.Operation_OPERATION_WATCH, call.Lock)
 	if err != nil {
@@ -48,7 +48,7 @@ func (v *lockView) acceptResponse(response *meridianv1.Response) (hasSent bool, 
 		return false, nil
 	}
 	v.latest, state.Stale = state, response.Stale
-	if previous != nil && state.Token == previous.Token && bytes.Equal(state.Value, previous.Value) && state.Stale == previous.Stale {
+	if previous != nil && protocol.HaveSameHolders(previous, state) && state.Stale == previous.Stale {
 		return false, nil
 	}
 	return true, v.sendState(state)

@@ -117,6 +117,9 @@ func (r *Report) explainRenewingHolder(observed LockObservation) (code, reason s
 		reason = "the holder is renewing its session and has not released the lock; " +
 			"stop that process, or use `meridian force-release`"
 	}
+	if count := observed.State.HolderCount; count > 1 {
+		reason += fmt.Sprintf("; it is the oldest of %d holders, which `meridian list holders` shows", count)
+	}
 	if waits.Limitation != "" {
 		reason += "; its waits could not all be followed, because " + waits.Limitation
 	}

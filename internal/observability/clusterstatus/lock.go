@@ -21,7 +21,13 @@ type Lock struct {
 	ValueBase64 []byte `json:"value_base64,omitempty"`
 	SessionID   string `json:"session_id,omitempty"`
 	Label       string `json:"label,omitempty"`
+	Identity    string `json:"identity,omitempty"`
+	HeldMs      uint64 `json:"held_ms,omitempty"`
 	WaiterCount uint32 `json:"waiter_count"`
+	// These three are zero for an exclusive holder. Otherwise the fields above describe the oldest holder, and Holders the oldest 16.
+	Mode
+	HolderCount uint32   `json:"holder_count,omitempty"`
+	Holders     []Holder `json:"holders,omitempty"`
 	// RetainedToken is that of an ended grant which keeps the lock from being granted for about RetainedMs.
 	RetainedToken int64  `json:"retained_token,string,omitempty"`
 	RetainedMs    uint32 `json:"retained_ms,omitempty"`
@@ -37,13 +43,17 @@ type Waiter struct {
 	SessionID string `json:"session_id"`
 	Label     string `json:"label"`
 	// Suspended is set while the waiter is passed over, because it does not answer.
-	Suspended bool `json:"suspended,omitempty"`
+	Suspended bool   `json:"suspended,omitempty"`
+	Identity  string `json:"identity,omitempty"`
+	WaitedMs  uint64 `json:"waited_ms"`
+	Mode
 }
 
 // Session is the JSON form of a namespace session.
 type Session struct {
 	SessionID string `json:"session_id"`
 	Label     string `json:"label"`
+	Identity  string `json:"identity,omitempty"`
 	TTLMs     uint32 `json:"ttl_ms"`
 	// RequestedTTLMs exceeds TTLMs after a reduction of the delegation duration.
 	RequestedTTLMs uint32 `json:"requested_ttl_ms"`
@@ -59,11 +69,12 @@ func formatSessionID(id uint64) string { return fmt.Sprintf("%016x", id) }
 // DescribeLock converts the state of a lock in namespace.
 func DescribeLock(namespace string, state *meridianv1.LockState) Lock {
 	lock := Lock{Held: state.GetHeld(), Region: state.GetRegion(), Path: namespace + "/" + state.GetName(), WaiterCount: state.GetWaiterCount(), Stale: state.GetStale()}
-	if !lock.Held {
-		lock.RetainedToken, lock.RetainedMs = state.GetRetainedToken(), state.GetRetainedMs()
+	if lock.RetainedToken, lock.RetainedMs = state.GetRetainedToken(), state.GetRetainedMs(); !lock.Held {
 		return lock
 	}
 	lock.Token, lock.SessionID, lock.Label = state.Token, formatSessionID(state.SessionId), state.Label
+	lock.Identity, lock.HeldMs, lock.Mode = state.Identity, state.HeldMs, Mode{state.Shared, state.Permits}
+	lock.HolderCount, lock.Holders = state.HolderCount, describeHolders(namespace, state)
 	if utf8.Valid(state.Value) {
 		lock.Value = string(state.Value)
 	} else {
@@ -80,7 +91,8 @@ func DescribeWaiters(namespace string, states []*meridianv1.WaiterState) []Waite
 	waiters := make([]Waiter, len(states))
 	for i, state := range states {
 		waiters[i] = Waiter{Path: namespace + "/" + state.Name, Position: 1, SessionID: formatSessionID(state.SessionId), Label: state.Label}
-		waiters[i].Suspended = state.Suspended
+		waiters[i].Suspended, waiters[i].Mode = state.Suspended, Mode{state.Shared, state.Permits}
+		waiters[i].Identity, waiters[i].WaitedMs = state.Identity, state.WaitedMs
 		if i > 0 && states[i-1].Name == state.Name {
 			waiters[i].Position += waiters[i-1].Position
 		}
@@ -93,7 +105,7 @@ func DescribeSession(state *meridianv1.SessionState) Session {
 	return Session{
 		SessionID: formatSessionID(state.SessionId), Label: state.Label, TTLMs: state.TtlMs, ExpiresInMs: state.ExpiresInMs,
 		LockCount: state.LockCount, WaiterCount: state.WaiterCount, Disconnected: state.Disconnected, Revoked: state.Revoked,
-		RequestedTTLMs: getRequestedTTL(state),
+		RequestedTTLMs: getRequestedTTL(state), Identity: state.Identity,
 	}
 }
 

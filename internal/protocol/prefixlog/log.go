@@ -9,7 +9,6 @@
 package prefixlog
 
 import (
-	"bytes"
 	"slices"
 	"sort"
 
@@ -70,10 +69,10 @@ func (l *Log) ListHeldNames() []string {
 	return names
 }
 
-// PutState appends state, unless its holder and value are unchanged. state must not be modified afterwards.
+// PutState appends state, unless its holders and value are unchanged. state must not be modified afterwards.
 func (l *Log) PutState(state *meridianv1.LockState) {
 	previous := l.FindHeld(state.Name)
-	if previous.GetToken() == state.Token && bytes.Equal(previous.GetValue(), state.Value) {
+	if protocol.HaveSameHolders(previous, state) {
 		return
 	}
 	if previous != nil {

@@ -1,7 +1,6 @@
 package legacytable
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -248,14 +247,14 @@ func (t *Table) admitHandover(c *Command, index lockstore.LockSlot) bool {
 		sequence = uint32(min(c.Request.ValueSequence, math.MaxUint32))
 	}
 	switch {
-	case sequence != 0 && sequence <= t.Locks.Get(index).RejectedReleaseSequence:
+	case sequence != 0 && sequence <= t.GetHold(index).RejectedReleaseSequence:
 		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"a release of %q with this sequence or a higher one was rejected, and the call may be a delayed copy; increase sequence to try again", c.Request.Name)
 	case t.promoteSuccessor(index, c.Request.Successor):
 		return true
 	default:
 		if sequence != 0 {
-			t.EditLock(index).RejectedReleaseSequence = sequence
+			t.EditHold(index).RejectedReleaseSequence = sequence
 		}
 		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION, "no connected session with label %q waits for %q", c.Request.Successor, c.Request.Name)
 	}
@@ -293,20 +292,20 @@ func (t *Table) replaceValue(c *Command, sessionIndex lockstore.SessionSlot) {
 		c.Response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
 	}
-	if t.answerSuperseded(c, t.Locks.Get(index)) || !t.checkCapacity(c) {
+	if t.answerSuperseded(c, index) || !t.checkCapacity(c) {
 		return
 	}
 	t.SetValue(index, c.Request.Value, c.Request.ValueSequence)
 }
 
-// answerSuperseded handles a PROCLAIM that may be a delayed copy. It succeeds if held
+// answerSuperseded handles a PROCLAIM that may be a delayed copy. It succeeds if the lock
 // has its value, so that a caller can repeat a call whose response was lost.
-func (t *Table) answerSuperseded(c *Command, held *lockstore.Lock) (isSuperseded bool) {
-	request := c.Request
+func (t *Table) answerSuperseded(c *Command, index lockstore.LockSlot) (isSuperseded bool) {
+	request, held := c.Request, t.GetHold(index)
 	if request.ValueSequence == 0 || request.ValueSequence > held.ValueSequence {
 		return false
 	}
-	if !bytes.Equal(lockstore.AppendBytes(nil, t.Cells.Pages, held.Value), request.Value) {
+	if !t.HasValue(index, request.Value) {
 		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"the call may be a delayed copy: its sequence (%d) must exceed the grant's last, %d", request.ValueSequence, held.ValueSequence)
 	}

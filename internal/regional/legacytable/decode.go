@@ -6,7 +6,7 @@ import (
 
 // DropLaterFields removes from an imported record what a release with that format version did not read.
 func DropLaterFields(record *statepb.Record, version uint32) {
-	record.TableHeader, record.ElectionSet = nil, nil // The record is then of an unknown kind, which rejects the move.
+	record.TableHeader, record.ElectionSet, record.RemovedGrant = nil, nil, nil // The record is then of an unknown kind, which rejects the move.
 	if record.Session != nil {
 		dropLaterSessionFields(record.Session, version)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // CountBlockedAcquires returns the number of requests in batch if it is at most maxCount, and
-// each would wait behind another session's grant. Otherwise it returns 0. batch may be nil.
+// each would wait behind another session's exclusive grant. Otherwise it returns 0. batch may be nil.
 func (s *State) CountBlockedAcquires(batch *peerpb.Batch, maxCount int) (count int) {
 	for segment, segments, err := protocol.CutSegment(batch.GetSegments()); err == nil; segment, segments, err = protocol.CutSegment(segments) {
 		for item, items, err := protocol.CutItem(segment.Items); err == nil; item, items, err = protocol.CutItem(items) {
@@ -28,6 +28,6 @@ func (s *State) isBlockedAcquire(request *meridianv1.Request) bool {
 	if table == nil || table.current == nil || table.IsFrozen() {
 		return false
 	}
-	holder := table.Locks.GetOrZero(table.FindLock(request.Name)).Holder
-	return holder != 0 && table.Sessions.Get(holder).ID != request.SessionId
+	record := table.Locks.GetOrZero(table.FindLock(request.Name))
+	return record.Holder != 0 && record.Mode == protocol.ModeExclusive && table.Sessions.Get(record.Holder).ID != request.SessionId
 }

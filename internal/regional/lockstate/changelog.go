@@ -61,6 +61,9 @@ func (t *Table) readChanges(names []string) (page changePage) {
 
 // trimState clears the fields of state that can change without a new holder or value.
 func trimState(state *meridianv1.LockState) *meridianv1.LockState {
-	state.WaiterCount, state.Revision = 0, 0
+	state.WaiterCount, state.Revision, state.HeldMs = 0, 0, 0
+	for _, holder := range state.Holders {
+		holder.HeldMs = 0
+	}
 	return state
 }

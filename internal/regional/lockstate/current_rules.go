@@ -86,10 +86,11 @@ func (r *currentRules) executeCommand(c *call, index lockstore.SessionSlot) (isR
 
 func (r *currentRules) acquire(c *call, index lockstore.SessionSlot) (isRenewal bool) {
 	request := c.request
-	token, failure := r.records.Acquire(index, &locktable.AcquireCommand{
+	granted, failure := r.records.Acquire(index, &locktable.AcquireCommand{
 		Names:               c.listNames(),
 		AcquireID:           c.getAcquireID(),
 		Value:               request.Value,
+		Mode:                c.getMode(),
 		RequestID:           request.Id,
 		Gateway:             c.gateway,
 		Connection:          c.route.Connection,
@@ -102,10 +103,10 @@ func (r *currentRules) acquire(c *call, index lockstore.SessionSlot) (isRenewal 
 	if request.MinHoldMs != 0 {
 		c.clock.keepRunning(clock.FromMilliseconds(request.MinHoldMs))
 	}
-	if c.response.Token = int64(token); failure != nil {
+	if c.response.Token, c.response.Slot = int64(granted.Token), uint32(granted.Slot); failure != nil {
 		c.setRejection(failure)
 	}
-	if token != 0 || failure != nil {
+	if granted.Token != 0 || failure != nil {
 		return true
 	}
 	c.response.Status = meridianv1.Status_STATUS_QUEUED
@@ -174,7 +175,7 @@ func (r *currentRules) sendEvents() {
 		case r.table.isServing():
 			r.table.sendEvent(reported.Key.Session, r.getRoute(reported.Key, reported.Sender), &meridianv1.Response{
 				Event: meridianv1.Event_EVENT_GRANTED, AcquireId: reported.Key.AcquireID, Token: int64(reported.Token),
-				NotificationCount: reported.NotificationCount,
+				Slot: uint32(reported.Slot), NotificationCount: reported.NotificationCount,
 			}, r.table.getGrantDependency(reported))
 		}
 	}

@@ -31,7 +31,8 @@ func (t *Table) moveElection(c *call) {
 	name := protocol.JoinElectionName(c.request.Name, move.GetElection())
 	index := cmp.Or(t.FindHeldLock(name, c.getToken()), t.FindRevokedGrant(name, c.getToken()))
 	switch {
-	case index == 0 || t.isTentative(index) || (t.Locks.Get(index).Holder == 0 || t.rules.isHidden(index)) && !move.GetRevoke():
+	case index == 0 || t.Locks.Get(index).Mode != protocol.ModeExclusive || t.isTentative(index) ||
+		(t.Locks.Get(index).Holder == 0 || t.rules.isHidden(index)) && !move.GetRevoke():
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 	case !move.GetRevoke():
 		t.rejectMoveOnError(c, c.electionSets.MoveElection(c.Now, plannerView{t, c.Context}, c.request))

@@ -197,7 +197,7 @@ func (t *Table) publishStalledReleases(context *Context) {
 	w.stallTime = clock.Never
 	var names []string
 	for name := range w.subscriptions {
-		if index := t.FindLock(name); t.isTentative(index) || t.Sessions.GetOrZero(t.Locks.GetOrZero(index).Holder).HasEnded {
+		if index := t.FindLock(name); index != 0 && (t.isTentative(index) || t.CountHolders(index).Ended > 0) {
 			names = append(names, name)
 		}
 	}

@@ -38,6 +38,8 @@ func (t *Table) listRecords(c *call) {
 	switch query.GetKind() {
 	case meridianv1.ListKind_LIST_KIND_LOCKS:
 		page.Locks, next = t.scanHeldLocks(c, uint32(start), query, c.Region)
+	case meridianv1.ListKind_LIST_KIND_HOLDERS:
+		page.Holders, next = t.scanHolders(c, uint32(start), query)
 	case meridianv1.ListKind_LIST_KIND_WAITERS:
 		page.Waiters, next = scanPage(c, t.rules.getVisibleWaiters(), uint32(start), query, func(_ lockstore.WaiterSlot, record *lockstore.Waiter) (*meridianv1.WaiterState, bool) {
 			name, owner := t.GetLockName(record.Lock), t.Sessions.Get(record.Session)
@@ -54,7 +56,7 @@ func (t *Table) listRecords(c *call) {
 			}
 			tentativeCount := t.countTentativeGrants(index)
 			return &meridianv1.SessionState{
-				SessionId: record.ID, Label: label,
+				SessionId: record.ID, Label: label, Identity: t.GetIdentityName(record),
 				TtlMs: min(record.TTLMilliseconds, clock.ToMilliseconds(directory.GetMaxTTL(c.view, t.Namespace))), RequestedTtlMs: record.TTLMilliseconds,
 				ExpiresInMs: clock.ToMilliseconds(t.getExpiryTime(index, c.Drift).Sub(c.Now)),
 				LockCount:   record.LockCount - tentativeCount, WaiterCount: record.WaiterCount + tentativeCount,
@@ -70,9 +72,9 @@ func (t *Table) listRecords(c *call) {
 
 func (t *Table) scanHeldLocks(c *call, start uint32, query *meridianv1.ListQuery, region string) (states []*meridianv1.LockState, next uint32) {
 	prefix := []byte(query.GetPrefix())
-	return scanPage(c, t.Locks.Pages, start, query, func(index lockstore.LockSlot, _ *lockstore.Lock) (*meridianv1.LockState, bool) {
+	return scanPage(c, t.Locks.Pages, start, query, func(index lockstore.LockSlot, record *lockstore.Lock) (*meridianv1.LockState, bool) {
 		name := t.GetLockName(index)
-		if !bytes.HasPrefix(name, prefix) {
+		if record.IsAdditional(index) || !bytes.HasPrefix(name, prefix) {
 			return nil, false
 		}
 		state := t.describeSlot(index, string(name), region)
@@ -80,10 +82,25 @@ func (t *Table) scanHeldLocks(c *call, start uint32, query *meridianv1.ListQuery
 	})
 }
 
+func (t *Table) scanHolders(c *call, start uint32, query *meridianv1.ListQuery) (holders []*meridianv1.HolderState, next uint32) {
+	prefix := []byte(query.GetPrefix())
+	return scanPage(c, t.Locks.Pages, start, query, func(index lockstore.LockSlot, record *lockstore.Lock) (*meridianv1.HolderState, bool) {
+		name := t.GetLockName(index)
+		if !bytes.HasPrefix(name, prefix) || !t.hasVisibleHolder(index) {
+			return nil, false
+		}
+		holder := t.describeHolder(index)
+		holder.Name, holder.Shared, holder.Permits = string(name), record.Mode.IsShared(), record.Mode.GetPermitCount()
+		return holder, true
+	})
+}
+
 func (t *Table) describeWaiter(record *lockstore.Waiter, name string) *meridianv1.WaiterState {
 	owner := t.Sessions.Get(record.Session)
 	return &meridianv1.WaiterState{
 		Name: name, SessionId: owner.ID, Label: t.GetLabel(owner), Revision: int64(record.Revision), Suspended: record.State == lockstore.StateSuspended,
+		Identity: t.GetIdentityName(owner), WaitedMs: t.getMillisecondsSince(record.StartAge),
+		Shared: record.Mode.IsShared(), Permits: record.Mode.GetPermitCount(),
 	}
 }
 

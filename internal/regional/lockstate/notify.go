@@ -38,7 +38,7 @@ func (t *Table) sendEvent(index lockstore.SessionSlot, route Route, event *merid
 		record, sent := t.Sessions.Get(index), &context.event // event stays on its caller's stack.
 		*sent = meridianv1.Response{
 			Event: event.Event, SessionId: record.ID, Incarnation: record.Incarnation,
-			AcquireId: event.AcquireId, Token: event.Token, NotificationCount: event.NotificationCount,
+			AcquireId: event.AcquireId, Token: event.Token, Slot: event.Slot, NotificationCount: event.NotificationCount,
 		}
 		if dependency > t.getReleasedIndex() { // Guard DELAY_EVENTS.
 			t.delayOutput(delayedOutput{dependency: dependency, route: route, response: protocol.Marshal(sent)})

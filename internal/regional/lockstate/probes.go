@@ -3,7 +3,7 @@ package lockstate
 // An offer or a probe asks an acquisition for its ACQUIRE. The leader proposes the suspension of one that stays
 // silent. That costs a live waiter only its turn, so none of this is replicated. The leader probes
 //   - the waiters behind an offer, so that the dead ones time out together (Guard PROBE_TOGETHER);
-//   - a multi-lock acquisition that keeps a free lock from another, repeatedly;
+//   - a multi-lock acquisition or a writer that keeps the room of a lock from another acquisition, repeatedly;
 //   - the waiters of a holder that is about to expire, since they often fail with it.
 
 import (
@@ -98,15 +98,18 @@ func (r *currentRules) sendOffer(offered locktable.Event) {
 	}
 }
 
-// probeQueues probes the waiters that follow an offered acquisition, and would need offers themselves.
+// probeQueues probes the waiters that follow the last offer of a lock, and would need offers themselves.
 func (r *currentRules) probeQueues(offered lockstore.WaiterSlot) {
-	for _, sibling := range r.records.GetAcquisition(offered) {
-		depth := 0
-		for index := range r.records.IterateLockQueue(r.records.Waiters.Get(sibling).Lock) {
-			if r.probeWaiter(index, false); depth == protocol.ProbeDepth {
+	for _, index := range r.records.GetAcquisition(offered) {
+		lockIndex := r.records.Waiters.Get(index).Lock
+		if _, last := r.records.GetOffers(lockIndex); last != index {
+			continue
+		}
+		for range protocol.ProbeDepth {
+			if index = r.records.Waiters.Get(index).QueueLinks.Next; index == r.records.Locks.Get(lockIndex).Waiters {
 				break
 			}
-			depth++
+			r.probeWaiter(index, false)
 		}
 	}
 }

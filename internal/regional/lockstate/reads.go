@@ -46,37 +46,15 @@ func (t *Table) validateToken(c *call) {
 		c.response.Status = meridianv1.Status_STATUS_NOT_HELD
 		return
 	}
-	if record := t.Locks.Get(index); record.State != lockstore.StateRevoked {
+	record := t.Locks.Get(index)
+	if record.Mode != c.getMode() { // Guard VALIDATION_HAS_MODE.
+		c.reject(meridianv1.Status_STATUS_NOT_HELD, "token %d has the mode %s, not %s", record.Token, record.Mode, c.getMode())
+		return
+	}
+	if c.response.Slot = uint32(record.Slot); record.State != lockstore.StateRevoked {
 		t.liveness.get(record.Holder).validatedAt = c.Now
 		c.response.ValidityMs = min(clock.ToMilliseconds(t.getCertainValidity(record.Holder, c.Now)), c.getLeaseMilliseconds(t))
 	}
-}
-
-func (t *Table) describeLock(name, region string) *meridianv1.LockState {
-	return t.describeSlot(t.FindLock(name), name, region)
-}
-
-// describeSlot describes the lock at index, or a free one if index is 0.
-func (t *Table) describeSlot(index lockstore.LockSlot, name, region string) *meridianv1.LockState {
-	state := &meridianv1.LockState{Name: name, Region: region, Revision: int64(t.Revision)}
-	if index == 0 {
-		return state
-	}
-	record := t.Locks.Get(index)
-	if state.WaiterCount = record.WaiterCount; t.isTentative(index) {
-		state.WaiterCount++
-	}
-	if t.GetHold(index).EndAge != 0 && t.current.records.IsRetained(index) {
-		remainder := t.getTimeAtAge(t.GetHold(index).EndAge).Sub(t.getContext().Now)
-		state.RetainedToken, state.RetainedMs = int64(record.Token), clock.ToMilliseconds(max(remainder, 0))
-	}
-	if record.Holder == 0 || t.Sessions.Get(record.Holder).HasEnded || t.rules.isHidden(index) {
-		return state
-	}
-	holder := t.Sessions.Get(record.Holder)
-	state.Held, state.Token, state.SessionId = true, int64(record.Token), holder.ID
-	state.Value, state.Label = lockstore.AppendBytes(nil, t.Cells.Pages, record.Value), t.GetLabel(holder)
-	return state
 }
 
 // GetStatus describes the table to an operator.
@@ -86,7 +64,7 @@ func (t *Table) GetStatus(context *Context) *meridianv1.NamespaceStatus {
 		Epoch:        t.Namespace.Epoch,
 		Serving:      !t.IsFrozen() && context.getLeaseMilliseconds(t) > 0,
 		SessionCount: uint64(t.Sessions.GetCount()),
-		LockCount:    uint64(t.Locks.GetCount()),
+		LockCount:    uint64(t.Locks.GetCount() - t.AdditionalGrantCount),
 		WaiterCount:  uint64(t.Waiters.GetCount()),
 
 		SecondaryLagMs: clock.ToMilliseconds(t.getSecondaryLag(context.Now)),

@@ -1,6 +1,7 @@
 package lockstate
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/directory"
@@ -115,7 +116,20 @@ func (t *Table) Capture() *lockstore.TableCapture {
 // GetName returns the name of the table's namespace.
 func (t *Table) GetName() string { return t.Namespace.Name }
 
-// LockCount returns the number of locks that have a holder or waiters.
+// CheckInvariants returns the first invariant that a table violates. It visits every record, so only tests call it.
+func (s *State) CheckInvariants() error {
+	for _, table := range s.tables {
+		if table.current == nil {
+			continue
+		}
+		if err := table.current.records.CheckInvariants(); err != nil {
+			return fmt.Errorf("namespace %s: %w", table.Namespace.Name, err)
+		}
+	}
+	return nil
+}
+
+// LockCount returns the number of locks that have a grant or waiters, plus that of their additional grants.
 func (t *Table) LockCount() int { return t.Locks.GetCount() }
 
 // RequestCount returns the writes and reads that this replica has executed in the table.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
@@ -105,7 +106,12 @@ func (t *Table) checkUnexpiredSession(index lockstore.SessionSlot, context *Cont
 // probeWaiters precedes the expiry of holder. A native client that answers is granted its lock directly then.
 func (t *Table) probeWaiters(holder lockstore.SessionSlot, now clock.Instant) {
 	for lockIndex := range t.IterateHeldLocks(t.Sessions.Get(holder).UrgentLocks) {
-		for index := range t.IterateLockQueue(lockIndex) {
+		// Thousands of readers may expire together, so each visits only the start of the queue.
+		depth, isExclusive := 0, t.Locks.Get(lockIndex).Mode == protocol.ModeExclusive
+		for index := range t.IterateLockQueue(t.GetHead(lockIndex)) {
+			if depth++; depth > protocol.ProbeDepth && !isExclusive {
+				break
+			}
 			owner := t.Waiters.Get(index).Session
 			known := t.liveness.get(owner)
 			known.earliestStaleTime = now.Add(probeLeadTime + staleTimeout)

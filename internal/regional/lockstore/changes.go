@@ -74,8 +74,10 @@ func getGrantRegion(sessions Pages[Session], holds Pages[Hold], record *Lock) pr
 // IterateHolders yields the session of each grant of a lock, even if that session has ended.
 func (t *Store) IterateHolders(index LockSlot) iter.Seq[SessionSlot] {
 	return func(yield func(SessionSlot) bool) {
-		if holder := t.Locks.Get(index).Holder; holder != 0 {
-			yield(holder)
+		for grant := range t.IterateGrants(index) {
+			if holder := t.Locks.Get(grant).Holder; holder != 0 && !yield(holder) {
+				return
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ package lockstore
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -72,6 +73,11 @@ func (t *Store) EncodeChanges(changed *ChangedRecords, maxSize int) []byte {
 		writer.WriteRecord(&statepb.Record{RemovedLock: name})
 		if index := t.FindLock(name); index != 0 {
 			e.lockOrder = append(e.lockOrder, index)
+			for grant := range t.IterateGrants(index) {
+				if grant != index {
+					e.lockOrder = append(e.lockOrder, grant)
+				}
+			}
 		}
 	}
 	for _, id := range changed.SessionIDs {
@@ -109,6 +115,11 @@ func (t *Store) loadCopiedRecord(record *statepb.Record) error {
 	switch {
 	case record.RemovedSession != 0, record.RemovedLock != "" && t.FindLock(record.RemovedLock) == 0:
 		return nil
+	case record.RemovedLock != "": // Unlike that of a move, it covers the additional grants.
+		for _, index := range slices.Collect(t.IterateGrants(t.FindLock(record.RemovedLock))) {
+			t.unloadGrant(index)
+		}
+		return t.unloadLock(record.RemovedLock)
 	case record.TableEnd != nil:
 		t.Revision = max(t.Revision, protocol.Token(record.TableEnd.Revision))
 		for _, key := range record.TableEnd.Tombstones {
@@ -123,7 +134,7 @@ func (t *Store) loadCopiedRecord(record *statepb.Record) error {
 	}
 }
 
-// RestartAge sets the age of a copy to 0, and keeps the rest of each hold. The table has at least the age minAge.
+// RestartAge sets the age of a copy to 0, and keeps the rest of each hold and the time since each start. The table has at least the age minAge.
 func (t *Store) RestartAge(minAge time.Duration) {
 	for index := range t.Holds.Iterate(0, t.Holds.GetCapacity()) {
 		terms := t.Holds.Edit(index)
@@ -132,6 +143,14 @@ func (t *Store) RestartAge(minAge time.Duration) {
 				*end = max(*end-minAge, time.Millisecond) // 0 stands for no end.
 			}
 		}
+	}
+	for index, record := range t.Locks.Iterate(0, t.Locks.GetCapacity()) {
+		if record.State != StateNone {
+			t.Locks.Edit(index).StartAge -= ToShortAge(minAge)
+		}
+	}
+	for index := range t.Waiters.Iterate(0, t.Waiters.GetCapacity()) {
+		t.Waiters.Edit(index).StartAge -= ToShortAge(minAge)
 	}
 	t.Age = 0
 }

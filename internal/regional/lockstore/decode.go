@@ -81,6 +81,8 @@ func (t *Store) LoadRecord(record *statepb.Record) error {
 		return t.loadSession(record.Session)
 	case record.RemovedLock != "":
 		return t.unloadLock(record.RemovedLock)
+	case record.RemovedGrant != nil:
+		return t.unloadAdditionalGrant(record.RemovedGrant)
 	case record.RemovedSession != 0:
 		return t.unloadSession(record.RemovedSession)
 	case record.TableEnd != nil:
@@ -121,26 +123,30 @@ func (t *Store) loadSession(encoded *statepb.Session) error {
 	record.Nonce, record.Incarnation, record.TTLMilliseconds = encoded.Nonce, encoded.Incarnation, encoded.TtlMs
 	record.Connection, record.Region = protocol.ConnectionID(encoded.Connection), protocol.RegionID(encoded.RegionId)
 	record.LastRequestID, record.NotificationCount = encoded.LastRequestId, encoded.NotificationCount
-	record.HasEnded, record.IsRevoked, record.IsDisconnected = encoded.Ended, encoded.Revoked, encoded.Disconnected
+	if record.IsRevoked, record.IsDisconnected = encoded.Revoked, encoded.Disconnected; encoded.Ended {
+		t.markEnded(index)
+	}
 	record.IsUnresponsive, record.HasHandle = encoded.Unresponsive, encoded.HasHandle
 	record.IsStale, record.FirstTentativeToken = encoded.Stale, protocol.Token(encoded.FirstTentativeToken)
 	record.MissedLockChecksum, record.PromotedAcquireID = encoded.MissedLockChecksum, encoded.PromotedAcquireId
 	t.storeUsedIDs(index, encoded.UsedAcquireIds)
 	t.ReplaceSessionBytes(index, &record.SkippedTurns, encoded.SkippedTurns)
+	t.ReplaceSessionBytes(index, &record.IdentityName, encoded.IdentityName)
 	return nil
 }
 
 func (t *Store) loadLock(encoded *statepb.Lock) error {
-	name, holder := string(encoded.Name), t.FindSession(encoded.SessionId)
-	if name == "" || t.FindLock(name) != 0 || holder == 0 && encoded.SessionId != 0 {
-		return fmt.Errorf("lock %q is unnamed or repeated, or its session %016x is missing", encoded.Name, encoded.SessionId)
+	holder := t.FindSession(encoded.SessionId)
+	if len(encoded.Name) == 0 || holder == 0 && encoded.SessionId != 0 {
+		return fmt.Errorf("lock %q is unnamed, or its session %016x is missing", encoded.Name, encoded.SessionId)
 	}
-	index := t.CreateLock(name)
+	index, err := t.createLoadedRecord(encoded, holder)
+	if err != nil {
+		return err
+	}
 	if holder != 0 {
 		t.SetHolder(WaiterKey{holder, index, encoded.AcquireId}, protocol.Token(encoded.Token), StoreBytes(&t.Cells, encoded.Value))
-		record := t.EditLock(index)
-		record.ValueSequence, record.RejectedReleaseSequence = encoded.ValueSequence, encoded.RejectedReleaseSequence
-		record.IsAbandoned = encoded.Abandoned
+		t.EditLock(index).IsAbandoned = encoded.Abandoned
 		if encoded.Revoked {
 			t.MarkRevoked(index)
 		}
@@ -156,6 +162,9 @@ func (t *Store) loadLock(encoded *statepb.Lock) error {
 			t.SetRetained(protocol.Token(encoded.Token), terms)
 		}
 	}
+	if sequences := (Sequences{encoded.ValueSequence, encoded.RejectedReleaseSequence}); holder != 0 && sequences != (Sequences{}) {
+		t.EditHold(index).Sequences = sequences
+	}
 	if encoded.RemoteTurnCount != 0 {
 		t.EditLock(index).RemoteTurnCount = uint8(min(encoded.RemoteTurnCount, MaxRemoteTurns))
 	}
@@ -165,7 +174,39 @@ func (t *Store) loadLock(encoded *statepb.Lock) error {
 	return nil
 }
 
+// isValidMode reports whether mode is a protocol.Mode that has slot.
+func isValidMode(mode, slot uint32) bool {
+	return mode <= protocol.MaxPermits && slot < max(mode, 1) || mode == uint32(protocol.ModeShared) && slot == 0
+}
+
+// createLoadedRecord returns the record for encoded, with only its name, mode and start.
+func (t *Store) createLoadedRecord(encoded *statepb.Lock, holder SessionSlot) (LockSlot, error) {
+	name, token, mode := string(encoded.Name), protocol.Token(encoded.Token), protocol.Mode(encoded.Mode)
+	hasGrant, index := holder != 0 || encoded.Hold != nil, t.FindLock(name)
+	if !isValidMode(encoded.Mode, encoded.Slot) || encoded.Additional && (!hasGrant || token <= 0 || mode == protocol.ModeExclusive) {
+		return 0, fmt.Errorf("lock %q has an invalid grant, with token %d, mode %d and slot %d", name, token, encoded.Mode, encoded.Slot)
+	}
+	if index == 0 {
+		index = t.CreateLock(name)
+	} else if grantCount, currentMode := t.CountGrants(index); !encoded.Additional && !t.Locks.Get(index).isImplied() ||
+		hasGrant && grantCount > 0 && (mode != currentMode || grantCount >= mode.GetHolderLimit()) ||
+		holder != 0 && t.FindGrant(WaiterKey{holder, index, encoded.AcquireId}) != 0 {
+		return 0, fmt.Errorf("lock %q is repeated, or its grant with token %d conflicts with another", name, token)
+	}
+	if encoded.Additional {
+		index = t.createAdditionalRecord(index, token, mode, uint16(encoded.Slot))
+	}
+	if hasGrant {
+		record := t.Locks.Edit(index)
+		record.Mode, record.Slot, record.StartAge = mode, uint16(encoded.Slot), ShortAge(encoded.StartAge)
+	}
+	return index, nil
+}
+
 func (t *Store) loadWaiter(encoded *statepb.Waiter) error {
+	if !isValidMode(encoded.Mode, 0) {
+		return fmt.Errorf("waiter for %q has the invalid mode %d", encoded.Name, encoded.Mode)
+	}
 	key := WaiterKey{t.FindSession(encoded.SessionId), t.FindLock(string(encoded.Name)), encoded.AcquireId}
 	if key.Session == 0 || key.Lock == 0 || t.FindWaiter(key) != 0 {
 		return fmt.Errorf("waiter of session %016x for %q is repeated, or its session or lock is missing", encoded.SessionId, encoded.Name)
@@ -185,25 +226,49 @@ func (t *Store) loadWaiter(encoded *statepb.Waiter) error {
 			encoded.LastRequestId, protocol.ConnectionID(encoded.Connection), t.InternGateway(encoded.Gateway), encoded.SingleUse,
 		},
 		MinHoldMilliseconds: encoded.MinHoldMs, IsPromoted: encoded.Promoted,
+		Mode: protocol.Mode(encoded.Mode), StartAge: ShortAge(encoded.StartAge),
 		IsAbandoned: encoded.Abandoned && encoded.LastRequestId != 0,
 	}, encoded.Value, string(encoded.AllNames))
 	return nil
 }
 
+// unloadLock empties the head of the lock name. Its additional grants stay.
 func (t *Store) unloadLock(name string) error {
 	index := t.FindLock(name)
 	if index == 0 {
 		return fmt.Errorf("removed lock %q is missing", name)
 	}
+	t.unloadGrant(index)
+	for t.Locks.Get(index).WaiterCount != 0 {
+		t.DeleteWaiter(cmp.Or(t.Locks.Get(index).Waiters, t.Locks.Get(index).Suspended))
+	}
+	t.Locks.Edit(index).RemoteTurnCount = 0
+	if grantCount, _ := t.CountGrants(index); grantCount == 0 {
+		t.DeleteLock(index)
+	}
+	return nil
+}
+
+func (t *Store) unloadGrant(index LockSlot) {
+	token := t.Locks.Get(index).Token
 	if t.Locks.Get(index).State == StateRetained {
 		t.ClearRetained(index)
 	} else if t.Locks.Get(index).Holder != 0 {
 		t.ClearHolder(index)
 	}
-	for t.Locks.Get(index).WaiterCount != 0 {
-		t.DeleteWaiter(cmp.Or(t.Locks.Get(index).Waiters, t.Locks.Get(index).Suspended))
+	t.RemoveGrantRecord(index, token)
+}
+
+func (t *Store) unloadAdditionalGrant(encoded *statepb.Grant) error {
+	index := t.FindGrantByToken(encoded.Name, protocol.Token(encoded.Token))
+	if index == 0 || !t.Locks.Get(index).IsAdditional(index) {
+		return fmt.Errorf("removed grant of lock %q with token %d is missing", encoded.Name, encoded.Token)
 	}
-	t.DeleteLock(index)
+	head := t.GetHead(index)
+	t.unloadGrant(index)
+	if grantCount, _ := t.CountGrants(head); grantCount == 0 && t.Locks.Get(head).isImplied() {
+		t.DeleteLock(head)
+	}
 	return nil
 }
 

@@ -22,7 +22,7 @@ func (t *Store) IterateHeldLocks(first LockSlot) iter.Seq[LockSlot] {
 	return IterateList(first, func(index LockSlot) LockSlot { return t.Locks.Get(index).HolderLinks.Next })
 }
 
-// SetHolder records a new or restored grant of key.lock, which takes ownership of value.
+// SetHolder records a new or restored grant in the record key.Lock, which takes ownership of value.
 func (t *Store) SetHolder(key WaiterKey, token protocol.Token, value CellSlot) {
 	record, holder := t.EditLock(key.Lock), t.Sessions.Edit(key.Session)
 	if record.State != StateNone {
@@ -35,6 +35,10 @@ func (t *Store) SetHolder(key WaiterKey, token protocol.Token, value CellSlot) {
 	}
 	record.Holder, record.AcquireID, record.Token, record.Value = key.Session, key.AcquireID, token, value
 	record.State, record.isUrgent = StateHeld, value != 0 || record.Waiters != 0
+	if record.IsAdditional(key.Lock) {
+		record.isUrgent = true
+		t.countAdditionalHolder(key.Lock, 1)
+	}
 	t.holderList.PushBack(holder.GetLockList(record.isUrgent), key.Lock)
 	t.grantIndex.addGrant(key)
 	holder.LockCount++
@@ -47,6 +51,9 @@ func (t *Store) SetHolder(key WaiterKey, token protocol.Token, value CellSlot) {
 func (t *Store) ClearHolder(index LockSlot) {
 	record := t.EditLock(index)
 	t.reportGrantChange(index, record.Holder)
+	if record.IsAdditional(index) {
+		t.countAdditionalHolder(index, -1)
+	}
 	holder := t.Sessions.Edit(record.Holder)
 	t.holderList.Remove(holder.GetLockList(record.isUrgent), index)
 	t.grantIndex.removeGrant(WaiterKey{record.Holder, index, record.AcquireID})
@@ -54,14 +61,14 @@ func (t *Store) ClearHolder(index LockSlot) {
 	t.addSize(record.Holder, -t.getGrantSize(record))
 	freeBytes(&t.Cells, record.Value)
 	record.Holder, record.AcquireID, record.Token = 0, 0, 0
-	record.Value, record.ValueSequence, record.isUrgent = 0, 0, false
+	record.Value, record.isUrgent = 0, false
 	if record.State == StateRevoked {
 		t.RevokedLockCount--
 	}
 	if record.Hold != 0 {
 		t.Holds.Free(record.Hold)
 	}
-	record.State, record.Hold, record.RejectedReleaseSequence, record.IsAbandoned = StateNone, 0, 0, false
+	record.State, record.Hold, record.IsAbandoned = StateNone, 0, false
 	t.OnLockChange(index)
 }
 
@@ -103,26 +110,22 @@ func (t *Store) IsGrantedTo(key WaiterKey) bool {
 		t.Locks.Get(key.Lock).AcquireID == key.AcquireID
 }
 
-// FindHeldLock returns the lock name if a live session holds it, under token
-// unless that is 0.
+// FindHeldLock returns the record in which a live session holds the lock name under token, or 0.
+// The token 0, which only earlier formats have logged, stands for that of the lock's head.
 func (t *Store) FindHeldLock(name string, token protocol.Token) LockSlot {
-	index := t.FindLock(name)
-	if index == 0 {
-		return 0
+	index := t.FindGrantByToken(name, token)
+	if token == 0 {
+		index = t.FindLock(name)
 	}
-	record := t.Locks.Get(index)
-	if record.Holder == 0 || token != 0 && token != record.Token ||
-		t.Sessions.Get(record.Holder).HasEnded {
+	if index == 0 || !t.HasLiveHolder(index) {
 		return 0
 	}
 	return index
 }
 
-// FindOwnLock returns the lock name if the session holds it under token.
+// FindOwnLock returns the record in which the session holds the lock name under token, or 0.
 func (t *Store) FindOwnLock(sessionIndex SessionSlot, name string, token protocol.Token) LockSlot {
-	index := t.FindLock(name)
-	if index != 0 && t.Locks.Get(index).Holder == sessionIndex &&
-		t.Locks.Get(index).Token == token {
+	if index := t.FindGrantByToken(name, token); index != 0 && t.Locks.Get(index).Holder == sessionIndex {
 		return index
 	}
 	return 0
@@ -152,8 +155,10 @@ func (t *Store) HasValue(index LockSlot, value []byte) bool {
 // SetValue replaces the value of a held lock, and raises its ValueSequence to sequence.
 func (t *Store) SetValue(index LockSlot, value []byte, sequence uint64) {
 	t.AdvanceRevision()
+	if sequence > t.GetHold(index).ValueSequence {
+		t.EditHold(index).ValueSequence = sequence
+	}
 	record := t.EditLock(index)
-	record.ValueSequence = max(record.ValueSequence, sequence)
 	t.addSize(record.Holder, len(value)-countBytes(t.Cells.Pages, record.Value))
 	freeBytes(&t.Cells, record.Value)
 	record.Value = StoreBytes(&t.Cells, value)

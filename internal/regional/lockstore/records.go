@@ -45,8 +45,10 @@ type Session struct {
 	MissedLockChecksum uint32
 	TTLMilliseconds    uint32
 	// Region is that of the gateway that created the session.
-	Region         protocol.RegionID
-	Label          CellSlot
+	Region protocol.RegionID
+	Label  CellSlot
+	// IdentityName is 0, or the name whose hash is Identity.
+	IdentityName   CellSlot
 	UsedAcquireIDs CellSlot
 	// UrgentLocks are released before OtherLocks once the session has ended.
 	UrgentLocks, OtherLocks LockSlot
@@ -72,13 +74,12 @@ type LegacySession struct {
 // IsEligible reports whether the session may be granted a lock from a queue.
 func (s *Session) IsEligible() bool { return !s.HasEnded && !s.IsRevoked && !s.IsDisconnected }
 
-// Lock exists while it has a grant or waiters. It contains its sole grant, which saves a cache miss.
+// Lock exists while it has a grant or waiters. It contains its first grant, which saves a cache miss.
+// Each further grant has an additional record of this type (sharing.go).
 type Lock struct {
 	Name      lockName
 	Token     protocol.Token
 	AcquireID uint64
-	// ValueSequence is the current grant's highest Request.ValueSequence.
-	ValueSequence uint64
 	// Holder is 0 unless state is StateHeld or StateRevoked.
 	Holder      SessionSlot
 	HolderLinks Links[Lock]
@@ -86,14 +87,18 @@ type Lock struct {
 	// Waiters is the queue, and suspended has the other waiters. WaiterCount counts both.
 	Waiters, Suspended WaiterSlot
 	WaiterCount        uint32
-	// Hold is 0 unless the grant has a minimum hold, is retained, or has the end of its validity logged.
+	// Hold is 0 until the grant needs one of its fields.
 	Hold holdSlot
 	// version changes with the value, the hold and the waiters, so that two captures of
 	// an equal record describe the same state.
 	version  uint32
 	nameHash uint32
-	// RejectedReleaseSequence is the highest Request.ValueSequence of the current grant's rejected releases.
-	RejectedReleaseSequence uint32
+	// head is the lock's own record, or 0 while the lock has no entry in the sharingIndex.
+	head LockSlot
+	// StartAge, Mode and the Slot of a permit describe the grant.
+	StartAge ShortAge
+	Mode     protocol.Mode
+	Slot     uint16
 	// State is that of the grant.
 	State State
 	// isUrgent is set once the current grant has had a value or a waiter.
@@ -104,11 +109,32 @@ type Lock struct {
 	IsAbandoned bool
 }
 
-// IsFree reports whether a new acquisition can be granted the lock at once.
+// IsFree reports whether a lock without additional grants can be granted to a new acquisition at once.
 func (l *Lock) IsFree() bool { return l.State == StateNone && l.Waiters == 0 }
 
-// Hold has the reasons for which a grant may outlast its holder.
+// ShortAge is an age of the table, in the 32 bits that a record has for it. It wraps around, and measures up to 6 years.
+type ShortAge uint32
+
+const shortAgeUnit = 100 * time.Millisecond
+
+// ToShortAge rounds age down.
+func ToShortAge(age time.Duration) ShortAge { return ShortAge(age / shortAgeUnit) }
+
+// GetTimeUntil returns the table's time from a to age, or 0 if age is earlier.
+func (a ShortAge) GetTimeUntil(age time.Duration) time.Duration {
+	return time.Duration(max(int32(ToShortAge(age)-a), 0)) * shortAgeUnit
+}
+
+// Sequences has the highest values of Request.ValueSequence for one grant.
+type Sequences struct {
+	// ValueSequence is that of its PROCLAIMs, and RejectedReleaseSequence that of its rejected releases.
+	ValueSequence           uint64
+	RejectedReleaseSequence uint32
+}
+
+// Hold has what few grants need: the reasons for which one may outlast its holder, and its sequences.
 type Hold struct {
+	Sequences
 	Lock LockSlot
 	// ValidityMilliseconds is not 0 if the grant was revoked, and is retained for resources that validated its token.
 	ValidityMilliseconds uint32
@@ -134,7 +160,10 @@ type Waiter struct {
 	AllNames CellSlot
 	Sender
 	MinHoldMilliseconds uint32
-	State               State
+	// StartAge is that of the acquisition's arrival.
+	StartAge ShortAge
+	Mode     protocol.Mode
+	State    State
 	// IsPromoted places the waiter ahead of all that are not.
 	IsPromoted bool
 	// IsAbandoned is set only before format 6.

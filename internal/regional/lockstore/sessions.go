@@ -43,6 +43,7 @@ func (t *Store) DeleteSession(index SessionSlot) {
 	t.ReportSessionChange(index)
 	t.storeUsedIDs(index, nil)
 	t.ReplaceSessionBytes(index, &t.Sessions.Edit(index).SkippedTurns, nil)
+	t.ReplaceSessionBytes(index, &t.Sessions.Edit(index).IdentityName, nil)
 	record := t.Sessions.Get(index)
 	if record.LockCount+record.WaiterCount != 0 {
 		invariant.Failf(
@@ -71,13 +72,18 @@ func (t *Store) GetLabel(record *Session) string {
 	return string(AppendBytes(nil, t.Cells.Pages, record.Label))
 }
 
+// GetIdentityName returns a copy of the name of the session's identity.
+func (t *Store) GetIdentityName(record *Session) string {
+	return string(AppendBytes(nil, t.Cells.Pages, record.IdentityName))
+}
+
 // HasEndedSessions reports whether any session awaits its reclaim.
 func (t *Store) HasEndedSessions() bool { return len(t.UrgentSessions)+len(t.RemainingSessions) > 0 }
 
 // EndSession frees the session's locks for every reader, and queues its records for their reclaim.
 func (t *Store) EndSession(index SessionSlot) {
 	t.AdvanceRevision()
-	t.Sessions.Edit(index).HasEnded = true
+	t.markEnded(index)
 	t.UrgentSessions = append(t.UrgentSessions, index)
 	t.ReportSessionChange(index)
 	t.OnSessionEnd(index)

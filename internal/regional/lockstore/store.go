@@ -1,6 +1,8 @@
 package lockstore
 
 import (
+	"cmp"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/invariant"
@@ -32,6 +34,7 @@ type Store struct {
 	LockIndex    hashIndex[Lock]
 	waiterIndex  hashIndex[Waiter]
 	grantIndex   grantIndex
+	sharingIndex
 	// RequestName is the lock name of the request in progress.
 	RequestName HashedName
 	// LikelySession and LikelyLock are guesses for that request, or 0. A lookup tries them before the index.
@@ -97,10 +100,13 @@ func (t *Store) LacksTokensForRecords() bool {
 	return t.Revision+protocol.Token(revisionCount) > limit-min(SequenceReserve/2, (limit-floor)/16)
 }
 
-// FindLock returns the lock name, or 0 if it has no record.
+// FindLock returns the head of the lock name, or 0 if it has no record.
 func (t *Store) FindLock(name string) LockSlot {
-	if t.LikelyLock != 0 && name != "" && t.Locks.Get(t.LikelyLock).Name.equals(t.Cells.Pages, name) {
-		return t.LikelyLock
+	if t.LikelyLock != 0 && name != "" {
+		// The slot may since have been reused for an additional grant of the same lock.
+		if record := t.Locks.Get(t.LikelyLock); record.Name.equals(t.Cells.Pages, name) {
+			return cmp.Or(record.head, t.LikelyLock)
+		}
 	}
 	return t.LockIndex.find(
 		t.RequestName.getHash(name),
@@ -119,7 +125,8 @@ func (t *Store) CreateLock(name string) LockSlot {
 
 // DeleteLock requires that the lock has no grant and no waiters.
 func (t *Store) DeleteLock(index LockSlot) {
-	if record := t.Locks.Get(index); record.State != StateNone || record.WaiterCount != 0 {
+	record := t.Locks.Get(index)
+	if grantCount, _ := t.CountGrants(index); grantCount != 0 || record.WaiterCount != 0 {
 		invariant.Failf(
 			"lock %q is deleted with token %d and %d waiters",
 			t.GetLockName(index),
@@ -127,8 +134,11 @@ func (t *Store) DeleteLock(index LockSlot) {
 			record.WaiterCount,
 		)
 	}
-	t.LockIndex.remove(t.Locks.Get(index).nameHash, index)
-	freeBytes(&t.Cells, t.Locks.Get(index).Name.overflow)
+	if record.head != 0 {
+		t.deleteSharing(index)
+	}
+	t.LockIndex.remove(record.nameHash, index)
+	freeBytes(&t.Cells, record.Name.overflow)
 	t.Locks.Free(index)
 }
 

@@ -89,8 +89,14 @@ func (e *TableEncoder) writeTombstones(writer *RecordWriter, index int) {
 }
 
 func (e *TableEncoder) writeRemovedLock(writer *RecordWriter, index int) {
-	if record := e.base.locks.Get(LockSlot(index)); *record != (Lock{}) && *record != e.capture.locks.GetOrZero(LockSlot(index)) {
-		writer.WriteRecord(&statepb.Record{RemovedLock: string(record.Name.appendTo(nil, e.base.cells))})
+	record := e.base.locks.Get(LockSlot(index))
+	if *record == (Lock{}) || *record == e.capture.locks.GetOrZero(LockSlot(index)) || record.isImplied() {
+		return
+	}
+	if name := string(record.Name.appendTo(nil, e.base.cells)); record.IsAdditional(LockSlot(index)) {
+		writer.WriteRecord(&statepb.Record{RemovedGrant: &statepb.Grant{Name: name, Token: int64(record.Token)}})
+	} else {
+		writer.WriteRecord(&statepb.Record{RemovedLock: name})
 	}
 }
 
@@ -116,6 +122,7 @@ func (e *TableEncoder) writeSession(writer *RecordWriter, index int) {
 		HasHandle: record.HasHandle, RegionId: uint32(record.Region),
 		UsedAcquireIds: AppendBytes(e.session.UsedAcquireIds[:0], cells, record.UsedAcquireIDs),
 		SkippedTurns:   AppendBytes(e.session.SkippedTurns[:0], cells, record.SkippedTurns),
+		IdentityName:   AppendBytes(e.session.IdentityName[:0], cells, record.IdentityName),
 	}
 	e.record = statepb.Record{Session: &e.session}
 	writer.WriteRecord(&e.record)
@@ -128,17 +135,18 @@ func (e *TableEncoder) writeLock(writer *RecordWriter, index int) {
 		cpucache.Prefetch(c.locks.Get(e.lockOrder[ahead]))
 	}
 	record := c.locks.Get(e.lockOrder[index])
-	if *record == e.base.locks.GetOrZero(e.lockOrder[index]) {
+	if *record == e.base.locks.GetOrZero(e.lockOrder[index]) || record.isImplied() {
 		return
 	}
+	terms := c.holds.GetOrZero(record.Hold)
 	e.lock = statepb.Lock{
 		Name: record.Name.appendTo(e.lock.Name[:0], c.cells), SessionId: c.sessions.GetOrZero(record.Holder).ID,
-		AcquireId: record.AcquireID, Token: int64(record.Token), ValueSequence: record.ValueSequence,
+		AcquireId: record.AcquireID, Token: int64(record.Token), ValueSequence: terms.ValueSequence,
 		Value: AppendBytes(e.lock.Value[:0], c.cells, record.Value), Urgent: record.isUrgent, Revoked: record.State == StateRevoked,
-		RemoteTurnCount: uint32(record.RemoteTurnCount), RejectedReleaseSequence: record.RejectedReleaseSequence, Abandoned: record.IsAbandoned,
+		RemoteTurnCount: uint32(record.RemoteTurnCount), RejectedReleaseSequence: terms.RejectedReleaseSequence, Abandoned: record.IsAbandoned,
+		StartAge: uint32(record.StartAge), Mode: uint32(record.Mode), Slot: uint32(record.Slot), Additional: record.IsAdditional(e.lockOrder[index]),
 	}
-	if record.Hold != 0 {
-		terms := c.holds.Get(record.Hold)
+	if terms != (Hold{Sequences: terms.Sequences, Lock: terms.Lock}) || record.State == StateRetained {
 		e.lock.Hold = &statepb.Hold{
 			EndAgeMs: uint64(terms.EndAge.Milliseconds()), ValidityMs: terms.ValidityMilliseconds,
 			Identity: uint64(terms.Identity), ValidityEndAgeMs: uint64(terms.ValidityEndAge.Milliseconds()),
@@ -173,6 +181,7 @@ func (e *TableEncoder) writeWaiter(writer *RecordWriter, record *Waiter) {
 		LastRequestId: record.LastRequestID, Abandoned: record.IsAbandoned,
 		SingleUse: record.IsSingleUse, Promoted: record.IsPromoted, MinHoldMs: record.MinHoldMilliseconds,
 		Gateway: c.gateways[record.Gateway], Connection: uint64(record.Connection),
+		Mode: uint32(record.Mode), StartAge: uint32(record.StartAge),
 	}
 	if record.State != StateQueued { // Earlier formats have only that state, and no such field.
 		e.waiter.State = statepb.AcquisitionState(record.State)

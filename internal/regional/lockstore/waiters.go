@@ -73,6 +73,7 @@ func (t *Store) CreateWaiter(template Waiter, value []byte, allNames string) Wai
 	awaited, owner := t.EditLock(record.Lock), t.Sessions.Edit(record.Session)
 	t.QueueList.PushBack(awaited.getWaiterList(record.State), index)
 	t.sessionWaiterList.PushBack(&owner.Waiters, index)
+	t.countWaiter(index, 1)
 	awaited.WaiterCount++
 	owner.WaiterCount++
 	t.addSize(record.Session, t.getWaiterSize(record))
@@ -99,6 +100,7 @@ func (t *Store) SetSender(index WaiterSlot, last Sender) {
 func (t *Store) DeleteWaiter(index WaiterSlot) {
 	record := *t.Waiters.Get(index)
 	t.ReportWaiterChange(record.Lock, record.Session)
+	t.countWaiter(index, -1)
 	t.waiterIndex.remove(hashWaiterKey(record.WaiterKey), index)
 	awaited, owner := t.EditLock(record.Lock), t.Sessions.Edit(record.Session)
 	t.QueueList.Remove(awaited.getWaiterList(record.State), index)

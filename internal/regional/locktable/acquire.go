@@ -2,7 +2,9 @@ package locktable
 
 import (
 	"cmp"
+	"slices"
 	"strings"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -14,6 +16,7 @@ type AcquireCommand struct {
 	Names     []string
 	AcquireID uint64
 	Value     []byte
+	Mode      protocol.Mode
 	// RequestID, gateway and connection identify the transmission.
 	RequestID  uint64
 	Gateway    string
@@ -35,41 +38,50 @@ var (
 	}
 )
 
-// Acquire returns the token of the acquisition's grant, or 0 if the acquisition waits or is rejected.
+// Acquire returns the acquisition's grant, or the zero value if the acquisition waits or is rejected.
 func (t *Table) Acquire(
 	sessionIndex lockstore.SessionSlot,
 	command *AcquireCommand,
-) (protocol.Token, *lockstore.Rejection) {
+) (Grant, *lockstore.Rejection) {
 	t.findCurrentLocks(command.Names)
 	var grantedCount, waitingCount, freeCount int
 	var waiterIndex lockstore.WaiterSlot
-	for _, index := range t.lockSlots {
-		if index == 0 || t.Locks.Get(index).IsFree() {
+	key, existingMode := lockstore.WaiterKey{Session: sessionIndex, AcquireID: command.AcquireID}, command.Mode
+	for _, key.Lock = range t.lockSlots {
+		if t.AdmitsNewcomer(key.Lock, command.Mode) {
 			freeCount++
 		}
-		key := lockstore.WaiterKey{Session: sessionIndex, Lock: index, AcquireID: command.AcquireID}
-		if t.IsGrantedTo(key) {
-			grantedCount++
+		if index := t.FindGrant(key); index != 0 {
+			grantedCount, existingMode = grantedCount+1, t.Locks.Get(index).Mode
 		} else if found := t.FindWaiter(key); found != 0 {
-			waitingCount, waiterIndex = waitingCount+1, found
+			waitingCount, waiterIndex, existingMode = waitingCount+1, found, t.Waiters.Get(found).Mode
 		}
 	}
 	switch nameCount := len(command.Names); {
+	case existingMode != command.Mode:
+		return Grant{}, lockstore.NewRejection(
+			meridianv1.Status_STATUS_INVALID_ARGUMENT,
+			"acquire_id %d is in use for the mode %s, not %s",
+			command.AcquireID,
+			existingMode,
+			command.Mode,
+		)
 	case grantedCount == nameCount:
-		for _, index := range t.lockSlots {
-			t.startMinimumHold(index, command.MinHoldMilliseconds)
+		for _, key.Lock = range t.lockSlots {
+			t.startMinimumHold(t.FindGrant(key), command.MinHoldMilliseconds)
 		}
-		return t.Locks.Get(t.lockSlots[0]).Token, nil
+		key.Lock = t.lockSlots[0]
+		return t.describeGrant(t.FindGrant(key)), nil
 	case waitingCount == nameCount:
 		return t.repeatAcquisition(t.GetAcquisition(waiterIndex), command), nil
 	case grantedCount+waitingCount > 0:
-		return 0, lockstore.NewRejection(
+		return Grant{}, lockstore.NewRejection(
 			meridianv1.Status_STATUS_INVALID_ARGUMENT,
 			"acquire_id %d is in use for a different set of locks",
 			command.AcquireID,
 		)
 	case command.ExistingOnly, command.IsSingleUse && t.IsUsedID(sessionIndex, command.AcquireID):
-		return 0, rejectionNotHeld
+		return Grant{}, rejectionNotHeld
 	default:
 		return t.startAcquisition(
 			sessionIndex,
@@ -84,9 +96,8 @@ func (t *Table) Acquire(
 func (t *Table) findCurrentLocks(names []string) {
 	if t.HasEndedSessions() {
 		for _, name := range names {
-			if index := t.FindLock(name); index != 0 && t.Sessions.GetOrZero(t.Locks.Get(index).Holder).HasEnded {
-				t.endGrant(index, causeSessionEnded)
-			} else if index != 0 {
+			if index := t.FindLock(name); index != 0 {
+				t.endOrphanedGrants(index)
 				t.changedLocks = append(t.changedLocks, index)
 			}
 		}
@@ -98,8 +109,20 @@ func (t *Table) findCurrentLocks(names []string) {
 	}
 }
 
+// endOrphanedGrants ends the grants of a lock whose sessions have ended.
+func (t *Table) endOrphanedGrants(lockIndex lockstore.LockSlot) {
+	if t.CountHolders(lockIndex).Ended == 0 {
+		return
+	}
+	for _, index := range slices.Collect(t.IterateGrants(lockIndex)) {
+		if t.Locks.Get(index).Holder != 0 && !t.HasLiveHolder(index) {
+			t.endGrant(index, causeSessionEnded)
+		}
+	}
+}
+
 // repeatAcquisition is the only way in which a waiter shows that it is alive.
-func (t *Table) repeatAcquisition(a Acquisition, command *AcquireCommand) protocol.Token {
+func (t *Table) repeatAcquisition(a Acquisition, command *AcquireCommand) Grant {
 	for _, index := range a {
 		t.SetSender(index, t.buildSender(command))
 		record := t.EditWaiter(index)
@@ -121,18 +144,19 @@ func (t *Table) buildSender(command *AcquireCommand) lockstore.Sender {
 	}
 }
 
-// claimLocks grants a waiting acquisition during its own ACQUIRE, if its turn has come. It returns the token, or 0.
-func (t *Table) claimLocks(a Acquisition) protocol.Token {
-	key := t.Waiters.Get(a[0]).WaiterKey
+// claimLocks grants a waiting acquisition during its own ACQUIRE, if its turn has come.
+// Nothing else takes an offer. Guard OWN_ACQUIRE.
+func (t *Table) claimLocks(a Acquisition) Grant {
+	first := *t.Waiters.Get(a[0])
 	for _, index := range a {
 		t.changedLocks = append(t.changedLocks, t.Waiters.Get(index).Lock)
 	}
-	t.claimantRevision = t.Waiters.Get(a[0]).Revision
-	t.advanceQueues()
-	if t.claimantRevision = 0; t.IsGrantedTo(key) {
-		return t.Locks.Get(key.Lock).Token
+	if t.claimantRevision = first.Revision; first.State == lockstore.StateOffered {
+		t.grant(a)
 	}
-	return 0
+	t.advanceQueues()
+	t.claimantRevision = 0
+	return t.describeGrant(t.FindGrant(first.WaiterKey))
 }
 
 // startAcquisition grants the locks at t.lockSlots if isGrantable, and else queues for them or rejects a try.
@@ -140,12 +164,15 @@ func (t *Table) startAcquisition(
 	sessionIndex lockstore.SessionSlot,
 	command *AcquireCommand,
 	isGrantable bool,
-) (protocol.Token, *lockstore.Rejection) {
+) (Grant, *lockstore.Rejection) {
+	if failure := t.checkPermitCount(command); failure != nil {
+		return Grant{}, t.rejectFinally(sessionIndex, command, failure)
+	}
 	if !isGrantable && !command.Wait {
-		return 0, t.rejectTry(sessionIndex, command)
+		return Grant{}, t.rejectFinally(sessionIndex, command, t.findObstacle(command))
 	}
 	if failure := t.checkLimits(t.Sessions.Get(sessionIndex), len(command.Names), isGrantable); failure != nil {
-		return 0, failure
+		return Grant{}, failure
 	}
 	if command.IsSingleUse {
 		t.RecordUsedID(sessionIndex, command.AcquireID)
@@ -159,14 +186,16 @@ func (t *Table) startAcquisition(
 	if !isGrantable {
 		return t.claimLocks(t.enqueue(sessionIndex, command, revision)), nil
 	}
+	var granted Grant
 	for _, index := range t.lockSlots {
-		t.startGrant(
+		granted = t.startGrant(
 			lockstore.WaiterKey{Session: sessionIndex, Lock: index, AcquireID: command.AcquireID},
+			command.Mode,
 			lockstore.StoreBytes(&t.Cells, command.Value),
 			command.MinHoldMilliseconds,
 		)
 	}
-	return revision, nil
+	return granted, nil
 }
 
 func (t *Table) checkLimits(owner *lockstore.Session, nameCount int, isGrantable bool) *lockstore.Rejection {
@@ -196,6 +225,8 @@ func (t *Table) enqueue(
 		Sender:              t.buildSender(command),
 		MinHoldMilliseconds: command.MinHoldMilliseconds,
 		State:               lockstore.StateQueued,
+		Mode:                command.Mode,
+		StartAge:            lockstore.ToShortAge(t.Age),
 	}
 	if t.getUnknownHold(command.MinHoldMilliseconds) > 0 {
 		template.State = lockstore.StateSuspended
@@ -215,16 +246,19 @@ func (t *Table) enqueue(
 	return a
 }
 
-// rejectTry answers an ACQUIRE that neither waits nor can be granted.
-func (t *Table) rejectTry(sessionIndex lockstore.SessionSlot, command *AcquireCommand) *lockstore.Rejection {
-	failure := t.findObstacle(command)
+// rejectFinally answers an ACQUIRE that is neither queued nor granted.
+func (t *Table) rejectFinally(
+	sessionIndex lockstore.SessionSlot,
+	command *AcquireCommand,
+	failure *lockstore.Rejection,
+) *lockstore.Rejection {
 	if failure == rejectionOffered || !command.IsSingleUse {
 		return failure
 	}
 	if exhausted := t.checkGrowth(t.Sessions.Get(sessionIndex).Identity, false); exhausted != nil {
 		return exhausted
 	}
-	t.RecordUsedID(sessionIndex, command.AcquireID) // LOCKED is final, so a delayed copy must not get the lock.
+	t.RecordUsedID(sessionIndex, command.AcquireID) // A delayed copy must not get the lock.
 	return failure
 }
 
@@ -236,13 +270,19 @@ func (t *Table) findObstacle(command *AcquireCommand) *lockstore.Rejection {
 		failure = newHoldRejection(remainder, "a takeover or a recovery may have lost a minimum hold of this length")
 	}
 	for _, index := range t.lockSlots {
-		if index == 0 || t.Locks.Get(index).IsFree() || t.FindOffer(index) != 0 {
+		if t.AdmitsNewcomer(index, command.Mode) {
 			continue
 		}
-		if record := t.Locks.Get(index); record.State == lockstore.StateNone {
-			t.reportBlocking(record.Waiters)
+		var remainder time.Duration
+		switch {
+		case !t.getGrantOccupancy(index).admitsMode(command.Mode):
+			remainder = t.GetHold(t.FindOldestGrant(index)).EndAge - t.Age
+		case t.FindOffer(index) != 0:
+			continue
+		default:
+			t.reportBlocking(t.FindNextWaiter(index))
 		}
-		if remainder := t.GetHold(index).EndAge - t.Age; remainder > failure.RetryAfter {
+		if remainder > failure.RetryAfter {
 			failure = newHoldRejection(remainder, "the last grant has a minimum hold")
 		} else if failure == rejectionOffered {
 			failure = rejectionLocked

@@ -11,15 +11,15 @@
 //	       v |   +-------|---------------+ v        |
 //	    suspended <------+              retained <--+
 //
-// The first waiter of a free lock is granted it if its client is known to be alive, and is else offered it.
+// A waiter that has its turn (modes.go) is granted its locks if its client is known to be alive, and else offered them.
 // Only its own ACQUIRE takes an offer. An acquisition that does not answer is suspended: it blocks nobody, and
 // its next ACQUIRE returns it to its position. Only a cancellation or the end of its session removes a waiter.
 // A grant is retained, without a holder, for its minimum hold or for the validity of its revoked token.
 //
 // Invariants between commands, which Table.CheckInvariants verifies:
 //
-//   - A lock has at most one grant, whose token is a revision of the table.
-//   - An acquisition is offered exactly if it is first for each of its locks, and they are all free.
+//   - The grants and offers of a lock have one mode, which limits their number. Each token is a revision of the table.
+//   - An acquisition is offered exactly if only offers precede it in each of its queues, and its locks have room for it.
 //   - A queue has its promoted waiters first, and then the others in the order of their revisions.
 //
 // spec/queue.pml models the queue, and spec/holds.pml the minimum hold. docs/design/lock-table.md explains both.

@@ -40,16 +40,16 @@ func newHoldRejection(remainder time.Duration, cause string) *lockstore.Rejectio
 	return failure
 }
 
-// findRetainedGrant returns the lock name if its grant is retained, under token. The locks
+// findRetainedGrant returns the record of the lock name's grant under token, if that is retained. The locks
 // of an ended session count, although they are not reclaimed yet. It returns 0 otherwise.
 func (t *Table) findRetainedGrant(name string, token protocol.Token) lockstore.LockSlot {
-	if index := t.FindLock(name); index != 0 && t.Locks.Get(index).Token == token && t.IsRetained(index) {
+	if index := t.FindGrantByToken(name, token); index != 0 && t.IsRetained(index) {
 		return index
 	}
 	return 0
 }
 
-// IsRetained reports whether the lock has no holder, but its last grant still excludes others.
+// IsRetained reports whether the grant at index has no holder, but still occupies its lock.
 func (t *Table) IsRetained(index lockstore.LockSlot) bool {
 	record := t.Locks.Get(index)
 	return record.State == lockstore.StateRetained ||

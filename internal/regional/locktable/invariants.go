@@ -14,7 +14,7 @@ import (
 // every record, so only tests call it. The transitions assert those that cost nothing.
 func (t *Table) CheckInvariants() error {
 	for index := range t.Locks.Iterate(0, t.Locks.GetCapacity()) {
-		if err := cmp.Or(t.checkGrant(index), t.checkWaiters(index)); err != nil {
+		if err := cmp.Or(t.checkGrant(index), t.checkOccupants(index), t.checkWaiters(index)); err != nil {
 			return fmt.Errorf("lock %q: %w", t.GetLockName(index), err)
 		}
 	}
@@ -43,11 +43,56 @@ func (t *Table) checkGrant(index lockstore.LockSlot) error {
 	case record.Hold == 0 && record.State == lockstore.StateRetained,
 		record.Hold != 0 && (record.State == lockstore.StateNone || t.GetHold(index).Lock != index):
 		return fmt.Errorf("the state is %s, and the hold is %+v", record.State, t.GetHold(index))
-	case record.State == lockstore.StateNone && record.WaiterCount == 0:
+	case record.State == lockstore.StateNone && (record.IsAdditional(index) || record.WaiterCount+uint32(t.getGrantOccupancy(index).count) == 0):
 		return errors.New("the record has neither a grant nor a waiter")
 	default:
 		return nil
 	}
+}
+
+// checkOccupants also compares the store's counts with the records.
+func (t *Table) checkOccupants(lockIndex lockstore.LockSlot) error {
+	if t.Locks.Get(lockIndex).IsAdditional(lockIndex) {
+		if t.FindGrantByToken(string(t.GetLockName(lockIndex)), t.Locks.Get(lockIndex).Token) != lockIndex {
+			return fmt.Errorf("the additional grant with token %d is not indexed", t.Locks.Get(lockIndex).Token)
+		}
+		return nil
+	}
+	var occupants occupancy
+	var counts lockstore.HolderCounts
+	var previousToken protocol.Token
+	usedSlots := map[uint16]bool{}
+	for index := range t.IterateGrants(lockIndex) {
+		record := t.Locks.Get(index)
+		if !occupants.admitsMode(record.Mode) || record.Token <= previousToken ||
+			!record.Mode.IsShared() && (usedSlots[record.Slot] || int(record.Slot) >= record.Mode.GetHolderLimit()) {
+			return fmt.Errorf("the grant %+v conflicts with %+v, up to token %d", *record, occupants, previousToken)
+		}
+		occupants, previousToken, usedSlots[record.Slot] = occupancy{occupants.count + 1, record.Mode}, record.Token, true
+		switch {
+		case record.Holder == 0:
+			counts.Retained++
+		case t.HasLiveHolder(index):
+			counts.Live++
+		default:
+			counts.Ended++
+		}
+	}
+	var next lockstore.WaiterSlot
+	for index := range t.IterateLockQueue(lockIndex) {
+		switch record := t.Waiters.Get(index); {
+		case record.State != lockstore.StateOffered:
+			next = cmp.Or(next, index)
+		case next != 0 || !occupants.admitsMode(record.Mode):
+			return fmt.Errorf("acquisition %d is offered behind the waiter %d, or beside %+v", record.AcquireID, next, occupants)
+		default:
+			occupants = occupancy{occupants.count + 1, record.Mode}
+		}
+	}
+	if occupants != t.getOccupancy(lockIndex) || counts != t.CountHolders(lockIndex) || next != t.FindNextWaiter(lockIndex) {
+		return fmt.Errorf("the records have %+v and %+v, and the next waiter %d, unlike their index", occupants, counts, next)
+	}
+	return nil
 }
 
 func (t *Table) checkWaiters(lockIndex lockstore.LockSlot) error {
@@ -73,7 +118,7 @@ func (t *Table) checkWaiters(lockIndex lockstore.LockSlot) error {
 		case slices.ContainsFunc(a, hasOtherState):
 			return fmt.Errorf("the waiters of acquisition %d differ in their state", queued.AcquireID)
 		case (queued.State == lockstore.StateSuspended) != (position >= len(queue)),
-			(queued.State == lockstore.StateOffered) != t.hasTurn(a):
+			queued.State == lockstore.StateQueued && t.hasTurn(a):
 			return fmt.Errorf(
 				"acquisition %d is %s at position %d, with %d in the queue",
 				queued.AcquireID,

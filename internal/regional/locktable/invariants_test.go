@@ -7,17 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // Each case emulates a bug in a caller, on a table where one session holds "held" and another waits for it.
 func TestViolatedInvariantStopsTheReplica(t *testing.T) {
 	for expected, violateInvariant := range map[string]func(*Table, lockstore.WaiterKey){
-		"while token": func(table *Table, key lockstore.WaiterKey) { table.startGrant(key, 0, 0) },
+		"while it has 1 grants": func(table *Table, key lockstore.WaiterKey) { table.startGrant(key, protocol.ModeShared, 0, 0) },
+		"while token":           func(table *Table, key lockstore.WaiterKey) { table.SetHolder(key, 1, 0) },
 		"which has ended": func(table *Table, key lockstore.WaiterKey) {
 			table.EndSession(key.Session)
 			table.endGrant(key.Lock, causeReleased)
-			table.startGrant(key, 0, 0)
+			table.startGrant(key, protocol.ModeExclusive, 0, 0)
 		},
 		"must be from 1 to the revision": func(table *Table, key lockstore.WaiterKey) {
 			table.Revision = 0

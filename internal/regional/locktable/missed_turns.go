@@ -10,13 +10,15 @@ package locktable
 // because those turns were ahead of them.
 
 import (
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // keepMissedTurn follows the end of the grant or offer key by command.
-func (t *Table) keepMissedTurn(key lockstore.WaiterKey, command *CancelCommand) {
+// A reader misses nothing that another has got, and must not pass a writer.
+func (t *Table) keepMissedTurn(key lockstore.WaiterKey, mode protocol.Mode, command *CancelCommand) {
 	owner := t.Sessions.Edit(key.Session)
-	if t.Locks.Get(key.Lock).Waiters == 0 || key.AcquireID == owner.PromotedAcquireID {
+	if mode.IsShared() || t.Locks.Get(key.Lock).Waiters == 0 || key.AcquireID == owner.PromotedAcquireID {
 		return
 	}
 	if !command.IsSingleUse { // A single-use acquisition stays queued when its call times out.
@@ -35,8 +37,8 @@ func (t *Table) takeMissedTurn(index lockstore.WaiterSlot, command *AcquireComma
 	hasOwnTurn := owner.MissedLockChecksum != 0 && owner.MissedLockChecksum == lockstore.ChecksumName(command.Names[0])
 	takesRemoteTurn := command.IsRemote && awaited.RemoteTurnCount > 0
 	owner.MissedLockChecksum = 0
-	isReserved := awaited.State == lockstore.StateNone && t.FindOffer(key.Lock) == 0
-	if !hasOwnTurn && !takesRemoteTurn || len(command.Names) > 1 || isReserved {
+	isReserved := t.getOccupancy(key.Lock).count == 0
+	if !hasOwnTurn && !takesRemoteTurn || len(command.Names) > 1 || isReserved || command.Mode.IsShared() {
 		return
 	}
 	if takesRemoteTurn {

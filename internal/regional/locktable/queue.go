@@ -3,6 +3,7 @@ package locktable
 import (
 	"slices"
 
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
@@ -10,24 +11,26 @@ import (
 // of one lock is promoted, so two acquisitions have the same order in every queue that they share. The oldest
 // is first in all of its queues, and waits only for holders: there is no cycle.
 
-// advanceQueues ends every command. It restores the invariant that the first waiter of a free lock is
-// offered, or is part of a multi-lock acquisition that waits for another lock.
+// advanceQueues ends every command. It restores the invariant that a waiter is offered exactly if it has its turn.
 func (t *Table) advanceQueues() {
 	for i := 0; i < len(t.changedLocks); i++ { //nolint:intrange // The loop appends to the slice.
 		index := t.changedLocks[i]
 		switch record := t.Locks.Get(index); {
-		case record.Name.Size == 0 || record.State != lockstore.StateNone:
-			// The lock was deleted or granted since it changed.
-		case record.WaiterCount == 0:
+		case record.Name.Size == 0 || record.IsAdditional(index):
+			// The lock was deleted since it changed.
+		case record.WaiterCount == 0 && t.getGrantOccupancy(index).count == 0:
 			t.DeleteLock(index)
-		case record.Waiters != 0:
+		case record.Waiters == 0:
+		case t.FindOffer(index) != 0 && !t.IsResponsive(record.Waiters):
 			t.advanceWaiter(record.Waiters)
+		case t.FindNextWaiter(index) != 0 && t.getOccupancy(index).isOpen():
+			t.advanceWaiter(t.FindNextWaiter(index))
 		}
 	}
 	t.changedLocks = t.changedLocks[:0]
 }
 
-// advanceWaiter takes the next step for the first waiter of a free lock.
+// advanceWaiter takes the next step for a waiter that is unresponsive, or is the next of a lock that has room.
 func (t *Table) advanceWaiter(index lockstore.WaiterSlot) {
 	a, record := t.GetAcquisition(index), t.Waiters.Get(index)
 	switch owner := t.Sessions.Get(record.Session); {
@@ -41,7 +44,6 @@ func (t *Table) advanceWaiter(index lockstore.WaiterSlot) {
 		}
 	case record.Revision == t.claimantRevision:
 		t.grant(a)
-	case record.State == lockstore.StateOffered: // Guard OWN_ACQUIRE.
 	case t.NeedsOffer(index):
 		t.offer(a)
 	default:
@@ -65,27 +67,27 @@ func (t *Table) IsResponsive(index lockstore.WaiterSlot) bool {
 		(record.IsSingleUse || !owner.IsDisconnected)
 }
 
-// hasTurn reports whether an acquisition is first for each of its locks, and they are all free.
+// hasTurn reports whether a queued acquisition is next for each of its locks, and they all have room for it.
 func (t *Table) hasTurn(a Acquisition) bool {
-	return !slices.ContainsFunc(a, func(sibling lockstore.WaiterSlot) bool { return !t.isFirstForFreeLock(sibling) })
+	return !slices.ContainsFunc(a, func(index lockstore.WaiterSlot) bool {
+		record := t.Waiters.Get(index)
+		return t.FindNextWaiter(record.Lock) != index || !t.getOccupancy(record.Lock).admitsMode(record.Mode)
+	})
 }
 
-func (t *Table) isFirstForFreeLock(index lockstore.WaiterSlot) bool {
-	awaited := t.Locks.Get(t.Waiters.Get(index).Lock)
-	return awaited.State == lockstore.StateNone && awaited.Waiters == index
-}
-
-// IsBlocking reports whether a queued waiter reserves a free lock for which another one is queued.
+// IsBlocking reports whether a queued waiter keeps the room of a lock from those behind it. It is then a multi-lock
+// acquisition that waits for another lock, or has another mode than the holders.
 func (t *Table) IsBlocking(index lockstore.WaiterSlot) bool {
 	record := t.Waiters.Get(index)
-	return record.State == lockstore.StateQueued && record.QueueLinks.Next != index && t.isFirstForFreeLock(index)
+	return t.FindNextWaiter(record.Lock) == index && record.QueueLinks.Next != t.Locks.Get(record.Lock).Waiters &&
+		t.getOccupancy(record.Lock).isOpen()
 }
 
 func (t *Table) reportBlocking(index lockstore.WaiterSlot) {
 	t.events = append(t.events, Event{Kind: EventBlocking, Key: t.Waiters.Get(t.GetFirstWaiter(index)).WaiterKey})
 }
 
-// FindOffer returns the offered waiter of a lock, or 0.
+// FindOffer returns the first offered waiter of a lock, or 0.
 func (t *Table) FindOffer(index lockstore.LockSlot) lockstore.WaiterSlot {
 	if first := t.Locks.Get(index).Waiters; first != 0 && t.Waiters.Get(first).State == lockstore.StateOffered {
 		return first
@@ -96,34 +98,43 @@ func (t *Table) FindOffer(index lockstore.LockSlot) lockstore.WaiterSlot {
 // insertInOrder puts a waiter that is in no list into its queue. Such a waiter
 // is promoted or has had its turn, so the search from the front is short.
 func (t *Table) insertInOrder(index lockstore.WaiterSlot) {
-	record := *t.Waiters.Get(index)
+	record := t.Waiters.Get(index)
 	var successor lockstore.WaiterSlot
 	for other := range t.IterateLockQueue(record.Lock) {
-		queued := t.Waiters.Get(other)
-		if !queued.IsPromoted &&
-			(record.IsPromoted || queued.Revision > record.Revision) {
+		if t.precedesWaiter(record, other) {
 			successor = other
 			break
 		}
 	}
-	if successor != 0 && successor == t.FindOffer(record.Lock) {
-		// An offer has no token, so it can be withdrawn. Guard DISPLACE_OFFER.
-		t.setState(t.GetAcquisition(successor), lockstore.StateQueued)
+	if successor != 0 && t.Waiters.Get(successor).State == lockstore.StateOffered {
+		t.withdrawOffers(successor)
 	}
-	if queue := &t.EditLock(record.Lock).Waiters; successor == 0 {
+	t.insertBefore(index, successor)
+}
+
+// precedesWaiter reports whether record belongs ahead of a waiter that is in the queue.
+func (t *Table) precedesWaiter(record *lockstore.Waiter, other lockstore.WaiterSlot) bool {
+	queued := t.Waiters.Get(other)
+	return !queued.IsPromoted && (record.IsPromoted || queued.Revision > record.Revision)
+}
+
+// insertBefore puts a waiter that is in no list ahead of successor, or at the end of its queue if that is 0.
+func (t *Table) insertBefore(index, successor lockstore.WaiterSlot) {
+	lockIndex := t.Waiters.Get(index).Lock
+	if queue := &t.EditLock(lockIndex).Waiters; successor == 0 {
 		t.QueueList.PushBack(queue, index)
 	} else {
 		t.QueueList.InsertBefore(queue, index, successor)
 	}
-	t.MarkUrgent(record.Lock)
-	t.changedLocks = append(t.changedLocks, record.Lock)
+	t.MarkUrgent(lockIndex)
+	t.changedLocks = append(t.changedLocks, lockIndex)
 }
 
 // FindSuccessor returns the first waiter that a release to label would accept, or 0.
 func (t *Table) FindSuccessor(lockIndex lockstore.LockSlot, label string) lockstore.WaiterSlot {
 	for index := range t.IterateLockQueue(lockIndex) {
 		record := t.Waiters.Get(index)
-		if record.AllNames == 0 && t.IsResponsive(index) &&
+		if record.AllNames == 0 && record.Mode == protocol.ModeExclusive && t.IsResponsive(index) &&
 			lockstore.EqualsBytes(t.Cells.Pages, t.Sessions.Get(record.Session).Label, label) {
 			return index
 		}

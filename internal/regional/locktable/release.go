@@ -41,8 +41,11 @@ func (t *Table) Release(
 // promoteNamedSuccessor moves the successor to the front. The holder may use its grant after
 // a rejection, so that is final for every copy with the same sequence, unless this is 0.
 func (t *Table) promoteNamedSuccessor(lockIndex lockstore.LockSlot, command *ReleaseCommand) *lockstore.Rejection {
+	if failure := t.requireExclusive(lockIndex, "a release to a successor"); failure != nil {
+		return failure
+	}
 	record := t.EditLock(lockIndex)
-	if command.Sequence != 0 && command.Sequence <= record.RejectedReleaseSequence {
+	if command.Sequence != 0 && command.Sequence <= t.GetHold(lockIndex).RejectedReleaseSequence {
 		return lockstore.NewRejection(
 			meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"a release of %q with this sequence or a higher one was rejected, "+
@@ -52,8 +55,9 @@ func (t *Table) promoteNamedSuccessor(lockIndex lockstore.LockSlot, command *Rel
 	}
 	index := t.FindSuccessor(lockIndex, command.Successor)
 	if index == 0 {
-		record.RejectedReleaseSequence = max(record.RejectedReleaseSequence, command.Sequence)
-		t.ReportWaiterChange(lockIndex, record.Holder)
+		if command.Sequence != 0 {
+			t.EditHold(lockIndex).RejectedReleaseSequence = command.Sequence
+		}
 		return lockstore.NewRejection(
 			meridianv1.Status_STATUS_FAILED_PRECONDITION,
 			"no connected session with label %q waits for %q",
@@ -109,16 +113,17 @@ func (t *Table) cancelLocks(
 	}
 	for _, name := range names {
 		key := lockstore.WaiterKey{Session: sessionIndex, Lock: t.FindLock(name), AcquireID: command.AcquireID}
-		hadTurn := t.IsGrantedTo(key)
-		if hadTurn {
-			t.endGrant(key.Lock, cause)
+		if index := t.FindGrant(key); index != 0 {
+			mode := t.Locks.Get(index).Mode
+			t.endGrant(index, cause)
+			t.keepMissedTurn(key, mode, command)
 			hasReleased = true
 		} else if index := t.FindWaiter(key); index != 0 {
-			hadTurn, hasRemoved = t.Waiters.Get(index).State == lockstore.StateOffered, true
-			t.remove(t.GetAcquisition(index))
-		}
-		if hadTurn {
-			t.keepMissedTurn(key, command)
+			canceled := *t.Waiters.Get(index)
+			if t.remove(t.GetAcquisition(index)); canceled.State == lockstore.StateOffered {
+				t.keepMissedTurn(key, canceled.Mode, command)
+			}
+			hasRemoved = true
 		}
 	}
 	return hasReleased, hasRemoved
@@ -140,7 +145,10 @@ func (t *Table) Proclaim(sessionIndex lockstore.SessionSlot, command *ProclaimCo
 	if index == 0 {
 		return rejectionNotHeld
 	}
-	if lastSequence := t.Locks.Get(index).ValueSequence; command.Sequence != 0 && command.Sequence <= lastSequence {
+	if failure := t.requireExclusive(index, "a value"); failure != nil {
+		return failure
+	}
+	if lastSequence := t.GetHold(index).ValueSequence; command.Sequence != 0 && command.Sequence <= lastSequence {
 		if t.HasValue(index, command.Value) {
 			return nil
 		}

@@ -98,6 +98,7 @@ func (t *Table) attach(sender *Caller, current *meridianv1.Directory) (lockstore
 	index := t.CreateSession(sender.SessionID, sender.Identity, attach.Label)
 	record := t.Sessions.Edit(index)
 	record.Nonce, record.TTLMilliseconds = attach.Nonce, attach.TtlMs
+	t.ReplaceSessionBytes(index, &record.IdentityName, []byte(attach.Identity))
 	record.Incarnation = uint64(t.AdvanceRevision())
 	record.HasHandle, record.Region = sender.OpensHandle, sender.Region
 	return index, nil
@@ -129,11 +130,14 @@ func (t *Table) Disconnect(sessionIndex lockstore.SessionSlot) {
 	record.IsDisconnected = true
 	record.NotificationCount++
 	for _, a := range t.listAcquisitions(sessionIndex) {
-		if t.Waiters.Get(a[0]).IsSingleUse {
-			continue
-		}
-		for _, index := range a {
-			t.changedLocks = append(t.changedLocks, t.Waiters.Get(index).Lock)
+		switch first := t.Waiters.Get(a[0]); {
+		case first.IsSingleUse:
+		case first.State == lockstore.StateOffered:
+			t.suspend(a)
+		default:
+			for _, index := range a {
+				t.changedLocks = append(t.changedLocks, t.Waiters.Get(index).Lock)
+			}
 		}
 	}
 	t.advanceQueues()

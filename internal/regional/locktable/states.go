@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cinderholt/meridian/internal/platform/invariant"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
@@ -51,16 +52,39 @@ func (t *Table) GetFirstWaiter(index lockstore.WaiterSlot) lockstore.WaiterSlot 
 // setState changes only the state. The caller keeps the waiters in the list for it.
 func (t *Table) setState(a Acquisition, next lockstore.State) {
 	for _, index := range a {
-		record := t.EditWaiter(index)
+		record := t.Waiters.Get(index)
 		t.assertTransition(record.Lock, record.State, next)
-		record.State = next
+		t.SetWaiterState(index, next)
 	}
 }
 
 // offer makes the leader ask for the acquisition's own ACQUIRE. Guard OFFER_WITHOUT_TOKEN.
 func (t *Table) offer(a Acquisition) {
 	t.setState(a, lockstore.StateOffered)
-	t.notifyClient(EventOffered, t.Waiters.Get(a[0]), 0)
+	t.notifyClient(EventOffered, t.Waiters.Get(a[0]), Grant{})
+	t.recordRemainingRoom(a)
+}
+
+// recordRemainingRoom lets the next waiters follow an acquisition that shares its locks. Guard ENTER_TOGETHER.
+func (t *Table) recordRemainingRoom(a Acquisition) {
+	for _, index := range a {
+		if record := t.Waiters.Get(index); record.Mode != protocol.ModeExclusive {
+			t.changedLocks = append(t.changedLocks, record.Lock)
+		}
+	}
+}
+
+// withdrawOffers returns an offered waiter and those behind it to the state queued. An offer has no token, so that is
+// safe. An acquisition's offer ends in all of its queues. Guard DISPLACE_OFFER.
+func (t *Table) withdrawOffers(first lockstore.WaiterSlot) {
+	a := t.GetAcquisition(first)
+	for _, index := range a {
+		lockIndex := t.Waiters.Get(index).Lock
+		for _, last := t.GetOffers(lockIndex); last != index; _, last = t.GetOffers(lockIndex) {
+			t.withdrawOffers(last)
+		}
+	}
+	t.setState(a, lockstore.StateQueued)
 }
 
 // suspend takes an acquisition out of its queues, but keeps it. Guard SUSPEND_KEEPS.
@@ -73,15 +97,25 @@ func (t *Table) suspend(a Acquisition) {
 		t.QueueList.PushBack(&awaited.Suspended, index)
 		record.IsPromoted, t.changedLocks = false, append(t.changedLocks, record.Lock)
 	}
-	t.notifyClient(EventSuspended, t.Waiters.Get(a[0]), 0) // Guard SUSPEND_NOTIFIES.
+	t.notifyClient(EventSuspended, t.Waiters.Get(a[0]), Grant{}) // Guard SUSPEND_NOTIFIES.
 }
 
-// resume returns a suspended acquisition to its queues, by its original revision. Guard RESUME_IN_ORDER.
+// resume returns a suspended acquisition to its queues, by its original revision, during its own ACQUIRE.
+// If that can grant it beside the offers, it withdraws none. Guard RESUME_IN_ORDER.
 func (t *Table) resume(a Acquisition) {
+	fitsBesideOffers := !slices.ContainsFunc(a, func(index lockstore.WaiterSlot) bool {
+		record := t.Waiters.Get(index)
+		next := t.FindNextWaiter(record.Lock)
+		return !t.getOccupancy(record.Lock).admitsMode(record.Mode) || next != 0 && !t.precedesWaiter(record, next)
+	})
 	t.setState(a, lockstore.StateQueued)
 	for _, index := range a {
-		t.QueueList.Remove(&t.EditLock(t.Waiters.Get(index).Lock).Suspended, index)
-		t.insertInOrder(index)
+		lockIndex := t.Waiters.Get(index).Lock
+		if t.QueueList.Remove(&t.EditLock(lockIndex).Suspended, index); fitsBesideOffers {
+			t.insertBefore(index, t.FindNextWaiter(lockIndex))
+		} else {
+			t.insertInOrder(index)
+		}
 	}
 }
 
@@ -95,22 +129,39 @@ func (t *Table) remove(a Acquisition) {
 	}
 }
 
-// grant gives a waiting acquisition its locks, which must be free, under the next token.
+// grant gives a waiting acquisition its locks, which must have room for it, under the next token.
 func (t *Table) grant(a Acquisition) {
-	first, token := *t.Waiters.Get(a[0]), t.AdvanceRevision()
+	first := *t.Waiters.Get(a[0])
+	t.AdvanceRevision()
 	t.assertTransition(first.Lock, first.State, lockstore.StateHeld)
+	t.recordRemainingRoom(a)
+	var granted Grant
 	for _, index := range a {
 		key := t.Waiters.Get(index).WaiterKey
-		t.startGrant(key, t.TakeWaiter(index), first.MinHoldMilliseconds)
+		granted = t.startGrant(key, first.Mode, t.TakeWaiter(index), first.MinHoldMilliseconds)
 	}
 	if first.Revision != t.claimantRevision {
-		t.notifyClient(eventGranted, &first, token)
+		t.notifyClient(eventGranted, &first, granted)
 	}
 }
 
-// startGrant grants key.lock under the current revision, which the caller advances once for all locks of the
-// acquisition.
-func (t *Table) startGrant(key lockstore.WaiterKey, value lockstore.CellSlot, minHoldMilliseconds uint32) {
+// startGrant is where every grant starts. It grants key.Lock under the current revision, which the caller advances
+// once for all locks of the acquisition.
+func (t *Table) startGrant(
+	key lockstore.WaiterKey,
+	mode protocol.Mode,
+	value lockstore.CellSlot,
+	minHoldMilliseconds uint32,
+) Grant {
+	if granted := t.getGrantOccupancy(key.Lock); !granted.admitsMode(mode) {
+		invariant.Failf(
+			"lock %q is granted in the mode %s while it has %d grants in the mode %s",
+			t.GetLockName(key.Lock),
+			mode,
+			granted.count,
+			granted.mode,
+		)
+	}
 	if holder := t.Sessions.Get(key.Session); holder.HasEnded || holder.IsRevoked {
 		invariant.Failf(
 			"lock %q is granted to session %016x, which has ended or is revoked",
@@ -118,9 +169,11 @@ func (t *Table) startGrant(key lockstore.WaiterKey, value lockstore.CellSlot, mi
 			holder.ID,
 		)
 	}
+	key.Lock = t.AddGrantRecord(key.Lock, mode)
 	t.SetHolder(key, t.Revision, value)
 	t.PrioritizeElection(key.Lock)
 	t.startMinimumHold(key.Lock, minHoldMilliseconds)
+	return t.describeGrant(key.Lock)
 }
 
 // endCause is why a holder leaves its grant.
@@ -135,7 +188,8 @@ const (
 	causeSessionEnded
 )
 
-// endGrant frees a lock, or retains its grant while its minimum hold or a validity of its revoked token may last.
+// endGrant is where every holder leaves its grant, whose record is at index. It removes the grant, or retains it while
+// its minimum hold or a validity of its revoked token may last.
 func (t *Table) endGrant(index lockstore.LockSlot, cause endCause) {
 	record := t.Locks.Get(index)
 	previous, token, key := record.State, record.Token, lockstore.WaiterKey{
@@ -163,13 +217,19 @@ func (t *Table) endGrant(index lockstore.LockSlot, cause endCause) {
 	t.AdvanceRevision()
 	t.ClearHolder(index)
 	if terms.EndAge == 0 && terms.ValidityMilliseconds == 0 {
-		t.changedLocks = append(t.changedLocks, index)
+		t.removeGrant(index, token)
 		return
 	}
 	t.assertTransition(index, previous, lockstore.StateRetained)
 	terms.Identity, terms.Region = t.Sessions.Get(key.Session).Identity, t.Sessions.Get(key.Session).Region
 	t.SetRetained(token, terms)
-	t.events = append(t.events, Event{Kind: EventRetained, Key: key, Token: token})
+	t.events = append(t.events, Event{Kind: EventRetained, Key: key, Grant: Grant{Token: token}})
+}
+
+// removeGrant gives the room of a cleared grant to the lock's queue.
+func (t *Table) removeGrant(index lockstore.LockSlot, token protocol.Token) {
+	t.changedLocks = append(t.changedLocks, t.GetHead(index))
+	t.RemoveGrantRecord(index, token)
 }
 
 // RevokeGrant ends the validations of one grant, and leaves its session alive.
@@ -182,7 +242,8 @@ func (t *Table) RevokeGrant(index lockstore.LockSlot) {
 func (t *Table) freeRetained(index lockstore.LockSlot) {
 	t.assertTransition(index, t.Locks.Get(index).State, lockstore.StateNone)
 	t.AdvanceRevision()
+	token := t.Locks.Get(index).Token
 	t.ClearRetained(index)
-	t.changedLocks = append(t.changedLocks, index)
+	t.removeGrant(index, token)
 	t.advanceQueues()
 }

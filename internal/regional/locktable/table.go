@@ -34,20 +34,34 @@ const (
 	EventOffered
 	// EventSuspended tells a live client to send the ACQUIRE again.
 	EventSuspended
-	// EventBlocking is a multi-lock acquisition that keeps a free lock from another acquisition.
+	// EventBlocking is a queued acquisition that keeps the room of a lock from another one.
 	EventBlocking
 	// EventRetained is a grant that has outlasted its holder.
 	EventRetained
 )
 
+// Grant is what an acquisition gets. Slot is 0 unless it is a permit.
+type Grant struct {
+	Token protocol.Token
+	Slot  uint16
+}
+
+// describeGrant returns the zero value if index is 0.
+func (t *Table) describeGrant(index lockstore.LockSlot) Grant {
+	if index == 0 {
+		return Grant{}
+	}
+	return Grant{t.Locks.Get(index).Token, t.Locks.Get(index).Slot}
+}
+
 // Event is an effect of a command on one acquisition. The store reports the changes of holders and values itself.
 type Event struct {
 	Kind eventKind
-	// Key has the acquisition's first lock. A later effect of the command may have ended the acquisition.
+	// Key has the acquisition's first lock, or the record of a retained grant. A later effect of the command may have ended the acquisition.
 	Key    lockstore.WaiterKey
 	Sender lockstore.Sender
-	// Token is set for a grant.
-	Token protocol.Token
+	// Grant is set for a grant.
+	Grant
 	// NotificationCount is the session's count after an event that raises it.
 	NotificationCount uint64
 	HasSeveralLocks   bool
@@ -61,10 +75,10 @@ func (t *Table) TakeEvents() []Event {
 }
 
 // notifyClient counts an event, so that a client that misses it sees a gap at its next renewal.
-func (t *Table) notifyClient(kind eventKind, record *lockstore.Waiter, token protocol.Token) {
+func (t *Table) notifyClient(kind eventKind, record *lockstore.Waiter, granted Grant) {
 	owner := t.Sessions.Edit(record.Session)
 	owner.NotificationCount++
-	t.events = append(t.events, Event{kind, record.WaiterKey, record.Sender, token, owner.NotificationCount, record.AllNames != 0})
+	t.events = append(t.events, Event{kind, record.WaiterKey, record.Sender, granted, owner.NotificationCount, record.AllNames != 0})
 }
 
 // checkGrowth returns a rejection if identity may not add records, or the table may issue no token.

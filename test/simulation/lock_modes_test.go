@@ -1,0 +1,9 @@
+package simulation
+
+import "testing"
+
+func TestRandomLockModes(t *testing.T) {
+	t.Parallel()
+	requireEvents(t, runSeeds(t, RandomLockModes, 30),
+		"overlapping readers", "overlapping permits", "single-use grants", "validated tokens", "completed moves", "dropped tables")
+}
