@@ -3,7 +3,7 @@ package main
 // Without these, a delayed copy of a rejected, canceled or failed call would take effect.
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"delayed-call-of-rejected-release", "regional/legacytable/commands.go", "sequence <= t.Locks.Get(index).RejectedReleaseSequence", "false"},
+		{"delayed-call-of-rejected-release", "regional/legacytable/commands.go", "sequence <= t.GetHold(index).RejectedReleaseSequence", "false"},
 		{"delayed-call-of-release-version", "regional/legacytable/commands.go", "c.Version >= rejectedReleaseVersion", "true"},
 		{"delayed-call-beyond-id-ranges", "regional/lockstore/acquireids.go", "ranges = joinLowestIDRanges(ranges)", ""},
 		{"delayed-call-without-ticket", "gateway/routing/admin.go", "!request.RequestTicket && request.Ticket == 0", "false"},

@@ -17,7 +17,7 @@ func init() {
 		{"TENTATIVE_UNRESPONSIVE", "regional/legacytable/probe.go", "if event.isTentative {", "if false {"},
 		{"COMMAND_FINALIZES", "regional/legacytable/commands.go", "t.finalizeTentativeGrants(index)", "owner.IsStale = false"},
 		{"WITHDRAW_TENTATIVE", "regional/legacytable/tentative.go", " && record.Token >= holder.FirstTentativeToken", ""},
-		{"TENTATIVE_HIDDEN", "regional/lockstate/reads.go", ".HasEnded || t.rules.isHidden(index)", ".HasEnded"},
+		{"TENTATIVE_HIDDEN", "regional/lockstate/describe.go", "counts.Live == 0 || t.rules.isHidden(index)", "counts.Live == 0"},
 		{"revocation-from-snapshot", "regional/lockstate/election_move.go", "index, clock.Never", "index, clock.Instant(0)"},
 		{"revocation-applied-at", "regional/lockstate/election_move.go", "t.addRevokedGrant(index, c.Now)", "t.addRevokedGrant(index, 0)"},
 		{"election-move-after-arrival", "regional/lockstate/ownership.go", "created.arrivedAt = now", ""},

@@ -51,6 +51,10 @@ type fixture struct {
 	gatewayRegion protocol.RegionID
 	onApply       func(entry []byte)
 	onRequest     func(*meridianv1.Request)
+	// hasLockModes makes most of the random acquisitions shared ones or permits.
+	hasLockModes bool
+	commitDelay  time.Duration
+	importReply  *peerpb.ImportReply
 }
 
 func newFixture(t testing.TB) *fixture {

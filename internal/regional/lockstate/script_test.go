@@ -1,6 +1,7 @@
 package lockstate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -52,7 +53,7 @@ func (s *script) SendResponse(route Route, response *meridianv1.Response) {
 	recipient := fmt.Sprintf("s%d#%d via gateway-%d", response.SessionId, response.AcquireId, route.Gateway)
 	switch {
 	case response.Event == meridianv1.Event_EVENT_GRANTED:
-		s.printLine("grant %s to %s", formatToken(response.Token), recipient)
+		s.printLine("grant %s to %s", formatGrant(response.Token, response.Slot), recipient)
 	case response.Event == meridianv1.Event_EVENT_UNSPECIFIED:
 		s.response = response.CloneVT()
 	case response.AcquireId == 0:
@@ -71,8 +72,22 @@ func (s *script) SendChange(_ GatewayID, change *peerpb.LockChange) {
 // formatToken omits the epoch.
 func formatToken(token int64) string { return fmt.Sprint("t", token&(1<<protocol.SequenceBits-1)) }
 
+// formatGrant omits slot 0.
+func formatGrant(token int64, slot uint32) string {
+	if slot == 0 {
+		return formatToken(token)
+	}
+	return fmt.Sprintf("%s slot=%d", formatToken(token), slot)
+}
+
 func formatState(state *meridianv1.LockState) string {
 	switch {
+	case state.HolderCount != 0:
+		var holders []string
+		for _, holder := range state.Holders {
+			holders = append(holders, fmt.Sprintf("s%d with %s for %dms", holder.SessionId, formatGrant(holder.Token, holder.Slot), holder.HeldMs))
+		}
+		return fmt.Sprintf("%s is held (%s) by %s", state.Name, protocol.NewMode(state.Shared, state.Permits), strings.Join(holders, ", "))
 	case state.Held:
 		return fmt.Sprintf("%s is held by s%d with %s", state.Name, state.SessionId, formatToken(state.Token))
 	case state.RetainedToken != 0:
@@ -167,13 +182,14 @@ var scriptOperations = map[string]meridianv1.Operation{
 	"open": meridianv1.Operation_OPERATION_OPEN_SESSION, "close": meridianv1.Operation_OPERATION_CLOSE_SESSION,
 	"disconnect": meridianv1.Operation_OPERATION_DISCONNECT, "force": meridianv1.Operation_OPERATION_FORCE_RELEASE,
 	"get": meridianv1.Operation_OPERATION_GET, "watch": meridianv1.Operation_OPERATION_WATCH,
-	"poll": meridianv1.Operation_OPERATION_RENEW,
+	"poll": meridianv1.Operation_OPERATION_RENEW, "validate": meridianv1.Operation_OPERATION_VALIDATE_TOKEN,
+	"proclaim": meridianv1.Operation_OPERATION_PROCLAIM,
 }
 
 func (s *script) buildRequest(t *testing.T, data *datadriven.TestData) *meridianv1.Request {
 	request := &meridianv1.Request{
 		Operation: scriptOperations[data.Cmd], AcquireId: 1, Wait: data.Cmd == "acquire",
-		SingleUse: data.HasArg("http"), ExistingOnly: data.HasArg("existing"),
+		SingleUse: data.HasArg("http"), ExistingOnly: data.HasArg("existing"), Shared: data.HasArg("shared"),
 	}
 	require.NotZero(t, request.Operation, "%s: unknown command %q", data.Pos, data.Cmd)
 	if id, err := strconv.ParseUint(strings.TrimPrefix(data.CmdArgs[0].Key, "s"), 10, 64); err == nil {
@@ -185,6 +201,12 @@ func (s *script) buildRequest(t *testing.T, data *datadriven.TestData) *meridian
 		request.Name, request.AdditionalNames = names[0], names[1:]
 		request.Token = int64(s.getTable().Locks.GetOrZero(s.getTable().FindLock(request.Name)).Token)
 	}
+	if token := ""; data.MaybeScanArgs(t, "token", &token) {
+		sequence, err := strconv.ParseInt(strings.TrimPrefix(token, "t"), 10, 64)
+		require.NoError(t, err)
+		request.Token = int64(s.getTable().Revision)&^(1<<protocol.SequenceBits-1) | sequence
+	}
+	data.MaybeScanArgs(t, "permits", &request.Permits)
 	var minHold time.Duration
 	data.MaybeScanArgs(t, "min-hold", &minHold)
 	data.MaybeScanArgs(t, "id", &request.AcquireId)
@@ -200,10 +222,10 @@ func (s *script) sendRequest(t *testing.T, data *datadriven.TestData) {
 	request := s.buildRequest(t, data)
 	s.gateway, s.isRemote, s.response = "gateway-1", data.HasArg("remote"), nil
 	data.MaybeScanArgs(t, "via", &s.gateway)
-	if protocol.IsLogged(request.Operation) {
-		s.write(request)
-	} else {
+	if !protocol.IsLogged(request.Operation) {
 		s.read(request)
+	} else if batch := s.buildBatch(request); s.state.RejectUnsupportedModes(func() *Context { return s.context }, batch) {
+		s.apply(&statepb.Command{Kind: &statepb.Command_Batch{Batch: batch}})
 	}
 	response := s.response
 	if response == nil {
@@ -214,7 +236,9 @@ func (s *script) sendRequest(t *testing.T, data *datadriven.TestData) {
 	}
 	text := strings.TrimPrefix(response.Status.String(), "STATUS_")
 	if response.Token != 0 {
-		text += " " + formatToken(response.Token)
+		text += " " + formatGrant(response.Token, response.Slot)
+	} else if response.Slot != 0 {
+		text += fmt.Sprint(" slot=", response.Slot)
 	}
 	if response.State != nil {
 		text += " " + formatState(response.State)
@@ -228,26 +252,40 @@ func (s *script) sendRequest(t *testing.T, data *datadriven.TestData) {
 	s.printLine("%s %s: %s", data.Cmd, data.CmdArgs[0], strings.TrimSpace(text+" "+response.Message))
 }
 
-// formatLocks prints each lock's grant, its queue, and then its suspended waiters.
+func formatMode(mode protocol.Mode) string {
+	if mode == protocol.ModeExclusive {
+		return ""
+	}
+	return " " + mode.String()
+}
+
+// formatLocks prints each lock's grants, its queue, and then its suspended waiters.
 func (s *script) formatLocks() string {
 	var lines []string
 	table := s.getTable()
 	for index, record := range table.Locks.Iterate(0, table.Locks.GetCapacity()) {
-		line := fmt.Sprintf("%s: free", table.GetLockName(index))
-		if record.State != lockstore.StateNone {
-			line = fmt.Sprintf("%s: %s %s", table.GetLockName(index), record.State, formatToken(int64(record.Token)))
+		if record.IsAdditional(index) {
+			continue
 		}
-		if record.Holder != 0 {
-			line += fmt.Sprintf(" by s%d#%d", table.Sessions.Get(record.Holder).ID, record.AcquireID)
+		var grants []string
+		for grantIndex := range table.IterateGrants(index) {
+			grant := table.Locks.Get(grantIndex)
+			text := fmt.Sprintf("%s%s %s", grant.State, formatMode(grant.Mode), formatGrant(int64(grant.Token), uint32(grant.Slot)))
+			if grant.Holder != 0 {
+				text += fmt.Sprintf(" by s%d#%d", table.Sessions.Get(grant.Holder).ID, grant.AcquireID)
+			}
+			grants = append(grants, text)
 		}
+		line := fmt.Sprintf("%s: %s", table.GetLockName(index), cmp.Or(strings.Join(grants, ", "), "free"))
 		for _, first := range []lockstore.WaiterSlot{record.Waiters, record.Suspended} {
 			for waiterIndex := range lockstore.IterateQueue(table.Waiters.Pages, first) {
 				waiter := table.Waiters.Get(waiterIndex)
 				line += fmt.Sprintf(
-					" | s%d#%d %s",
+					" | s%d#%d %s%s",
 					table.Sessions.Get(waiter.Session).ID,
 					waiter.AcquireID,
 					waiter.State,
+					formatMode(waiter.Mode),
 				)
 			}
 		}

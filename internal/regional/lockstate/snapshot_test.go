@@ -19,12 +19,15 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
-const seedCount = 120
+// The seeds from firstSeedWithModes on have shared locks and permits.
+const firstSeedWithModes, seedCount = 120, 180
 
 // newFixtureForSeed alternates between the current format and the previous one.
 func newFixtureForSeed(t *testing.T, seed uint64) *fixture {
-	if seed%2 == 0 {
-		return newFixture(t)
+	if seed%2 == 0 || seed >= firstSeedWithModes {
+		f := newFixture(t)
+		f.hasLockModes = seed >= firstSeedWithModes
+		return f
 	}
 	return newLegacyFixture(t)
 }
@@ -38,7 +41,17 @@ func (f *fixture) applyRandomCommands(random *rand.Rand, count int) {
 		sessionID, holder := 1+random.Uint64N(8), f.getTable().describeLock(names[0], "")
 		value := bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(2)*random.IntN(150))
 		request := buildAcquire(sessionID, random.IntN(4) > 0, names...)
+		if holders := holder.GetHolders(); len(holders) > 0 {
+			drawn := holders[random.IntN(len(holders))]
+			holder.SessionId, holder.Token = drawn.SessionId, drawn.Token
+		}
 		switch choice := random.IntN(24); {
+		case choice < 10 && f.hasLockModes:
+			if request.MinHoldMs = 3000 * random.Uint32N(2); len(names) == 1 && len(names[0])%2 == 0 {
+				request.Permits = 3 - random.Uint32N(8)/7
+			} else {
+				request.Shared = true
+			}
 		case choice < 11:
 			request.Value = value
 		case choice < 17 && holder.GetHeld():
