@@ -49,7 +49,10 @@ func Check(records []*Record, options Options) *Report {
 	c.indexLocks()
 	for _, path := range slices.Sorted(maps.Keys(c.locks)) {
 		lock := c.locks[path]
-		c.checkHolders(lock)
+		if c.checkHolders(lock); lock.hasModes {
+			c.checkModes(lock)
+			continue
+		}
 		c.checkReads(lock)
 		c.checkStaleness(lock)
 		c.checkLinearizability(lock, c.checkRejections(lock))

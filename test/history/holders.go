@@ -19,7 +19,7 @@ func (c *checker) checkHolders(lock *lockHistory) {
 	intervals := make(exclusion.Intervals, len(grants))
 	for index, g := range grants {
 		origin := grants[0].hold.Call
-		intervals[index] = exclusion.Interval{Token: g.token, Start: g.hold.Call.Sub(origin), End: g.hold.Return.Sub(origin)}
+		intervals[index] = exclusion.Interval{Token: g.token, Start: g.hold.Call.Sub(origin), End: g.hold.Return.Sub(origin), Mode: g.acquire.Mode}
 	}
 	isReported := map[int64]bool{}
 	for _, violation := range exclusion.CheckIntervals(intervals, c.ClockTolerance) {
@@ -34,12 +34,18 @@ func (c *checker) checkHolders(lock *lockHistory) {
 		if validity := next.hold.Deadline.Sub(next.hold.Return); validity > next.acquire.TTL {
 			c.addViolation(RuleLossNotice, []*Record{next.acquire, next.hold}, "the validity of a grant of %s (%s) exceeds its TTL (%s)", lock.path, validity, next.acquire.TTL)
 		}
-		if index == 0 || isReported[next.token] {
+		if isReported[next.token] {
 			continue
 		}
-		previous := grants[index-1]
-		if end := previous.getEarliestEnd(promises[previous].Deadline); c.isBefore(next.observedAt, end) {
-			c.addViolation(RuleHandover, listEvidence(previous, next), "token %d of %s was granted %s before the deadline of token %d", next.token, lock.path, end.Sub(next.observedAt), previous.token)
+		// The last exclusive grant has itself been compared with those before it.
+		for _, previous := range slices.Backward(grants[:index]) {
+			end := previous.getEarliestEnd(promises[previous].Deadline)
+			if previous.acquire.ConflictsWith(next.acquire.Mode) && c.isBefore(next.observedAt, end) {
+				c.addViolation(RuleHandover, listEvidence(previous, next), "token %d of %s was granted %s before the deadline of token %d", next.token, lock.path, end.Sub(next.observedAt), previous.token)
+			}
+			if previous.acquire.IsExclusive() {
+				break
+			}
 		}
 	}
 	c.checkForcedReleases(lock)

@@ -20,6 +20,8 @@ type lockHistory struct {
 	// tokenQueries holds the answered Validate and ForceRelease records.
 	tokenQueries   []*Record
 	observedValues map[string]bool
+	// hasModes is set if any acquisition is not exclusive.
+	hasModes bool
 }
 
 // grant is one token of one lock.
@@ -75,7 +77,7 @@ func (c *checker) indexRecord(lock *lockHistory, record *Record) {
 	switch existing := lock.grants[record.Token]; record.Kind {
 	case Acquire:
 		acquisitionID, _ := parseValue(record.Value)
-		lock.acquisitions[acquisitionID] = record
+		lock.acquisitions[acquisitionID], lock.hasModes = record, lock.hasModes || !record.IsExclusive()
 		if existing != nil {
 			c.addViolation(RuleTokenOrder, []*Record{existing.acquire, record}, "two grants of %s have token %d", lock.path, record.Token)
 		} else if record.Outcome == OK {
@@ -134,7 +136,7 @@ func (c *checker) indexListings() {
 // explainState finds the acquisition behind a state that reader returned. A
 // token that no holder saw is legal only for an uncertain acquisition.
 func (c *checker) explainState(lock *lockHistory, state State, reader *Record) {
-	if state.Token == 0 {
+	if state.Token == 0 || lock.hasModes {
 		return
 	}
 	lock.observedValues[state.Value] = true

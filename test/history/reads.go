@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"sort"
 	"strings"
 )
@@ -70,7 +71,7 @@ func (c *checker) checkWatches() {
 			if state.Token != 0 {
 				_, version := parseValue(state.Value)
 				_, previousVersion := parseValue(previous.Value)
-				isProgress = state.Token > lastHeld.Token || state.Token == previous.Token && version > previousVersion
+				isProgress = state.Token > lastHeld.Token || state.Token == previous.Token && (version > previousVersion || !slices.Equal(state.Holders, previous.Holders))
 				lastHeld = state
 			}
 			if !isProgress || state.Revision < previous.Revision {

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // Kind says what a Record describes.
@@ -16,7 +18,7 @@ type Kind string
 
 // The kinds of record, with the fields that each sets beyond the common ones.
 const (
-	// Acquire: Locks, Value, Wait, TTL, MayHaveRestarted; if OK, Token.
+	// Acquire: Locks, Value, Wait, TTL, Mode, MayHaveRestarted; if OK, Token and the Slot of a permit.
 	Acquire Kind = "acquire"
 	// Hold follows each successful Acquire, and spans the time in which the
 	// holder saw a valid grant: Locks, Token, Deadline. Outcome is OK or Lost.
@@ -85,6 +87,7 @@ type Record struct {
 	Value string        `json:"value,omitempty"`
 	Wait  bool          `json:"wait,omitempty"`
 	TTL   time.Duration `json:"ttl,omitempty"`
+	exclusion.Mode
 	// MayHaveRestarted is false only if one namespace session of the session lasted
 	// from before the call until after the return. Otherwise the client may have
 	// repeated the acquisition, and left a grant behind on the old namespace session.
@@ -107,6 +110,9 @@ type State struct {
 	Value      string `json:"value,omitempty"`
 	Revision   int64  `json:"revision"`
 	ReceivedAt Time   `json:"received_at"`
+	// Holders has the oldest of HolderCount holders, unless the lock is free or held exclusively.
+	Holders     []Holder `json:"holders,omitempty"`
+	HolderCount int      `json:"holder_count,omitempty"`
 	// CurrentUntil is the last time at which a watch showed this state without
 	// the stale flag, or 0 if it never did.
 	CurrentUntil Time `json:"current_until,omitempty"`

@@ -39,6 +39,7 @@ const (
 	CountInferredGrants    = "grants inferred from rejections"
 	CountCheckedRejections = "rejections checked"
 	CountEpochChanges      = "epoch changes"
+	CountOverlappingGrants = "compatible grants that overlap"
 	CountStaleStates       = "obsolete states marked stale"
 )
 

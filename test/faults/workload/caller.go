@@ -13,6 +13,7 @@ import (
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // maxCallerThinkTime limits the rate at which CLI callers start processes.
@@ -118,7 +119,7 @@ func (w *callerWorker) runAction(ctx context.Context) error {
 func (w *callerWorker) acquireLock(ctx context.Context, path string, wait bool, timeout time.Duration) (*holding, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return w.recordAcquisition([]string{path}, wait, w.ttl, w.caller.mayRestart,
+	return w.recordAcquisition([]string{path}, wait, exclusion.Mode{}, w.ttl, w.caller.mayRestart,
 		func(value string) (grant, error) { return w.caller.acquireLock(ctx, path, value, wait) })
 }
 

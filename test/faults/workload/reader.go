@@ -63,6 +63,7 @@ func (r *reader) convertState(state *client.LockState) history.State {
 	converted := history.State{Lock: r.namespace + "/" + state.Name, Value: string(state.Value), Revision: state.Revision, ReceivedAt: r.config.Clock.Now()}
 	if state.Held {
 		converted.Token, converted.Value = state.Token, cmp.Or(converted.Value, state.Label)
+		converted.Holders, converted.HolderCount = convertHolders(state), int(state.HolderCount)
 	}
 	return converted
 }
@@ -83,11 +84,11 @@ func (r *reader) recordGet(ctx context.Context, path string, get func(context.Co
 	return state.GetToken(), r.finishRecord(record, err)
 }
 
-func (r *reader) validateToken(ctx context.Context, path string, token int64) error {
+func (r *reader) validateToken(ctx context.Context, path string, token int64, options ...client.CallOption) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	record := r.startRecord(history.Validate, token, path)
-	validity, err := r.connection.ValidateToken(ctx, path, token)
+	validity, err := r.connection.ValidateToken(ctx, path, token, options...)
 	if validity > 0 {
 		// The validity counts from an instant during the call, so this is a lower bound.
 		record.Deadline = record.Call.Add(validity)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // LongWaiterScenario is the name under which each queue of KeepQueuesDuring is recorded.
@@ -76,7 +77,7 @@ func (s *scenario) listLibraryCallers() (callers []acquireFunc) {
 	}
 	for _, driver := range s.listDrivers() {
 		callers = append(callers, func(ctx context.Context, path string) (*holding, error) {
-			return driver.worker.recordAcquisition([]string{path}, true, driver.worker.ttl, driver.mayRestart,
+			return driver.worker.recordAcquisition([]string{path}, true, exclusion.Mode{}, driver.worker.ttl, driver.mayRestart,
 				func(value string) (grant, error) { return driver.waitInNewSession(ctx, path, value) })
 		})
 	}

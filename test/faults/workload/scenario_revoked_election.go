@@ -9,6 +9,7 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/platform/retry"
+	"github.com/cinderholt/meridian/test/exclusion"
 	"github.com/cinderholt/meridian/test/history"
 )
 
@@ -48,7 +49,7 @@ func (s *scenario) runDuringTerm(ctx context.Context, set string, run func(token
 		}
 	}
 	defer member.close()
-	held, err := r.recordAcquisition([]string{s.path}, true, ttl, func() bool { return true }, func(string) (grant, error) { return member.readTerm(ctx) })
+	held, err := r.recordAcquisition([]string{s.path}, true, exclusion.Mode{}, ttl, func() bool { return true }, func(string) (grant, error) { return member.readTerm(ctx) })
 	if err != nil {
 		return err
 	}

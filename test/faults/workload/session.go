@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/test/exclusion"
 	"github.com/cinderholt/meridian/test/history"
 )
 
@@ -59,26 +60,38 @@ func (s *session) waitForLocks(ctx context.Context, paths ...string) (*holding, 
 
 // acquireLocks returns a holding that the caller must release or finish.
 func (s *session) acquireLocks(ctx context.Context, wait bool, paths []string) (*holding, error) {
+	return s.acquireInMode(ctx, wait, paths, exclusion.Mode{})
+}
+
+func (s *session) acquireInMode(ctx context.Context, wait bool, paths []string, mode exclusion.Mode) (*holding, error) {
 	acquire := s.state.TryAcquireAll
 	if wait {
 		acquire = s.state.AcquireAll
 	}
-	return s.recordAcquisition(paths, wait, s.ttl, func() bool { return !s.hasSentinel() },
-		func(value string) (grant, error) { return acquire(ctx, paths, client.WithValue([]byte(value))) })
+	return s.recordAcquisition(paths, wait, mode, s.ttl, func() bool { return !s.hasSentinel() }, func(value string) (grant, error) {
+		if mode.IsExclusive() {
+			return acquire(ctx, paths, client.WithValue([]byte(value)))
+		}
+		return acquire(ctx, paths, listModeOptions(mode)...)
+	})
 }
 
 // recordAcquisition calls acquire with a unique value.
-func (r *reader) recordAcquisition(paths []string, wait bool, ttl time.Duration, mayHaveRestarted func() bool, acquire func(value string) (grant, error)) (*holding, error) {
+func (r *reader) recordAcquisition(
+	paths []string, wait bool, mode exclusion.Mode, ttl time.Duration, mayHaveRestarted func() bool, acquire func(value string) (grant, error),
+) (*holding, error) {
 	acquisitionID := fmt.Sprintf("%s:%d", r.label, r.lastID.Add(1))
 	record := r.startRecord(history.Acquire, 0, paths...)
-	record.Value, record.Wait, record.TTL = history.FormatValue(acquisitionID, 0), wait, ttl
+	record.Value, record.Wait, record.Mode, record.TTL = history.FormatValue(acquisitionID, 0), wait, mode, ttl
 	grant, err := acquire(record.Value)
 	var held *holding
 	if err == nil {
 		held, err = r.startHolding(grant, acquisitionID, paths)
 	}
 	if err == nil {
-		record.Token = grant.Token()
+		if record.Token = grant.Token(); mode.Permits != 0 {
+			record.Slot = held.getGoGrant().Slot()
+		}
 	}
 	record.MayHaveRestarted = mayHaveRestarted()
 	return held, r.finishRecord(record, err)

@@ -37,6 +37,7 @@ var actions = []func(*worker, context.Context) error{
 	(*worker).tryLock, (*worker).tryLock, (*worker).tryLock, (*worker).tryLock, (*worker).tryLock, (*worker).tryLock,
 	(*worker).readLock, (*worker).readLock, (*worker).readLock, (*worker).readLock, (*worker).readLock, (*worker).readSentinel,
 	(*worker).leadElection, (*worker).acquireSeveralLocks, (*worker).updateLedger, (*worker).listContendedLocks,
+	(*worker).holdInRandomMode, (*worker).holdInRandomMode,
 }
 
 func (w *Workload) newWorker(region, namespace string, index int) *worker {
