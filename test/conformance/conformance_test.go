@@ -6,6 +6,7 @@ package conformance_test
 import (
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -115,6 +116,11 @@ func TestClients(t *testing.T) {
 		startSubtest := func(name string, run func(*testing.T)) { group.Go(func() { t.Run(language+"/"+name, run) }) }
 		for name, runScenario := range scenarios {
 			startSubtest(name, func(t *testing.T) { runScenario(newFixture(t, cluster, binary, []string{driverPath})) })
+		}
+		for name, runScenario := range modeScenarios {
+			if slices.Contains(languagesWithModes, language) {
+				startSubtest(name, func(t *testing.T) { runScenario(newFixture(t, cluster, binary, []string{driverPath})) })
+			}
 		}
 		for name, file := range readVectorFiles(t) {
 			startSubtest("Vectors/"+name, func(t *testing.T) { runVectors(t, driverPath, file) })

@@ -154,7 +154,7 @@ func testFrozenAgentMakesWatchesStale(_ *testing.T, c *testCluster) {
 	grant := c.acquireLock(usEast, a.lockPath)
 	waitForLines(".*stale")
 	a.sendSignal(syscall.SIGCONT)
-	waitForLines(".* held token=" + strconv.FormatInt(grant.Token(), 10) + ` .*(region=us-east|label="")`)
+	waitForLines(".* held token=" + strconv.FormatInt(grant.Token(), 10) + ` .*(for=\S+|label="")`)
 }
 
 // Both clients number their requests from the same ID.
@@ -175,6 +175,12 @@ func testAgentClientAPI(t *testing.T, c *testCluster) {
 	require.Greater(t, second.Token(), first.Token())
 	watcher.waitForLine(".*" + strconv.FormatInt(second.Token(), 10) + ".*")
 	require.Equal(t, second.Token(), a.cli.getLock(a.lockPath).Token)
+	for slot, session := range sessions {
+		permit, err := session.AcquirePermit(c.ctx, a.lockPath+"/permits", len(sessions))
+		require.NoError(t, err)
+		require.Equal(t, slot, permit.Slot())
+	}
+	require.Contains(t, a.cli.runCommand("get", a.lockPath+"/permits"), "identity=")
 	a.cli.runCommand("namespace", "create", "through-agent", "--region", usEast) // Its response follows the gateway's audit log.
 }
 

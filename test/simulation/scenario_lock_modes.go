@@ -101,10 +101,10 @@ func runFrozenWriterAmongReaders(s *simulation) {
 	startAcquisition(protocol.ModeShared)
 	s.waitForCondition("the first reader gets the lock", func() bool { return len(grants) == 1 })
 	writer := startAcquisition(protocol.ModeExclusive)
-	s.runFor(100 * time.Millisecond)
+	s.runFor(300 * time.Millisecond) // A waiter that was heard more recently is probed later.
 	writer.isStopped = true
 	startAcquisition(protocol.ModeShared)
-	if s.runFor(time.Second + protocol.ProbeTimeout); len(grants) != 2 {
+	if s.runFor(protocol.ProbeTimeout + 300*time.Millisecond); len(grants) != 2 {
 		s.failCheck(checkLiveness, "a frozen writer keeps a reader from a lock that only a reader holds")
 	}
 	for _, g := range grants {

@@ -22,18 +22,18 @@ type Operation string
 const (
 	CreateSession Operation = "createSession" // DurationMs (TTL), Text (label), ReleaseOnExit
 	CloseSession  Operation = "closeSession"  // Target (session)
-	Acquire       Operation = "acquire"       // Target (session), Paths, DurationMs (minimum hold); Token
-	TryAcquire    Operation = "tryAcquire"    // Target (session), Paths, DurationMs (minimum hold); Token
+	Acquire       Operation = "acquire"       // Target (session), Paths, DurationMs (minimum hold), Shared, Permits; Token, Slot
+	TryAcquire    Operation = "tryAcquire"    // Target (session), Paths, DurationMs (minimum hold), Shared, Permits; Token, Slot
 	Campaign      Operation = "campaign"      // Target (session), Paths, Text (value); Token
 	Cancel        Operation = "cancel"        // Target (any command)
 	Release       Operation = "release"       // Target (grant), Text (successor)
 	Proclaim      Operation = "proclaim"      // Target (grant), Text (value)
 	GetRemaining  Operation = "getRemaining"  // Target (grant); DurationMs
 	WaitForEnd    Operation = "waitForEnd"    // Target (grant); Error (the cause)
-	Get           Operation = "get"           // Paths; Token, Text (value), Label
-	ValidateToken Operation = "validateToken" // Paths, Token; DurationMs
+	Get           Operation = "get"           // Paths; Token, Text (value), Label, HolderCount
+	ValidateToken Operation = "validateToken" // Paths, Token, Shared, Permits; DurationMs
 	Watch         Operation = "watch"         // Paths
-	ReadWatch     Operation = "readWatch"     // Target (watch); Token, Text (value)
+	ReadWatch     Operation = "readWatch"     // Target (watch); Token, Text (value), HolderCount
 	WatchPrefix   Operation = "watchPrefix"   // Paths
 	ReadPrefix    Operation = "readPrefix"    // Target (prefix watch); Text ("restart", each "NAME=TOKEN" and "complete", as they apply, with commas)
 )
@@ -59,17 +59,22 @@ type Command struct {
 	Token         int64    `json:"token,string"`
 	DurationMs    int64    `json:"durationMs"`
 	ReleaseOnExit bool     `json:"releaseOnExit"`
+	Shared        bool     `json:"shared"`
+	// Permits is 0 unless the mode is a permit.
+	Permits int `json:"permits"`
 }
 
 // Result is the outcome of the command with the same ID.
 type Result struct {
 	ID int `json:"id"`
 	// Error is empty, a status name such as LOCKED, LOCK_LOST, CLOSED or CANCELED.
-	Error      string `json:"error"`
-	Label      string `json:"label"`
-	Text       string `json:"text"`
-	Token      int64  `json:"token,string"`
-	DurationMs int64  `json:"durationMs"`
+	Error       string `json:"error"`
+	Label       string `json:"label"`
+	Text        string `json:"text"`
+	Token       int64  `json:"token,string"`
+	DurationMs  int64  `json:"durationMs"`
+	Slot        int    `json:"slot"`
+	HolderCount int    `json:"holderCount"`
 	// Stale is that of the state or update that a watch has yielded.
 	Stale bool `json:"stale"`
 }

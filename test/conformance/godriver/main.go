@@ -107,9 +107,9 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 	case command.CloseSession:
 		return session.Close(ctx)
 	case command.Acquire:
-		output, err = session.AcquireAll(ctx, input.Paths, client.WithMinHold(time.Duration(input.DurationMs)*time.Millisecond))
+		output, err = session.AcquireAll(ctx, input.Paths, listCallOptions(input)...)
 	case command.TryAcquire:
-		output, err = session.TryAcquireAll(ctx, input.Paths, client.WithMinHold(time.Duration(input.DurationMs)*time.Millisecond))
+		output, err = session.TryAcquireAll(ctx, input.Paths, listCallOptions(input)...)
 	case command.Campaign:
 		if leadership, err = session.Campaign(ctx, input.Paths[0], []byte(input.Text)); err == nil {
 			output = leadership.Grant
@@ -132,7 +132,7 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 	case command.Get:
 		output, err = d.client.Get(ctx, input.Paths[0])
 	case command.ValidateToken:
-		output, err = d.client.ValidateToken(ctx, input.Paths[0], input.Token)
+		output, err = d.client.ValidateToken(ctx, input.Paths[0], input.Token, listCallOptions(input)...)
 	case command.Watch:
 		output, _ = iter.Pull2(d.client.Watch(ctx, input.Paths[0]))
 	case command.ReadWatch:
@@ -150,18 +150,29 @@ func (d *driver) executeCommand(ctx context.Context, input command.Command, resu
 	d.objects.Store(input.ID, output)
 	switch output := output.(type) {
 	case *client.Grant:
-		result.Token = output.Token()
+		result.Token, result.Slot = output.Token(), output.Slot()
 	case *term:
 		result.Token, result.Text = output.Token(), output.election
 	case *client.LockState:
 		result.Token, result.Text, result.Label = output.Token, string(output.Value), output.Label
-		result.Stale = output.Stale
+		result.Stale, result.HolderCount = output.Stale, int(output.HolderCount)
 	case *client.PrefixUpdate:
 		result.Text, result.Stale = formatPrefixUpdate(output), output.Stale
 	case time.Duration:
 		result.DurationMs = output.Milliseconds()
 	}
 	return nil
+}
+
+func listCallOptions(input command.Command) []client.CallOption {
+	options := []client.CallOption{client.WithMinHold(time.Duration(input.DurationMs) * time.Millisecond)}
+	if input.Shared {
+		options = append(options, client.WithShared())
+	}
+	if input.Permits != 0 {
+		options = append(options, client.WithPermits(input.Permits))
+	}
+	return options
 }
 
 func (d *driver) createSession(input command.Command) (*client.Session, error) {
