@@ -22,6 +22,7 @@ export extension_parameters='DURATION'
 export reopening_parameters='MAX_EPOCH'
 export transfers_parameters='TTL'
 export queue_parameters='FAULTS'
+export modes_parameters='FAULTS'
 export holds_parameters='HOLD'
 export abandonment_parameters='TTL LEAST_TTL ALLOWANCE'
 export closes_parameters='TTL'
@@ -176,6 +177,13 @@ queue DISPLACE_OFFER      3
 queue PROBE_TOGETHER      3
 queue PROBE_BLOCKING      3
 queue PUBLISH_RELEASE     3
+modes 0                   2
+modes SAME_MODE           2
+modes PERMIT_LIMIT        2
+modes OFFER_OCCUPIES      2
+modes NO_BARGING          2
+modes ENTER_TOGETHER      2
+modes DISPLACE_OFFER      2
 holds 0                     3
 holds HOLD_RETAINS          3
 holds HOLD_AFTER_LOSS       3

@@ -40,7 +40,7 @@ func testSharedCommand(t *testing.T, c *testCluster) {
 	var tokens []string
 	for index := range 2 {
 		readers = append(readers, cli.startHolder(path, "--shared", "--label", fmt.Sprint("reader-", index)))
-		tokens = append(tokens, readers[index].waitForLine(holderPattern)[1])
+		tokens = append(tokens, readers[index].waitForLine(holderPattern)[0])
 	}
 	var report clusterstatus.Lock
 	cli.runJSONCommand(&report, "get", path)
@@ -62,16 +62,16 @@ func testSharedCommand(t *testing.T, c *testCluster) {
 	for _, reader := range readers {
 		reader.sendSignal(syscall.SIGTERM)
 	}
-	require.Greater(t, parseInteger(t, writer.waitForLine(holderPattern)[1]), parseInteger(t, tokens[1]))
+	require.Greater(t, parseInteger(t, writer.waitForLine(holderPattern)[0]), parseInteger(t, tokens[1]))
 }
 
 func testPermitsCommand(t *testing.T, c *testCluster) {
 	const path = "us-east/jobs"
 	cli := c.newCLI(usEast)
 	first := cli.startHolder(path, "--permits", "2")
-	require.Equal(t, "0/2", first.waitForLine(holderPattern)[2])
+	require.Equal(t, "0/2", first.waitForLine(holderPattern)[1])
 	second := cli.startHolder(path, "--permits", "2", "--ttl", "3s").waitForLine(holderPattern)
-	require.Equal(t, "1/2", second[2])
+	require.Equal(t, "1/2", second[1])
 	cli.runFailingCommand(exitLocked, "lock", "--try", "--permits", "2", path, "--", "true")
 	require.Contains(t, cli.runFailingCommand(exitConflict, "lock", "--permits", "3", path, "--", "true"), "permits (3) must equal")
 	for _, flags := range []string{"--permits 0", "--permits 10001", "--permits 2 --shared", "--permits 2 us-east/other"} {
@@ -81,8 +81,8 @@ func testPermitsCommand(t *testing.T, c *testCluster) {
 	waiter := cli.startHolder(path, "--permits", "2")
 	c.waitForWaiterCount(path, 1)
 	require.Contains(t, cli.runCommand("list", "waiters", path), "permits=2")
-	cli.runCommand("force-release", "--token", second[1], path)
-	require.Equal(t, "1/2", waiter.waitForLine(holderPattern)[2])
+	cli.runCommand("force-release", "--token", second[0], path)
+	require.Equal(t, "1/2", waiter.waitForLine(holderPattern)[1])
 }
 
 func testModesOverHTTP(t *testing.T, c *testCluster) {
