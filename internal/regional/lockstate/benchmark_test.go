@@ -108,3 +108,54 @@ func BenchmarkApplyOverNamespaces(b *testing.B) {
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*requestCount), "ns/op")
 	})
 }
+
+// BenchmarkApplyInModes releases a random one of 10,000 grants, and acquires another in its session. The grants are
+// of distinct locks, or all of one.
+func BenchmarkApplyInModes(b *testing.B) {
+	const grantCount = 10_000
+	for _, mode := range []protocol.Mode{protocol.ModeExclusive, protocol.ModeShared, protocol.NewMode(false, grantCount)} {
+		for _, holdersPerLock := range []int{1, 2, grantCount} {
+			if holdersPerLock <= mode.GetHolderLimit() {
+				b.Run(fmt.Sprintf("%s/holders=%d", mode, holdersPerLock), func(b *testing.B) { measureGrants(b, mode, grantCount, holdersPerLock) })
+			}
+		}
+	}
+}
+
+func measureGrants(b *testing.B, mode protocol.Mode, grantCount, holdersPerLock int) {
+	f, random := newFixture(b), rand.New(rand.NewPCG(1, 4))
+	buildRequest := func(i int) *meridianv1.Request {
+		request := buildAcquire(uint64(1+i), false, fmt.Sprint("account/", i/holdersPerLock))
+		request.Shared, request.Permits = mode.IsShared(), mode.GetPermitCount()
+		return request
+	}
+	incarnations, tokens := make([]uint64, grantCount), make([]int64, grantCount)
+	for i := range grantCount {
+		response := f.write(buildRequest(i))
+		incarnations[i], tokens[i] = response.Incarnation, response.Token
+	}
+
+	var entries [][]byte
+	revision := f.getTable().Revision
+	for count := 0; count < b.N; {
+		batch := &peerpb.Batch{}
+		for end := min(count+256, b.N); count < end; count += 2 {
+			i := random.IntN(grantCount)
+			acquire := buildRequest(i)
+			for _, request := range []*meridianv1.Request{buildRelease(acquire.SessionId, tokens[i], acquire.Name), acquire} {
+				request.Incarnation = incarnations[i]
+				batch.Segments = append(batch.Segments, f.buildBatch(request).Segments...)
+			}
+			revision += 2
+			tokens[i] = int64(revision)
+		}
+		entries = append(entries, EncodeEntry(nil, LatestVersion, []*statepb.Command{{Kind: &statepb.Command_Batch{Batch: batch}}}))
+	}
+
+	f.context.Output = nil
+	b.ResetTimer()
+	for _, entry := range entries {
+		require.NoError(b, f.state.Apply(f.context, entry))
+	}
+	require.Equal(b, revision, f.getTable().Revision)
+}
