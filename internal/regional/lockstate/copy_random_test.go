@@ -286,6 +286,7 @@ func TestCopyHasEverythingThatTheOwnerHasShown(t *testing.T) {
 	for seed := range uint64(seedCount / 2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			c := newCopyChecker(t, seed)
+			c.hasLockModes = seed >= firstSeedWithModes/2
 			for range 500 {
 				c.runRandomStep()
 			}

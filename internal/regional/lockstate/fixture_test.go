@@ -53,8 +53,6 @@ type fixture struct {
 	onRequest     func(*meridianv1.Request)
 	// hasLockModes makes most of the random acquisitions shared ones or permits.
 	hasLockModes bool
-	commitDelay  time.Duration
-	importReply  *peerpb.ImportReply
 }
 
 func newFixture(t testing.TB) *fixture {
