@@ -11,6 +11,7 @@ import (
 	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
 
 func TestRemoteGatewaysCannotDisplaceLocalBatches(t *testing.T) {
@@ -19,7 +20,7 @@ func TestRemoteGatewaysCannotDisplaceLocalBatches(t *testing.T) {
 	for kind := range peerpb.BatchKind_BATCH_KIND_RENEW + 1 {
 		cfg := &config.Config{Nodes: []config.Node{{Name: "local", Region: "east"}, {Name: "remote", Region: "west"}}}
 		environment := actortest.NewEnvironment("local", cfg, new(clock.Instant), nil)
-		replica := &Replica{environment: environment, leadership: &leadership{}}
+		replica := &Replica{environment: environment, leadership: &leadership{}, state: lockstate.New()}
 		fillQueue := func(gateway string) (acceptedSize int) {
 			for environment.Sent = nil; len(environment.Sent) == 0; acceptedSize += batchSize { // The only message is a rejection.
 				require.LessOrEqual(t, acceptedSize, flowcontrol.LocalQueueLimit)

@@ -176,7 +176,7 @@ func (f *copyFixture) logAcknowledgements() {
 // replaceLeader makes next, which has applied the owner's log, the leader of a new term.
 func (f *copyFixture) replaceLeader(next *State) {
 	f.state.StopCopies()
-	f.state, f.backgroundWork = next, nil
+	f.state, f.backgroundWork, next.context = next, nil, f.context
 	f.context.Term++
 	f.state.StartLeading(f.context.Now)
 }
