@@ -97,7 +97,8 @@ func (a *acquisition) isExclusive() bool { return !a.isShared && a.permitCount =
 // fitsBeside reports whether a can hold a lock together with all of others.
 func (a *acquisition) fitsBeside(others []*acquisition) bool {
 	return !slices.ContainsFunc(others, func(other *acquisition) bool {
-		return !(a.isShared && other.isShared) && (a.permitCount != other.permitCount || len(others) >= a.permitCount)
+		areShared, arePermits := a.isShared && other.isShared, a.permitCount == other.permitCount && len(others) < a.permitCount
+		return !areShared && !arePermits
 	})
 }
 
