@@ -103,7 +103,7 @@ func (o secondaryOutput) SendCopyReply(_, _ string, reply *peerpb.CopyReply) {
 
 func (f *copyFixture) SendResponse(route Route, response *meridianv1.Response) {
 	if response.Id != 0 {
-		require.NotContains(f.t, f.outputs, response.Id)
+		require.Nil(f.t, f.outputs[response.Id])
 		f.outputs[response.Id] = response.CloneVT()
 	}
 	f.onResponse(response)

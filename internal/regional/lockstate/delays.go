@@ -102,7 +102,7 @@ func (t *Table) getLockDependency(name string) uint64 {
 	}
 	if index := t.FindLock(name); index != 0 {
 		if grantCount, _ := t.CountGrants(index); grantCount > protocol.MaxDescribedHolders {
-			return t.tracker.changedIndex // As for a listing, so that no request visits thousands of readers.
+			return max(dependency, t.tracker.endedIndex) // So that no request visits thousands of readers.
 		}
 		for holder := range t.IterateHolders(index) {
 			if record := t.Sessions.Get(holder); record.HasEnded || record.IsRevoked { // Guard DELAY_ENDED_HOLDER.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
@@ -18,6 +19,7 @@ type changeKind uint8
 
 const (
 	changeOfLock changeKind = iota
+	changeOfGrant
 	changeOfSession
 	changeOfSet
 	changeOfTombstones
@@ -26,7 +28,7 @@ const (
 // latestChange is the latest change to one record.
 type latestChange struct {
 	kind changeKind
-	// name is that of a lock or an election set. id is that of a session, or the key of a tombstone.
+	// name is that of a lock or an election set. id is that of a session, the key of a tombstone, or the token of a grant.
 	name string
 	id   uint64
 	// visibleIndex is that of the latest change that the answer to a request for the record can show.
@@ -111,6 +113,10 @@ func (k *changeTracker) RecordLockChange(name []byte, isVisible bool) {
 	}
 }
 
+func (k *changeTracker) RecordGrantChange(name []byte, token protocol.Token) {
+	k.listChange(&latestChange{kind: changeOfGrant, name: string(name), id: uint64(token)})
+}
+
 func (k *changeTracker) RecordSessionChange(record *lockstore.Session) {
 	change := k.bySessionID[record.ID]
 	if change == nil {
@@ -160,6 +166,8 @@ func (k *changeTracker) listChangedRecords(baseIndex uint64) *lockstore.ChangedR
 		case change.index != listed.index:
 		case change.kind == changeOfLock:
 			changed.LockNames = append(changed.LockNames, change.name)
+		case change.kind == changeOfGrant:
+			changed.AdditionalGrants = append(changed.AdditionalGrants, &statepb.Grant{Name: change.name, Token: int64(change.id)})
 		case change.kind == changeOfSession:
 			changed.SessionIDs = append(changed.SessionIDs, change.id)
 		case change.kind == changeOfSet:
@@ -168,6 +176,9 @@ func (k *changeTracker) listChangedRecords(baseIndex uint64) *lockstore.ChangedR
 			changed.Tombstones = append(changed.Tombstones, change.id)
 		}
 	}
+	// A grant is listed once for each of its changes.
+	slices.SortFunc(changed.AdditionalGrants, func(a, b *statepb.Grant) int { return cmp.Or(cmp.Compare(a.Token, b.Token), cmp.Compare(a.Name, b.Name)) })
+	changed.AdditionalGrants = slices.CompactFunc(changed.AdditionalGrants, (*statepb.Grant).EqualVT)
 	return changed
 }
 

@@ -13,6 +13,8 @@ import (
 type RemoteObserver interface {
 	// RecordLockChange gets isVisible if the answer to any session's request for the lock may show the change.
 	RecordLockChange(name []byte, isVisible bool)
+	// RecordGrantChange accompanies RecordLockChange for an additional grant, which is copied by itself.
+	RecordGrantChange(name []byte, token protocol.Token)
 	RecordSessionChange(record *Session)
 	RecordSetChange(name string)
 }
@@ -45,7 +47,15 @@ func (t *Store) reportGrantChange(index LockSlot, session SessionSlot) {
 
 func (t *Store) reportSessionRecord(index LockSlot, session SessionSlot, isVisible bool) {
 	if t.IsRemote(session) {
-		t.Observer.RecordLockChange(t.GetLockName(index), isVisible)
+		t.reportRecordChange(index, isVisible)
+	}
+}
+
+func (t *Store) reportRecordChange(index LockSlot, isVisible bool) {
+	name := t.GetLockName(index)
+	t.Observer.RecordLockChange(name, isVisible)
+	if record := t.Locks.Get(index); record.IsAdditional(index) {
+		t.Observer.RecordGrantChange(name, record.Token) // Guard COPY_EACH_GRANT.
 	}
 }
 
@@ -59,7 +69,7 @@ func (t *Store) reportHoldChange(index LockSlot) {
 // ReportLockChange accompanies a change that the copy of the lock needs, whichever session makes it.
 func (t *Store) ReportLockChange(index LockSlot) {
 	if t.Observer != nil {
-		t.Observer.RecordLockChange(t.GetLockName(index), true)
+		t.reportRecordChange(index, true)
 	}
 }
 

@@ -5,7 +5,6 @@ package lockstore
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -48,6 +47,8 @@ func (e *TableEncoder) includesAnyWaiter(record *Lock) bool {
 type ChangedRecords struct {
 	LockNames, SetNames []string
 	SessionIDs          []uint64
+	// AdditionalGrants are not covered by the names of their locks.
+	AdditionalGrants []*statepb.Grant
 	// Tombstones has those of the remote sessions that have ended meanwhile.
 	Tombstones []uint64
 }
@@ -73,11 +74,12 @@ func (t *Store) EncodeChanges(changed *ChangedRecords, maxSize int) []byte {
 		writer.WriteRecord(&statepb.Record{RemovedLock: name})
 		if index := t.FindLock(name); index != 0 {
 			e.lockOrder = append(e.lockOrder, index)
-			for grant := range t.IterateGrants(index) {
-				if grant != index {
-					e.lockOrder = append(e.lockOrder, grant)
-				}
-			}
+		}
+	}
+	for _, grant := range changed.AdditionalGrants {
+		writer.WriteRecord(&statepb.Record{RemovedGrant: grant})
+		if index := t.FindGrantByToken(grant.Name, protocol.Token(grant.Token)); index != 0 {
+			e.lockOrder = append(e.lockOrder, index)
 		}
 	}
 	for _, id := range changed.SessionIDs {
@@ -115,11 +117,8 @@ func (t *Store) loadCopiedRecord(record *statepb.Record) error {
 	switch {
 	case record.RemovedSession != 0, record.RemovedLock != "" && t.FindLock(record.RemovedLock) == 0:
 		return nil
-	case record.RemovedLock != "": // Unlike that of a move, it covers the additional grants.
-		for _, index := range slices.Collect(t.IterateGrants(t.FindLock(record.RemovedLock))) {
-			t.unloadGrant(index)
-		}
-		return t.unloadLock(record.RemovedLock)
+	case record.RemovedGrant != nil && t.FindGrantByToken(record.RemovedGrant.Name, protocol.Token(record.RemovedGrant.Token)) == 0:
+		return nil
 	case record.TableEnd != nil:
 		t.Revision = max(t.Revision, protocol.Token(record.TableEnd.Revision))
 		for _, key := range record.TableEnd.Tombstones {

@@ -1,0 +1,53 @@
+package lockstate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+const manyReaderCount = 10_000
+
+// acquireShared returns the responses to the sessions from 1 to count.
+func (f *fixture) acquireShared(count uint64) (responses []*meridianv1.Response) {
+	for sessionID := range count {
+		request := buildAcquire(1+sessionID, true, "a")
+		request.Shared = true
+		responses = append(responses, f.write(request))
+	}
+	return responses
+}
+
+func TestStateOfManyReadersIsBoundedAndOmitsEndedSessions(t *testing.T) {
+	f := newFixture(t)
+	responses := f.acquireShared(manyReaderCount)
+	ended := &statepb.SessionList{Namespace: testNamespace, TableId: 1}
+	for _, index := range []int{0, 1, manyReaderCount - 1} {
+		ended.SessionIds, ended.Incarnations = append(ended.SessionIds, uint64(1+index)), append(ended.Incarnations, responses[index].Incarnation)
+	}
+	f.apply(&statepb.Command{Kind: &statepb.Command_Expire{Expire: ended}})
+
+	state := f.getLock("a")
+	require.EqualValues(t, manyReaderCount-3, state.HolderCount)
+	require.Len(t, state.Holders, protocol.MaxDescribedHolders)
+	require.Equal(t, []int64{responses[2].Token, responses[manyReaderCount-2].Token}, []int64{state.Token, state.NewestToken})
+	require.NoError(t, f.state.CheckInvariants())
+	require.EqualValues(t, 1, f.getTable().GetStatus(f.context).LockCount)
+}
+
+func TestChangeOfOneReaderCopiesNoOther(t *testing.T) {
+	f := newCopyFixture(t)
+	f.isRemote = true
+	f.acquireShared(manyReaderCount)
+	f.synchronize()
+	f.write(buildRelease(2, f.getTable().describeLock("a", "").Holders[1].Token, "a"))
+	f.advanceCopies()
+	require.Len(t, f.chunks, 1)
+	require.Less(t, len(f.chunks[0].Data), 500)
+	f.synchronize()
+	require.EqualValues(t, manyReaderCount-1, f.takeOver().getLock("a").HolderCount)
+}
