@@ -26,6 +26,7 @@ export modes_parameters='FAULTS'
 export holds_parameters='HOLD'
 export abandonment_parameters='TTL LEAST_TTL ALLOWANCE'
 export closes_parameters='TTL'
+export early_parameters='SIZE LOSSES'
 export tokens_parameters='MAX_CLOCK'
 export residual_parameters='MAX_TTL REBOOTS RECOVERIES OPEN_RENEWALS DELETIONS'
 export secondary_parameters='TOKENS TABLES SECONDARIES EVENTS TTL'
@@ -83,6 +84,13 @@ residual SOURCE_APPLIED         2 0 0 1 0
 residual SOURCE_END_FULL_TTL    2 0 0 1 0
 residual SOURCE_END_VALIDITY    2 0 0 1 0
 residual SOURCE_END_OVERRUN     2 0 0 1 0
+early 0                   3 1
+early 0                   5 2
+early EARLY_MAJORITY      3 0
+early EARLY_SAME_KEY      5 2
+early NOTICE_LEADER_SYNC  3 0
+early NOTICE_TERM         3 0
+early NOTICE_INCARNATIONS 5 2
 tokens 0                3
 tokens TOKEN_CURSOR     3
 tokens CURSOR_BOUND     3

@@ -67,6 +67,7 @@ func (r *Replica) isLocalGateway(name string) bool {
 
 func (r *Replica) receiveWrites(batch *peerpb.Batch) {
 	leader, now := r.leadership, r.environment.Now()
+	r.outbox.findRecipient(batch.Gateway).acceptsEarlyReply = batch.AcceptsEarlyReply
 	if batch.IsRemote {
 		leader.remoteWrites.AddBatch(batch, now)
 	} else {

@@ -20,7 +20,7 @@ func TestRemoteGatewaysCannotDisplaceLocalBatches(t *testing.T) {
 	for kind := range peerpb.BatchKind_BATCH_KIND_RENEW + 1 {
 		cfg := &config.Config{Nodes: []config.Node{{Name: "local", Region: "east"}, {Name: "remote", Region: "west"}}}
 		environment := actortest.NewEnvironment("local", cfg, new(clock.Instant), nil)
-		replica := &Replica{environment: environment, leadership: &leadership{}, state: lockstate.New()}
+		replica := &Replica{environment: environment, outbox: newOutbox(nil), leadership: &leadership{}, state: lockstate.New()}
 		fillQueue := func(gateway string) (acceptedSize int) {
 			for environment.Sent = nil; len(environment.Sent) == 0; acceptedSize += batchSize { // The only message is a rejection.
 				require.LessOrEqual(t, acceptedSize, flowcontrol.LocalQueueLimit)

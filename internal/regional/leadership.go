@@ -24,8 +24,10 @@ const (
 	maxUnappliedEntries = 16
 )
 
-// proposal describes an entry that the leader has not applied yet.
+// proposal describes an entry that the leader does not know to be committed.
 type proposal struct {
+	index uint64
+	earlyTerms
 	commandCount int
 	proposedAt   clock.Instant
 	entry        flowcontrol.LoggedEntry
@@ -48,6 +50,7 @@ type leadership struct {
 	// deferredUntil is 0 unless deferWaiters has delayed pendingCommands.
 	deferredUntil   clock.Instant
 	proposals       []proposal
+	commitLatency   time.Duration
 	pacer           flowcontrol.Pacer
 	reclaims        reclaimPacer
 	reads, renewals readQueue
@@ -65,6 +68,7 @@ type leadership struct {
 	// encodedEntry is the buffer of the last proposal.
 	encodedEntry        []byte
 	view                viewState
+	earlyView           earlyView
 	registrationSentAt  clock.Instant
 	membersWarnedAt     clock.Instant
 	globalVersionSentAt clock.Instant
@@ -79,6 +83,7 @@ type leadership struct {
 func (r *Replica) SetLeadership(isLeader bool) {
 	if !isLeader {
 		r.leadership = nil
+		r.outbox.dropHeldReplies()
 		r.state.DropElectionSets()
 		r.state.StopCopies()
 		return
@@ -115,6 +120,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	timeouts := r.state.ListTimeoutCommands(r.refreshContext())
 	r.state.PushThrottledChanges(&r.context)
 	r.outbox.flush(peerpb.Lane_LANE_DATA)
+	r.outbox.confirmEarlyReplies()
 	for _, command := range appendFirstReclaim(timeouts) {
 		r.queueCommand(command)
 	}
@@ -137,7 +143,7 @@ func (r *Replica) flushLeadership(isSliceOver bool) bool {
 		r.advanceMoves()
 	}
 	r.flushCopies()
-	hasReads := r.confirmReads(&r.leadership.reads, len(r.leadership.reads.waiting), peerpb.Lane_LANE_DATA, func() {})
+	hasReads := !r.isEarlyEntryStalled() && r.confirmReads(&r.leadership.reads, len(r.leadership.reads.waiting), peerpb.Lane_LANE_DATA, func() {})
 	if isSliceOver {
 		r.environment.ScheduleFlush(0)
 		return false
@@ -166,9 +172,11 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 		if !r.member.Propose(leader.encodedEntry) {
 			return hasProposed
 		}
+		terms := r.getEarlyTerms(commands)
 		clear(leader.pendingCommands[:count])
 		leader.pendingCommands, leader.pendingSize = leader.pendingCommands[count:], leader.pendingSize-size
-		leader.recordProposal(count, bulkSize, importSize, r.environment.Now())
+		r.recordProposal(count, bulkSize, importSize, terms)
+		r.applyShortProposal()
 		r.queueWaitingWrites()
 	}
 	return hasProposed
@@ -194,16 +202,19 @@ func (r *Replica) isAwaitingSync() bool {
 		r.environment.Now().Sub(leader.pacer.SentAt()) < maxSyncWait
 }
 
-func (l *leadership) recordProposal(commandCount, bulkSize, importSize int, now clock.Instant) {
-	l.proposals, l.deferredUntil = append(l.proposals, proposal{commandCount, now, l.writes.RecordProposal(bulkSize), importSize}), 0
+func (r *Replica) recordProposal(commandCount, bulkSize, importSize int, terms earlyTerms) {
+	l, now := r.leadership, r.environment.Now()
+	next := proposal{uint64(r.member.GetLastProposedIndex()), terms, commandCount, now, l.writes.RecordProposal(bulkSize), importSize}
+	l.proposals, l.deferredUntil = append(l.proposals, next), 0
 	l.imports.RecordProposal(importSize)
 	l.pacer.AddBatch(commandCount, now)
 }
 
 func (l *leadership) finishOldestProposal(now clock.Instant) {
 	if len(l.proposals) > 0 {
-		l.pacer.RemoveBatch(l.proposals[0].commandCount, now.Sub(l.proposals[0].proposedAt))
-		l.writes.RecordApply(l.proposals[0].entry, now.Sub(l.proposals[0].proposedAt))
+		l.commitLatency = now.Sub(l.proposals[0].proposedAt)
+		l.pacer.RemoveBatch(l.proposals[0].commandCount, l.commitLatency)
+		l.writes.RecordApply(l.proposals[0].entry, l.commitLatency)
 		l.imports.RecordApply(l.proposals[0].importSize)
 		l.proposals = slices.Delete(l.proposals, 0, 1)
 	}

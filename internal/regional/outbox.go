@@ -21,8 +21,9 @@ type outbox struct {
 	// replies is indexed by gateway ID.
 	replies []*pendingReply
 	unsent  []*pendingReply
+	holdState
 
-	grantNotificationCount uint64
+	grantNotificationCount, earlyReplyCount uint64
 	// responseSize sums the bytes of all responses.
 	responseSize int
 }
@@ -39,6 +40,7 @@ type pendingReply struct {
 	// lastSegmentOffset and lastConnection describe the open segment, if any.
 	lastSegmentOffset int
 	lastConnection    protocol.ConnectionID
+	heldReplies
 }
 
 func newOutbox(environment actor.Environment) *outbox {
@@ -124,7 +126,5 @@ func (o *outbox) sendReply(reply *pendingReply, lane peerpb.Lane) {
 	message.HasLeaseRejections, reply.hasLeaseRejections = reply.hasLeaseRejections, false
 	message.DelayedBatchIds, reply.delayedBatchIDs = reply.delayedBatchIDs, nil
 	reply.batchIDs, reply.segments, reply.changes, reply.costs = nil, reply.segments[:0], nil, nil
-	o.environment.Send(&peerpb.Envelope{
-		To: reply.gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Lane: lane, Body: &peerpb.Envelope_BatchReply{BatchReply: message},
-	})
+	o.sendOrHoldReply(reply, message, lane)
 }

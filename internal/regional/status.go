@@ -63,6 +63,7 @@ func (r *Replica) getStatusPage(page *meridianv1.NamespacePage) *meridianv1.Node
 			"reads":               counters.Reads,
 			"expired_sessions":    counters.ExpiredSessions,
 			"grant_notifications": r.outbox.grantNotificationCount,
+			"early_replies":       r.outbox.earlyReplyCount,
 			"refused_batches":     r.rejectedBatchCount,
 		},
 	}

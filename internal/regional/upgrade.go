@@ -18,7 +18,7 @@ func (r *Replica) tickUpgrade(now clock.Instant) {
 		r.member.Propose(lockstate.EncodeUpgradeEntry(leader.version)):
 		r.environment.Logger().Info("raising the group's format version", "version", lockstate.LatestVersion)
 		leader.version = lockstate.LatestVersion
-		leader.recordProposal(0, 0, 0, now)
+		r.recordProposal(0, 0, 0, earlyTerms{})
 		r.state.StartLogClock(now)
 	}
 }

@@ -35,20 +35,20 @@ func containsPosition(recovered storage.Recovered, position raftlog.Position) bo
 	})
 }
 
-// checkMajorityIsDurable reads the disks in the instant in which leader has
-// answered an entry. A disk that a fault has damaged counts as having the entry.
-func (s *simulation) checkMajorityIsDurable(leader *role) {
+// checkMajorityIsDurable reads the disks in the instant in which leader, or a gateway for it, has
+// answered the entry at position. A disk that a fault has damaged counts as having the entry.
+func (s *simulation) checkMajorityIsDurable(leader *role, position raftlog.Position) {
 	s.countEvent("durability checks")
 	var voterCount, durableCount int
 	for _, member := range leader.member.Membership().Members {
 		if n := s.resolveNode(leader.node, member.Node); !member.Learner {
 			voterCount++
-			if n.unrepairedCounts[leader.group.slot] > 0 || containsPosition(s.readDurableState(n, leader.group), leader.member.Applied()) {
+			if n.unrepairedCounts[leader.group.slot] > 0 || containsPosition(s.readDurableState(n, leader.group), position) {
 				durableCount++
 			}
 		}
 	}
 	if durableCount <= voterCount/2 {
-		s.failCheck(checkDurability, "%s answered entry %+v, which is durable on %d of %d voters", leader, leader.member.Applied(), durableCount, voterCount)
+		s.failCheck(checkDurability, "%s answered entry %+v, which is durable on %d of %d voters", leader, position, durableCount, voterCount)
 	}
 }

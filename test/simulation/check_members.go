@@ -22,9 +22,11 @@ const (
 
 // groupHistory is what the members of a group have done, across restarts.
 type groupHistory struct {
-	leadersByTerm  map[uint64]*role
-	termsByIndex   map[entryKey]raftlog.Term
-	digestsByIndex map[entryKey]uint64
+	leadersByTerm map[uint64]*role
+	termsByIndex  map[entryKey]raftlog.Term
+	// digestsByPosition also has the states of leaders that include uncommitted entries.
+	digestsByPosition map[raftlog.Position]uint64
+	earlySendersByKey map[uint64]earlySender
 	// membership is the newest that any member has applied.
 	membership *peerpb.Membership
 	// mayLoseEntries is set once an unproven leader was elected while a member had a damaged
@@ -53,7 +55,7 @@ func (s *simulation) acceptLostEntries(g *group) {
 	s.countEvent("entries lost with an old disk and a missing member")
 	g.hasLostEntries, g.hasDiscardedHistory = true, g == s.global
 	clear(g.termsByIndex)
-	clear(g.digestsByIndex)
+	clear(g.digestsByPosition)
 }
 
 func (n *node) recordDiscardedHistory() {
@@ -68,8 +70,8 @@ func (s *simulation) hasDiscardedHistory() bool {
 
 func newGroupHistory() groupHistory {
 	return groupHistory{
-		leadersByTerm: map[uint64]*role{},
-		termsByIndex:  map[entryKey]raftlog.Term{}, digestsByIndex: map[entryKey]uint64{},
+		leadersByTerm: map[uint64]*role{}, earlySendersByKey: map[uint64]earlySender{},
+		termsByIndex: map[entryKey]raftlog.Term{}, digestsByPosition: map[raftlog.Position]uint64{},
 	}
 }
 
@@ -116,12 +118,12 @@ func (s *simulation) checkMember(r *role) {
 		s.failCheck(checkAgreement, "%s applied term %d at index %d, expected term %d", r, applied.Term, applied.Index, knownTerm)
 	}
 	g.termsByIndex[g.getEntryKey(applied)] = applied.Term
-	if r.voter != nil || applied.Index%stateComparisonInterval == 0 || applied.Index-r.checkedIndex >= stateComparisonInterval {
+	if r.voter != nil || r.member.GetStatePosition().Index%stateComparisonInterval == 0 || applied.Index-r.checkedIndex >= stateComparisonInterval {
 		s.compareState(r)
 	}
 	membership := r.member.Membership()
 	if !isKnown && r.member.IsLeader() && membership == r.checkedMembership && s.random.drawBool(durabilityCheckProbability) {
-		s.checkMajorityIsDurable(r)
+		s.checkMajorityIsDurable(r, applied)
 	}
 	if membership.Index > g.membership.GetIndex() && !g.hasLostEntries || g.hasLostEntries && r.member.IsLeader() && membership != g.membership {
 		s.tracef("group %s has membership %v", g.name, membership)
@@ -134,11 +136,11 @@ func (s *simulation) checkMember(r *role) {
 }
 
 func (s *simulation) compareState(r *role) {
-	key, digest := r.group.getEntryKey(r.member.Applied()), s.computeStateDigest(r)
-	if expected, isKnown := r.group.digestsByIndex[key]; isKnown && digest != expected {
-		s.failCheck(checkAgreement, "the state of %s at index %d differs from that of another member", r, key.index)
+	key, digest := r.member.GetStatePosition(), s.computeStateDigest(r)
+	if expected, isKnown := r.group.digestsByPosition[key]; isKnown && digest != expected {
+		s.failCheck(checkAgreement, "the state of %s at index %d differs from that of another member", r, key.Index)
 	}
-	r.group.digestsByIndex[key] = digest
+	r.group.digestsByPosition[key] = digest
 }
 
 // computeStateDigest ignores the order of sessions and locks, which is local to

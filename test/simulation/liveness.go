@@ -98,7 +98,7 @@ func (g *group) describeMembers() (descriptions []string) {
 func (s *simulation) checkMembersConverged() error {
 	for _, g := range s.groups {
 		if g.hasDiscardedHistory {
-			clear(g.digestsByIndex)
+			clear(g.digestsByPosition)
 		}
 		leader := g.findLeader()
 		for r := range g.iterateRoles {

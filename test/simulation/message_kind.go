@@ -54,8 +54,10 @@ func classifyEnvelope(envelope *peerpb.Envelope) kindSet {
 			return kindWriteBatch
 		}
 		return kindReadBatch
-	case *peerpb.Envelope_BatchReply:
+	case *peerpb.Envelope_BatchReply, *peerpb.Envelope_EarlyReply:
 		return kindBatchReply
+	case *peerpb.Envelope_SyncNotice:
+		return kindAppendReply
 	case *peerpb.Envelope_LeaderInfo:
 		return kindLeaderInfo
 	case *peerpb.Envelope_Directory, *peerpb.Envelope_DirectoryDelta:

@@ -41,6 +41,8 @@ type role struct {
 	voter   *global.Voter
 	// adapter is set by the first call that a singleUseCaller makes at this gateway.
 	adapter *adapter
+	// checkedEntries is for checkReleasedEntries.
+	checkedEntries map[*group]*peerpb.LogProgress
 
 	// The other fields are unset for a gateway.
 	group             *group
@@ -89,7 +91,7 @@ func (r *role) openActor() (err error) {
 		}
 	default:
 		r.router = routing.NewRouter(r)
-		r.actor = r.router
+		r.actor, r.checkedEntries = r.router, map[*group]*peerpb.LogProgress{}
 	}
 	return err
 }
@@ -104,6 +106,8 @@ func (r *role) flushActor() {
 	r.actor.Flush()
 	if r.member != nil && !r.isStopped {
 		r.simulation.checkMember(r)
+	} else if !r.isStopped {
+		r.simulation.checkReleasedEntries(r)
 	}
 }
 
@@ -125,6 +129,9 @@ func (r *role) Now() clock.Instant {
 func (r *role) Send(envelope *peerpb.Envelope) {
 	if r.isStopped {
 		return
+	}
+	if reply := envelope.GetEarlyReply(); reply != nil {
+		r.recordEarlyReply(reply)
 	}
 	if actor.SetSender(envelope, r.node.Name, r.kind, r.groupName); r.simulation.capacity.isLimited() {
 		r.sendWithinCapacity(envelope)

@@ -24,6 +24,11 @@ const (
 	MessagePreVote           = raftpb.MsgPreVote
 )
 
+// IsCommand reports whether entry has data for the state machine.
+func IsCommand(entry *peerpb.RaftEntry) bool {
+	return raftpb.EntryType(entry.Type) == raftpb.EntryNormal && len(entry.Data) > 0
+}
+
 func encodeMessage(message *raftpb.Message) *peerpb.RaftMessage {
 	encoded := &peerpb.RaftMessage{
 		Type:       int32(message.GetType()),

@@ -25,13 +25,16 @@ const (
 
 // testNode is member 1, with its Host and its clock. The test plays the other members.
 type testNode struct {
+	isApplyPaused bool
 	*Node
 	now   clock.Instant
 	sent  []*peerpb.RaftMessage
 	state string
 }
 
-func (n *testNode) SendMessage(message *peerpb.RaftMessage)    { n.sent = append(n.sent, message) }
+func (n *testNode) SendMessage(message *peerpb.RaftMessage) { n.sent = append(n.sent, message) }
+func (n *testNode) MayApply(raftlog.Position) bool          { return !n.isApplyPaused }
+
 func (n *testNode) ApplyEntry(_ raftlog.Position, data []byte) { n.state += string(data) }
 func (*testNode) ApplyMembership(*peerpb.Membership)           {}
 func (*testNode) IsHistoryProven() bool                        { return true }

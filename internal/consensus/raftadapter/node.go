@@ -9,6 +9,7 @@
 //	             and the leader then lowers that member's match index.
 //	probes.go    A burst of heartbeat responses causes only one append.
 //	reads.go     A group of one voter confirms no read before a commit in its term.
+//	apply.go     A committed entry may wait, while the library goes on.
 //	timelines.go A leader of a later timeline may lack a follower's committed entries.
 //
 // None of these weakens Raft's safety argument. Timers and probes only delay or drop
@@ -59,6 +60,8 @@ const (
 // Host receives a Node's output, except for its disk writes: see Node.TakeWrite.
 type Host interface {
 	SendMessage(message *peerpb.RaftMessage)
+	// MayApply precedes each committed entry. After false, no entry is applied before Node.ResumeApply.
+	MayApply(position raftlog.Position) bool
 	// ApplyEntry and ApplyMembership receive the committed entries in order. data may be empty.
 	ApplyEntry(position raftlog.Position, data []byte)
 	ApplyMembership(membership *peerpb.Membership)
@@ -104,6 +107,7 @@ type Node struct {
 	conflictingTerm raftlog.Term
 
 	pendingWrite      Write
+	pendingApply      pendingApply
 	deactivationCount int
 	sentAppends       map[uint64]sentAppend
 	reads             readState
@@ -123,6 +127,7 @@ func New(options Options, hardState storage.HardState) *Node {
 func (n *Node) ResetLog(position raftlog.Position, membership *peerpb.Membership) {
 	*n.log = memoryLog{compacted: position}
 	n.applied, n.membership, n.conflictingTerm = position, membership, 0
+	n.ResumeApply()
 }
 
 // LoadEntries appends entries that were read from the disk.
@@ -156,7 +161,7 @@ func (n *Node) Restart() {
 	if err != nil {
 		panic(err) // NewRawNode reports an invalid configuration by its own panic.
 	}
-	n.raw = raw
+	n.raw, n.pendingApply = raw, pendingApply{}
 	n.updateSoftState(raft.SoftState{})
 }
 
@@ -222,6 +227,14 @@ func (n *Node) HasEntry(position raftlog.Position) bool {
 	return err == nil && raftlog.Term(term) == position.Term
 }
 
+// GetEntryData returns the data of the entry at index, or nil if that is not in memory.
+func (n *Node) GetEntryData(index raftlog.Index) []byte {
+	if index <= n.log.compacted.Index || index > n.LastPosition().Index {
+		return nil
+	}
+	return n.log.entries[index-n.log.compacted.Index-1].GetData()
+}
+
 // Propose appends a copy of data to a leader's log, and reports whether it did.
 func (n *Node) Propose(data []byte) bool {
 	return !n.isSuccessorWriting() && n.raw.Propose(data) == nil
@@ -270,7 +283,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 // HasReady starts the waiting reads, and reports whether HandleReady has work.
 func (n *Node) HasReady() bool {
 	n.startRead()
-	return n.raw.HasReady()
+	return n.raw.HasReady() || n.pendingApply.isDue()
 }
 
 // HandleReady sends messages, extends the pending write, calls startWrite, and
@@ -285,7 +298,7 @@ func (n *Node) HandleReady(startWrite func()) (appliedSize int, err error) {
 				return 0, err
 			}
 		case message.GetTo() == raft.LocalApplyThread:
-			// Always last; it is applied below.
+			n.pendingApply.messages = append(n.pendingApply.messages, message)
 		case message.GetType() == MessageVote:
 			// A vote exists only in a term that its candidate has on disk, so
 			// a member that forgot its vote learns that term when it recovers.
@@ -299,17 +312,8 @@ func (n *Node) HandleReady(startWrite func()) (appliedSize int, err error) {
 	}
 	startWrite()
 
-	for _, entry := range ready.CommittedEntries {
-		n.applied = getEntryPosition(entry)
-		if entry.GetType() == raftpb.EntryNormal {
-			n.options.Host.ApplyEntry(n.applied, entry.GetData())
-		} else if err := n.applyMembershipChange(entry); err != nil {
-			return 0, err
-		}
-		appliedSize += getEntrySize(entry)
-	}
-	if len(ready.CommittedEntries) > 0 {
-		n.deliverResponses(ready.Messages[len(ready.Messages)-1].GetResponses())
+	if appliedSize, err = n.applyEntries(); err != nil {
+		return 0, err
 	}
 	n.completeReads(ready.ReadStates)
 	return appliedSize, nil

@@ -51,6 +51,9 @@ type testNode struct {
 	isDiskStalled, isIsolated bool
 	// isPaused stops the ticks. A test sets isIsolated with it.
 	isPaused bool
+	// appliesEarly makes a leader apply each entry early, and ask for the notices that their senders keep in notices.
+	appliesEarly bool
+	notices      []*peerpb.LogProgress
 }
 
 func (g *testGroup) addNode(name string) *testNode {
@@ -82,6 +85,8 @@ func (n *testNode) StartRestore() (io.Writer, func() error) {
 func (n *testNode) routeEnvelope(envelope *peerpb.Envelope) {
 	if reply := envelope.GetAdminReply(); reply != nil {
 		n.adminReplies[reply.Id] = reply
+	} else if notice := envelope.GetSyncNotice(); notice != nil {
+		n.notices = append(n.notices, notice)
 	} else if !n.isIsolated && !n.nodes[envelope.To].isIsolated {
 		n.inFlight = append(n.inFlight, envelope)
 	}
@@ -90,7 +95,7 @@ func (n *testNode) routeEnvelope(envelope *peerpb.Envelope) {
 func (n *testNode) startMember() {
 	member, err := Open(Options{
 		Environment: n, StateMachine: n, Role: meridianv1.Role_ROLE_REPLICA, Group: testGroupName,
-		FS: n.fs, Directory: "/store", ElectionTimeout: time.Second,
+		FS: n.fs, Directory: "/store", ElectionTimeout: time.Second, EarlyApply: n,
 	})
 	require.NoError(n.t, err)
 	n.member = member

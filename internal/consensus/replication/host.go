@@ -13,15 +13,19 @@ type raftHost struct{ *Member }
 
 func (h raftHost) SendMessage(message *peerpb.RaftMessage) { h.sendRaftMessage(message) }
 
+func (h raftHost) MayApply(position raftlog.Position) bool { return h.checkEarlyEntry(position) }
+
 func (h raftHost) ApplyEntry(position raftlog.Position, data []byte) {
-	if len(data) > 0 {
+	if position.Index <= h.early.last.Index {
+		h.options.EarlyApply.CommitEntry(uint64(position.Index))
+	} else if len(data) > 0 {
 		h.options.StateMachine.Apply(uint64(position.Index), data)
 	}
 	// The first entry of a term is never a membership change.
 	if !h.isLeader && h.node.Role() == raftadapter.RoleLeader && position.Term == h.node.HardState().Term &&
 		h.admitsMachine(h.environment.Node().Name, h.getMachineIDs()) { // Guard LEAD_NAMED
 		h.isLeader = true
-		h.changes = changeState{}
+		h.changes, h.early, h.notices = changeState{}, earlyState{}, noticeState{}
 		h.environment.Logger().Info("became leader", "term", position.Term)
 		h.options.StateMachine.SetLeadership(true)
 	}

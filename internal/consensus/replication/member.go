@@ -34,7 +34,7 @@ import (
 
 // StateMachine is the replicated state. It is called on the actor's thread.
 type StateMachine interface {
-	// Apply applies a committed entry. data may be retained but not modified.
+	// Apply applies a committed entry, unless EarlyApply lets it precede the commit. data may be retained but not modified.
 	Apply(index uint64, data []byte)
 	// CaptureSnapshot returns a function that writes the current state. That
 	// function runs in the background while later entries are applied.
@@ -62,6 +62,8 @@ type Attachments interface {
 type Tuning struct {
 	// SnapshotInterval is the least log size between snapshots, in bytes.
 	SnapshotInterval int
+	// BusySnapshotInterval replaces a lower SnapshotInterval for minSnapshotPeriod after each snapshot. It bounds what a restart replays.
+	BusySnapshotInterval int
 	// RetainedLogSize is how many bytes of applied entries stay in memory for
 	// lagging members. For a member that is catching up, a leader keeps up to
 	// maxRetentionFactor times as many, or the size of a snapshot if that is more,
@@ -112,8 +114,9 @@ type Options struct {
 	ReadRecord func() recovery.Record
 	// EditAdminReply, if set, may modify each answer. call is the copy that gets it.
 	EditAdminReply func(call *peerpb.AdminCall, reply *peerpb.AdminReply)
-	// Attachments may be nil.
+	// Attachments and EarlyApply may be nil.
 	Attachments Attachments
+	EarlyApply  EarlyApply
 }
 
 // Member is one node's part in a Raft group. It is not safe for concurrent use.
@@ -139,6 +142,8 @@ type Member struct {
 	marker      markerFile
 	tokenMarker markerFile
 	writer      writerState
+	early       earlyState
+	notices     noticeState
 	lag         lagState
 	snapshots   snapshotState
 	sender      snapshotSender
@@ -156,6 +161,7 @@ type Member struct {
 
 type counters struct {
 	logSyncs, logEntries, logBytes, snapshots, rejoins, diskRollbacks, nameConflicts uint64
+	stateRollbacks                                                                   uint64
 	syncDuration                                                                     time.Duration
 }
 
@@ -165,7 +171,11 @@ type counters struct {
 func (m *Member) Propose(data []byte) bool {
 	// A member that receives the entry after a membership change thus learns that
 	// the change is committed. A learner's recovery reply relies on that.
-	return m.isLeader && !m.changes.isPending && m.node.Propose(data)
+	if !m.isLeader || m.changes.isPending || !m.node.Propose(data) {
+		return false
+	}
+	m.early.proposedIndex = m.GetLastProposedIndex() + 1
+	return true
 }
 
 // ReadIndex calls done exactly once. If confirmed is true, a quorum confirmed the
@@ -187,7 +197,7 @@ func (m *Member) Tick() {
 		if isSoleVoter && m.node.IsCampaignDue(now) && m.recovery.MayCampaign(m.describeLocal()) {
 			m.performActions(m.recovery.CheckCampaignTimeline(m.describeLocal())) // A sole voter receives no vote.
 		}
-		wasPaused := m.node.TickElection(now, m.IsWriting(), m.recovery.MayCampaign(m.describeLocal()))
+		wasPaused := m.node.TickElection(now, m.IsWriting(), m.mayCampaign())
 		if m.isSlowerThanFollowers(now) && !wasPaused {
 			m.TransferLeadership(nil)
 		}
@@ -219,15 +229,15 @@ func (m *Member) FlushUpTo(maxAppliedSize int) (appliedSize int) {
 	for !m.hasFailed {
 		if !m.node.HasReady() {
 			m.startWrite()
-			if m.node.HasReady() {
-				continue
-			}
+		}
+		if !m.node.HasReady() && m.findEarlyData() == nil {
 			m.releaseIncomingSnapshot()
 			if m.IsStoreForeign() {
 				m.refreshHardwareIDs(m.environment.Now()) // A new voter may be named before the next tick.
 			}
-			m.maintainSnapshots()
-			return appliedSize
+			if m.maintainSnapshots(); m.findEarlyData() == nil {
+				return appliedSize
+			}
 		}
 		if appliedSize >= maxAppliedSize {
 			m.maintainSnapshots() // A saturated member always has more to apply.
@@ -235,11 +245,19 @@ func (m *Member) FlushUpTo(maxAppliedSize int) (appliedSize int) {
 			m.environment.RunInBackground(func() error { return nil }, func(error) {})
 			return appliedSize
 		}
+		if !m.node.HasReady() {
+			data := m.findEarlyData()
+			m.applyEarly(data)
+			appliedSize += len(data)
+			continue
+		}
 		size, err := m.node.HandleReady(m.startWrite)
 		if err != nil {
 			m.fail(err)
 		}
-		appliedSize += size
+		if m.node.Applied().Index > m.early.last.Index { // Otherwise those entries were counted when they were applied.
+			appliedSize += size
+		}
 		m.snapshots.unsavedLogSize += size
 	}
 	return appliedSize

@@ -67,6 +67,7 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 	for _, entry := range message.Entries {
 		m.receivedSize += len(entry.Data)
 	}
+	m.recordNoticeRequest(message)
 	m.node.Step(message, nil)
 	// A disk of an abandoned timeline can have a higher commit index than the leader, which an idle leader would never notice.
 	commit := raftlog.NewPosition(message.Term, message.Commit)
@@ -94,6 +95,9 @@ func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 			}
 			destination.lastEmptyAppendAt = now
 		}
+		m.requestNotices(destination.node, message)
+	case raftadapter.MessageAppendResponse:
+		defer m.sendNotices(message)
 	case raftadapter.MessageHeartbeat:
 		if m.options.Attachments != nil {
 			message.Attachments = m.options.Attachments.ListAttachments()

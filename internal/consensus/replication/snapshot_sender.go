@@ -29,8 +29,9 @@ type snapshotSender struct {
 func (m *Member) prepareOutgoingSnapshot() {
 	switch sender := &m.sender; {
 	case sender.capture == nil && m.node.IsSnapshotRequested() && !m.snapshots.isSaving:
-		sender.capture = m.captureState()
-		m.snapshots.unsaved, m.snapshots.unsavedLogSize = sender.capture, 0
+		if sender.capture = m.captureState(); sender.capture != nil {
+			m.snapshots.unsaved, m.snapshots.unsavedLogSize = sender.capture, 0
+		}
 	case sender.file == nil:
 	case !m.isSnapshotFileNeeded():
 		*sender = snapshotSender{}
@@ -112,7 +113,7 @@ func (m *Member) sendChunk(destination *peer, request *peerpb.SnapshotChunk, max
 // A stop would leave the group without this copy while the receiver lacks one too.
 func (m *Member) replaceCorruptSnapshot(corruption error) {
 	m.environment.Logger().Error("the snapshot file is corrupt, so it is saved again; replace this node's disk", "error", corruption)
-	m.sender, m.snapshots.unsaved = snapshotSender{}, m.captureState()
+	m.sender, m.snapshots.isRequested = snapshotSender{}, true
 	m.node.DropOfferedSnapshot()
 	m.TransferLeadership(m.IsCaughtUp)
 }

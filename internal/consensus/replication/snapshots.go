@@ -4,16 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 const (
 	// logToSnapshotRatio keeps snapshots to a fraction of the disk's writes.
 	logToSnapshotRatio = 4
+	// A snapshot delays the requests that it meets, so a busy member spaces them by up to minSnapshotPeriod.
+	minSnapshotPeriod = 30 * time.Second
 	// Each member extends its snapshot interval by up to maxJitterPercent. Otherwise
 	// all would save at the same index, and no quorum would have idle disks.
 	maxJitterPercent   = 50
@@ -29,6 +33,9 @@ type capture struct {
 	position   raftlog.Position
 	membership *peerpb.Membership
 	writeState func(io.Writer) error
+	// These are only for a capture from the log (rollback.go). onSave may be nil.
+	copyWriter io.Writer
+	onSave     func()
 }
 
 func (c *capture) write(writer io.Writer) error {
@@ -42,6 +49,8 @@ type snapshotState struct {
 	savedIndex     raftlog.Index
 	savedSize      int
 	unsavedLogSize int
+	// periodEndsAt follows the last save by minSnapshotPeriod and the jitter.
+	periodEndsAt clock.Instant
 	// unsaved waits for the local log to be durable up to its position.
 	unsaved  *capture
 	isSaving bool
@@ -52,8 +61,12 @@ type snapshotState struct {
 	backlogSize int
 }
 
+// captureState returns nil while the state machine has uncommitted entries that may commit soon.
 func (m *Member) captureState() *capture {
-	return &capture{m.node.Applied(), m.Membership(), m.options.StateMachine.CaptureSnapshot()}
+	if m.HasUncommittedState() { // Guard EARLY_NO_CAPTURE
+		return m.postponeCapture()
+	}
+	return &capture{position: m.node.Applied(), membership: m.Membership(), writeState: m.options.StateMachine.CaptureSnapshot()}
 }
 
 // stagedSnapshot is a snapshot that is decoded beside the current state.
@@ -100,7 +113,7 @@ func (m *Member) restoreSnapshot(staged *stagedSnapshot) error {
 	m.node.ResetLog(staged.position, staged.membership)
 	m.setMembership(staged.membership)
 	m.snapshots.savedIndex, m.snapshots.savedSize = staged.position.Index, staged.size
-	m.snapshots.unsaved, m.snapshots.unsavedLogSize, m.sender = nil, 0, snapshotSender{}
+	m.snapshots.unsaved, m.snapshots.unsavedLogSize, m.sender, m.early = nil, 0, snapshotSender{}, earlyState{}
 	return nil
 }
 
@@ -117,6 +130,11 @@ func (m *Member) runSnapshotWork(description string, work func() error, done fun
 }
 
 func (m *Member) maintainSnapshots() {
+	if !m.early.isCaptureDue {
+		m.early.capturePostponedAt = 0
+	}
+	m.early.isCaptureDue = false
+	m.prepareRollback()
 	m.prepareOutgoingSnapshot()
 	m.saveSnapshot()
 	m.compactMemoryLog()
@@ -125,18 +143,37 @@ func (m *Member) maintainSnapshots() {
 // RequestSnapshot makes the member save a snapshot soon, however short its log is.
 func (m *Member) RequestSnapshot() { m.snapshots.isRequested = true }
 
+func (m *Member) isSnapshotDue() bool {
+	state, tuning := &m.snapshots, m.options.Tuning
+	exceedsInterval := func(interval int) bool {
+		return state.unsavedLogSize > interval+interval/100*int(m.recovery.BootID()%maxJitterPercent)
+	}
+	return exceedsInterval(max(tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize)) &&
+		(exceedsInterval(tuning.BusySnapshotInterval) || m.environment.Now() >= state.periodEndsAt)
+}
+
+// startSnapshotPeriod is jittered like the interval.
+func (m *Member) startSnapshotPeriod() {
+	m.snapshots.periodEndsAt = m.environment.Now().Add(minSnapshotPeriod / 100 * time.Duration(100+m.recovery.BootID()%maxJitterPercent))
+}
+
+func (m *Member) maySaveCapture() bool {
+	unsaved, durable := m.snapshots.unsaved, m.writer.durable
+	return unsaved != nil && !m.snapshots.isSaving && durable.Index >= unsaved.position.Index && durable.Term >= unsaved.position.Term
+}
+
 func (m *Member) saveSnapshot() {
 	state := &m.snapshots
 	if state.isSaving || m.sender.file != nil {
 		return
 	}
-	interval := max(m.options.Tuning.SnapshotInterval, logToSnapshotRatio*state.savedSize)
-	interval += interval / 100 * int(m.recovery.BootID()%maxJitterPercent)
-	if state.unsaved == nil && (state.unsavedLogSize > interval || state.isRequested) {
-		state.unsaved, state.unsavedLogSize, state.isRequested = m.captureState(), 0, false
+	if state.unsaved == nil && (m.isSnapshotDue() || state.isRequested) {
+		if state.unsaved = m.captureState(); state.unsaved != nil {
+			state.unsavedLogSize, state.isRequested = 0, false
+		}
 	}
-	unsaved, durable := state.unsaved, m.writer.durable
-	if unsaved == nil || durable.Index < unsaved.position.Index || durable.Term < unsaved.position.Term {
+	unsaved := state.unsaved
+	if !m.maySaveCapture() || unsaved.writeState == nil {
 		return
 	}
 	state.unsaved, state.isSaving = nil, true
@@ -148,8 +185,12 @@ func (m *Member) saveSnapshot() {
 		state.isSaving = false
 		state.savedIndex, state.savedSize = max(state.savedIndex, unsaved.position.Index), int(size)
 		m.counters.snapshots++
+		m.startSnapshotPeriod()
 		if m.sender.capture == unsaved {
 			m.offerSnapshot()
+		}
+		if unsaved.onSave != nil {
+			unsaved.onSave()
 		}
 	})
 }

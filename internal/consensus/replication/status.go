@@ -140,6 +140,7 @@ func (m *Member) AddCounters(counters map[string]uint64) {
 	counters["leader_changes"] = m.node.LeaderChangeCount()
 	counters["rejoins"] = m.counters.rejoins
 	counters["disk_rollbacks"] = m.counters.diskRollbacks
+	counters["state_rollbacks"] = m.counters.stateRollbacks
 	counters["node_name_conflicts"] = m.counters.nameConflicts
 }
 

@@ -26,7 +26,7 @@ func (m *Member) IsWriting() bool { return m.writer.startedAt != 0 }
 
 // startWrite starts the pending write unless one is in progress.
 func (m *Member) startWrite() {
-	if m.hasFailed || m.IsWriting() || m.node.HasPendingSnapshot() && m.snapshots.isSaving {
+	if m.hasFailed || m.IsWriting() || m.node.HasPendingSnapshot() && m.snapshots.isSaving || m.startLogRead() {
 		return
 	}
 	write := m.node.TakeWrite()

@@ -45,15 +45,10 @@ func Open(options Options) (*Store, Recovered, error) {
 
 // recoverState changes no file until all have been validated.
 func (s *Store) recoverState(recovered *Recovered) error {
-	snapshot, data, err := s.readSnapshot()
-	hasSnapshot := err == nil
-	if errors.Is(err, fs.ErrNotExist) {
-		snapshot.StartSequence = firstSequence
-	} else if err != nil {
-		return fmt.Errorf("%s: %w", snapshotName, err)
+	snapshot, hasSnapshot, err := s.loadSnapshot(recovered)
+	if err != nil {
+		return err
 	}
-	*recovered = Recovered{HardState: snapshot.HardState, Snapshot: snapshot.Position, SnapshotData: data}
-
 	lastSequence, obsoleteNames, err := s.classifyFiles(snapshot.StartSequence)
 	if err != nil {
 		return err
@@ -64,14 +59,41 @@ func (s *Store) recoverState(recovered *Recovered) error {
 		}
 		return s.startSegment(spareSegment{}, func() {})
 	}
-	last, err := s.replayLog(recovered, snapshot, max(lastSequence, snapshot.StartSequence))
-	if err != nil {
+	last, segments, err := s.replayLog(recovered, snapshot, max(lastSequence, snapshot.StartSequence))
+	if s.segments = segments; err != nil {
 		return err
 	}
 	if err := s.removeObsoleteFiles(obsoleteNames); err != nil {
 		return err
 	}
 	return s.resumeSegment(last)
+}
+
+// loadSnapshot replaces recovered with the snapshot, if there is one.
+func (s *Store) loadSnapshot(recovered *Recovered) (snapshot snapshotHeader, hasSnapshot bool, err error) {
+	snapshot, data, err := s.readSnapshot()
+	if errors.Is(err, fs.ErrNotExist) {
+		snapshot.StartSequence = firstSequence
+	} else if err != nil {
+		return snapshot, false, fmt.Errorf("%s: %w", snapshotName, err)
+	}
+	*recovered = Recovered{HardState: snapshot.HardState, Snapshot: snapshot.Position, SnapshotData: data}
+	return snapshot, err == nil, nil
+}
+
+// ReadLog returns the snapshot and the entries after it, as Open would. No Append may run
+// meanwhile, and no snapshot may be saved or installed.
+func (s *Store) ReadLog() (recovered Recovered, err error) {
+	if err := s.beginOperation(); err != nil {
+		return recovered, err
+	}
+	defer s.operations.Done()
+	snapshot, _, err := s.loadSnapshot(&recovered)
+	if err != nil {
+		return recovered, err
+	}
+	_, _, err = s.replayLog(&recovered, snapshot, s.active.header.Sequence)
+	return recovered, err
 }
 
 // findForeignSegment fails if an intact segment header has another identity or version. Such a store must not be moved aside.
@@ -104,31 +126,31 @@ func (s *Store) classifyFiles(startSequence uint64) (lastSequence uint64, obsole
 	return lastSequence, obsoleteNames, err
 }
 
-// replayLog applies the segments that follow snapshot, and returns the last.
-func (s *Store) replayLog(recovered *Recovered, snapshot snapshotHeader, lastSequence uint64) (last replayedSegment, err error) {
+// replayLog applies the segments that follow snapshot, and returns the last and a list of all.
+func (s *Store) replayLog(recovered *Recovered, snapshot snapshotHeader, lastSequence uint64) (last replayedSegment, segments []segmentInfo, err error) {
 	startOffset := snapshot.StartOffset
 	for sequence := snapshot.StartSequence; sequence <= lastSequence || last.isSealed; sequence++ {
 		name := formatSegmentName(sequence)
 		file, err := s.options.FS.ReadFile(s.getPath(name))
 		if errors.Is(err, fs.ErrNotExist) {
-			return last, fmt.Errorf("%w: segment %s is missing", ErrCorrupt, name)
+			return last, nil, fmt.Errorf("%w: segment %s is missing", ErrCorrupt, name)
 		} else if err != nil {
-			return last, err
+			return last, nil, err
 		}
 		segment, err := recovered.replaySegment(file, s.options.Identity, startOffset)
 		switch {
 		case err != nil:
-			return last, fmt.Errorf("%s: %w", name, err)
+			return last, nil, fmt.Errorf("%s: %w", name, err)
 		case segment.header.Sequence != sequence:
-			return last, fmt.Errorf("%w: %s has sequence %d, expected %d", ErrCorrupt, name, segment.header.Sequence, sequence)
+			return last, nil, fmt.Errorf("%w: %s has sequence %d, expected %d", ErrCorrupt, name, segment.header.Sequence, sequence)
 		case sequence != snapshot.StartSequence && segment.header.PreviousEnd != last.endOffset:
-			return last, fmt.Errorf("%w: the valid records of %s end at offset %d, expected %d",
+			return last, nil, fmt.Errorf("%w: the valid records of %s end at offset %d, expected %d",
 				ErrCorrupt, formatSegmentName(sequence-1), last.endOffset, segment.header.PreviousEnd)
 		}
-		s.segments = append(s.segments, segmentInfo{sequence, startOffset, int64(len(file)), segment.maxIndex})
+		segments = append(segments, segmentInfo{sequence, startOffset, int64(len(file)), segment.maxIndex})
 		last, startOffset = segment, 0
 	}
-	return last, nil
+	return last, segments, nil
 }
 
 // removeObsoleteFiles first makes the directory durable: the rename of the

@@ -8,7 +8,8 @@ import (
 const (
 	spareSuffix = ".spare"
 	// maxRecycledSegments bounds the obsolete segments that are kept for reuse.
-	maxRecycledSegments = 8
+	// It covers the log between two snapshots of a busy group, which therefore zeroes no segment.
+	maxRecycledSegments = 26
 	// A zeroed spare is spareGrowthFactor times the size of the active segment,
 	// between minSpareSize and SegmentSize, so a new or idle store zeroes little.
 	minSpareSize      = 1 << 20

@@ -24,6 +24,7 @@ type group struct {
 	// batches is in order of creation. Each tick removes the finished ones.
 	batches []*batch
 	leaderState
+	early earlyReplies
 }
 
 // batchQueue builds the next batch of one kind.
@@ -176,6 +177,7 @@ func (g *group) createBatch(kind peerpb.BatchKind) {
 	if !g.isLocal() && kind == peerpb.BatchKind_BATCH_KIND_WRITE {
 		sealed.message.RegionId = uint32(protocol.GetRegionID(router.region))
 	}
+	sealed.message.AcceptsEarlyReply = kind == peerpb.BatchKind_BATCH_KIND_WRITE && g.acceptsEarlyReplies()
 	queue.segments, queue.open = queue.segments[:0], batchContent{}
 	if sealed.isPaced() {
 		queue.pacer.AddBatch(sealed.requestCount, sealed.createdAt)

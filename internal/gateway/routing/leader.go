@@ -107,6 +107,7 @@ func (g *group) setLeader(leader string, term uint64) {
 	hasAllBatches := leader == g.unresponsiveLeader && term == g.term
 	g.leader, g.unresponsiveLeader, g.term, g.isUnreachable = leader, "", term, false
 	g.router.counters.leaderChangeCount++
+	g.early.held = nil // The batches are sent again, and the events are recovered.
 	if !hasAllBatches {
 		g.sendBatches(func(peerpb.BatchKind) bool { return true })
 	}

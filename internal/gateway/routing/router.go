@@ -187,7 +187,18 @@ func (r *Router) handleLocalRequest(connection *Connection, request *meridianv1.
 func (r *Router) Receive(envelope *peerpb.Envelope) {
 	switch body := envelope.Body.(type) {
 	case *peerpb.Envelope_BatchReply:
+		if group := r.findEarlyGroup(envelope, body.BatchReply.GetCommitted()); group != nil {
+			group.recordCommit(body.BatchReply.Committed)
+		}
 		r.handleBatchReply(envelope.From, body.BatchReply)
+	case *peerpb.Envelope_EarlyReply:
+		if group := r.findEarlyGroup(envelope, body.EarlyReply.GetEntry()); group != nil {
+			group.holdEarlyReply(envelope.From, body.EarlyReply)
+		}
+	case *peerpb.Envelope_SyncNotice:
+		if group := r.findEarlyGroup(envelope, body.SyncNotice); group != nil {
+			group.recordSync(envelope.From, body.SyncNotice)
+		}
 	case *peerpb.Envelope_LeaderInfo:
 		if group := r.findGroup(body.LeaderInfo.GetGroup()); group != nil {
 			group.handleLeaderInfo(envelope.From, body.LeaderInfo)
@@ -223,6 +234,7 @@ func (r *Router) Tick() {
 	for _, group := range r.groups {
 		group.flow.Tick(r.now)
 		group.checkLeader()
+		group.checkSyncNotices()
 		group.checkBatches()
 		group.checkBacklogs()
 		group.sealDueBatches()

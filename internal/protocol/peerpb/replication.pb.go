@@ -473,11 +473,12 @@ type SyncNoticeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For LogProgress.quorum_key.
 	QuorumKey uint64 `protobuf:"fixed64,1,opt,name=quorum_key,json=quorumKey,proto3" json:"quorum_key,omitempty"`
-	// The incarnations that the leader knows of the voters, in the order of their names.
-	Incarnations  []uint64 `protobuf:"varint,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
-	Gateways      []string `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The incarnations that the leader knows of the voters of membership_index, in the order of their names.
+	Incarnations    []uint64 `protobuf:"varint,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Gateways        []string `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	MembershipIndex uint64   `protobuf:"varint,4,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SyncNoticeRequest) Reset() {
@@ -529,6 +530,13 @@ func (x *SyncNoticeRequest) GetGateways() []string {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *SyncNoticeRequest) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
 }
 
 // LogProgress identifies a prefix of a leader's log.
@@ -1773,12 +1781,13 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\vattachments\x18\x1e \x03(\fR\vattachments\x12\x1f\n" +
 	"\vmachine_ids\x18< \x03(\x06R\n" +
 	"machineIds\x12P\n" +
-	"\x13sync_notice_request\x18( \x01(\v2 .meridian.peer.SyncNoticeRequestR\x11syncNoticeRequest\"r\n" +
+	"\x13sync_notice_request\x18( \x01(\v2 .meridian.peer.SyncNoticeRequestR\x11syncNoticeRequest\"\x9d\x01\n" +
 	"\x11SyncNoticeRequest\x12\x1d\n" +
 	"\n" +
 	"quorum_key\x18\x01 \x01(\x06R\tquorumKey\x12\"\n" +
 	"\fincarnations\x18\x02 \x03(\x04R\fincarnations\x12\x1a\n" +
-	"\bgateways\x18\x03 \x03(\tR\bgateways\"B\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgateways\x12)\n" +
+	"\x10membership_index\x18\x04 \x01(\x04R\x0fmembershipIndex\"B\n" +
 	"\vLogProgress\x12\x1d\n" +
 	"\n" +
 	"quorum_key\x18\x01 \x01(\x06R\tquorumKey\x12\x14\n" +

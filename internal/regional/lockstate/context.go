@@ -35,7 +35,7 @@ const PolicyCount = meridianv1.Policy_POLICY_FAST + 1
 // Context is a replica's local knowledge while it applies an entry or answers
 // reads. It shapes responses and session timeouts, never the replicated state.
 type Context struct {
-	// Now must be read after the entry committed or the read was confirmed.
+	// Now must be read after the entry committed, unless its leader applies it early, or after the read was confirmed.
 	Now    clock.Instant
 	Drift  clock.Drift
 	Region string
@@ -44,6 +44,8 @@ type Context struct {
 	Index uint64
 	// SharedAt is when the leader proposed the entry or shared the renewals. No other replica saw them earlier.
 	SharedAt clock.Instant
+	// UncommittedSince is when a leader proposed the first uncommitted entry that it has applied, or 0.
+	UncommittedSince clock.Instant
 	// LeaseMilliseconds is how long each lease runs from Now on a client's clock.
 	LeaseMilliseconds [PolicyCount]uint32
 	// NoLeaseStatus answers requests for a namespace whose lease does not run.

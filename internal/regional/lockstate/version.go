@@ -19,6 +19,8 @@ const (
 	CurrentRulesVersion = 6
 	// FastPolicyVersion is the first version whose replicas know POLICY_FAST.
 	FastPolicyVersion = 6
+	// SyncNoticeVersion is the first version whose replicas send sync notices.
+	SyncNoticeVersion = 6
 	// HistoryIDVersion adds Command.start_history.
 	HistoryIDVersion = 3
 	// GlobalLogIDVersion is the first version whose replicas obey the log ID and the

@@ -1,0 +1,101 @@
+package replication
+
+// While the state machine has uncommitted entries, the state at Member.Applied exists only as the stored snapshot and log.
+// The member reads those between two writes, replays them in the background, and saves the result as its next snapshot.
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
+	"github.com/cinderholt/meridian/internal/consensus/raftlog"
+	"github.com/cinderholt/meridian/internal/consensus/storage"
+)
+
+// postponeCapture returns nil until a capture has waited for an election timeout. The commit may need the member that waits for that snapshot.
+func (m *Member) postponeCapture() *capture {
+	now := m.environment.Now()
+	m.early.capturePostponedAt = cmp.Or(m.early.capturePostponedAt, now)
+	if m.early.isCaptureDue = now.Sub(m.early.capturePostponedAt) < m.options.ElectionTimeout; m.early.isCaptureDue {
+		return nil
+	}
+	return m.captureFromLog(io.Discard) // Guard EARLY_STALLED_CAPTURE
+}
+
+// captureFromLog returns the state at Applied, without a writeState until startLogRead. Saving it also writes it to copyWriter.
+func (m *Member) captureFromLog(copyWriter io.Writer) *capture {
+	return &capture{position: m.node.Applied(), membership: m.Membership(), copyWriter: copyWriter}
+}
+
+// startLogRead takes the place of a log write if the capture that is to be saved needs the stored log.
+func (m *Member) startLogRead() (hasStarted bool) {
+	unsaved := m.snapshots.unsaved
+	if !m.maySaveCapture() || unsaved.writeState != nil {
+		return false
+	}
+	m.writer.startedAt = m.environment.Now()
+	var snapshot []byte
+	var entries []LoggedEntry
+	m.runDiskWork("read the log", func() error {
+		recovered, err := m.store.ReadLog()
+		if err == nil {
+			snapshot, entries, err = selectLogPrefix(recovered, unsaved.position)
+		}
+		return err
+	}, func() {
+		replay := m.options.EarlyApply.StartReplay()
+		m.writer.startedAt = 0
+		unsaved.writeState = func(writer io.Writer) error {
+			return replay(snapshot, entries, io.MultiWriter(writer, unsaved.copyWriter))
+		}
+	})
+	return true
+}
+
+// selectLogPrefix returns the state machine's part of recovered, up to last.
+func selectLogPrefix(recovered storage.Recovered, last raftlog.Position) (snapshot []byte, entries []LoggedEntry, err error) {
+	position := recovered.Snapshot
+	for _, entry := range recovered.Entries {
+		if raftlog.Index(entry.Index) > last.Index {
+			break
+		}
+		if position = raftlog.NewPosition(entry.Term, entry.Index); raftadapter.IsCommand(entry) {
+			entries = append(entries, LoggedEntry{entry.Index, entry.Data})
+		}
+	}
+	if position != last {
+		return nil, nil, fmt.Errorf("%w: the stored log has position %+v, expected %+v", storage.ErrCorrupt, position, last)
+	}
+	_, snapshot, err = decodeSnapshotHeader(recovered.SnapshotData)
+	return snapshot, entries, err
+}
+
+// prepareRollback makes the next snapshot that is saved replace a contradicted state.
+func (m *Member) prepareRollback() {
+	state := &m.snapshots
+	if m.HasUncommittedState() && !m.node.HasEntry(m.early.last) {
+		m.early.isContradicted = true // The member would otherwise find out only at the commit, possibly as the leader.
+	}
+	if !m.early.isContradicted || state.isSaving || state.unsaved != nil && state.unsaved.onSave != nil || m.node.Applied().Index == 0 {
+		return
+	}
+	m.environment.Logger().Info("restoring the state from the log, because another leader has replaced entries that this one had applied",
+		"index", m.node.Applied().Index)
+	decoder, replaceState := m.options.StateMachine.StartRestore()
+	restored := m.captureFromLog(decoder)
+	restored.onSave = func() {
+		if !m.early.isContradicted || m.node.Applied() != restored.position {
+			return // The leader's snapshot has replaced the state, or will.
+		}
+		if err := replaceState(); err != nil {
+			m.fail(fmt.Errorf("restore the state at index %d: %w", restored.position.Index, err))
+			return
+		}
+		m.early = earlyState{}
+		m.counters.stateRollbacks++
+		m.node.ResumeApply()
+	}
+	state.unsaved, state.unsavedLogSize, m.sender = restored, 0, snapshotSender{}
+	m.node.DropOfferedSnapshot()
+}

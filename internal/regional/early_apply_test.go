@@ -1,0 +1,52 @@
+package regional
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+func (l *contendedLeader) queueView(edit func(*meridianv1.Namespace)) {
+	view := l.replica.state.View().CloneVT()
+	view.Index++
+	edit(view.Namespaces[0])
+	l.replica.queueCommand(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: view}})
+}
+
+func TestLeaderAppliesARequestDuringItsSyncAndAnswersAfterIt(t *testing.T) {
+	leader := startContendedLeader(t)
+	leader.receiveRequest(newAcquire(2, "free"))
+	require.Equal(t, 2, leader.replica.state.Tables()[0].LockCount())
+	require.Empty(t, leader.answeredIDs)
+	require.Equal(t, []uint64{2}, leader.takeAnsweredIDs())
+}
+
+func TestDirectoryIsAppliedOnlyAfterItsCommit(t *testing.T) {
+	leader := startContendedLeader(t)
+	leader.queueView(func(*meridianv1.Namespace) {})
+	leader.replica.Flush()
+	require.EqualValues(t, 1, leader.replica.state.View().Index)
+	leader.runEvents()
+	require.EqualValues(t, 2, leader.replica.state.View().Index)
+}
+
+func TestNothingIsAppliedEarlyWhileRecordsLeaveTheGroup(t *testing.T) {
+	for name, edit := range map[string]func(*meridianv1.Namespace){
+		"move": func(namespace *meridianv1.Namespace) {
+			namespace.Move = &meridianv1.Move{Id: 2, DestinationGroup: "west"}
+		},
+		"secondary": func(namespace *meridianv1.Namespace) { namespace.Secondary = &meridianv1.Secondary{Id: 2} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			leader := startContendedLeader(t)
+			leader.queueView(edit)
+			leader.runEvents()
+			leader.receiveRequest(newAcquire(2, "free"))
+			require.Len(t, leader.replica.leadership.proposals, 1)
+			require.False(t, leader.replica.member.HasUncommittedState())
+		})
+	}
+}
