@@ -12,7 +12,7 @@ call again every 900 ms, to a different voter.
   discipline, and one missed copy changes a directory that a gateway is reading.
 - **Clone the whole state for each command.** Chosen. A rejection discards the clone, so a command is atomic wherever it
   fails. At the limit of 4,096 namespaces a command costs 1.25 to 1.47 ms and 690 KB (`BenchmarkApplyAtNamespaceLimit`,
-  three runs, shared AMD EPYC). No lock operation is on this path.
+  three runs, shared AMD EPYC). No lock operation is on this path. [Sharing unchanged entries](many-namespaces.md) has since replaced it.
 
 ## Repeated admin calls
 

@@ -21,6 +21,8 @@ import (
 const (
 	// maxConcurrentCreations hides the WAN round trips of a request.
 	maxConcurrentCreations = 4
+	// maxCreationSize keeps the names in that many requests within the delay that a gateway's rate limit allows.
+	maxCreationSize = 8 << 10
 	// maxNameFileSize exceeds protocol.MaxNamespaceCount names of the greatest length.
 	maxNameFileSize = 8 << 20
 )
@@ -141,7 +143,8 @@ func createManyNamespaces(ctx context.Context, call *invocation, settings *merid
 	var hasFailed atomic.Bool // A failure cancels no request in progress, whose outcome would be unknown.
 	var requests errgroup.Group
 	requests.SetLimit(maxConcurrentCreations)
-	for batch := range slices.Chunk(newNames, protocol.MaxNamespacesPerCreation) {
+	longest := slices.MaxFunc(names, func(a, b string) int { return len(a) - len(b) })
+	for batch := range slices.Chunk(newNames, min(protocol.MaxNamespacesPerCreation, maxCreationSize/len(longest))) {
 		requests.Go(func() error {
 			if hasFailed.Load() {
 				return nil

@@ -54,7 +54,8 @@ func (i *invocation) requestChange(ctx context.Context, request *meridianv1.Admi
 	for printedAt := start; ; {
 		response, err := i.Admin(ctx, request)
 		var rejection *client.StatusError
-		isTemporary := errors.Is(err, client.ErrFailedPrecondition) && errors.As(err, &rejection) && rejection.RetryAfter > 0
+		isRejected := errors.Is(err, client.ErrFailedPrecondition) || errors.Is(err, client.ErrResourceExhausted)
+		isTemporary := isRejected && errors.As(err, &rejection) && rejection.RetryAfter > 0
 		if !isTemporary || time.Since(start) > retryTimeout {
 			return response, err
 		}

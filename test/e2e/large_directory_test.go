@@ -27,12 +27,12 @@ func TestDirectoryAboveTheFrameLimit(t *testing.T) {
 	cli, backupPath := c.newCLI(region), filepath.Join(t.TempDir(), "backup")
 	cli.runCommand("namespace", "create", "last")
 	creation := []string{"namespace", "create", "--skip-existing", "last"}
-	for index := range 2 * protocol.MaxNamespacesPerCreation {
-		creation = append(creation, fmt.Sprint("bulk-", index))
+	for index := range 4 * protocol.MaxNamespacesPerCreation {
+		creation = append(creation, fmt.Sprintf("bulk-%058d", index))
 	}
-	require.Contains(t, cli.runCommand(creation...), "namespaces created: 512; already present: 1")
-	require.Equal(t, protocol.MaxNamespacesPerPage+513, strings.Count(cli.runCommand("namespace", "list"), " serving"))
-	require.Contains(t, cli.runCommand("status"), "These are 100 of 4609 namespaces")
+	require.Contains(t, cli.runCommand(creation...), "namespaces created: 1024; already present: 1")
+	require.Equal(t, protocol.MaxNamespacesPerPage+1025, strings.Count(cli.runCommand("namespace", "list"), " serving"))
+	require.Contains(t, cli.runCommand("status"), "These are 100 of 5121 namespaces")
 	cli.runCommand("backup", backupPath)
 	saved, err := backup.Read(backupPath, devcluster.ClusterName)
 	require.NoError(t, err)
