@@ -49,7 +49,7 @@ so that run cannot show whether a server with its own cores is disturbed. Direct
 - A restarted voter used 60% of a core for seconds. Snapshots followed the log's size, but an entry of 300 bytes scans the namespaces. A voter now also saves one after 2^24 scanned entries.
 - An empty table had 6 KiB of index shards. They are now allocated at the first insertion, and a table costs 2.1 KB. An idle table frees its pages, unless it has a secondary.
 - Four concurrent requests of 256 long names exceeded the gateway's limit on operator actions, and retrying starved one of them for 30 s. A request now has at most 8 KiB of names.
-  That limit allows about 400 names of 63 characters per second.
+  That limit allows about 400 names of 63 characters per second: 20,000 took 52 s.
 - A bulk creation that cut each token range as it added the name would give 256 namespaces the share of one in five. All names are now added first.
 
 ## What remains
