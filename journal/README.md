@@ -71,6 +71,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Slow and lossy links between regions](lossy-links.md)
 - [Recovery by a majority](majority-recovery.md)
 - [Letting the operator choose when an upgrade becomes irreversible](manual-upgrades.md)
+- [65,536 namespaces](many-namespaces.md)
 - [Mass expiry: probes, reclaim rate, elections first](mass-expiry.md)
 - [Metrics without a cost per request](metrics-from-status.md)
 - [`meridian lock --min-hold` leaves the hold to the service](minimum-hold-in-clients.md)
