@@ -24,7 +24,7 @@ Are the machines busy or waiting, and what breaks first above the peak? One mach
 | Others | 2 witnesses and a reference clock | |
 
 The load is the default of `meridian-bench load`: 40,000 connections, 200,000 sessions, 2 million locks, 12,000 elections and 300,000 operations/s. No machine was left out.
-None of the 16 runs had a violation, at clock tolerances of 4 to 10 ms. One lost live sessions, as [described below](#the-new-owner-after-a-takeover).
+None of the first 16 runs had a violation, at clock tolerances of 4 to 10 ms. One lost live sessions, as [described below](#the-new-owner-after-a-takeover).
 
 The network is tunnelled through user space on each machine's own cores, with an MTU of 60,000 bytes. The hosts were noisy: at the peak they withheld 4.0 to 6.7 of the 52 cores of the hot servers (steal time), and
 up to 1.7 from one. [The previous series](fleet-series.md) had a p99 of 48 ms on other machines, so compare figures only within one series.
@@ -175,7 +175,22 @@ its old leader had stopped. The other regions' local latency did not change.
 - Its leader received up to 57 MB/s, where the hot region's leader needs 16 for that rate. Leadership moved three times in 6 s.
 - **185 live sessions that had nothing to do with the hot region passed their deadlines**, 120 of them local to eu-central. They held 1,855 locks. Their clients were told, so no lock was held twice.
 
-So overload from another region is not kept away from local writes, nor from renewals. This was one run, without tracing. Which queue delayed the renewals, and whether the extra bytes are retransmissions, was not measured.
+So overload from another region is not kept away from local writes, nor from renewals.
+
+A second set of machines with the same layout answered two questions: whether this repeats, and whether a separate queue for remote writes (6313f80f3) prevents it.
+Each build ran once, untraced, until 22 s after the heal. The other build's cluster was idle on the same servers during the first run.
+
+| | cce4c38d | 6313f80f3 |
+|---|---|---|
+| Last `fast` election has a leader, s | 5.2 | 5.0 |
+| Locks lost by unrelated sessions | 9,004 | 14,280 |
+| Worst second's p99 of eu-central's own clients, s | 2.5 | 4.5 |
+| Renewals above 5 s, at each of its gateways | 5 to 17% | 2 to 38% |
+| Its leader's handovers | 3 | 3 |
+| Violations | 0 | 0 |
+
+**It repeats, and that queue does not prevent it.** Sessions were still expiring at the end of both runs, when the new build's local acquires were back at a median of 0.2 s. So renewals wait somewhere that
+writes do not. The leader's one queue of renewals is the suspect, but it was not traced.
 
 ## What to change
 
@@ -185,11 +200,6 @@ So overload from another region is not kept away from local writes, nor from ren
 | Appends, syncs and acknowledgements wait behind the apply, on leaders and followers | Waiting | Take the apply off the loop that replicates |
 | A few slow gateways and clients are the tail | Tail | Move clients off a slow gateway sooner, or repeat a late request through the standby. A stalled client cannot be helped |
 | A slow or busy replica wins the election | Tail | Let the fastest replica campaign first, and empty its gateway at once |
-| Overload causes handovers, and reaches local clients and renewals | Waiting | Bound remote work by what the group completes, and hand over only if the successor would be faster under the same load |
+| Overload causes handovers, and reaches local clients and renewals | Waiting | Bound remote work, renewals included, by what the group completes, and hand over only if the successor would be faster under the same load |
 
 What stands in the way of twice the limit, on these machines: the three loaded round trips and a sync alone were 1.6 to 2.5 times the idle limit at the median, and 1.4 to 2.4 times at p99.
-
-## Question for a second series
-
-Does the overload after the heal repeat on other machines, and does a separate queue for remote writes keep it away from local clients and renewals? It needs the
-same layout, because it arose from 13 gateways' windows on one remote group. Both builds run the takeover once.
