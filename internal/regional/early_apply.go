@@ -9,9 +9,9 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
@@ -137,24 +137,29 @@ func (r earlyApplier) AppendSyncObservers(nodes []string, index uint64) []string
 	return nodes
 }
 
-func (r earlyApplier) StartReplay() func([]byte, []replication.LoggedEntry, io.Writer) error {
+func (r earlyApplier) StartReplay() (replay func([]byte, []*peerpb.RaftEntry, io.Writer) error, replaceState func()) {
 	context := &lockstate.Context{
 		Now: r.environment.Now(), Drift: r.environment.Config().Timing.MaxClockDrift, Region: r.context.Region,
 		GetGatewayID:       func(string) lockstate.GatewayID { return 0 },
 		GetLeaseAnswerTime: func(meridianv1.Policy) clock.Instant { return 0 },
 	}
-	return func(snapshot []byte, entries []replication.LoggedEntry, result io.Writer) error {
+	var state *lockstate.State
+	replay = func(snapshot []byte, entries []*peerpb.RaftEntry, result io.Writer) (err error) {
 		decoder := &lockstate.SnapshotDecoder{}
-		if _, err := decoder.Write(snapshot); err != nil {
-			return err
+		if _, err = decoder.Write(snapshot); err == nil {
+			state, err = decoder.FinishState(context.Now)
 		}
-		state, err := decoder.FinishState(context.Now)
 		for i := 0; err == nil && i < len(entries); i++ {
-			err = state.Apply(context, entries[i].Data)
+			context.Index = entries[i].Index
+			err, entries[i] = state.Apply(context, entries[i].Data), nil
 		}
 		if err != nil {
 			return err
 		}
 		return state.CaptureSnapshot()(result)
+	}
+	return replay, func() {
+		r.state = state
+		state.RecordAllSessions(r.environment.Now()) // Only the replaced state has the renewals since the start. Guard ROLLBACK_RECORDS_ALL
 	}
 }

@@ -1,7 +1,10 @@
 package regional
 
 import (
+	"bytes"
+	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +52,16 @@ func TestNothingIsAppliedEarlyWhileRecordsLeaveTheGroup(t *testing.T) {
 			require.False(t, leader.replica.member.HasUncommittedState())
 		})
 	}
+}
+
+func TestReplayedStateCountsEverySessionAsRenewedWhenItTakesOver(t *testing.T) {
+	leader := startContendedLeader(t)
+	var snapshot bytes.Buffer
+	require.NoError(t, leader.replica.CaptureSnapshot()(&snapshot))
+	replay, replaceState := earlyApplier{leader.replica}.StartReplay()
+	require.NoError(t, replay(snapshot.Bytes(), nil, io.Discard))
+	leader.now = leader.now.Add(time.Second)
+	replaceState()
+	ages, _ := leader.replica.state.ListAges(nil, false, leader.now)
+	require.Equal(t, []uint32{0}, ages[0].AgesMs)
 }

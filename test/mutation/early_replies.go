@@ -10,7 +10,7 @@ func init() {
 		{"NOTICE_LEADER_SYNC", notices, "uint64(m.writer.durable.Index)", "uint64(m.node.LastPosition().Index)"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
-		{"EARLY_STALLED_CAPTURE", "consensus/replication/rollback.go", "return m.captureFromLog(io.Discard)", "return nil"},
+		{"EARLY_STALLED_CAPTURE", "consensus/replication/rollback.go", "return m.captureFromLog()", "return nil"},
 		{"early-renewals-not-held", "regional/held_replies.go", " || lane == peerpb.Lane_LANE_CONTROL", ""},
 		{"early-reply-confirmation", "regional/leadership.go", "r.outbox.confirmEarlyReplies()", ""},
 	}...)
@@ -18,6 +18,7 @@ func init() {
 		{"EARLY_NO_CAPTURE", "consensus/replication/snapshots.go", "if m.HasUncommittedState() {", "if false {"},
 		{"EARLY_COMMANDS", "regional/early_apply.go", "return earlyTerms{} // Guard", "// Guard"},
 		{"EARLY_TABLES", "regional/early_apply.go", "r.leadership.earlyView.isAllowed && ", ""},
+		{"ROLLBACK_RECORDS_ALL", "regional/early_apply.go", "state.RecordAllSessions(r.environment.Now())", ""},
 		{"EARLY_SAME_KEY", gateway, "progress.GetQuorumKey() == entry.QuorumKey && ", ""},
 		{"NOTICE_KEY", notices, "quorum == nil || !m.isQuorumCurrent(quorum)", "quorum == nil"},
 		{"NOTICE_VOTER", notices, " || member.Learner", ""},

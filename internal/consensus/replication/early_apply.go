@@ -15,6 +15,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // EarlyApply is the part of a state machine that can take an entry before its commit. It must reveal
@@ -26,15 +27,9 @@ type EarlyApply interface {
 	CommitEntry(index uint64)
 	// AppendSyncObservers appends the nodes whose gateways count the syncs of the proposal at index, unless nodes has them.
 	AppendSyncObservers(nodes []string, index uint64) []string
-	// StartReplay returns a function that writes the snapshot of the state that results from snapshot
-	// and the committed entries after it. That function runs in the background.
-	StartReplay() func(snapshot []byte, entries []LoggedEntry, result io.Writer) error
-}
-
-// LoggedEntry has the arguments of StateMachine.Apply.
-type LoggedEntry struct {
-	Index uint64
-	Data  []byte
+	// StartReplay returns a function that computes a state from snapshot and the committed entries after it, in the background,
+	// and writes that state's snapshot to result. replaceState then makes it the current state, if it is called at all.
+	StartReplay() (replay func(snapshot []byte, entries []*peerpb.RaftEntry, result io.Writer) error, replaceState func())
 }
 
 type earlyState struct {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,15 +26,16 @@ func (n *testNode) AppendSyncObservers(nodes []string, _ uint64) []string {
 	return nodes
 }
 
-func (*testNode) StartReplay() func([]byte, []LoggedEntry, io.Writer) error {
-	return func(snapshot []byte, entries []LoggedEntry, result io.Writer) error {
-		state := string(snapshot)
+func (n *testNode) StartReplay() (func([]byte, []*peerpb.RaftEntry, io.Writer) error, func()) {
+	var state []byte
+	return func(snapshot []byte, entries []*peerpb.RaftEntry, result io.Writer) error {
+		state = slices.Clone(snapshot)
 		for _, entry := range entries {
-			state += string(entry.Data)
+			state = append(state, entry.Data...)
 		}
-		_, err := io.WriteString(result, state)
+		_, err := result.Write(state)
 		return err
-	}
+	}, func() { n.state = string(state) }
 }
 
 func (n *testNode) proposeEarly(data string) {

@@ -11,6 +11,7 @@ import (
 	"github.com/cinderholt/meridian/internal/consensus/raftadapter"
 	"github.com/cinderholt/meridian/internal/consensus/raftlog"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // postponeCapture returns nil until a capture has waited for an election timeout. The commit may need the member that waits for that snapshot.
@@ -20,12 +21,12 @@ func (m *Member) postponeCapture() *capture {
 	if m.early.isCaptureDue = now.Sub(m.early.capturePostponedAt) < m.options.ElectionTimeout; m.early.isCaptureDue {
 		return nil
 	}
-	return m.captureFromLog(io.Discard) // Guard EARLY_STALLED_CAPTURE
+	return m.captureFromLog() // Guard EARLY_STALLED_CAPTURE
 }
 
-// captureFromLog returns the state at Applied, without a writeState until startLogRead. Saving it also writes it to copyWriter.
-func (m *Member) captureFromLog(copyWriter io.Writer) *capture {
-	return &capture{position: m.node.Applied(), membership: m.Membership(), copyWriter: copyWriter}
+// captureFromLog returns the state at Applied, without a writeState until startLogRead.
+func (m *Member) captureFromLog() *capture {
+	return &capture{position: m.node.Applied(), membership: m.Membership()}
 }
 
 // startLogRead takes the place of a log write if the capture that is to be saved needs the stored log.
@@ -36,7 +37,7 @@ func (m *Member) startLogRead() (hasStarted bool) {
 	}
 	m.writer.startedAt = m.environment.Now()
 	var snapshot []byte
-	var entries []LoggedEntry
+	var entries []*peerpb.RaftEntry
 	m.runDiskWork("read the log", func() error {
 		recovered, err := m.store.ReadLog()
 		if err == nil {
@@ -44,24 +45,24 @@ func (m *Member) startLogRead() (hasStarted bool) {
 		}
 		return err
 	}, func() {
-		replay := m.options.EarlyApply.StartReplay()
-		m.writer.startedAt = 0
+		replay, replaceState := m.options.EarlyApply.StartReplay()
+		m.writer.startedAt, unsaved.replaceState = 0, replaceState
 		unsaved.writeState = func(writer io.Writer) error {
-			return replay(snapshot, entries, io.MultiWriter(writer, unsaved.copyWriter))
+			return replay(snapshot, entries, writer)
 		}
 	})
 	return true
 }
 
 // selectLogPrefix returns the state machine's part of recovered, up to last.
-func selectLogPrefix(recovered storage.Recovered, last raftlog.Position) (snapshot []byte, entries []LoggedEntry, err error) {
+func selectLogPrefix(recovered storage.Recovered, last raftlog.Position) (snapshot []byte, entries []*peerpb.RaftEntry, err error) {
 	position := recovered.Snapshot
 	for _, entry := range recovered.Entries {
 		if raftlog.Index(entry.Index) > last.Index {
 			break
 		}
 		if position = raftlog.NewPosition(entry.Term, entry.Index); raftadapter.IsCommand(entry) {
-			entries = append(entries, LoggedEntry{entry.Index, entry.Data})
+			entries = append(entries, entry)
 		}
 	}
 	if position != last {
@@ -77,25 +78,23 @@ func (m *Member) prepareRollback() {
 	if m.HasUncommittedState() && !m.node.HasEntry(m.early.last) {
 		m.early.isContradicted = true // The member would otherwise find out only at the commit, possibly as the leader.
 	}
-	if !m.early.isContradicted || state.isSaving || state.unsaved != nil && state.unsaved.onSave != nil || m.node.Applied().Index == 0 {
+	if !m.early.isContradicted || state.isSaving || state.unsaved != nil && state.unsaved.isRollback || m.node.Applied().Index == 0 {
 		return
 	}
 	m.environment.Logger().Info("restoring the state from the log, because another leader has replaced entries that this one had applied",
 		"index", m.node.Applied().Index)
-	decoder, replaceState := m.options.StateMachine.StartRestore()
-	restored := m.captureFromLog(decoder)
-	restored.onSave = func() {
-		if !m.early.isContradicted || m.node.Applied() != restored.position {
-			return // The leader's snapshot has replaced the state, or will.
-		}
-		if err := replaceState(); err != nil {
-			m.fail(fmt.Errorf("restore the state at index %d: %w", restored.position.Index, err))
-			return
-		}
+	state.unsaved, state.unsavedLogSize, m.sender = m.captureFromLog(), 0, snapshotSender{}
+	state.unsaved.isRollback = true
+	m.node.DropOfferedSnapshot()
+}
+
+// finishRollback follows the save of each capture. The leader's snapshot may have replaced the state meanwhile.
+func (m *Member) finishRollback(saved *capture) {
+	if saved.isRollback && m.early.isContradicted && m.node.Applied() == saved.position {
+		saved.replaceState()
 		m.early = earlyState{}
 		m.counters.stateRollbacks++
 		m.node.ResumeApply()
+		m.environment.Logger().Info("restored the state from the log", "index", saved.position.Index)
 	}
-	state.unsaved, state.unsavedLogSize, m.sender = restored, 0, snapshotSender{}
-	m.node.DropOfferedSnapshot()
 }

@@ -56,7 +56,7 @@ func (m *Member) isCaptureReusable(captured *capture) bool {
 // offerSnapshot requires that sender.capture is the snapshot that was last saved.
 func (m *Member) offerSnapshot() {
 	sender := &m.sender
-	sender.capture.writeState = nil // It retains the state's replaced pages.
+	sender.capture.writeState, sender.capture.replaceState = nil, nil // They retain the state's replaced pages.
 	sender.file, sender.offerExpiresAt = m.store.DescribeSnapshot(), m.getChunkDeadline(0)
 	m.node.OfferSnapshot(sender.capture.position, sender.capture.membership)
 }

@@ -33,9 +33,9 @@ type capture struct {
 	position   raftlog.Position
 	membership *peerpb.Membership
 	writeState func(io.Writer) error
-	// These are only for a capture from the log (rollback.go). onSave may be nil.
-	copyWriter io.Writer
-	onSave     func()
+	// These are only for a capture from the log (rollback.go).
+	isRollback   bool
+	replaceState func()
 }
 
 func (c *capture) write(writer io.Writer) error {
@@ -189,9 +189,7 @@ func (m *Member) saveSnapshot() {
 		if m.sender.capture == unsaved {
 			m.offerSnapshot()
 		}
-		if unsaved.onSave != nil {
-			unsaved.onSave()
-		}
+		m.finishRollback(unsaved)
 	})
 }
 
