@@ -38,7 +38,7 @@ func init() {
 		{"permit-slot-in-event", "regional/lockstate/notify.go", " Slot: event.Slot,", ""},
 		{"reader-takes-no-missed-turn", "regional/locktable/missed_turns.go", " || command.Mode.IsShared()", ""},
 		{"ended-readers-hold-nothing", "regional/lockstore/sharing.go", "!session.HasEnded && t.AdditionalGrantCount > 0", "false"},
-		{"lookup-returns-head", "regional/lockstore/store.go", "cmp.Or(record.head, t.LikelyLock)", "cmp.Or(t.LikelyLock)"},
+		{"lookup-returns-head", "regional/lockstore/store.go", "!record.IsAdditional() && ", ""},
 		{"COPY_EACH_GRANT", "regional/lockstore/changes.go", "t.Observer.RecordGrantChange(name, record.Token)", ""},
 		{"VALIDATION_HAS_MODE", "regional/lockstate/reads.go", "record.Mode != c.getMode()", "false"},
 		{"MODE_NEEDS_FORMAT", "regional/lockstate/unsupported_modes.go", "s.version >= CurrentRulesVersion", "true"},

@@ -74,7 +74,7 @@ func (t *Table) scanHeldLocks(c *call, start uint32, query *meridianv1.ListQuery
 	prefix := []byte(query.GetPrefix())
 	return scanPage(c, t.Locks.Pages, start, query, func(index lockstore.LockSlot, record *lockstore.Lock) (*meridianv1.LockState, bool) {
 		name := t.GetLockName(index)
-		if record.IsAdditional(index) || !bytes.HasPrefix(name, prefix) {
+		if record.IsAdditional() || !bytes.HasPrefix(name, prefix) {
 			return nil, false
 		}
 		state := t.describeSlot(index, string(name), region)

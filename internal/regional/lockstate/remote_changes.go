@@ -177,7 +177,9 @@ func (k *changeTracker) listChangedRecords(baseIndex uint64) *lockstore.ChangedR
 		}
 	}
 	// A grant is listed once for each of its changes.
-	slices.SortFunc(changed.AdditionalGrants, func(a, b *statepb.Grant) int { return cmp.Or(cmp.Compare(a.Token, b.Token), cmp.Compare(a.Name, b.Name)) })
+	slices.SortFunc(changed.AdditionalGrants, func(a, b *statepb.Grant) int {
+		return cmp.Or(cmp.Compare(a.Token, b.Token), cmp.Compare(a.Name, b.Name))
+	})
 	changed.AdditionalGrants = slices.CompactFunc(changed.AdditionalGrants, (*statepb.Grant).EqualVT)
 	return changed
 }

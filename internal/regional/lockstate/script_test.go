@@ -264,7 +264,7 @@ func (s *script) formatLocks() string {
 	var lines []string
 	table := s.getTable()
 	for index, record := range table.Locks.Iterate(0, table.Locks.GetCapacity()) {
-		if record.IsAdditional(index) {
+		if record.IsAdditional() {
 			continue
 		}
 		var grants []string

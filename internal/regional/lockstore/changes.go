@@ -54,7 +54,7 @@ func (t *Store) reportSessionRecord(index LockSlot, session SessionSlot, isVisib
 func (t *Store) reportRecordChange(index LockSlot, isVisible bool) {
 	name := t.GetLockName(index)
 	t.Observer.RecordLockChange(name, isVisible)
-	if record := t.Locks.Get(index); record.IsAdditional(index) {
+	if record := t.Locks.Get(index); record.IsAdditional() {
 		t.Observer.RecordGrantChange(name, record.Token) // Guard COPY_EACH_GRANT.
 	}
 }

@@ -243,7 +243,7 @@ func (t *Store) unloadLock(name string) error {
 		t.DeleteWaiter(cmp.Or(t.Locks.Get(index).Waiters, t.Locks.Get(index).Suspended))
 	}
 	t.Locks.Edit(index).RemoteTurnCount = 0
-	if grantCount, _ := t.CountGrants(index); grantCount == 0 {
+	if t.IsUnused(t.Locks.Get(index)) {
 		t.DeleteLock(index)
 	}
 	return nil
@@ -261,12 +261,12 @@ func (t *Store) unloadGrant(index LockSlot) {
 
 func (t *Store) unloadAdditionalGrant(encoded *statepb.Grant) error {
 	index := t.FindGrantByToken(encoded.Name, protocol.Token(encoded.Token))
-	if index == 0 || !t.Locks.Get(index).IsAdditional(index) {
+	if index == 0 || !t.Locks.Get(index).IsAdditional() {
 		return fmt.Errorf("removed grant of lock %q with token %d is missing", encoded.Name, encoded.Token)
 	}
 	head := t.GetHead(index)
 	t.unloadGrant(index)
-	if grantCount, _ := t.CountGrants(head); grantCount == 0 && t.Locks.Get(head).isImplied() {
+	if record := t.Locks.Get(head); t.IsUnused(record) && record.isImplied() {
 		t.DeleteLock(head)
 	}
 	return nil

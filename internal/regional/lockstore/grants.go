@@ -35,7 +35,7 @@ func (t *Store) SetHolder(key WaiterKey, token protocol.Token, value CellSlot) {
 	}
 	record.Holder, record.AcquireID, record.Token, record.Value = key.Session, key.AcquireID, token, value
 	record.State, record.isUrgent = StateHeld, value != 0 || record.Waiters != 0
-	if record.IsAdditional(key.Lock) {
+	if record.IsAdditional() {
 		record.isUrgent = true
 		t.countAdditionalHolder(key.Lock, 1)
 	}
@@ -51,7 +51,7 @@ func (t *Store) SetHolder(key WaiterKey, token protocol.Token, value CellSlot) {
 func (t *Store) ClearHolder(index LockSlot) {
 	record := t.EditLock(index)
 	t.reportGrantChange(index, record.Holder)
-	if record.IsAdditional(index) {
+	if record.IsAdditional() {
 		t.countAdditionalHolder(index, -1)
 	}
 	holder := t.Sessions.Edit(record.Holder)

@@ -9,7 +9,7 @@ import (
 // The seeds are random, so clients cannot choose colliding keys. No result depends on them.
 var (
 	hashSeed     = maphash.MakeSeed()
-	integerSeeds = [...]uint64{rand.Uint64(), rand.Uint64() | 1, rand.Uint64() | 1}
+	integerSeeds = [...]uint64{rand.Uint64(), rand.Uint64() | 1, rand.Uint64() | 1, rand.Uint64(), rand.Uint64()}
 )
 
 // HashName returns the hash under which a lock is indexed.
@@ -17,7 +17,10 @@ func HashName(name string) uint32 { return uint32(maphash.String(hashSeed, name)
 
 func hashNameBytes(name []byte) uint32 { return uint32(maphash.Bytes(hashSeed, name)) }
 
-func hashWaiterKey(key WaiterKey) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
+func hashWaiterKey(key WaiterKey) uint32 {
+	high, low := bits.Mul64((uint64(key.Session)<<32|uint64(key.Lock))^integerSeeds[3], key.AcquireID^integerSeeds[4])
+	return HashSessionID(high ^ low)
+}
 
 // HashSessionID is two folded multiplications, which the compiler inlines.
 func HashSessionID(id uint64) uint32 {

@@ -91,10 +91,10 @@ type Lock struct {
 	Hold holdSlot
 	// version changes with the value, the hold and the waiters, so that two captures of
 	// an equal record describe the same state.
-	version  uint32
-	nameHash uint32
-	// head is the lock's own record, or 0 while the lock has no entry in the sharingIndex.
-	head LockSlot
+	version uint32
+	// hash is that of the name, or that of the WaiterKey in an additional record.
+	hash    uint32
+	sharing sharingReference
 	// StartAge, Mode and the Slot of a permit describe the grant.
 	StartAge ShortAge
 	Mode     protocol.Mode

@@ -1,8 +1,6 @@
 package lockstore
 
 import (
-	"cmp"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/invariant"
@@ -104,8 +102,8 @@ func (t *Store) LacksTokensForRecords() bool {
 func (t *Store) FindLock(name string) LockSlot {
 	if t.LikelyLock != 0 && name != "" {
 		// The slot may since have been reused for an additional grant of the same lock.
-		if record := t.Locks.Get(t.LikelyLock); record.Name.equals(t.Cells.Pages, name) {
-			return cmp.Or(record.head, t.LikelyLock)
+		if record := t.Locks.Get(t.LikelyLock); !record.IsAdditional() && record.Name.equals(t.Cells.Pages, name) {
+			return t.LikelyLock
 		}
 	}
 	return t.LockIndex.find(
@@ -118,15 +116,15 @@ func (t *Store) FindLock(name string) LockSlot {
 func (t *Store) CreateLock(name string) LockSlot {
 	index, record := t.Locks.Allocate()
 	record.Name.store(&t.Cells, name)
-	record.nameHash = t.RequestName.getHash(name)
-	t.LockIndex.insert(record.nameHash, index)
+	record.hash = t.RequestName.getHash(name)
+	t.LockIndex.insert(record.hash, index)
 	return index
 }
 
 // DeleteLock requires that the lock has no grant and no waiters.
 func (t *Store) DeleteLock(index LockSlot) {
 	record := t.Locks.Get(index)
-	if grantCount, _ := t.CountGrants(index); grantCount != 0 || record.WaiterCount != 0 {
+	if !t.IsUnused(record) {
 		invariant.Failf(
 			"lock %q is deleted with token %d and %d waiters",
 			t.GetLockName(index),
@@ -134,10 +132,10 @@ func (t *Store) DeleteLock(index LockSlot) {
 			record.WaiterCount,
 		)
 	}
-	if record.head != 0 {
-		t.deleteSharing(index)
+	if record.sharing != 0 {
+		t.freeSharings = append(t.freeSharings, record.sharing) // All of its counts are 0.
 	}
-	t.LockIndex.remove(record.nameHash, index)
+	t.LockIndex.remove(record.hash, index)
 	freeBytes(&t.Cells, record.Name.overflow)
 	t.Locks.Free(index)
 }

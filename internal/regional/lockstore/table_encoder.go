@@ -93,7 +93,7 @@ func (e *TableEncoder) writeRemovedLock(writer *RecordWriter, index int) {
 	if *record == (Lock{}) || *record == e.capture.locks.GetOrZero(LockSlot(index)) || record.isImplied() {
 		return
 	}
-	if name := string(record.Name.appendTo(nil, e.base.cells)); record.IsAdditional(LockSlot(index)) {
+	if name := string(record.Name.appendTo(nil, e.base.cells)); record.IsAdditional() {
 		writer.WriteRecord(&statepb.Record{RemovedGrant: &statepb.Grant{Name: name, Token: int64(record.Token)}})
 	} else {
 		writer.WriteRecord(&statepb.Record{RemovedLock: name})
@@ -144,7 +144,7 @@ func (e *TableEncoder) writeLock(writer *RecordWriter, index int) {
 		AcquireId: record.AcquireID, Token: int64(record.Token), ValueSequence: terms.ValueSequence,
 		Value: AppendBytes(e.lock.Value[:0], c.cells, record.Value), Urgent: record.isUrgent, Revoked: record.State == StateRevoked,
 		RemoteTurnCount: uint32(record.RemoteTurnCount), RejectedReleaseSequence: terms.RejectedReleaseSequence, Abandoned: record.IsAbandoned,
-		StartAge: uint32(record.StartAge), Mode: uint32(record.Mode), Slot: uint32(record.Slot), Additional: record.IsAdditional(e.lockOrder[index]),
+		StartAge: uint32(record.StartAge), Mode: uint32(record.Mode), Slot: uint32(record.Slot), Additional: record.IsAdditional(),
 	}
 	if terms != (Hold{Sequences: terms.Sequences, Lock: terms.Lock}) || record.State == StateRetained {
 		e.lock.Hold = &statepb.Hold{

@@ -43,7 +43,7 @@ func (t *Table) checkGrant(index lockstore.LockSlot) error {
 	case record.Hold == 0 && record.State == lockstore.StateRetained,
 		record.Hold != 0 && (record.State == lockstore.StateNone || t.GetHold(index).Lock != index):
 		return fmt.Errorf("the state is %s, and the hold is %+v", record.State, t.GetHold(index))
-	case record.State == lockstore.StateNone && (record.IsAdditional(index) || record.WaiterCount+uint32(t.getGrantOccupancy(index).count) == 0):
+	case record.State == lockstore.StateNone && (record.IsAdditional() || t.IsUnused(record)):
 		return errors.New("the record has neither a grant nor a waiter")
 	default:
 		return nil
@@ -52,7 +52,7 @@ func (t *Table) checkGrant(index lockstore.LockSlot) error {
 
 // checkOccupants also compares the store's counts with the records.
 func (t *Table) checkOccupants(lockIndex lockstore.LockSlot) error {
-	if t.Locks.Get(lockIndex).IsAdditional(lockIndex) {
+	if t.Locks.Get(lockIndex).IsAdditional() {
 		if t.FindGrantByToken(string(t.GetLockName(lockIndex)), t.Locks.Get(lockIndex).Token) != lockIndex {
 			return fmt.Errorf("the additional grant with token %d is not indexed", t.Locks.Get(lockIndex).Token)
 		}

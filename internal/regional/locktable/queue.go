@@ -16,9 +16,9 @@ func (t *Table) advanceQueues() {
 	for i := 0; i < len(t.changedLocks); i++ { //nolint:intrange // The loop appends to the slice.
 		index := t.changedLocks[i]
 		switch record := t.Locks.Get(index); {
-		case record.Name.Size == 0 || record.IsAdditional(index):
+		case record.Name.Size == 0 || record.IsAdditional():
 			// The lock was deleted since it changed.
-		case record.WaiterCount == 0 && t.getGrantOccupancy(index).count == 0:
+		case t.IsUnused(record):
 			t.DeleteLock(index)
 		case record.Waiters == 0:
 		case t.FindOffer(index) != 0 && !t.IsResponsive(record.Waiters):
