@@ -36,6 +36,7 @@ func (h *hashIndex[T]) getEntries(hash uint32) []indexEntry[T] {
 	return h.getShard(hash).entries
 }
 
+// find takes nil for matches to accept any record with hash.
 func (h *hashIndex[T]) find(hash uint32, matches func(Slot[T]) bool) Slot[T] {
 	entries := h.getEntries(hash)
 	if len(entries) == 0 {
@@ -43,16 +44,14 @@ func (h *hashIndex[T]) find(hash uint32, matches func(Slot[T]) bool) Slot[T] {
 	}
 	mask := uint32(len(entries) - 1)
 	for i := hash & mask; ; i = (i + 1) & mask {
-		if entry := entries[i]; entry.record == 0 || entry.hash == hash && matches(entry.record) {
+		if entry := entries[i]; entry.record == 0 || entry.hash == hash && (matches == nil || matches(entry.record)) {
 			return entry.record
 		}
 	}
 }
 
 // FindHash returns the first record with hash, whatever its key.
-func (h *hashIndex[T]) FindHash(hash uint32) Slot[T] {
-	return h.find(hash, func(Slot[T]) bool { return true })
-}
+func (h *hashIndex[T]) FindHash(hash uint32) Slot[T] { return h.find(hash, nil) }
 
 // Prefetch loads the entry where the search for hash starts.
 func (h *hashIndex[T]) Prefetch(hash uint32) {

@@ -106,10 +106,11 @@ func (t *Store) ensureSharing(head LockSlot) *sharing {
 
 // IsUnused reports whether the lock of a head has neither a grant nor a waiter.
 func (t *Store) IsUnused(record *Lock) bool {
-	return record.WaiterCount == 0 && !t.hasGrants(record)
+	return record.WaiterCount == 0 && !t.HasGrants(record)
 }
 
-func (t *Store) hasGrants(record *Lock) bool {
+// HasGrants reports whether the lock of a head has a grant, in any state.
+func (t *Store) HasGrants(record *Lock) bool {
 	return record.State != StateNone || record.sharing != 0 && t.findSharing(record).grantCount > 0
 }
 
@@ -148,9 +149,9 @@ func (t *Store) CountHolders(head LockSlot) (counts HolderCounts) {
 
 // AddGrantRecord returns the record for the lock's next grant, which has the current revision as its token. It has
 // the lowest free slot if it is a permit. SetHolder must follow.
-func (t *Store) AddGrantRecord(head LockSlot, mode protocol.Mode) LockSlot {
-	index, slot := head, uint16(0)
-	if mode != protocol.ModeExclusive && t.hasGrants(t.Locks.Get(head)) {
+func (t *Store) AddGrantRecord(head LockSlot, mode protocol.Mode) (index LockSlot, slot uint16) {
+	index = head
+	if mode != protocol.ModeExclusive && t.HasGrants(t.Locks.Get(head)) {
 		if !mode.IsShared() {
 			slot = t.findFreeSlot(head)
 		}
@@ -158,7 +159,7 @@ func (t *Store) AddGrantRecord(head LockSlot, mode protocol.Mode) LockSlot {
 	}
 	record := t.Locks.Edit(index)
 	record.Mode, record.Slot, record.StartAge = mode, slot, ToShortAge(t.Age)
-	return index
+	return index, slot
 }
 
 func (t *Store) findFreeSlot(head LockSlot) uint16 {

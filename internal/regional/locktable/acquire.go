@@ -48,7 +48,11 @@ func (t *Table) Acquire(
 	var waiterIndex lockstore.WaiterSlot
 	key, existingMode := lockstore.WaiterKey{Session: sessionIndex, AcquireID: command.AcquireID}, command.Mode
 	for _, key.Lock = range t.lockSlots {
-		if t.AdmitsNewcomer(key.Lock, command.Mode) {
+		if key.Lock == 0 {
+			freeCount++
+			continue
+		}
+		if t.admitsNewcomer(key.Lock, command.Mode) {
 			freeCount++
 		}
 		if index := t.FindGrant(key); index != 0 {
@@ -165,8 +169,10 @@ func (t *Table) startAcquisition(
 	command *AcquireCommand,
 	isGrantable bool,
 ) (Grant, *lockstore.Rejection) {
-	if failure := t.checkPermitCount(command); failure != nil {
-		return Grant{}, t.rejectFinally(sessionIndex, command, failure)
+	if command.Mode.GetPermitCount() != 0 && t.lockSlots[0] != 0 {
+		if failure := t.checkPermitCount(command); failure != nil {
+			return Grant{}, t.rejectFinally(sessionIndex, command, failure)
+		}
 	}
 	if !isGrantable && !command.Wait {
 		return Grant{}, t.rejectFinally(sessionIndex, command, t.findObstacle(command))
@@ -270,7 +276,7 @@ func (t *Table) findObstacle(command *AcquireCommand) *lockstore.Rejection {
 		failure = newHoldRejection(remainder, "a takeover or a recovery may have lost a minimum hold of this length")
 	}
 	for _, index := range t.lockSlots {
-		if t.AdmitsNewcomer(index, command.Mode) {
+		if index == 0 || t.admitsNewcomer(index, command.Mode) {
 			continue
 		}
 		var remainder time.Duration

@@ -38,19 +38,15 @@ func (t *Table) getOccupancy(index lockstore.LockSlot) occupancy {
 	return occupants
 }
 
-// AdmitsNewcomer reports whether a new acquisition would get the lock, which may be 0, at once. Guard NO_BARGING.
-func (t *Table) AdmitsNewcomer(index lockstore.LockSlot, mode protocol.Mode) bool {
-	return index == 0 || t.FindNextWaiter(index) == 0 && t.getOccupancy(index).admitsMode(mode)
+// admitsNewcomer reports whether a new acquisition would get the lock at once. Guard NO_BARGING.
+func (t *Table) admitsNewcomer(index lockstore.LockSlot, mode protocol.Mode) bool {
+	return t.FindNextWaiter(index) == 0 && t.getOccupancy(index).admitsMode(mode)
 }
 
 // checkPermitCount rejects a new acquisition whose number of permits differs from one in use. A resource could not
 // tell the valid holders of the higher slots from stale ones.
 func (t *Table) checkPermitCount(command *AcquireCommand) *lockstore.Rejection {
-	requestedCount, index := command.Mode.GetPermitCount(), t.lockSlots[0]
-	if requestedCount == 0 || index == 0 {
-		return nil
-	}
-	currentCount := t.GetPermitCount(index)
+	requestedCount, currentCount := command.Mode.GetPermitCount(), t.GetPermitCount(t.lockSlots[0])
 	if currentCount == 0 || currentCount == requestedCount {
 		return nil
 	}

@@ -153,7 +153,8 @@ func (t *Table) startGrant(
 	value lockstore.CellSlot,
 	minHoldMilliseconds uint32,
 ) Grant {
-	if granted := t.getGrantOccupancy(key.Lock); !granted.admitsMode(mode) {
+	if t.HasGrants(t.Locks.Get(key.Lock)) && !t.getGrantOccupancy(key.Lock).admitsMode(mode) {
+		granted := t.getGrantOccupancy(key.Lock)
 		invariant.Failf(
 			"lock %q is granted in the mode %s while it has %d grants in the mode %s",
 			t.GetLockName(key.Lock),
@@ -169,11 +170,15 @@ func (t *Table) startGrant(
 			holder.ID,
 		)
 	}
-	key.Lock = t.AddGrantRecord(key.Lock, mode)
-	t.SetHolder(key, t.Revision, value)
-	t.PrioritizeElection(key.Lock)
-	t.startMinimumHold(key.Lock, minHoldMilliseconds)
-	return t.describeGrant(key.Lock)
+	var slot uint16
+	key.Lock, slot = t.AddGrantRecord(key.Lock, mode)
+	if t.SetHolder(key, t.Revision, value); value != 0 {
+		t.PrioritizeElection(key.Lock)
+	}
+	if minHoldMilliseconds != 0 {
+		t.startMinimumHold(key.Lock, minHoldMilliseconds)
+	}
+	return Grant{t.Revision, slot}
 }
 
 // endCause is why a holder leaves its grant.
@@ -226,8 +231,12 @@ func (t *Table) endGrant(index lockstore.LockSlot, cause endCause) {
 	t.events = append(t.events, Event{Kind: EventRetained, Key: key, Grant: Grant{Token: token}})
 }
 
-// removeGrant gives the room of a cleared grant to the lock's queue.
+// removeGrant gives the room of a cleared grant to the lock's queue, or deletes a lock that has nothing else.
 func (t *Table) removeGrant(index lockstore.LockSlot, token protocol.Token) {
+	if record := t.Locks.Get(index); !record.IsAdditional() && t.IsUnused(record) {
+		t.DeleteLock(index)
+		return
+	}
 	t.changedLocks = append(t.changedLocks, t.GetHead(index))
 	t.RemoveGrantRecord(index, token)
 }
