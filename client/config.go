@@ -38,6 +38,10 @@ type Config struct {
 	// not list. It then leaves a slow or cut-off gateway, but never moves to even out the
 	// load (journal/steering.md). Set it where a firewall blocks the other gateways.
 	OnlyListedEndpoints bool
+	// OnlyTCP keeps the client from sending small requests in UDP datagrams, which lowers their latency and
+	// cost (docs/design/datagrams.md). Without it, a client that gets no reply over UDP uses TCP by itself.
+	// Set it where a network's policy forbids the attempt.
+	OnlyTCP bool
 }
 
 // LoadTLS returns a configuration for mutual TLS from PEM files. It accepts only
@@ -52,7 +56,7 @@ func LoadTLS(caFile, certFile, keyFile string) (*tls.Config, error) {
 
 // ConfigFromEnvironment reads MERIDIAN_ENDPOINTS (comma-separated host:port or unix:PATH) and,
 // for TLS, all of MERIDIAN_CA_FILE, MERIDIAN_CERT_FILE and MERIDIAN_KEY_FILE.
-// MERIDIAN_ONLY_LISTED_ENDPOINTS=true sets OnlyListedEndpoints.
+// MERIDIAN_ONLY_LISTED_ENDPOINTS=true sets OnlyListedEndpoints, and MERIDIAN_ONLY_TCP=true OnlyTCP.
 func ConfigFromEnvironment() (Config, error) {
 	var config Config
 	for endpoint := range strings.SplitSeq(os.Getenv("MERIDIAN_ENDPOINTS"), ",") {
@@ -64,9 +68,11 @@ func ConfigFromEnvironment() (Config, error) {
 		return Config{}, fmt.Errorf("%w: MERIDIAN_ENDPOINTS must list at least one gateway as host:port", ErrInvalidArgument)
 	}
 	var err error
-	onlyListed := cmp.Or(os.Getenv("MERIDIAN_ONLY_LISTED_ENDPOINTS"), "false")
-	if config.OnlyListedEndpoints, err = strconv.ParseBool(onlyListed); err != nil {
-		return Config{}, fmt.Errorf("%w: MERIDIAN_ONLY_LISTED_ENDPOINTS (%q) must be true or false", ErrInvalidArgument, onlyListed)
+	if config.OnlyListedEndpoints, err = readBooleanVariable("MERIDIAN_ONLY_LISTED_ENDPOINTS"); err != nil {
+		return Config{}, err
+	}
+	if config.OnlyTCP, err = readBooleanVariable("MERIDIAN_ONLY_TCP"); err != nil {
+		return Config{}, err
 	}
 	caFile, certFile, keyFile := os.Getenv("MERIDIAN_CA_FILE"), os.Getenv("MERIDIAN_CERT_FILE"), os.Getenv("MERIDIAN_KEY_FILE")
 	if caFile == "" && certFile == "" && keyFile == "" {
@@ -78,4 +84,13 @@ func ConfigFromEnvironment() (Config, error) {
 	}
 	config.TLS, err = LoadTLS(caFile, certFile, keyFile)
 	return config, err
+}
+
+func readBooleanVariable(name string) (bool, error) {
+	text := cmp.Or(os.Getenv(name), "false")
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, fmt.Errorf("%w: %s (%q) must be true or false", ErrInvalidArgument, name, text)
+	}
+	return value, nil
 }

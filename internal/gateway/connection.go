@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,8 @@ type connection struct {
 	// stream is socket, or TLS over it.
 	stream net.Conn
 	frames *protocol.FrameReader
+	// input guards unreadItems, and the calls of addFrame.
+	input inputLock
 	// unreadItems is the rest of the last frame.
 	unreadItems []byte
 	// These flags are for frames above access.InputAllowance.
@@ -43,14 +46,19 @@ type connection struct {
 	lastFrameAt atomic.Int64
 	// nextInTask belongs to the writer of the output queue.
 	nextInTask *connection
+	// datagramFootprints is constant once hasDatagramFootprints is set.
+	hasDatagramFootprints atomic.Bool
+	datagramFootprints    netio.Footprints
 	// stopWatchingPeer is nil without TLS.
 	stopWatchingPeer func() bool
 	footprints       netio.Footprints
+	path             datagramPath
 }
 
 func (g *Gateway) openConnection(conn *net.TCPConn) {
 	c := &connection{client: client{gateway: g, address: conn.RemoteAddr().String(), localAddress: conn.LocalAddr().(*net.TCPAddr).AddrPort()}}
 	c.socket.TCPConn = conn
+	c.initializePath(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 	unregister := context.AfterFunc(g.lifetime, func() { _ = conn.Close() })
 	identity, err := c.performHandshake()
 	unregister()
@@ -128,6 +136,7 @@ func (c *connection) performHandshake() (identity string, err error) {
 // slice, it returns the result of getReadPause. If the connection has ended, violation is the
 // client's protocol error, if any.
 func (c *connection) readFrames(requests *requestBuffer, now time.Time) (resumed <-chan struct{}, isOpen bool, violation error) {
+	c.gateway.lockInput(requests, &c.input)
 	for ; resumed == nil; resumed = c.getReadPause(now) {
 		if len(c.unreadItems) == 0 {
 			c.unreadItems = nil // An empty slice would retain the buffer of a large frame.
@@ -141,7 +150,9 @@ func (c *connection) readFrames(requests *requestBuffer, now time.Time) (resumed
 				}
 				return nil, errors.Is(err, netio.ErrWouldBlock), violation
 			}
-			c.unreadItems = frame
+			if c.unreadItems, err = c.receiveFrame(frame); err != nil {
+				return nil, false, err
+			}
 			c.lastFrameAt.Store(int64(now.Sub(c.gateway.startedAt)))
 		}
 		slice, rest, err := protocol.CutItems(c.unreadItems, readSliceSize)
@@ -151,12 +162,13 @@ func (c *connection) readFrames(requests *requestBuffer, now time.Time) (resumed
 		c.unreadItems = rest
 		needsWriter, err := c.addFrame(requests, slice, now)
 		if needsWriter {
-			c.writeOutput()
+			runWriteTask(c)
 		}
 		if err != nil {
 			return nil, false, err
 		}
 	}
+	c.input.pause = resumed
 	return resumed, true, nil
 }
 
@@ -193,6 +205,7 @@ func (c *connection) finish(violation error) {
 	if c.stopWatchingPeer != nil {
 		c.stopWatchingPeer()
 	}
+	c.closeInput()
 	c.releaseReservation()
 	c.frames, c.unreadItems = nil, nil // closeSocket may linger.
 	c.close()
@@ -207,7 +220,7 @@ func (c *connection) finish(violation error) {
 func (c *connection) closeSocket(finalResponse *meridianv1.Response) {
 	if finalResponse != nil {
 		if c.output.add(protocol.AppendItem(nil, finalResponse)) {
-			c.writeOutput()
+			runWriteTask(c)
 		}
 		c.socket.discardInput(lingerTimeout)
 	}
@@ -217,13 +230,21 @@ func (c *connection) closeSocket(finalResponse *meridianv1.Response) {
 
 func (c *connection) requestWriter(isUrgent bool) { c.gateway.writers.addReady(c, isUrgent) }
 
-// writeOutput writes the queued frames without blocking. The caller must be the
-// output queue's writer. If the socket is full, a new goroutine becomes the writer.
-func (c *connection) writeOutput() {
+// writeOutput adds the queued frames to batch, or writes them without blocking. The caller must
+// be the output queue's writer. If the socket is full, a new goroutine becomes the writer.
+func (c *connection) writeOutput(batch *outputBatch) {
 	frames := c.output.take()
 	if frames == nil {
 		c.abort()
 		return
+	}
+	prefix, isDatagram := c.encodeOutput(batch, frames.data)
+	if isDatagram {
+		frames.release()
+		return
+	}
+	if len(prefix) > 0 {
+		frames.data = slices.Insert(frames.data, 0, prefix...)
 	}
 	_, err := c.stream.Write(frames.data)
 	frames.release()

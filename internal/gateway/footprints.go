@@ -9,19 +9,34 @@ import (
 
 // recordFootprints must precede the first request of c.route (journal/sparse-path.md).
 func (c *connection) recordFootprints() (footprints netio.Footprints) {
+	c.addSharedState(&footprints)
 	footprints.AddShared(&c.socket)
-	footprints.AddShared(&c.client)
 	if stream, usesTLS := c.stream.(*tls.Conn); usesTLS {
 		footprints.AddTLS(stream)
 	}
-	read, delivery := &footprints.Read, &c.route.DeliveryFootprint
-	read.AddObject(c.frames)
-	read.AddObject(c.frames, "buffer")
-	read.AddObject(c.route)
-	read.AddObject(c.route, "options", "Admit")
-	delivery.AddObject(&c.client)
-	delivery.AddObject(c.route, "options", "Deliver")
+	footprints.Read.AddObject(c.frames)
+	footprints.Read.AddObject(c.frames, "buffer")
+	c.route.DeliveryFootprint.AddObject(&c.client)
+	c.route.DeliveryFootprint.AddObject(c.route, "options", "Deliver")
 	return footprints
+}
+
+// addSharedState adds what both of the connection's paths use.
+func (c *connection) addSharedState(footprints *netio.Footprints) {
+	footprints.AddShared(&c.client)
+	footprints.AddShared(&c.path)
+	footprints.Read.AddObject(&c.input)
+	footprints.Read.AddObject(c.route)
+	footprints.Read.AddObject(c.route, "options", "Admit")
+}
+
+// recordDatagramFootprints follows each probe's reply. It requires the input lock and the path's mutex.
+func (c *connection) recordDatagramFootprints() {
+	if !c.hasDatagramFootprints.Load() {
+		c.addSharedState(&c.datagramFootprints)
+		c.path.end.AddKeys(&c.datagramFootprints.Read, &c.datagramFootprints.Write)
+		c.hasDatagramFootprints.Store(true)
+	}
 }
 
 // prefetchReadStart covers what a reader uses before its first system call for c.
@@ -33,9 +48,14 @@ func (c *connection) prefetchReadStart() {
 
 // prefetchWrite also covers what this method uses of the task's next connection. The caller must own the task.
 func (c *connection) prefetchWrite() {
-	c.footprints.Write.Prefetch()
+	if c.hasDatagramFootprints.Load() {
+		c.datagramFootprints.Write.Prefetch()
+	} else {
+		c.footprints.Write.Prefetch()
+	}
 	if next := c.nextInTask; next != nil {
 		cpucache.Prefetch(&next.footprints.Write)
+		cpucache.Prefetch(&next.datagramFootprints.Write)
 		cpucache.Prefetch(&next.nextInTask)
 	}
 }

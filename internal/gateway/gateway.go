@@ -60,16 +60,18 @@ type Options struct {
 
 // Gateway serves the client address of one node. It is safe for concurrent use.
 type Gateway struct {
-	options         Options
-	tlsConfig       *tls.Config
-	listener        net.Listener
-	router          *routing.Router
-	access          *access.Controller
-	auditLog        *access.AuditLog
-	inbox           *inbox
-	writers         *writerPool
-	outputBudget    outputBudget
-	readers         []*reader
+	options      Options
+	tlsConfig    *tls.Config
+	listener     net.Listener
+	router       *routing.Router
+	access       *access.Controller
+	auditLog     *access.AuditLog
+	inbox        *inbox
+	writers      *writerPool
+	outputBudget outputBudget
+	readers      []*reader
+	// datagrams is nil without a UDP port.
+	datagrams       *datagramReader
 	startedAt       time.Time
 	lastReaderIndex atomic.Uint64
 	counters        counters
@@ -95,6 +97,7 @@ type counters struct {
 	requestCount          atomic.Uint64
 	deniedCount           atomic.Uint64
 	rateLimitedCount      atomic.Uint64
+	datagrams             datagramCounters
 }
 
 // Start listens on the node's client address. Requests are served once the
@@ -140,6 +143,7 @@ func Start(options Options) (*Gateway, error) {
 			return nil, err
 		}
 	}
+	g.startDatagramReader()
 	g.goroutines.Go(g.acceptConnections)
 	return g, nil
 }
@@ -201,6 +205,10 @@ func (g *Gateway) completeStatus(query *meridianv1.GetNodeStatus, status *meridi
 func (g *Gateway) addCounters(counters map[string]uint64) {
 	counters["gateway_connections_closed"] = g.counters.closedCount.Load()
 	counters["gateway_connections_opened"] = g.counters.openedCount.Load()
+	counters["gateway_datagrams_lost"] = g.counters.datagrams.lostCount.Load()
+	counters["gateway_datagrams_received"] = g.counters.datagrams.receivedCount.Load()
+	counters["gateway_datagrams_rejected"] = g.counters.datagrams.rejectedCount.Load()
+	counters["gateway_datagrams_sent"] = g.counters.datagrams.sentCount.Load()
 	counters["gateway_handshake_failures"] = g.counters.handshakeFailureCount.Load()
 	counters["gateway_requests"] = g.counters.requestCount.Load()
 	counters["gateway_requests_denied"] = g.counters.deniedCount.Load()

@@ -36,8 +36,15 @@ func newInbox(loop *actor.Loop, router *routing.Router) *inbox {
 
 // add copies submission.
 func (i *inbox) add(submission *routing.Submission) {
+	if i.append(submission) {
+		i.postDrain()
+	}
+}
+
+// append is the first half of add. If it returns true, the caller must call postDrain.
+func (i *inbox) append(submission *routing.Submission) (needsDrain bool) {
 	if submission.Size() == 0 {
-		return
+		return false
 	}
 	i.mutex.Lock()
 	for i.pending.Size() >= maxInboxSize && !i.isClosed {
@@ -46,10 +53,10 @@ func (i *inbox) add(submission *routing.Submission) {
 	wasEmpty := i.pending.Size() == 0
 	i.pending.Append(submission)
 	i.mutex.Unlock()
-	if wasEmpty {
-		i.loop.Post(i.drainTask)
-	}
+	return wasEmpty
 }
+
+func (i *inbox) postDrain() { i.loop.Post(i.drainTask) }
 
 // disconnect closes connection in the router, after the requests already added.
 func (i *inbox) disconnect(connection *routing.Connection) {

@@ -14,6 +14,8 @@ const (
 	readBufferSize = 64 << 10
 	// Reading up to maxShortRoundSize sockets takes less time than waking a thread.
 	maxShortRoundSize = 2
+	// The same holds for this number of datagrams.
+	maxShortDatagramRoundSize = 6
 )
 
 // reader reads the requests of many connections on one goroutine. Only that

@@ -24,6 +24,7 @@ var (
 
 // finishPing gives the connection the state that request asks for.
 func (c *connection) finishPing(request *meridianv1.Request, response *meridianv1.Response) {
+	c.offerDatagrams(response)
 	var err error
 	switch {
 	case request.Standby:

@@ -85,6 +85,8 @@ func (p *writerPool) dispatchTask(task *connection) {
 }
 
 func runWriteTask(connection *connection) {
+	batch := allocateOutputBatch()
+	defer batch.sendAndRelease()
 	connection.prefetchWrite()
 	for connection != nil {
 		// After writeOutput the connection may be in another task.
@@ -93,7 +95,7 @@ func runWriteTask(connection *connection) {
 		if next != nil {
 			next.prefetchWrite()
 		}
-		connection.writeOutput()
+		connection.writeOutput(batch)
 		connection = next
 	}
 }

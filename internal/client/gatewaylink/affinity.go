@@ -52,7 +52,7 @@ func sortByAffinity(addresses []gatewayAddress, hostID string) {
 	})
 }
 
-// encodeHostDescription returns the frame that lets the gateway of c redirect it, or nil for a host agent.
+// encodeHostDescription returns the item that lets the gateway of c redirect it, or nil for a host agent.
 func (d *dialer) encodeHostDescription(c *connection) []byte {
 	if c.address.isLocal() {
 		return nil
@@ -61,7 +61,7 @@ func (d *dialer) encodeHostDescription(c *connection) []byte {
 	if remote := c.socket.RemoteAddr(); remote != nil && !d.config.OnlyListedEndpoints {
 		host.DialedAddress = remote.String()
 	}
-	return protocol.AppendFrame(nil, protocol.AppendItem(nil, &meridianv1.Request{
+	return protocol.AppendItem(nil, &meridianv1.Request{
 		Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_DESCRIBE_HOST, Host: host,
-	}))
+	})
 }

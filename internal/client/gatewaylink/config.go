@@ -26,6 +26,7 @@ type Config struct {
 	LookupHost          func(ctx context.Context, host string) ([]string, error)
 	HostID              string
 	OnlyListedEndpoints bool
+	OnlyTCP             bool
 }
 
 // normalize validates c and returns an independent copy with defaults applied.

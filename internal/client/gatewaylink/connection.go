@@ -10,6 +10,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/netio"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/multipath"
 )
 
 const (
@@ -54,12 +55,15 @@ type connection struct {
 	activation  chan<- *meridianv1.Response
 	liveness    liveness
 	outputReady sync.Cond
+	path        multipath.ClientEnd
+	// datagrams is nil until the first probe, and while the connection is not in use.
+	datagrams *datagramSocket
 	// While isWriting, the writer goroutine owns stream's output and the fields after it.
 	isWriting               bool
 	itemBuffer, frameBuffer []byte
-	// firstFrame precedes the core's first output.
-	firstFrame []byte
-	writtenAt  clock.Instant
+	// firstItem precedes the core's first output.
+	firstItem []byte
+	writtenAt clock.Instant
 }
 
 // adoptConnection makes next the client's connection. The caller holds the mutex.
@@ -77,7 +81,7 @@ func (l *Link) adoptConnection(next *connection) {
 	l.hooks.PrepareConnection(next.address.isLocal(), next.directoryPosition)
 	l.core.SetConnected(clock.Now())
 	next.outputReady.L, next.liveness, next.hasWriter = l.mutex, liveness{lastSentAt: l.core.Now()}, true
-	next.firstFrame = l.dialer.encodeHostDescription(next)
+	next.firstItem = l.dialer.encodeHostDescription(next)
 	l.recordStateFootprint(next)
 	l.startReader(next)
 	go l.writeRequests(next)
@@ -106,6 +110,7 @@ func (l *Link) dropConnection(cause error) {
 func (l *Link) detachConnection() (previous *connection) {
 	if previous, l.connection = l.connection, nil; previous != nil {
 		previous.outputReady.Signal()
+		previous.closeDatagramSocket()
 	}
 	return previous
 }
@@ -119,39 +124,50 @@ func (c *connection) closeSocket() {
 
 // readResponses runs until the socket closes, whether connection is in use, replaced or a standby.
 func (l *Link) readResponses(connection *connection) {
-	for {
-		payload, err := connection.frames.ReadFrame()
+	for isOpen := true; isOpen; {
+		items, err := connection.frames.ReadFrame()
 		l.mutex.Lock()
-		if l.connection != connection {
-			isOpen := l.handleStandbyInput(connection, payload, err)
-			l.mutex.Unlock()
-			if !isOpen {
-				return
-			}
-			continue
-		}
+		now := clock.Now()
 		if err == nil {
-			err = l.core.Receive(clock.Now(), payload)
+			items, err = connection.path.ReceiveFrame(items, now)
 		}
-		address, isRedirected := l.core.TakeRedirect() // Also after an error, or the next connection would follow it.
-		if err != nil {
-			l.dropConnection(err)
-			l.endUpdate()
-			return
+		if l.connection == connection {
+			isOpen = l.handleResponses(now, items, err)
+		} else {
+			isOpen = l.handleStandbyInput(connection, items, err)
 		}
-		if finishProbe := connection.liveness.finishProbe; finishProbe != nil && !l.core.HasPendingProbe() {
-			connection.liveness.finishProbe = nil
-			finishProbe()
-		}
-		if connection.liveness.recordReceive(l.core.Now(), l.core.HasReceivedAnswer(), l.core.CountAwaitedResponses() > 0) {
-			l.core.SendPing()
-		}
-		if isRedirected {
-			l.startRedirect(address)
-		}
-		l.hooks.FinishReceive()
 		l.mutex.Unlock()
 	}
+}
+
+// handleResponses takes the result of a read from either path of the connection in use.
+// The caller holds the mutex, which may be released meanwhile.
+func (l *Link) handleResponses(now clock.Instant, items []byte, err error) (isOpen bool) {
+	if err == nil && len(items) == 0 {
+		return true
+	}
+	if err == nil {
+		err = l.core.Receive(now, items)
+	}
+	address, isRedirected := l.core.TakeRedirect() // Also after an error, or the next connection would follow it.
+	if err != nil {
+		l.dropConnection(err)
+		l.hooks.FinishUpdate()
+		return false
+	}
+	health := &l.connection.liveness
+	if finishProbe := health.finishProbe; finishProbe != nil && !l.core.HasPendingProbe() {
+		health.finishProbe = nil
+		finishProbe()
+	}
+	if health.recordReceive(l.core.Now(), l.core.HasReceivedAnswer(), l.core.CountAwaitedResponses() > 0) {
+		l.core.SendPing()
+	}
+	if isRedirected {
+		l.startRedirect(address)
+	}
+	l.hooks.FinishReceive()
+	return true
 }
 
 // startWrite sends the core's output, and never blocks. The caller holds the mutex.
@@ -161,11 +177,10 @@ func (l *Link) readResponses(connection *connection) {
 func (l *Link) startWrite(connection *connection) {
 	now := l.core.Now()
 	if connection.direct != nil && connection.liveness.state == livenessIdle && !connection.isWriting {
-		connection.footprints.Write.Prefetch()
-		connection.delayAcknowledgements(now)
-		frames := connection.encodeFrames(l.core.TakeOutput(connection.itemBuffer))
-		if !connection.direct.TryWriteThrough(connection.stream, frames) {
-			l.core.SendPing() // The writer sends the rest ahead of it.
+		if output := l.takeOutput(connection); output.datagrams != nil {
+			output.datagrams.send(output.encoded)
+		} else if !connection.direct.TryWriteThrough(connection.stream, connection.prepareStreamWrite(output, now)) {
+			l.sendStreamPing() // The writer sends the rest ahead of it.
 		}
 	}
 	connection.liveness.recordSend(now)
@@ -183,15 +198,18 @@ func (l *Link) writeRequests(connection *connection) {
 			connection.outputReady.Wait()
 			continue
 		}
-		connection.footprints.Write.Prefetch()
-		items, now := l.core.TakeOutput(connection.itemBuffer), l.core.Now()
+		output, now := l.takeOutput(connection), l.core.Now()
 		connection.liveness.recordSend(now)
 		connection.isWriting = true
 		hasDeepPipeline := l.core.CountAwaitedResponses() >= deepPipelineLength
 		l.mutex.Unlock()
 
-		connection.delayAcknowledgements(now)
-		_, err := connection.stream.Write(connection.encodeFrames(items))
+		var err error
+		if output.datagrams != nil {
+			output.datagrams.send(output.encoded)
+		} else {
+			_, err = connection.stream.Write(connection.prepareStreamWrite(output, now))
+		}
 		if hasDeepPipeline {
 			time.Sleep(deepPipelineInterval)
 		}
@@ -205,21 +223,55 @@ func (l *Link) writeRequests(connection *connection) {
 	connection.hasWriter = false
 }
 
-// delayAcknowledgements precedes each write. A release then carries the acknowledgement of its grant.
-func (c *connection) delayAcknowledgements(now clock.Instant) {
+// output is one write. It is valid until the next one.
+type output struct {
+	// encoded is a datagram for datagrams or, if that is nil, what precedes the frames of items on the stream.
+	datagrams      *datagramSocket
+	encoded, items []byte
+}
+
+// takeOutput selects the path of the core's output, and keeps its memory as the core's next buffer. The caller holds the mutex.
+func (l *Link) takeOutput(c *connection) output {
+	if c.datagrams != nil {
+		c.datagrams.footprints.Write.Prefetch()
+	} else {
+		c.footprints.Write.Prefetch()
+	}
+	items := l.core.TakeOutput(c.itemBuffer)
+	if c.firstItem != nil {
+		items, c.firstItem = append(c.firstItem, items...), nil
+	}
+	encoded, isDatagram := c.path.EncodeOutput(c.frameBuffer, items, l.core.Now())
+	if c.itemBuffer, c.frameBuffer = items, encoded; isDatagram {
+		return output{datagrams: c.datagrams, encoded: encoded}
+	}
+	l.probeDatagramPath(c)
+	return output{encoded: encoded, items: items}
+}
+
+// prepareStreamWrite returns the bytes to write. It delays TCP's acknowledgements, so that a release carries that of its grant.
+func (c *connection) prepareStreamWrite(output output, now clock.Instant) []byte {
 	if c.direct != nil && !c.address.isLocal() && now.Sub(c.writtenAt) >= delayedAcknowledgementTimeout {
 		c.direct.DelayAcknowledgements()
 	}
-	c.writtenAt = now
-}
-
-// encodeFrames returns frames that are valid until the next call, and keeps items
-// as the core's next buffer.
-func (c *connection) encodeFrames(items []byte) []byte {
-	frames := protocol.AppendItemFrames(append(c.frameBuffer[:0], c.firstFrame...), items)
-	c.itemBuffer, c.frameBuffer, c.firstFrame = items, frames, nil
-	if cap(items) > maxRetainedBufferSize {
+	frames := protocol.AppendItemFrames(output.encoded, output.items)
+	c.frameBuffer, c.writtenAt = frames, now
+	if cap(output.items) > maxRetainedBufferSize {
 		c.itemBuffer, c.frameBuffer = nil, nil
 	}
 	return frames
+}
+
+// encodeStreamRequest returns the bytes that carry request outside the core's output. It requires the mutex once c has a reader.
+func (c *connection) encodeStreamRequest(request *meridianv1.Request) []byte {
+	c.path.RequireStream()
+	item := protocol.AppendItem(nil, request)
+	prefix, _ := c.path.EncodeOutput(nil, item, clock.Now())
+	return protocol.AppendFrame(prefix, item)
+}
+
+// sendStreamPing sends a PING that no loss of a datagram can delay. The caller holds the mutex.
+func (l *Link) sendStreamPing() {
+	l.connection.path.RequireStream()
+	l.core.SendPing()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/netio"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/multipath"
 )
 
 const fullBacklogRetryDelay = 5 * time.Millisecond
@@ -105,7 +106,7 @@ func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, inacti
 	connection.frames = protocol.NewFrameReader(connection.stream, protocol.MaxFrameSize)
 
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
-	err = connection.performHandshake(d.requiredCapability)
+	err = connection.performHandshake(d.requiredCapability, d.allowsDatagrams(socket))
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -165,9 +166,9 @@ func (c *firstByteConn) Read(data []byte) (int, error) {
 
 // performHandshake exchanges prefaces and a PING, which proves that the gateway
 // process is running and has accepted the client.
-func (c *connection) performHandshake(requiredCapability string) error {
+func (c *connection) performHandshake(requiredCapability string, allowsDatagrams bool) error {
 	ping := &meridianv1.Request{Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_PING, ListCapabilities: requiredCapability != ""}
-	handshake := protocol.AppendFrame(protocol.AppendPreface(nil, protocol.ClientMagic), protocol.AppendItem(nil, ping))
+	handshake := append(protocol.AppendPreface(nil, protocol.ClientMagic), c.encodeStreamRequest(ping)...)
 	// A host agent can reject a connection before this write. Its cause is still readable.
 	if _, err := c.stream.Write(handshake); err != nil && !c.address.isLocal() {
 		return err
@@ -178,6 +179,9 @@ func (c *connection) performHandshake(requiredCapability string) error {
 	for {
 		var frame meridianv1.ResponseFrame
 		payload, err := c.frames.ReadFrame()
+		if err == nil {
+			payload, err = c.path.ReceiveFrame(payload, clock.Now())
+		}
 		if err == nil {
 			err = frame.UnmarshalVT(payload)
 		}
@@ -195,7 +199,9 @@ func (c *connection) performHandshake(requiredCapability string) error {
 				if ping.ListCapabilities && !slices.Contains(response.Capabilities, requiredCapability) {
 					return fmt.Errorf("the gateway has no capability %q and must be upgraded", requiredCapability)
 				}
-				c.recordPong(response)
+				if c.recordPong(response); allowsDatagrams && len(response.DatagramSecret) == multipath.SecretSize {
+					c.path.SetSecret(multipath.Secret(response.DatagramSecret))
+				}
 				return nil
 			}
 		}

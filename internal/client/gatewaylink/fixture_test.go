@@ -136,7 +136,7 @@ func (f *fixture) serveSocket(index int, socket net.Conn) error {
 		if state == gatewaySlow {
 			time.Sleep(100 * time.Millisecond)
 		}
-		if request := frame.Requests[0]; request.Operation == meridianv1.Operation_OPERATION_PING && state != gatewayFrozen {
+		if request := frame.Requests[len(frame.Requests)-1]; request.Operation == meridianv1.Operation_OPERATION_PING && state != gatewayFrozen {
 			pong := &meridianv1.Response{Id: request.Id, GatewayDegraded: state == gatewayDegraded}
 			if state != gatewayWithoutStandbys {
 				pong.Standby, pong.StandbySpreadMs = request.Standby, clock.ToMilliseconds(testSpread)

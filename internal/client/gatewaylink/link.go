@@ -110,7 +110,7 @@ func (l *Link) Flush() clock.Instant {
 	if l.core.HasOutput() {
 		l.startWrite(l.connection)
 	}
-	return l.connection.liveness.getNextDeadline()
+	return min(l.connection.liveness.getNextDeadline(), l.connection.path.NextDeadline())
 }
 
 // HandOffOutput leaves the core's output to the writer goroutine, so that the next Flush

@@ -118,14 +118,19 @@ func (l *Link) CheckLiveness() {
 	if now.Sub(health.lastSentAt) >= idlePingInterval && !l.core.HasOutput() {
 		l.core.SendPing()
 	}
+	needsPing := l.connection.path.CheckTimeout(now)
+	if health.state == livenessAwaiting && now >= health.deadline {
+		health.startPing(now)
+		needsPing = true
+	}
+	if needsPing {
+		l.sendStreamPing()
+	}
 	if now < health.deadline {
 		return
 	}
 	switch health.state {
-	case livenessIdle:
-	case livenessAwaiting:
-		health.startPing(now)
-		l.core.SendPing()
+	case livenessIdle, livenessAwaiting:
 	case livenessPinging:
 		health.state, health.deadline = livenessSuspect, now.Add(disconnectTimeout)
 		l.startDialing()

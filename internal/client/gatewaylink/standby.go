@@ -151,7 +151,7 @@ func (l *Link) offerStandby(c *connection) (isAccepted bool) {
 
 func (l *Link) pingStandby() {
 	l.standby.isReady = false
-	go l.standby.connection.writePing(true)
+	go l.writePing(l.standby.connection, true)
 	l.scheduleStandbyStep(standbyPingInterval, func() {
 		if l.standby.isReady && l.standby.degradedPongCount < maxDegradedPongCount {
 			l.pingStandby()
@@ -162,11 +162,13 @@ func (l *Link) pingStandby() {
 }
 
 // writePing leaves the report of a failure to the reader.
-func (c *connection) writePing(isStandby bool) {
+func (l *Link) writePing(c *connection, isStandby bool) {
 	c.pingMutex.Lock()
 	defer c.pingMutex.Unlock()
-	ping := &meridianv1.Request{Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_PING, Standby: isStandby}
-	if _, err := c.stream.Write(protocol.AppendFrame(nil, protocol.AppendItem(nil, ping))); err != nil {
+	l.mutex.Lock()
+	frames := c.encodeStreamRequest(&meridianv1.Request{Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_PING, Standby: isStandby})
+	l.mutex.Unlock()
+	if _, err := c.stream.Write(frames); err != nil {
 		c.closeSocket()
 	}
 }
@@ -227,7 +229,7 @@ func (l *Link) activateStandby(ctx context.Context, endpoint string) (activated 
 	l.replaceStandby()
 	l.endUpdate()
 
-	go c.writePing(false)
+	go l.writePing(c, false)
 	var pong *meridianv1.Response
 	isTrusted := l.dialer.isStillTrusted(c)
 	if isTrusted {
