@@ -11,10 +11,15 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/multipath"
 )
 
+// minProbeInterval bounds the replies to probes, which no rate limit counts. A client leaves ten times as long between them.
+const minProbeInterval = multipath.RetransmissionTimeout / 10
+
 // datagramPath is a connection's second path, beside its socket (docs/design/datagrams.md).
 type datagramPath struct {
-	// isOffered is guarded by the connection's input lock.
+	// isOffered and probedAt are guarded by the connection's input lock.
 	isOffered bool
+	// probedAt is the time from Gateway.startedAt to the last answered probe, or 0.
+	probedAt time.Duration
 	// remoteAddress is that of the socket. TCP's handshake has shown that the client receives there.
 	remoteAddress netip.Addr
 	// source is nil unless a reply must name its source address.
@@ -39,9 +44,9 @@ func (c *connection) initializePath(remote netip.AddrPort) {
 
 // offerDatagrams adds the secret to the answer to the connection's first PING.
 func (c *connection) offerDatagrams(pong *meridianv1.Response) {
-	if reader, secret := c.gateway.datagrams, c.path.end.Secret(); reader != nil && !c.path.isOffered {
-		c.path.isOffered, pong.DatagramSecret = true, secret[:]
-		reader.addConnection(secret.ID(), c)
+	if reader := c.gateway.datagrams; reader != nil && !c.path.isOffered {
+		c.path.isOffered, pong.DatagramSecret = true, c.path.end.Secret()[:]
+		reader.addConnection(c.path.end.ID(), c)
 	}
 }
 
@@ -50,7 +55,7 @@ func (c *connection) closeInput() {
 	c.input.mutex.Lock()
 	defer c.input.mutex.Unlock()
 	if c.input.isClosed = true; c.path.isOffered {
-		c.gateway.datagrams.removeConnection(c.path.end.Secret().ID())
+		c.gateway.datagrams.removeConnection(c.path.end.ID())
 	}
 }
 
@@ -80,7 +85,7 @@ func (c *connection) readDatagram(reader *datagramReader, datagram []byte, route
 	if !c.acceptsDatagram(route) {
 		return false
 	}
-	input, err := c.openDatagram(reader, datagram, route)
+	input, err := c.openDatagram(reader, datagram, route, now)
 	if len(input.Items) > 0 {
 		var needsWriter bool
 		if needsWriter, err = c.addFrame(&reader.requestBuffer, input.Items, now); needsWriter {
@@ -94,7 +99,7 @@ func (c *connection) readDatagram(reader *datagramReader, datagram []byte, route
 	return input.IsValid
 }
 
-func (c *connection) openDatagram(reader *datagramReader, datagram []byte, route *netio.DatagramRoute) (multipath.Input, error) {
+func (c *connection) openDatagram(reader *datagramReader, datagram []byte, route *netio.DatagramRoute, now time.Time) (multipath.Input, error) {
 	p := &c.path
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -107,7 +112,8 @@ func (c *connection) openDatagram(reader *datagramReader, datagram []byte, route
 	if increase := p.end.CountLostDatagrams() - lostCount; increase > 0 {
 		c.gateway.counters.datagrams.lostCount.Add(uint64(increase))
 	}
-	if input.IsProbe {
+	if uptime := now.Sub(c.gateway.startedAt); input.IsProbe && (p.probedAt == 0 || uptime-p.probedAt >= minProbeInterval) {
+		p.probedAt = uptime
 		reader.probeReplies.Add(len(p.end.EncodeProbeReply(reader.probeReplies.NextBuffer())), route, p.source)
 		c.gateway.counters.datagrams.sentCount.Add(1)
 		c.recordDatagramFootprints()

@@ -35,10 +35,15 @@ type fixture struct {
 	config          *config.Config
 	loop            *actor.Loop
 	gateway         *Gateway
+	dialedAddress   string
 	disconnectCount atomic.Int64
 }
 
 func startFixture(t testing.TB, idleTimeout time.Duration) *fixture {
+	return startFixtureAt(t, "127.0.0.1:0", idleTimeout)
+}
+
+func startFixtureAt(t testing.TB, address string, idleTimeout time.Duration) *fixture {
 	f := &fixture{t: t, directory: t.TempDir()}
 	require.NoError(t, pki.CreateAuthority(f.directory))
 	require.NoError(t, pki.IssueNodeCertificate(f.directory, testNode, nil, time.Hour))
@@ -46,7 +51,7 @@ func startFixture(t testing.TB, idleTimeout time.Duration) *fixture {
 	require.NoError(t, err)
 	f.config = &config.Config{
 		Timing: config.Timing{UnreachableTimeout: testTimeout},
-		Nodes:  []config.Node{{Name: testNode, Region: "us-east", Group: "east", ClientAddress: "127.0.0.1:0", DataDirectory: f.directory}},
+		Nodes:  []config.Node{{Name: testNode, Region: "us-east", Group: "east", ClientAddress: address, DataDirectory: f.directory}},
 		Access: []config.AccessRule{
 			{Identity: "worker", Namespaces: []string{"orders"}, Rights: []string{"lock"}},
 			{Identity: "operator", Namespaces: []string{"*"}, Rights: []string{"admin"}},
@@ -59,6 +64,7 @@ func startFixture(t testing.TB, idleTimeout time.Duration) *fixture {
 	f.loop = actor.NewLoop(actor.LoopOptions{Ticker: ticker, Node: testNode, Config: func() *config.Config { return f.config }, Logger: logger, FlushOutput: func() {}, Send: f.answerEnvelope})
 	f.gateway, err = Start(Options{Loop: f.loop, Config: f.config, Node: testNode, Credentials: credentials, Logger: logger, IdleTimeout: idleTimeout})
 	require.NoError(t, err)
+	f.dialedAddress = f.gateway.Address().String()
 	f.loop.Deliver(&peerpb.Envelope{Body: &peerpb.Envelope_Directory{Directory: &meridianv1.Directory{
 		Index:      1,
 		Groups:     []*meridianv1.Group{{Name: "east", Region: "us-east"}},
@@ -138,7 +144,7 @@ type testClient struct {
 func (f *fixture) connect(identity string) *testClient { return f.dial(f.issueCredentials(identity)) }
 
 func (f *fixture) dial(credentials *tls.Config) *testClient {
-	conn, err := tls.Dial("tcp", f.gateway.Address().String(), credentials)
+	conn, err := tls.Dial("tcp", f.dialedAddress, credentials)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = conn.NetConn().Close() })
 	require.NoError(f.t, conn.SetDeadline(time.Now().Add(testTimeout)))

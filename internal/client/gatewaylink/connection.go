@@ -55,9 +55,9 @@ type connection struct {
 	activation  chan<- *meridianv1.Response
 	liveness    liveness
 	outputReady sync.Cond
-	path        multipath.ClientEnd
+	sequence    multipath.ClientEnd
 	// datagrams is nil until the first probe, and while the connection is not in use.
-	datagrams *datagramSocket
+	datagrams *datagramPath
 	// While isWriting, the writer goroutine owns stream's output and the fields after it.
 	isWriting               bool
 	itemBuffer, frameBuffer []byte
@@ -110,7 +110,7 @@ func (l *Link) dropConnection(cause error) {
 func (l *Link) detachConnection() (previous *connection) {
 	if previous, l.connection = l.connection, nil; previous != nil {
 		previous.outputReady.Signal()
-		previous.closeDatagramSocket()
+		previous.closeDatagramPath()
 	}
 	return previous
 }
@@ -129,10 +129,10 @@ func (l *Link) readResponses(connection *connection) {
 		l.mutex.Lock()
 		now := clock.Now()
 		if err == nil {
-			items, err = connection.path.ReceiveFrame(items, now)
+			items, err = connection.sequence.ReceiveFrame(items, now)
 		}
 		if l.connection == connection {
-			isOpen = l.handleResponses(now, items, err)
+			isOpen = l.handleResponses(now, items, err, l.hooks.FinishReceive)
 		} else {
 			isOpen = l.handleStandbyInput(connection, items, err)
 		}
@@ -141,8 +141,8 @@ func (l *Link) readResponses(connection *connection) {
 }
 
 // handleResponses takes the result of a read from either path of the connection in use.
-// The caller holds the mutex, which may be released meanwhile.
-func (l *Link) handleResponses(now clock.Instant, items []byte, err error) (isOpen bool) {
+// The caller holds the mutex. finish is Hooks.FinishReceive or Hooks.FinishUpdate.
+func (l *Link) handleResponses(now clock.Instant, items []byte, err error, finish func()) (isOpen bool) {
 	if err == nil && len(items) == 0 {
 		return true
 	}
@@ -166,7 +166,7 @@ func (l *Link) handleResponses(now clock.Instant, items []byte, err error) (isOp
 	if isRedirected {
 		l.startRedirect(address)
 	}
-	l.hooks.FinishReceive()
+	finish()
 	return true
 }
 
@@ -226,7 +226,7 @@ func (l *Link) writeRequests(connection *connection) {
 // output is one write. It is valid until the next one.
 type output struct {
 	// encoded is a datagram for datagrams or, if that is nil, what precedes the frames of items on the stream.
-	datagrams      *datagramSocket
+	datagrams      *datagramPath
 	encoded, items []byte
 }
 
@@ -241,7 +241,7 @@ func (l *Link) takeOutput(c *connection) output {
 	if c.firstItem != nil {
 		items, c.firstItem = append(c.firstItem, items...), nil
 	}
-	encoded, isDatagram := c.path.EncodeOutput(c.frameBuffer, items, l.core.Now())
+	encoded, isDatagram := c.sequence.EncodeOutput(c.frameBuffer, items, l.core.Now())
 	if c.itemBuffer, c.frameBuffer = items, encoded; isDatagram {
 		return output{datagrams: c.datagrams, encoded: encoded}
 	}
@@ -264,14 +264,14 @@ func (c *connection) prepareStreamWrite(output output, now clock.Instant) []byte
 
 // encodeStreamRequest returns the bytes that carry request outside the core's output. It requires the mutex once c has a reader.
 func (c *connection) encodeStreamRequest(request *meridianv1.Request) []byte {
-	c.path.RequireStream()
+	c.sequence.RequireStream()
 	item := protocol.AppendItem(nil, request)
-	prefix, _ := c.path.EncodeOutput(nil, item, clock.Now())
+	prefix, _ := c.sequence.EncodeOutput(nil, item, clock.Now())
 	return protocol.AppendFrame(prefix, item)
 }
 
 // sendStreamPing sends a PING that no loss of a datagram can delay. The caller holds the mutex.
 func (l *Link) sendStreamPing() {
-	l.connection.path.RequireStream()
+	l.connection.sequence.RequireStream()
 	l.core.SendPing()
 }

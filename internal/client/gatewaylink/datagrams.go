@@ -1,20 +1,23 @@
 package gatewaylink
 
 import (
-	"errors"
 	"net"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/netio"
 	"github.com/cinderholt/meridian/internal/protocol"
-	"github.com/cinderholt/meridian/internal/protocol/multipath"
 )
 
-// datagramSocket is the UDP socket of the connection in use (docs/design/datagrams.md).
-type datagramSocket struct {
-	conn       *net.UDPConn
-	socket     *netio.Socket
+// datagramPath is the second path of the connection in use (docs/design/datagrams.md).
+type datagramPath struct {
+	link       *Link
+	connection *connection
+	id         uint64
+	socket     *datagramSocket
+	writer     *netio.Socket
+	// footprints.Read belongs to the socket's reader, which completes both under the link's mutex once hasKeys.
 	footprints netio.Footprints
+	hasKeys    bool
 }
 
 // allowsDatagrams is false for a socket that may be a tunnel, and for a host agent, whose writes are large.
@@ -25,61 +28,55 @@ func (d *dialer) allowsDatagrams(socket net.Conn) bool {
 
 // probeDatagramPath sends a probe if one is due. Without a socket, the probe counts as lost. The caller holds the mutex.
 func (l *Link) probeDatagramPath(c *connection) {
-	if probe := c.path.TakeProbe(l.core.Now()); probe != nil && (c.datagrams != nil || l.openDatagramSocket(c) == nil) {
+	if probe := c.sequence.TakeProbe(l.core.Now()); probe != nil && (c.datagrams != nil || l.openDatagramPath(c) == nil) {
 		c.datagrams.send(probe)
 	}
 }
 
-// openDatagramSocket uses the addresses of the TCP socket, because the gateway accepts no other source.
-func (l *Link) openDatagramSocket(c *connection) error {
-	local, remote := c.socket.LocalAddr().(*net.TCPAddr), c.socket.RemoteAddr().(*net.TCPAddr)
-	conn, err := net.DialUDP("udp", &net.UDPAddr{IP: local.IP, Zone: local.Zone}, net.UDPAddrFromAddrPort(remote.AddrPort()))
-	if err != nil {
-		return err
-	}
-	socket, err := netio.NewSocket(conn)
-	if err != nil {
-		return errors.Join(err, conn.Close())
-	}
-	c.datagrams = &datagramSocket{conn: conn, socket: socket}
+func (l *Link) openDatagramPath(c *connection) error {
+	p := &datagramPath{link: l, connection: c, id: c.sequence.ID()}
 	for _, state := range l.listState(c) {
-		c.datagrams.footprints.Read.AddObject(state)
+		p.footprints.Read.AddObject(state)
 	}
-	c.datagrams.footprints.AddSocket(socket)
-	go l.readDatagrams(c, c.datagrams)
-	return nil
+	err := p.joinSocket(socketAddresses{c.socket.LocalAddr().(*net.TCPAddr).AddrPort().Addr(), c.socket.RemoteAddr().(*net.TCPAddr).AddrPort()})
+	if err == nil {
+		c.datagrams = p
+		p.footprints.Write.AddObject(p.writer)
+		p.footprints.Write.AddObject(p.writer, "write", "run")
+	}
+	return err
 }
 
-// closeDatagramSocket does nothing without one. The caller holds the mutex.
-func (c *connection) closeDatagramSocket() {
+// closeDatagramPath does nothing without one. The caller holds the mutex.
+func (c *connection) closeDatagramPath() {
 	if c.datagrams != nil {
-		c.datagrams.conn.Close()
+		c.datagrams.leaveSocket()
 		c.datagrams = nil
-		c.path.ResetConfirmation()
+		c.sequence.ResetConfirmation()
 	}
 }
 
-// send treats an error, such as a firewall's rejection, as a loss.
-func (s *datagramSocket) send(datagram []byte) { _, _ = s.socket.TryWrite(datagram) }
+// send treats an error, such as a firewall's rejection, as a loss. The caller must be the connection's writer.
+func (p *datagramPath) send(datagram []byte) { _, _ = p.writer.TryWrite(datagram) }
 
-// readDatagrams runs until s is closed.
-func (l *Link) readDatagrams(c *connection, s *datagramSocket) {
-	buffer, hasKeys := make([]byte, multipath.MaxDatagramSize), false
-	for {
-		size, err := s.socket.Read(buffer) // Any other error reports an ICMP message.
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		l.mutex.Lock()
-		if c.datagrams == s {
-			now := clock.Now()
-			items, err := c.path.ReceiveDatagram(buffer[:size], now)
-			if !hasKeys && len(items) > 0 {
-				hasKeys = true
-				c.path.AddKeys(&s.footprints.Read, &s.footprints.Write)
-			}
-			l.handleResponses(now, items, err)
-		}
-		l.mutex.Unlock()
+// handleDatagram runs the link's callbacks itself only if a slow one would delay no other link.
+func (p *datagramPath) handleDatagram(datagram []byte, isSocketShared bool) {
+	p.footprints.Read.Prefetch()
+	l, c := p.link, p.connection
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c.datagrams != p {
+		return
 	}
+	now := clock.Now()
+	items, err := c.sequence.ReceiveDatagram(datagram, now)
+	if !p.hasKeys && len(items) > 0 {
+		p.hasKeys = true
+		c.sequence.AddKeys(&p.footprints.Read, &p.footprints.Write)
+	}
+	finish := l.hooks.FinishReceive
+	if isSocketShared {
+		finish = l.hooks.FinishUpdate
+	}
+	l.handleResponses(now, items, err, finish)
 }

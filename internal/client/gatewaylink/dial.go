@@ -180,7 +180,7 @@ func (c *connection) performHandshake(requiredCapability string, allowsDatagrams
 		var frame meridianv1.ResponseFrame
 		payload, err := c.frames.ReadFrame()
 		if err == nil {
-			payload, err = c.path.ReceiveFrame(payload, clock.Now())
+			payload, err = c.sequence.ReceiveFrame(payload, clock.Now())
 		}
 		if err == nil {
 			err = frame.UnmarshalVT(payload)
@@ -200,7 +200,7 @@ func (c *connection) performHandshake(requiredCapability string, allowsDatagrams
 					return fmt.Errorf("the gateway has no capability %q and must be upgraded", requiredCapability)
 				}
 				if c.recordPong(response); allowsDatagrams && len(response.DatagramSecret) == multipath.SecretSize {
-					c.path.SetSecret(multipath.Secret(response.DatagramSecret))
+					c.sequence.SetSecret(multipath.Secret(response.DatagramSecret))
 				}
 				return nil
 			}

@@ -36,7 +36,7 @@ type Hooks struct {
 	PrepareConnection func(isLocal bool, position protocol.DirectoryPosition)
 	// FinishUpdate follows the link's calls into the core, and must lead to Link.Flush.
 	FinishUpdate func()
-	// FinishReceive replaces FinishUpdate after Core.Receive. It may release the mutex meanwhile.
+	// FinishReceive may replace FinishUpdate after Core.Receive. It may release the mutex meanwhile, and block.
 	FinishReceive func()
 	// ReportDialFailure follows each failed pass over the addresses while there is no connection.
 	ReportDialFailure func(err error)
@@ -110,7 +110,7 @@ func (l *Link) Flush() clock.Instant {
 	if l.core.HasOutput() {
 		l.startWrite(l.connection)
 	}
-	return min(l.connection.liveness.getNextDeadline(), l.connection.path.NextDeadline())
+	return min(l.connection.liveness.getNextDeadline(), l.connection.sequence.NextDeadline())
 }
 
 // HandOffOutput leaves the core's output to the writer goroutine, so that the next Flush

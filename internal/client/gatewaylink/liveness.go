@@ -118,7 +118,7 @@ func (l *Link) CheckLiveness() {
 	if now.Sub(health.lastSentAt) >= idlePingInterval && !l.core.HasOutput() {
 		l.core.SendPing()
 	}
-	needsPing := l.connection.path.CheckTimeout(now)
+	needsPing := l.connection.sequence.CheckTimeout(now)
 	if health.state == livenessAwaiting && now >= health.deadline {
 		health.startPing(now)
 		needsPing = true

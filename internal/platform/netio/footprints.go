@@ -26,17 +26,12 @@ func (f *Footprints) AddTLS(stream *tls.Conn) {
 	f.Write.AddObject(stream, "out", "cipher", "aead")
 }
 
-// AddConn adds conn and its socket.
+// AddConn adds conn, which then prefetches f.Read after each wait for input.
 func (f *Footprints) AddConn(conn *Conn) {
 	f.AddShared(conn)
-	f.AddSocket(conn.socket)
-}
-
-// AddSocket adds socket, which then prefetches f.Read after each wait for input.
-func (f *Footprints) AddSocket(socket *Socket) {
-	f.AddShared(socket)
-	f.AddShared(socket.raw)
-	f.AddShared(socket.raw, "fd")
-	f.Write.AddObject(socket, "write", "run")
-	socket.read.footprint = &f.Read
+	f.AddShared(conn.socket)
+	f.AddShared(conn.socket.raw)
+	f.AddShared(conn.socket.raw, "fd")
+	f.Write.AddObject(conn.socket, "write", "run")
+	conn.socket.read.footprint = &f.Read
 }

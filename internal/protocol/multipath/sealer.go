@@ -27,9 +27,6 @@ const (
 // Secret identifies and protects the datagrams of one connection. It must be random.
 type Secret [SecretSize]byte
 
-// ID returns the part of s that is not confidential.
-func (s *Secret) ID() uint64 { return binary.BigEndian.Uint64(s[:]) }
-
 // ParseID returns the ID of the path that datagram claims to belong to, or 0 if it is too short.
 func ParseID(datagram []byte) uint64 {
 	if len(datagram) < overheadSize {
@@ -55,6 +52,9 @@ type sealer struct {
 	secret                              Secret
 	ownName, peerName                   string
 }
+
+// ID returns the part of the secret that is not confidential.
+func (s *sealer) ID() uint64 { return binary.BigEndian.Uint64(s.secret[:]) }
 
 func (s *sealer) deriveKey(senderName string, number uint64) cipher.AEAD {
 	// These calls fail only for invalid sizes.

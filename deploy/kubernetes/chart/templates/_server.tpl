@@ -47,6 +47,7 @@ containers:
       - {name: peer, containerPort: 7400}
       - {name: peer-udp, containerPort: 7400, protocol: UDP}
       - {name: client, containerPort: 7401}
+      - {name: client-udp, containerPort: 7401, protocol: UDP}
       - {name: https, containerPort: 7402}
       - {name: probe, containerPort: 7403}
     # A node answers once it has loaded its log.

@@ -14,4 +14,5 @@ spec:
     - {name: peer, port: 7400}
     - {name: peer-udp, port: 7400, protocol: UDP}
     - {name: client, port: 7401}
+    - {name: client-udp, port: 7401, protocol: UDP}
     - {name: https, port: 7402}
