@@ -179,24 +179,42 @@ func TestRevocationAndCloseEndTheDatagramPath(t *testing.T) {
 	require.NoError(t, pki.RevokeCertificate(f.directory, serial, ""))
 	require.NoError(t, f.gateway.options.Credentials.Reload())
 	require.Len(t, f.gateway.options.Credentials.RecheckPeers(), 1)
+	polltest.WaitUntil(t, testTimeout/2, func() bool { return f.getCounter("gateway_connections_closed") == 2 })
 	f.requireRejection(revoked, revoked.encodeDatagram(newAcquire()))
 }
 
 func TestFloodInDatagramsPausesItsConnection(t *testing.T) {
 	f := startFixture(t, testTimeout)
 	client := f.connectWithDatagrams("worker")
-	connection := f.findConnection(client)
-	connection.identity.ChargeLocalCost(1<<40, time.Now()) // The identity's other connections have flooded.
+	connection, pause := f.findConnection(client), make(chan struct{})
 	for isPaused := false; !isPaused; {
 		require.Less(t, client.lastID, uint64(10_000), "the connection is not paused")
+		connection.identity.ChargeLocalCost(1<<28, time.Now()) // The identity's other connections flood too.
 		client.sendDatagram(client.encodeDatagram(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_PING}))
 		client.readDatagram()
 		connection.input.mutex.Lock()
-		isPaused = connection.input.pause != nil
+		if isPaused = connection.input.pause != nil; isPaused {
+			connection.input.pause = pause // The test decides when it ends.
+		}
 		connection.input.mutex.Unlock()
 	}
-	polltest.WaitUntil(t, testTimeout, func() bool { return f.getCounter("gateway_datagrams_received") == client.lastID-1 })
-	f.requireRejection(client, client.encodeDatagram(newGet(0)))
+	datagram := client.encodeDatagram(newGet(0))
+	f.requireRejection(client, datagram)
+	close(pause)
+	client.sendDatagram(datagram)
+	require.Len(t, client.readDatagram(), 1)
+}
+
+func TestFloodOfProbesGetsFewReplies(t *testing.T) {
+	f := startFixture(t, 0)
+	client, start := f.connectWithDatagrams("worker"), time.Now()
+	client.end.ResetConfirmation()
+	const probeCount = 200
+	for index := range probeCount {
+		client.sendDatagram(client.end.TakeProbe(testTime.Add(time.Duration(index) * time.Hour)))
+	}
+	polltest.WaitUntil(t, testTimeout, func() bool { return f.getCounter("gateway_datagrams_received") == 1+probeCount })
+	require.LessOrEqual(t, f.getCounter("gateway_datagrams_sent"), uint64(2+time.Since(start)/minProbeInterval))
 }
 
 // The test holds the input lock as a socket's reader does whose requests are not yet submitted.
