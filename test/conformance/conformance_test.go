@@ -6,6 +6,7 @@ package conformance_test
 import (
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -121,6 +122,9 @@ func TestClients(t *testing.T) {
 			if slices.Contains(languagesWithModes, language) {
 				startSubtest(name, func(t *testing.T) { runScenario(newFixture(t, cluster, binary, []string{driverPath})) })
 			}
+		}
+		if slices.Contains(datagramLanguages, language) && runtime.GOOS == "linux" {
+			startSubtest("LostDatagramsAreRepeated", func(t *testing.T) { checkLostDatagramsAreRepeated(newFixture(t, cluster, binary, []string{driverPath})) })
 		}
 		for name, file := range readVectorFiles(t) {
 			startSubtest("Vectors/"+name, func(t *testing.T) { runVectors(t, driverPath, file) })

@@ -55,6 +55,10 @@ func TestDatagramMatchesTheSpecification(t *testing.T) {
 	client, _ := newEnds()
 	client.sentSize, client.acknowledgedSize, client.receivedSize, client.skippedCount = 5, 5, 6, 7
 	require.Equal(t, "706174682d69643a000000000000000153a237dc13a30dbb5487d2dbf8355b4c1840c71c58658f139cc79f3f1c1b32818a46ef7bd0abf98a3899", hex.EncodeToString(client.encodeDatagram(nil, []byte("\x0a\x02\x08\x09"), false)))
+
+	client, _ = newEnds()
+	client.sentNumber = 1<<epochShift - 1
+	require.Equal(t, "706174682d69643a0000000000400000e8e58025f8c2b24d71163d4aaaf02a0fcd9275f31bc6f86e9077ef76369cd31b4bb23a9081cf", hex.EncodeToString(client.encodeProbe(nil)))
 }
 
 func TestSegmentWithAGapOrAFalseAcknowledgementIsAnError(t *testing.T) {

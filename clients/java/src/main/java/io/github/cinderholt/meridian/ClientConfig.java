@@ -19,13 +19,16 @@ import java.util.stream.Stream;
  *     the machine's ID
  * @param onlyListedEndpoints prevents redirects to gateways that {@code endpoints} does not list
  * @param hostResolver resolves the host names of endpoints
+ * @param onlyTcp keeps small requests out of UDP datagrams, which lower their latency and cost.
+ *     Where UDP is blocked, the client uses TCP without it
  */
 public record ClientConfig(
     List<String> endpoints,
     TlsFiles tls,
     String hostId,
     boolean onlyListedEndpoints,
-    HostResolver hostResolver) {
+    HostResolver hostResolver,
+    boolean onlyTcp) {
   private static final List<String> TLS_VARIABLES =
       List.of("MERIDIAN_CA_FILE", "MERIDIAN_CERT_FILE", "MERIDIAN_KEY_FILE");
 
@@ -46,6 +49,16 @@ public record ClientConfig(
     Objects.requireNonNull(hostResolver, "hostResolver");
   }
 
+  /** Allows datagrams. */
+  public ClientConfig(
+      List<String> endpoints,
+      TlsFiles tls,
+      String hostId,
+      boolean onlyListedEndpoints,
+      HostResolver hostResolver) {
+    this(endpoints, tls, hostId, onlyListedEndpoints, hostResolver, false);
+  }
+
   /** Returns a configuration without TLS. */
   public static ClientConfig of(String... endpoints) {
     return new ClientConfig(List.of(endpoints), null, "", false, InetAddress::getAllByName);
@@ -63,12 +76,10 @@ public record ClientConfig(
             .toArray(String[]::new);
     Arguments.check(
         endpoints.length > 0, "MERIDIAN_ENDPOINTS must list at least one gateway as host:port");
-    String onlyListed = readVariable("MERIDIAN_ONLY_LISTED_ENDPOINTS");
-    Arguments.check(
-        onlyListed.matches("(?i)true|false|"),
-        "MERIDIAN_ONLY_LISTED_ENDPOINTS (%s) must be true or false",
-        onlyListed);
-    ClientConfig config = of(endpoints).withOnlyListedEndpoints(Boolean.parseBoolean(onlyListed));
+    ClientConfig config =
+        of(endpoints)
+            .withOnlyListedEndpoints(readBooleanVariable("MERIDIAN_ONLY_LISTED_ENDPOINTS"))
+            .withOnlyTcp(readBooleanVariable("MERIDIAN_ONLY_TCP"));
     List<Path> paths =
         TLS_VARIABLES.stream()
             .map(ClientConfig::readVariable)
@@ -83,19 +94,29 @@ public record ClientConfig(
   }
 
   public ClientConfig withTls(TlsFiles tls) {
-    return new ClientConfig(endpoints, tls, hostId, onlyListedEndpoints, hostResolver);
+    return new ClientConfig(endpoints, tls, hostId, onlyListedEndpoints, hostResolver, onlyTcp);
   }
 
   public ClientConfig withHostId(String hostId) {
-    return new ClientConfig(endpoints, tls, hostId, onlyListedEndpoints, hostResolver);
+    return new ClientConfig(endpoints, tls, hostId, onlyListedEndpoints, hostResolver, onlyTcp);
   }
 
   public ClientConfig withOnlyListedEndpoints(boolean onlyListedEndpoints) {
-    return new ClientConfig(endpoints, tls, hostId, onlyListedEndpoints, hostResolver);
+    return new ClientConfig(endpoints, tls, hostId, onlyListedEndpoints, hostResolver, onlyTcp);
   }
 
   public ClientConfig withHostResolver(HostResolver hostResolver) {
-    return new ClientConfig(endpoints, tls, hostId, onlyListedEndpoints, hostResolver);
+    return new ClientConfig(endpoints, tls, hostId, onlyListedEndpoints, hostResolver, onlyTcp);
+  }
+
+  public ClientConfig withOnlyTcp(boolean onlyTcp) {
+    return new ClientConfig(endpoints, tls, hostId, onlyListedEndpoints, hostResolver, onlyTcp);
+  }
+
+  private static boolean readBooleanVariable(String name) {
+    String value = readVariable(name);
+    Arguments.check(value.matches("(?i)true|false|"), "%s (%s) must be true or false", name, value);
+    return Boolean.parseBoolean(value);
   }
 
   private static String readVariable(String name) {

@@ -10,18 +10,15 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.DatagramPacket;
 import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.UnixDomainSocketAddress;
-import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import meridian.v1.Wire.Operation;
 import meridian.v1.Wire.Request;
-import meridian.v1.Wire.RequestFrame;
 import meridian.v1.Wire.Response;
 import meridian.v1.Wire.ResponseFrame;
 import meridian.v1.Wire.Status;
@@ -30,9 +27,6 @@ import meridian.v1.Wire.Status;
 final class Connection {
   /** Bounds one attempt, handshakes included. */
   static final long DIAL_TIMEOUT_MS = 5000;
-
-  /** A frame takes no further request once it has this size. */
-  private static final int FLUSH_SIZE = 16 << 10;
 
   private static final Request PING =
       Request.newBuilder().setId(Channel.PING_ID).setOperation(Operation.OPERATION_PING).build();
@@ -50,13 +44,16 @@ final class Connection {
   final SocketAddress address;
   private final Scheduler scheduler;
   private final Transport transport;
-  private final BlockingQueue<Request> unwritten = new LinkedBlockingQueue<>(List.of(PING));
+  private final Sequence sequence = new Sequence();
+  private final RequestWriter requests = new RequestWriter(sequence);
   private final CountDownLatch connected = new CountDownLatch(1);
   private final CountDownLatch awaitsInput = new CountDownLatch(1);
   private volatile CountDownLatch handshakeEnded = new CountDownLatch(1);
   private volatile Response firstPong;
   private volatile IOException closeCause;
   private Thread writer;
+  private byte[] datagramSecret = {};
+  private DatagramPath datagrams;
   private LivenessMonitor liveness;
   private Listener listener;
   private boolean isStandby;
@@ -73,6 +70,7 @@ final class Connection {
     this.scheduler = scheduler;
     this.address = address;
     transport = isToAgent() ? new UnixTransport(address) : new TcpTransport(address, credentials);
+    requests.addRequest(PING);
   }
 
   /**
@@ -94,12 +92,46 @@ final class Connection {
     }
   }
 
+  /** Lets small requests take UDP, if the gateway offers that. After a failure they take TCP. */
+  void openDatagramPath() {
+    byte[] secret = datagramSecret;
+    if (secret.length == DatagramSealer.SECRET_SIZE && transport instanceof TcpTransport socket) {
+      try {
+        DatagramPath path = new DatagramPath(socket, sequence);
+        datagrams = path;
+        Runnable task =
+            () -> path.readDatagrams(secret, it -> scheduler.runLocked(() -> handleDatagram(it)));
+        Scheduler.createThread("datagrams", scheduler.recordFailures(task)).start();
+        requests.setDatagrams(path);
+      } catch (IOException | OutOfMemoryError error) {
+        closeDatagramPath();
+      }
+    }
+  }
+
+  void closeDatagramPath() {
+    if (datagrams != null) {
+      requests.setDatagrams(null);
+      datagrams.close();
+      datagrams = null;
+    }
+  }
+
+  /** Returns whether the caller must send a PING, because a datagram may be lost. */
+  boolean checkDatagramTimeout() {
+    return sequence.checkTimeout(BootClock.now());
+  }
+
+  boolean needsTimeoutCheck() {
+    return requests.needsTimeoutCheck();
+  }
+
   /** Makes the connection a standby, or keeps it one. */
   void sendStandbyPing() {
     isStandby = true;
     handshakeEnded.countDown();
     liveness.stop();
-    unwritten.add(STANDBY_PING);
+    requests.addRequest(STANDBY_PING);
   }
 
   /** Sends a PING, and runs {@code onAnswer} at the answer to that PING. */
@@ -112,7 +144,7 @@ final class Connection {
   void sendActivation() {
     if (closeCause == null) {
       handshakeEnded = new CountDownLatch(1);
-      unwritten.add(PING);
+      requests.addRequest(PING);
     }
   }
 
@@ -154,7 +186,7 @@ final class Connection {
   void sendRequest(Request request) {
     if (closeCause == null) {
       liveness.recordRequest();
-      unwritten.add(request);
+      requests.addRequest(request);
     }
   }
 
@@ -196,6 +228,7 @@ final class Connection {
 
   private void releaseResources(IOException cause) {
     closeCause = cause;
+    closeDatagramPath();
     try {
       transport.close();
     } catch (IOException error) {
@@ -224,8 +257,10 @@ final class Connection {
       awaitsInput.countDown();
       Framing.readPreface(input);
       while (closeCause == null) {
-        ResponseFrame frame = Framing.readFrame(input);
-        scheduler.runLocked(() -> frame.getResponsesList().forEach(this::handleResponse));
+        byte[] payload = Framing.readFrame(input);
+        // An ordinary frame may be large, and all of it is new, so it is parsed without the mutex.
+        ResponseFrame frame = Segment.isSegment(payload) ? null : ResponseFrame.parseFrom(payload);
+        scheduler.runLocked(() -> handleFrame(payload, frame));
       }
     } catch (IOException error) {
       close(
@@ -235,6 +270,33 @@ final class Connection {
     } catch (RuntimeException | OutOfMemoryError error) {
       close(new IOException(error));
     }
+  }
+
+  /** {@code frame} is null if {@code payload} is a segment. */
+  private void handleFrame(byte[] payload, ResponseFrame frame) {
+    try {
+      byte[] items = sequence.receiveFrame(payload, BootClock.now());
+      handleResponses(frame == null ? ResponseFrame.parseFrom(items) : frame);
+    } catch (IOException error) {
+      close(error);
+    }
+  }
+
+  private void handleDatagram(DatagramPacket packet) {
+    try {
+      byte[] items =
+          sequence.receiveDatagram(packet.getData(), packet.getLength(), BootClock.now());
+      if (items.length > 0 && closeCause == null) {
+        liveness.recordInput();
+        handleResponses(ResponseFrame.parseFrom(items));
+      }
+    } catch (IOException error) {
+      close(error);
+    }
+  }
+
+  private void handleResponses(ResponseFrame frame) {
+    frame.getResponsesList().forEach(this::handleResponse);
   }
 
   /** Part of a large frame also shows that the gateway is alive. */
@@ -275,15 +337,7 @@ final class Connection {
     try {
       Framing.writePreface(output);
       while (closeCause == null) {
-        RequestFrame.Builder frame = RequestFrame.newBuilder();
-        int size = 0;
-        for (Request request = unwritten.take();
-            request != null;
-            request = size < FLUSH_SIZE ? unwritten.poll() : null) {
-          frame.addRequests(request);
-          size += request.getSerializedSize();
-        }
-        Framing.writeFrame(output, frame.build());
+        requests.writeNextFrame(output);
       }
     } catch (IOException error) {
       close(error);
@@ -331,6 +385,9 @@ final class Connection {
   }
 
   private void finishHandshake(Response pong) {
+    if (firstPong == null) {
+      datagramSecret = pong.getDatagramSecret().toByteArray();
+    }
     liveness = new LivenessMonitor(this, scheduler);
     isStandby = false;
     unansweredPingCount = 0;

@@ -6,8 +6,6 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
-import meridian.v1.Wire.RequestFrame;
-import meridian.v1.Wire.ResponseFrame;
 
 /** The preface and the frames of a connection. */
 final class Framing {
@@ -29,22 +27,24 @@ final class Framing {
     }
   }
 
-  static void writeFrame(OutputStream output, RequestFrame frame) throws IOException {
-    byte[] payload = frame.toByteArray();
-    output.write(
-        ByteBuffer.allocate(Integer.BYTES + payload.length)
-            .putInt(payload.length)
-            .put(payload)
-            .array());
+  /** Writes a frame for each of the payloads at once. {@code first} may be null. */
+  static void writeFrames(OutputStream output, byte[] first, byte[] second) throws IOException {
+    int firstSize = first == null ? 0 : Integer.BYTES + first.length;
+    ByteBuffer frames = ByteBuffer.allocate(firstSize + Integer.BYTES + second.length);
+    if (first != null) {
+      frames.putInt(first.length).put(first);
+    }
+    output.write(frames.putInt(second.length).put(second).array());
   }
 
-  static ResponseFrame readFrame(DataInputStream input) throws IOException {
+  /** Returns the payload of the next frame. */
+  static byte[] readFrame(DataInputStream input) throws IOException {
     long size = Integer.toUnsignedLong(input.readInt());
     if (size > MAX_FRAME_SIZE) {
       throw new IOException("frame size (" + size + ") must not exceed " + MAX_FRAME_SIZE);
     }
     byte[] payload = new byte[(int) size];
     input.readFully(payload);
-    return ResponseFrame.parseFrom(payload);
+    return payload;
   }
 }

@@ -226,6 +226,7 @@ public final class Link implements Connection.Listener {
       Connection previous = connection;
       connection = null;
       previous.setListener(null);
+      previous.closeDatagramPath();
       scheduler.schedule(delayMs, () -> standby.offer(previous));
     }
   }
@@ -241,6 +242,9 @@ public final class Link implements Connection.Listener {
     region = next.getFirstPong().getMessage();
     next.setListener(this);
     standby.review(next);
+    if (!config.onlyTcp()) {
+      next.openDatagramPath();
+    }
     if (!next.isToAgent()) {
       String address = config.onlyListedEndpoints() ? "" : Addresses.formatAddress(next.address);
       Host.Builder host = Host.newBuilder().setId(hostId).setDialedAddress(address);

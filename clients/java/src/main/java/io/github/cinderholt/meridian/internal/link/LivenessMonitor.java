@@ -107,7 +107,7 @@ final class LivenessMonitor {
   }
 
   private void handleTick() {
-    if (unansweredCount == 0) {
+    if (unansweredCount == 0 && !connection.needsTimeoutCheck()) {
       startIdleTimer();
       return;
     }
@@ -120,7 +120,9 @@ final class LivenessMonitor {
     if (unresponsiveTicks == PING_TICKS && BootClock.now() >= busyUntil) {
       timeoutTicks = MIN_TIMEOUT_TICKS;
     }
-    if (unresponsiveTicks == PING_TICKS || ticksSinceRequest * TICK_MS >= IDLE_PING_INTERVAL_MS) {
+    if (connection.checkDatagramTimeout()
+        || unresponsiveTicks == PING_TICKS
+        || ticksSinceRequest * TICK_MS >= IDLE_PING_INTERVAL_MS) {
       connection.sendPing();
     }
     int overdueTicks = unresponsiveTicks - PING_TICKS - timeoutTicks;
