@@ -71,6 +71,7 @@ var entryPoints = map[string]limitKind{
 	`ADMIN admin{add_group{}}`:                             limitedByActionRate,
 	`ADMIN admin{remove_group{}}`:                          limitedByActionRate,
 	`ADMIN admin{set_duration{}}`:                          limitedByActionRate,
+	`ADMIN admin{finish_upgrade{}}`:                        limitedByActionRate,
 	`ADMIN admin{attest_destroyed{}}`:                      limitedByActionRate,
 	`ADMIN admin{attest_disk_current{}}`:                   limitedByActionRate,
 	`ADMIN admin{attest_stopped{}}`:                        limitedByActionRate,
