@@ -124,7 +124,9 @@ func TestClients(t *testing.T) {
 			}
 		}
 		if slices.Contains(datagramLanguages, language) && runtime.GOOS == "linux" {
-			startSubtest("LostDatagramsAreRepeated", func(t *testing.T) { checkLostDatagramsAreRepeated(newFixture(t, cluster, binary, []string{driverPath})) })
+			startSubtest("LostDatagramsAreRepeated", func(t *testing.T) {
+				checkLostDatagramsAreRepeated(newFixture(t, cluster, binary, []string{driverPath}))
+			})
 		}
 		for name, file := range readVectorFiles(t) {
 			startSubtest("Vectors/"+name, func(t *testing.T) { runVectors(t, driverPath, file) })
