@@ -67,7 +67,7 @@ func (r *Router) promiseAvailabilityEvent(connection protocol.ConnectionID, fail
 	current.rejectionCounts[connection]++
 }
 
-// deliverLeaseRejections is deliverSegments for a reply in which the owner has rejected requests for lack of a lease.
+// deliverLeaseRejections is deliverSegments for a reply in which the owner has rejected requests for lack of a lease, or for a frozen table.
 func (r *Router) deliverLeaseRejections(segments []byte) error {
 	for len(segments) > 0 {
 		segment, rest, err := protocol.CutSegment(segments)
@@ -78,6 +78,7 @@ func (r *Router) deliverLeaseRejections(segments []byte) error {
 		if err != nil {
 			return err
 		}
+		frame.Responses = slices.DeleteFunc(frame.Responses, func(response *meridianv1.Response) bool { return r.holdRetry(segment.Connection, response) })
 		for _, response := range frame.Responses {
 			r.promiseAvailabilityEvent(segment.Connection, response)
 		}

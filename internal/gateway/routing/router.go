@@ -51,6 +51,7 @@ type Router struct {
 	groups           []*group
 	unrouted         []unroutedRun
 	unroutedSize     int
+	retryHolds       retryHoldTable
 	outages          outageTable
 	connections      map[protocol.ConnectionID]*Connection
 	// localGatewayCount is derived from windowConfig.
@@ -240,6 +241,7 @@ func (r *Router) Tick() {
 		group.sealDueBatches()
 	}
 	r.tickOutages()
+	r.releaseRetries()
 	r.watches.tick()
 	r.admin.tick()
 	r.balancer.Tick(r.now, r.describeRoutes())

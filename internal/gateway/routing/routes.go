@@ -149,6 +149,8 @@ func (r *Router) updateRoutes() {
 		return isResolved
 	})
 
+	r.releaseRetries()
+
 	reassigned, previousOwners := map[string]bool{}, map[*group]bool{}
 	for name, previous := range previousRoutes {
 		if current := r.routes[name]; current.group != previous.group || current.namespace.GetTableId() != previous.namespace.TableId {
