@@ -19,6 +19,10 @@ const (
 	// A follower learns of a commit from a later entry, and its apply then delays the next one. A sample that
 	// included that delay would grow with the window, and enlarge it further. So it follows drainingEntryCount light entries.
 	drainingEntryCount = 3
+	// The window covers at least floorApplyTime of the leader's work. A latency that stays high with it has another
+	// cause, such as a busy machine, and a smaller one would only starve the bulk writes. Probes are then more frequent.
+	floorApplyTime       = time.Millisecond
+	floorProbeEntryCount = 64
 )
 
 // logWindow bounds the bulk writes that a leader has logged and not yet applied. Its size follows the
@@ -33,6 +37,8 @@ type logWindow struct {
 	loadedEntryCount int
 	// lightEntryCount is the number of consecutive applied entries that were light.
 	lightEntryCount int
+	// floorSize follows the median of the bytes that the leader applies in floorApplyTime.
+	floorSize int
 	// lastLatency is that of the last applied entry.
 	lastLatency time.Duration
 }
@@ -54,7 +60,23 @@ func (w *logWindow) getMinSize() int {
 
 // isProbing reports whether the window is at its minimum, so that entries show the normal latency.
 func (w *logWindow) isProbing() bool {
-	return w.loadedEntryCount >= probeEntryCount || w.size <= w.getMinSize()
+	return w.isProbeDue() || w.size <= w.getMinSize()
+}
+
+func (w *logWindow) isProbeDue() bool {
+	return w.loadedEntryCount >= probeEntryCount || w.loadedEntryCount >= floorProbeEntryCount && w.size <= w.floorSize
+}
+
+// recordApplyTime ignores a duration that the clock has not resolved.
+func (w *logWindow) recordApplyTime(size int, duration time.Duration) {
+	if duration <= 0 {
+		return
+	}
+	step := max(w.floorSize, minLogWindow) / normalLatencyDivisor
+	if time.Duration(size)*floorApplyTime < time.Duration(w.floorSize)*duration {
+		step = -step
+	}
+	w.floorSize = min(w.floorSize+step, maxLogWindow)
 }
 
 // getFreeSize returns the bytes that the next entry may add.
@@ -71,7 +93,7 @@ func (w *logWindow) recordProposal(bulkSize int) LoggedEntry {
 	isMinimal := w.isProbing() && w.unappliedSize <= w.getMinSize()+maxQueuedRunSize
 	isLight := w.unappliedSize == 0 || isMinimal
 	return LoggedEntry{
-		bulkSize: bulkSize, isLight: isLight, isUnloaded: isLight && w.lightEntryCount >= drainingEntryCount, isProbe: w.loadedEntryCount >= probeEntryCount,
+		bulkSize: bulkSize, isLight: isLight, isUnloaded: isLight && w.lightEntryCount >= drainingEntryCount, isProbe: w.isProbeDue(),
 	}
 }
 
@@ -95,6 +117,6 @@ func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration, isLimi
 	if target := loadedLatencyFactor * w.normalLatency; entry.bulkSize > 0 && (isLimiting && !entry.isProbe || latency > target) {
 		// The bounds keep one stalled entry from emptying the window.
 		ratio := min(max(float64(target)/float64(max(latency, 1)), 0.5), 2)
-		w.size = min(max(w.size+int(float64(w.size)*(ratio-1)/averagingDivisor), minLogWindow), maxLogWindow)
+		w.size = min(max(w.size+int(float64(w.size)*(ratio-1)/averagingDivisor), minLogWindow, w.floorSize), maxLogWindow)
 	}
 }

@@ -128,6 +128,11 @@ func (q *WriteQueue) RecordApply(entry LoggedEntry, latency time.Duration) {
 	q.window.recordApply(entry, latency, !q.backlog.isEmpty())
 }
 
+// RecordApplyTime takes the time for which the leader has applied an entry of size bytes.
+func (q *WriteQueue) RecordApplyTime(size int, duration time.Duration) {
+	q.window.recordApplyTime(size, duration)
+}
+
 // GetBulkSize returns what part, which may be nil, takes from the window.
 func GetBulkSize(part *peerpb.Batch) int {
 	if part.GetHasBulk() {

@@ -235,3 +235,28 @@ func TestFollowersApplyDoesNotRaiseTheNormalLatency(t *testing.T) {
 	}
 	require.Less(t, f.window.normalLatency, commitDelay*3/2)
 }
+
+// On a busy machine any entry with bulk writes is slow, whatever its size.
+func TestLatencyThatBulkWritesDoNotCauseLeavesAMillisecondOfWork(t *testing.T) {
+	for _, timePerByte := range []time.Duration{15, 60} {
+		const entryCount = 2000
+		f, appliedSize := newQueueFixture(), 0
+		f.countAppliedRequests(t, 10)
+		for range entryCount {
+			for f.Size() < maxLogWindow {
+				f.addBatch(true, 1000, 10)
+			}
+			_, entry := f.proposeEntry()
+			latency := 5 * time.Millisecond
+			if entry.isUnloaded {
+				latency = time.Millisecond
+			}
+			f.RecordApplyTime(entry.bulkSize, time.Duration(entry.bulkSize)*timePerByte)
+			f.RecordApply(entry, latency)
+			appliedSize += entry.bulkSize
+		}
+		expectedSize := int(floorApplyTime / timePerByte)
+		require.InEpsilon(t, expectedSize, f.window.size, 0.15)
+		require.Greater(t, appliedSize/entryCount, expectedSize/logWindowEntryCount*2/3)
+	}
+}
