@@ -48,7 +48,7 @@ starts on a given gateway, and sends its due requests every 2 ms; latency includ
 | **93 to 145** | **2,000,000 sessions and 20.0 million locks** | 12 | **3,000** | **37** | **205** | 0 |
 
 No session was lost, and the check found no violation, with a clock tolerance of 8.7 ms between processes. After 395 moves, the groups had 181,000 to 201,000 requests/s each.
-The failed requests were rejected for overload.
+The failed requests were rejected for overload. The moves have since been [paced](paced-moves.md).
 
 ### A replica with a backlog grew without limit
 
