@@ -20,6 +20,7 @@ func init() {
 		{"write-queue-order", "flowcontrol/writequeue.go", "; connectionSize > 0 {", "; connectionSize < 0 {"},
 		{"write-queue-completion", "flowcontrol/writequeue.go", "HasBulk: true, ", "HasBulk: true, Id: source.Id, "},
 		{"write-queue-expiry", "flowcontrol/writequeue.go", "< RequestTimeout", ">= 0"},
+		{"remote-queue-expiry", "flowcontrol/remotequeue.go", "< RequestTimeout", ">= 0"},
 		{"log-window-decrease", "flowcontrol/logwindow.go", "0.5), 2)", "1), 2)"},
 		{"bulk-at-leader", "flowcontrol/controller.go", "|| waitsAtLeader ||", "|| waitsAtLeader && false ||"},
 		{"sparse-batches", "gateway/routing/group.go", "if mixesClasses || ", "if mixesClasses && false || "},
