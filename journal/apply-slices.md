@@ -6,7 +6,7 @@ With the [write queue](write-queue.md), another identity's p99 beside a flood wa
 
 ## Method
 
-[A build with tracing](patches/flood-sweep.patch) changes its settings every 4 s during one flood, and reports each stage's latency. Five cores are saturated by the flood's generator, which hides every
+[A build with tracing](patches/flood-sweep.patch), on dc1c9bbc5, changes its settings every 4 s during one flood, and reports each stage's latency. Five cores are saturated by the flood's generator, which hides every
 effect. So there the apply was made to sleep for 4 ms per 64 KiB, which leaves the processors idle and shows only the structure.
 
 On 32 cores, in `overload`, with a capacity of 1.13 million operations/s and a normal p99 of 4.1 ms, before any change. Latencies are p50; p99 in ms:
@@ -36,7 +36,7 @@ With the sleeping apply, three intervals each. The throughput was 9 to 12 MB/s i
 | 2, without the overshoot's fix | 1.1 to 1.5 | 11 to 14 | 22 to 24 |
 | Both | 0.9 to 1.2 | 7 to 9 | 15 to 19 |
 
-The first gains little alone, because the second fault then enlarges the window.
+These figures precede the leader's early apply. The first change gains little alone, because the second fault then enlarges the window.
 
 ## A window that starved pipelining clients
 
@@ -46,7 +46,8 @@ It now covers at least 1 ms of measured apply time. Only a model shows that gain
 ## Writes from other regions
 
 Up to 24 MiB of them could wait in front of a local write, unless they were bulk writes of another identity. They now wait in their own queue while the log is behind.
-This was found by reading, after [a heal overloaded a group](where-the-time-goes.md), and has only unit tests.
+This was found by reading, after [a heal overloaded a group](where-the-time-goes.md), and has unit tests. **It does not fix that fault.** In one
+more run of each build, 1,428 unrelated sessions were lost with it and about 900 without, and the local p99 reached 4.5 against 2.5 s. Renewals were late, and they still share one queue.
 
 ## Not kept
 
