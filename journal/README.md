@@ -9,6 +9,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [One thread per role, with all I/O outside](actors.md)
 - [A rejected admin call must stay rejected](admin-tickets.md)
 - [Coalescing at the host agent](agent-coalescing.md)
+- [A leader that reads its mailbox during a flood](apply-slices.md)
 - [The asyncio elector separates a term's work from its cleanup](asyncio-terms.md)
 - [Election sets with bad instances](bad-electors.md)
 - [Baseline](baseline.md)
@@ -86,6 +87,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The paths other than acquire and release](other-paths.md)
 - [Overload: refuse in the client](overload.md)
 - [Why overloaded benchmarks lost grants](overloaded-benchmarks.md)
+- [Moves that do not disturb their neighbors](paced-moves.md)
 - [Liveness and relaying on peer links](peer-link-liveness.md)
 - [The write path between nodes](peer-write-path.md)
 - [The CPU of a pipelined operation](pipelined-throughput.md)
