@@ -22,15 +22,19 @@ type viewTestNode struct {
 	upgradingNode
 	replica *Replica
 	// confirmed is the result of the voter's linearizable reads.
-	confirmed       *meridianv1.Directory
-	confirmingVoter string
-	lastReport      *peerpb.RecoveryReport
-	reportedMembers *meridianv1.GroupMembers
+	confirmed        *meridianv1.Directory
+	confirmingVoter  string
+	lastReport       *peerpb.RecoveryReport
+	reportedMembers  *meridianv1.GroupMembers
+	copyMessageCount int
 }
 
 func (n *viewTestNode) Send(envelope *peerpb.Envelope) {
 	if report := envelope.GetRecoveryReport(); report != nil {
 		n.lastReport = report
+	}
+	if envelope.GetCopyChunk() != nil || envelope.GetCopyReply() != nil {
+		n.copyMessageCount++
 	}
 	if members := envelope.GetAcceptorReport().GetMembers(); members != nil {
 		n.reportedMembers = members

@@ -96,16 +96,22 @@ var scenarios = map[string]func(*fixture){
 	"RepeatedExpiryIsReported":         checkRepeatedExpiryIsReported,
 }
 
-func TestClients(t *testing.T) {
-	binary, err := devcluster.BuildBinary(t.Context(), t.TempDir())
-	require.NoError(t, err)
-	// The builds come first, because they would take the CPU time of timed scenarios.
+// buildDrivers returns the executables by language. It precedes the start of a cluster, because
+// the builds would take the CPU time of timed scenarios.
+func buildDrivers(t *testing.T) map[string]string {
 	driverPaths := map[string]string{"go": filepath.Join(t.TempDir(), "godriver")}
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", driverPaths["go"], "./godriver").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	for _, language := range drivertest.ListLanguages(t) {
 		driverPaths[language] = drivertest.BuildDriver(t, language)
 	}
+	return driverPaths
+}
+
+func TestClients(t *testing.T) {
+	binary, err := devcluster.BuildBinary(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	driverPaths := buildDrivers(t)
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: binary, DataDirectory: t.TempDir(), Regions: []string{region}})
 	require.NoError(t, err)
 	defer cluster.Stop()

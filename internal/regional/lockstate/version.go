@@ -61,6 +61,7 @@ func (s *State) applyEntryVersion(entry *statepb.Entry) error {
 		isLegacy := !table.HasHeader
 		if table.selectRules(&s.version); isLegacy && table.HasHeader {
 			s.markConvertedTable(table)
+			table.followSecondary()
 		}
 	}
 	return nil

@@ -1,0 +1,39 @@
+package main
+
+// The guards of a secondary's copy, at the owner and at the secondary.
+func init() {
+	const (
+		delays, copies = "regional/lockstate/delays.go", "regional/lockstate/secondary_copies.go"
+		activation     = "regional/locktable/activation.go"
+	)
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"LOCAL_CAPPED", "regional/lockstate/context.go", "!isFast(namespace) {", "true {"},
+		{"overrun-only-for-remote", "regional/lockstate/short_expiry.go", " && t.IsRemote(index)", ""},
+		{"RENEW_MINIMUM", "regional/lockstate/renewals.go", "min(c.response.ValidityMs, t.getSessionValidity(index, c))", "t.getSessionValidity(index, c)"},
+		{"REMOTE_FULL_TTL", "regional/lockstate/short_expiry.go", "t.outlastsFastLease(index) { // Guard REMOTE_FULL_TTL.", "false {"},
+		{"DELAY_SESSION", delays, "t.getSessionDependency(sessionID) //", "uint64(0) //"},
+		{"DELAY_HANDOVER", delays, "max(dependency, t.getLockDependency(name)) //", "max(dependency, uint64(len(name))*0) //"},
+		{"DELAY_READS", delays, "return t.getLockDependency(request.Name)", "return 0"},
+		{"DELAY_LISTINGS", delays, "return t.tracker.changedIndex //", "return 0 //"},
+		{"DELAY_ENDED_HOLDER", delays, "record.HasEnded || record.IsRevoked {", "record.HasEnded {"},
+		{"DELAY_UNLISTED", delays, "getVisibleIndex(), t.tracker.unlistedIndex) //", "getVisibleIndex(), 0) //"},
+		{"DELAY_WATCHES", delays, "max(source.dependency, dependency) //", "dependency * 0 //"},
+		{"DELAY_EVENTS", "regional/lockstate/notify.go", "dependency > t.getReleasedIndex()", "false"},
+		{"delay-for-every-lock-of-a-grant", delays, "if granted.HasSeveralLocks {", "if false {"},
+		{"DELAY_DISCARDED", delays, "!s.ownsTable(t) {", "false {"},
+		{"DELAY_LEASE", delays, " && t.isServing()", ""},
+		{"DELAY_FREES_WINDOW", "gateway/routing/group.go", "g.releaseWindow(batch)\n\tbatch.isDelayed = true", ""},
+		{"ACKNOWLEDGEMENT_ID", "regional/lockstate/remote_changes.go", " && table.tracker.secondaryID == reply.SecondaryId", ""},
+		{"COPY_UNLISTED", "regional/lockstate/copy_stream.go", "k.acknowledgedIndex < k.unlistedIndex", "k.acknowledgedIndex == 0"},
+		{"COPY_ID", copies, " && secondary.Id == secondaryID", ""},
+		{"COPY_NEWER", copies, "case chunk.Index <= held.getIndex():", "case chunk.Index == held.getIndex():"},
+		{"COPY_BASE", copies, "case chunk.BaseIndex > held.getIndex():", "case chunk.BaseIndex != 0 && (held.complete == nil || chunk.Data == nil):"},
+		{"COPY_PIECE_ORDER", copies, "order == 0 && piece.Piece == pending.pieceCount {", "order == 0 {"},
+		{"COPY_REGISTERED", "regional/secondary.go", " && r.isRegistered() && r.hasRecordedVoters", ""},
+		{"ACTIVATION_ID", copies, " && held.secondaryID == namespace.ActivatedSecondaryId", ""},
+		{"ACTIVATION_COUNTS", activation, "record.NotificationCount += notificationCountStep", ""},
+		{"ACTIVATION_HOLDS", activation, "t.getUnknownHold(record.MinHoldMilliseconds) > 0", "false"},
+		{"activation-offers", activation, "record.IsStale = true", ""},
+		{"activation-has-predecessor", copies, "HasPredecessor: true, ", ""},
+	}...)
+}
