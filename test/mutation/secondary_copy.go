@@ -6,6 +6,15 @@ func init() {
 		delays, copies = "regional/lockstate/delays.go", "regional/lockstate/secondary_copies.go"
 		activation     = "regional/locktable/activation.go"
 	)
+	safetyMutations = append(safetyMutations, []mutation{
+		{"DELAY_RESPONSES", "regional/lockstate/state.go", "!table.awaitsSecondary() || !table.delayResponse(c)", "true"},
+		{"DELAY_EVENTS", "regional/lockstate/notify.go", "dependency > t.getReleasedIndex()", "false"},
+		{"DELAY_READS", delays, "return t.getLockDependency(request.Name)", "return 0"},
+	}...)
+	livenessMutations = append(livenessMutations, []mutation{
+		{"STALL_NEEDS_LEASE", "regional/secondary.go", "now.Sub(copies.connectedAt) < maxLeaseSilence", "false"},
+		{"stall-is-reported", "regional/secondary.go", "now.Add(-secondaryTimeout)", "0"},
+	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"LOCAL_CAPPED", "regional/lockstate/context.go", "!isFast(namespace) {", "true {"},
 		{"overrun-only-for-remote", "regional/lockstate/short_expiry.go", " && t.IsRemote(index)", ""},
@@ -13,12 +22,10 @@ func init() {
 		{"REMOTE_FULL_TTL", "regional/lockstate/short_expiry.go", "t.outlastsFastLease(index) { // Guard REMOTE_FULL_TTL.", "false {"},
 		{"DELAY_SESSION", delays, "t.getSessionDependency(sessionID) //", "uint64(0) //"},
 		{"DELAY_HANDOVER", delays, "max(dependency, t.getLockDependency(name)) //", "max(dependency, uint64(len(name))*0) //"},
-		{"DELAY_READS", delays, "return t.getLockDependency(request.Name)", "return 0"},
 		{"DELAY_LISTINGS", delays, "return t.tracker.changedIndex //", "return 0 //"},
 		{"DELAY_ENDED_HOLDER", delays, "record.HasEnded || record.IsRevoked {", "record.HasEnded {"},
 		{"DELAY_UNLISTED", delays, "getVisibleIndex(), t.tracker.unlistedIndex) //", "getVisibleIndex(), 0) //"},
 		{"DELAY_WATCHES", delays, "max(source.dependency, dependency) //", "dependency * 0 //"},
-		{"DELAY_EVENTS", "regional/lockstate/notify.go", "dependency > t.getReleasedIndex()", "false"},
 		{"delay-for-every-lock-of-a-grant", delays, "if granted.HasSeveralLocks {", "if false {"},
 		{"DELAY_DISCARDED", delays, "!s.ownsTable(t) {", "false {"},
 		{"DELAY_LEASE", delays, " && t.isServing()", ""},
