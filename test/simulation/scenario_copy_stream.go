@@ -55,11 +55,9 @@ func runUncopiedGrant(s *simulation) {
 	} else {
 		held := s.holdLock("a", fastScriptTTL)
 		request = s.requestLock(remote, fastScriptTTL, func(*grant) {})
-		// The waiter was heard so recently that it needs no offer.
-		s.waitForMessage(kindImportReply, func() {
-			s.dropCopyChunks()
-			s.releaseLock(held)
-		})
+		s.waitForMessage(kindImportReply, func() { s.dropCopyChunks() })
+		s.runFor(s.wanDelay) // The waiter has been answered, and was heard so recently that it needs no offer.
+		s.releaseLock(held)
 	}
 	s.runFor(copyTime)
 	s.expectWaiting(request)
