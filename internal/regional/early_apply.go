@@ -9,7 +9,6 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
@@ -48,7 +47,8 @@ func (r *Replica) getEarlyTerms(commands []*statepb.Command) (terms earlyTerms) 
 				terms.observers = append(terms.observers, kind.Batch.Gateway)
 			}
 		case *statepb.Command_Expire, *statepb.Command_Disconnect, *statepb.Command_SetStale, *statepb.Command_Suspend,
-			*statepb.Command_Reclaim, *statepb.Command_TrimTombstones, *statepb.Command_EndRetention:
+			*statepb.Command_Reclaim, *statepb.Command_TrimTombstones, *statepb.Command_EndRetention,
+			*statepb.Command_CopyChunk, *statepb.Command_AcknowledgeCopies:
 		default:
 			return earlyTerms{} // Guard EARLY_COMMANDS
 		}
@@ -57,11 +57,11 @@ func (r *Replica) getEarlyTerms(commands []*statepb.Command) (terms earlyTerms) 
 	return terms
 }
 
-// isEarlyApplyAllowed is false while a member may be unable to send sync notices, or a table's records leave the group.
+// isEarlyApplyAllowed is false while a member may be unable to send sync notices, or a table is moving.
 func (r *Replica) isEarlyApplyAllowed() bool {
 	if view, cached := r.state.View(), &r.leadership.earlyView; cached.view != view {
 		cached.view, cached.isAllowed = view, !slices.ContainsFunc(view.Namespaces, func(namespace *meridianv1.Namespace) bool {
-			return namespace.Move != nil || namespace.Secondary != nil && directory.GetTableGroup(namespace) == r.group // Guard EARLY_TABLES
+			return namespace.Move != nil // Guard EARLY_TABLES
 		})
 	}
 	return r.leadership.earlyView.isAllowed && r.state.Version() >= lockstate.SyncNoticeVersion
@@ -121,7 +121,7 @@ func (r earlyApplier) MayApplyEarly(index uint64) bool {
 func (r earlyApplier) CommitEntry(index uint64) {
 	if r.leadership != nil {
 		r.leadership.finishOldestProposal(r.environment.Now())
-		r.outbox.commitIndex = index
+		r.outbox.recordCommit(index)
 		r.releaseReplies()
 	}
 }

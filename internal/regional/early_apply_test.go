@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
@@ -36,22 +37,28 @@ func TestDirectoryIsAppliedOnlyAfterItsCommit(t *testing.T) {
 	require.EqualValues(t, 2, leader.replica.state.View().Index)
 }
 
-func TestNothingIsAppliedEarlyWhileRecordsLeaveTheGroup(t *testing.T) {
-	for name, edit := range map[string]func(*meridianv1.Namespace){
-		"move": func(namespace *meridianv1.Namespace) {
-			namespace.Move = &meridianv1.Move{Id: 2, DestinationGroup: "west"}
-		},
-		"secondary": func(namespace *meridianv1.Namespace) { namespace.Secondary = &meridianv1.Secondary{Id: 2} },
-	} {
-		t.Run(name, func(t *testing.T) {
-			leader := startContendedLeader(t)
-			leader.queueView(edit)
-			leader.runEvents()
-			leader.receiveRequest(newAcquire(2, "free"))
-			require.Len(t, leader.replica.leadership.proposals, 1)
-			require.False(t, leader.replica.member.HasUncommittedState())
-		})
-	}
+func TestNothingIsAppliedEarlyDuringAMove(t *testing.T) {
+	leader := startContendedLeader(t)
+	leader.queueView(func(namespace *meridianv1.Namespace) {
+		namespace.Move = &meridianv1.Move{Id: 2, DestinationGroup: "west"}
+	})
+	leader.runEvents()
+	leader.receiveRequest(newAcquire(2, "free"))
+	require.Len(t, leader.replica.leadership.proposals, 1)
+	require.False(t, leader.replica.member.HasUncommittedState())
+}
+
+func TestChunksAndTheirAcknowledgementsLeaveOnlyFromACommittedState(t *testing.T) {
+	leader := startContendedLeader(t)
+	leader.queueView(func(namespace *meridianv1.Namespace) { namespace.Secondary = &meridianv1.Secondary{Id: 2} })
+	leader.runEvents()
+	leader.receiveRequest(newAcquire(2, "free"))
+	require.True(t, leader.replica.member.HasUncommittedState())
+	leader.replica.sendCopyChunk("b", "west", &peerpb.CopyChunk{})
+	leader.replica.outbox.SendCopyReply("b", "west", &peerpb.CopyReply{})
+	require.Zero(t, leader.copyMessageCount)
+	leader.runEvents()
+	require.Equal(t, 2, leader.copyMessageCount)
 }
 
 func TestReplayedStateCountsEverySessionAsRenewedWhenItTakesOver(t *testing.T) {

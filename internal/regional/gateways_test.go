@@ -22,7 +22,8 @@ type soleLeader struct {
 	replica *Replica
 	info    *peerpb.LeaderInfo
 	// answeredIDs lists the batches that were served.
-	answeredIDs []uint64
+	answeredIDs      []uint64
+	copyMessageCount int
 	// timePerReading advances the clock whenever it is read.
 	timePerReading time.Duration
 }
@@ -45,6 +46,9 @@ func (l *soleLeader) Now() clock.Instant {
 }
 
 func (l *soleLeader) Send(envelope *peerpb.Envelope) {
+	if isCopyMessage(envelope) {
+		l.copyMessageCount++
+	}
 	if info := envelope.GetLeaderInfo(); info != nil {
 		l.info = info
 	}

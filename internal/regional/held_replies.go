@@ -18,6 +18,14 @@ type holdState struct {
 	earlyIndex, commitIndex uint64
 	// holding are the gateways that have held replies.
 	holding []*pendingReply
+	// heldActions is in the order of their indexes.
+	heldActions []heldAction
+}
+
+// heldAction sends a message that shows the state at index to a recipient other than a gateway.
+type heldAction struct {
+	index uint64
+	send  func()
 }
 
 // heldReplies is for one gateway and one term.
@@ -69,6 +77,24 @@ func (o *outbox) sendOrHoldReply(reply *pendingReply, message *peerpb.BatchReply
 		o.holding = append(o.holding, reply)
 	}
 	reply.held = append(reply.held, heldReply{o.earlyIndex, reply.observedIndex == o.earlyIndex, message})
+}
+
+// runAfterCommit calls send once the present state is committed, unless the term ends before that.
+func (o *outbox) runAfterCommit(send func()) {
+	if o.earlyIndex > o.commitIndex { // Guard EARLY_COPIES
+		o.heldActions = append(o.heldActions, heldAction{o.earlyIndex, send})
+	} else {
+		send()
+	}
+}
+
+// recordCommit runs the actions that wait for index.
+func (o *outbox) recordCommit(index uint64) {
+	count := 0
+	for o.commitIndex = index; count < len(o.heldActions) && o.heldActions[count].index <= index; count++ {
+		o.heldActions[count].send()
+	}
+	o.heldActions = slices.Delete(o.heldActions, 0, count)
 }
 
 // releaseReplies sends what commitIndex or quorum allows.

@@ -99,7 +99,9 @@ func (o *outbox) DelayBatch(gateway lockstate.GatewayID, batchID uint64) {
 }
 
 // sendEnvelope sends a message that shows the state to another group.
-func (o *outbox) sendEnvelope(envelope *peerpb.Envelope) { o.environment.Send(envelope) }
+func (o *outbox) sendEnvelope(envelope *peerpb.Envelope) {
+	o.runAfterCommit(func() { o.environment.Send(envelope) })
+}
 
 func (o *outbox) SendCopyReply(node, group string, reply *peerpb.CopyReply) {
 	o.sendEnvelope(&peerpb.Envelope{

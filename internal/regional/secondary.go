@@ -133,7 +133,7 @@ func (r *Replica) tickCopies(now clock.Instant) {
 		r.queueCommand(command)
 	}
 	for _, report := range r.state.ListCopyReports() {
-		r.sendToGlobalLeader(report)
+		r.outbox.runAfterCommit(func() { r.sendToGlobalLeader(report) })
 	}
 	// An owner that is itself cut off must not end the copy that its takeover needs. Guard STALL_NEEDS_LEASE.
 	if now.Sub(copies.connectedAt) < maxLeaseSilence {

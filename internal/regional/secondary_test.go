@@ -9,6 +9,10 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
+func isCopyMessage(envelope *peerpb.Envelope) bool {
+	return envelope.GetCopyChunk() != nil || envelope.GetCopyReply() != nil
+}
+
 func TestOnlyARegisteredLogSendsOrAcceptsChunks(t *testing.T) {
 	for _, isRegistered := range []bool{true, false} {
 		for _, namespace := range []*meridianv1.Namespace{

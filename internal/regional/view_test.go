@@ -33,7 +33,7 @@ func (n *viewTestNode) Send(envelope *peerpb.Envelope) {
 	if report := envelope.GetRecoveryReport(); report != nil {
 		n.lastReport = report
 	}
-	if envelope.GetCopyChunk() != nil || envelope.GetCopyReply() != nil {
+	if isCopyMessage(envelope) {
 		n.copyMessageCount++
 	}
 	if members := envelope.GetAcceptorReport().GetMembers(); members != nil {

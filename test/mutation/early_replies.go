@@ -17,6 +17,7 @@ func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"EARLY_NO_CAPTURE", "consensus/replication/snapshots.go", "if m.HasUncommittedState() {", "if false {"},
 		{"EARLY_COMMANDS", "regional/early_apply.go", "return earlyTerms{} // Guard", "// Guard"},
+		{"EARLY_COPIES", "regional/held_replies.go", "o.earlyIndex > o.commitIndex {", "false {"},
 		{"EARLY_TABLES", "regional/early_apply.go", "r.leadership.earlyView.isAllowed && ", ""},
 		{"ROLLBACK_RECORDS_ALL", "regional/early_apply.go", "state.RecordAllSessions(r.environment.Now())", ""},
 		{"EARLY_SAME_KEY", gateway, "progress.GetQuorumKey() == entry.QuorumKey && ", ""},
