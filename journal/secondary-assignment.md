@@ -1,0 +1,26 @@
+# Assigning and activating secondaries
+
+**Problem.** A `fast` takeover took 5 s, but ended every lock, also in healthy regions. Of 1,200 elections with electors in five regions, 960 lost a leader that could still run.
+
+**Decision.** The global log names a secondary for each `fast` namespace, and a takeover activates its copy. `spec/secondary.pml` has 19 guards, each with a counterexample.
+
+| Question | Options | Choice |
+|---|---|---|
+| How long is a remote deadline? | Its whole TTL whenever the lease runs; the lease's remainder plus an overrun | The overrun, as for long TTLs. A takeover without a copy then waits for 6.5 s plus drift instead of 10 s plus drift, and every existing wait already covers it |
+| When does the overrun start? | With the policy; with each assignment; with the first assignment | The first. With the policy, a cluster of one region would wait 8 s longer for nothing. With each assignment, `takeover-after-failback` lost the holder in 5 of 12 seeds: the copy was complete 0.3 s after its assignment, before the holder had renewed with the overrun |
+| What is the ID? | The log index; the branch ID plus that index | The sum. A log that is rolled back uses an index again, and nothing needs an order between IDs |
+| Who finds a lost secondary? | The owner, by a heartbeat for each namespace; the global leader, by the group's lease | The leader. The owner reports only an outstanding chunk without progress, so idle namespaces cost no message |
+| Is a copy activated after the residual validity? | Yes; no | No. Every holder has given up by then, and their sessions would block the locks for another TTL |
+| Does a resumption end the ID? | Yes; no | No. The table is the same, and a new secondary would have to wait for the residual validity |
+| Does a verifying round end it? | Only a fencing round; every round | Every round. A frozen log cannot replace a secondary, and the round may be waiting for that very group |
+| Does a working copy move to a better group? | Never; after a hold-down | After it. Otherwise one outage leaves remote commands with a distant secondary for good. Each change opens half a second without a complete copy |
+| Which elections get a remote standby? | Each whose standby is local; each whose leader is local too | The second. A remote leader keeps its term anyway, and each standby costs a preparation |
+
+**Measured.** `fast-takeover` with 1,200 elections and a two-hundredth of the load, on four cores, one run: the 960 remote leaders kept their terms, and the other 240 elections had a leader after 4.75 s (median) and 4.79 s (last).
+With a tenth of the load those cores were saturated, with a local p99 of 5.8 s before the cut. The last leader then came after 5.55 s, and still no remote holder was lost.
+
+**Costs.** Without a copy, a takeover takes about 13 s where it took 5 s. So does the next leader of an election whose leader was in a second lost region. A maximum TTL of at most the lease's duration restores the earlier behavior.
+
+**Wrong guesses.** The model first kept the ID at every unguarded end, because "no guard" and "omit no guard" were both 0. That showed only as searches that did not finish.
+The guard that keeps a whole TTL during the residual validity needs a TTL of three ticks: with two, the overrun equals the lease. I expected a counterexample for ending the ID at a recovery, an attestation and a removal.
+There is none, because a registration or an empty table follows each loss of entries. The code ends it anyway, which costs one copy.
