@@ -36,7 +36,7 @@ const (
 
 // availabilityOracle fails a run in which a namespace does not serve although the
 // faults in force allow it. Of the cluster's state it reads only each namespace's
-// owner, policy and pending move, and which machine leads the global group. If no
+// owner, policy, secondary and pending move, and which machine leads the global group. If no
 // surviving region has a gateway, it also reads whether the owner's table serves.
 type availabilityOracle struct {
 	*faultModel
@@ -61,6 +61,7 @@ type obligation struct {
 	// lostOwner is the owner from when isLeaseCertain was last cleared by a fault.
 	lostOwner *siteModel
 	probes    []*probe
+	copy      copyObligation
 }
 
 // startOracle requires that every namespace is served.
@@ -104,6 +105,7 @@ func (o *availabilityOracle) checkObligations() {
 		namespace := directory.FindNamespace(s.directory, b.name)
 		owner := o.findSite(getGroupRegion(namespace.Group))
 		o.updateLeaseCertainty(b, namespace, owner)
+		o.checkSecondary(b, namespace, owner)
 		for _, p := range b.probes {
 			o.checkProbe(b, p, owner)
 		}
@@ -209,6 +211,9 @@ func (o *availabilityOracle) checkProbe(b *obligation, p *probe, owner *siteMode
 		timeout += 6 * s.wanDelay // It finds the leader, attaches and acquires.
 	}
 	start := max(p.mustBeServed.since, o.getSettledTime(p.site, owner.nodes))
+	if p.site != owner {
+		start = max(start, o.getCopySettledTime(b, owner))
+	}
 	if b.renewsThroughRelay && s.now-owner.majorityRestartedAt < reroutingTime {
 		return // A restarted group has no lease left, and must find a relay before it can renew.
 	}
