@@ -109,6 +109,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Safety review of the servers and the client core](safety-review.md)
 - [Scenarios, and what they changed in renewals, planned stops and moves](scenarios.md)
 - [A node counts the voters of its own file before it follows a log](second-global-log.md)
+- [Assigning and activating secondaries](secondary-assignment.md)
 - [Copying remote sessions to a secondary](secondary-copy.md)
 - [The segment log](segment-log.md)
 - [Runs on separate machines](separate-machines.md)
