@@ -61,6 +61,9 @@ func TestRollingUpgradeKeepsEveryLockAndQueue(t *testing.T) {
 		return described
 	}
 	expectedWaiters := listWaiters()
+	const shared = "us-east/shared"
+	_, err = c.newSession(usEast).AcquireShared(c.ctx, shared)
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
 
 	require.NoError(t, os.Remove(installedBinary))
 	require.NoError(t, os.Symlink(meridianBinary, installedBinary))
@@ -77,6 +80,14 @@ func TestRollingUpgradeKeepsEveryLockAndQueue(t *testing.T) {
 		require.True(t, held.Valid())
 		require.ElementsMatch(t, expectedWaiters, listWaiters())
 	}
+
+	// The previous release's client sees the oldest reader as the holder.
+	oldest, err := c.newSession(usEast).AcquireShared(c.ctx, shared, client.WithWaitForAvailability())
+	require.NoError(t, err)
+	_, err = c.newSession(usEast).AcquireShared(c.ctx, shared, client.WithWaitForAvailability())
+	require.NoError(t, err)
+	c.newCLI(usEast).startBinary(previousBinary, "get", shared).waitForLine(fmt.Sprintf(".* held token=%d .*", oldest.Token()))
+	c.newCLI(usEast).startBinary(previousBinary, "lock", "--try", shared, "--", "true").requireExit(exitLocked)
 
 	// The holder's and the waiters' TTL is four times the duration of the fast policy.
 	for _, policy := range []string{"fast", "majority"} {

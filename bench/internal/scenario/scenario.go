@@ -133,6 +133,7 @@ func ListScenarios() []Scenario {
 		{Name: "growth-one-region", Description: "T13: in a cluster of one region", regions: []string{hotRegion}, run: runGrowth},
 		{Name: "handoff", Description: "leaders resign to the next or a named candidate; a client closes cleanly", run: runHandoff},
 		{Name: "handoff-idle", Description: "those resignations one at a time, with no other load", run: runIdleHandoff},
+		{Name: "lock-modes", Description: "T23: 10,000 readers or permits of one lock, against as many exclusive locks", regions: []string{hotRegion}, run: runLockModes},
 		{Name: "holder-crash", Description: "T14: SIGKILL of holders behind a host agent, under a tenth of the peak", run: runHolderCrash},
 		{Name: "holder-crash-zookeeper", Description: "T14: the same kills on an idle ZooKeeper; needs Debian's zookeeper", run: runZooKeeperCrash},
 		{Name: "election-set", Description: "T15: 100 instances share 12,000 elections, and are redeployed one at a time", run: runElectionSet},

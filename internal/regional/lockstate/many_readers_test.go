@@ -39,6 +39,29 @@ func TestStateOfManyReadersIsBoundedAndOmitsEndedSessions(t *testing.T) {
 	require.EqualValues(t, 1, f.getTable().GetStatus(f.context).LockCount)
 }
 
+func TestPermitGetsTheLowestFreeSlot(t *testing.T) {
+	const permitCount = 200
+	f := newFixture(t)
+	acquirePermit := func() *meridianv1.Response {
+		request := buildAcquire(1, false, "a")
+		request.Permits = permitCount
+		return f.write(request)
+	}
+	var tokens []int64
+	for slot := range uint32(permitCount) {
+		response := acquirePermit()
+		require.Equal(t, slot, response.Slot)
+		tokens = append(tokens, response.Token)
+	}
+	for _, slot := range []int{199, 64, 0, 127} {
+		f.write(buildRelease(1, tokens[slot], "a"))
+	}
+	for _, expected := range []uint32{0, 64, 127, 199} {
+		require.Equal(t, expected, acquirePermit().Slot)
+	}
+	require.Equal(t, statusLocked, acquirePermit().Status)
+}
+
 func TestChangeOfOneReaderCopiesNoOther(t *testing.T) {
 	f := newCopyFixture(t)
 	f.isRemote = true

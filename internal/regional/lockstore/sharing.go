@@ -7,6 +7,7 @@ package lockstore
 import (
 	"cmp"
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -166,6 +167,9 @@ func (t *Store) findFreeSlot(head LockSlot) uint16 {
 	words := t.ensureSharing(head).usedSlots
 	record := t.Locks.Get(head)
 	for i := 0; ; i++ {
+		for i < len(words) && words[i] == math.MaxUint64 {
+			i++
+		}
 		var word uint64
 		if i < len(words) {
 			word = words[i]
