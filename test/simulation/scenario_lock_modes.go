@@ -13,8 +13,14 @@ var RandomLockModes = Scenario{"random-lock-modes", func(s *simulation) {
 	RandomPrefixWatches.run(s)
 }}
 
+// RandomSecondaryModes is RandomSecondaries with such acquisitions.
+var RandomSecondaryModes = Scenario{"random-secondary-modes", func(s *simulation) {
+	s.hasLockModes = true
+	RandomSecondaries.run(s)
+}}
+
 func init() {
-	Randomized = append(Randomized, RandomLockModes)
+	Randomized = append(Randomized, RandomLockModes, RandomSecondaryModes)
 	Directed = append(Directed,
 		Scenario{"writer-among-readers", runWriterAmongReaders},
 		Scenario{"frozen-writer-among-readers", runFrozenWriterAmongReaders},
