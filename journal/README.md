@@ -116,6 +116,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Sessions attach to a namespace, and request IDs only rise](sessions-per-namespace.md)
 - [Several groups per server, and placement by load](several-groups-per-server.md)
 - [One connection for both directions](shared-connections.md)
+- [Shared locks and permits](shared-locks-and-permits.md)
 - [Checking availability during faults, and safety under operator mistakes](simulated-outages-and-mistakes.md)
 - [Bugs that the simulator found](simulator-findings.md)
 - [The simulator and its mutation run](simulator.md)
