@@ -27,7 +27,8 @@ Three regions of the development cluster on four shared cores. The owner is us-e
 | Remote p99, ms | 122, 123, 125 | 215, 221, 220 |
 | Remote p50 and p99 with 5,000 loops, one run | 124, 136 | 215, 234 |
 
-The difference is the round trip to the secondary, which no design that keeps the rule removes. A new secondary had its copy of 204,800 remote locks 1.8 s after the operator's command, and the local p99 was 9.5 ms meanwhile.
+The difference is the round trip to the secondary, which no design that keeps the rule removes. A new secondary had its copy of 204,800 remote locks 1.8 s after the operator's command, and the local p99 was 9.5 ms meanwhile. Two more runs on a busier host took 2.0 and 2.1 s, with 14.9 and 10.1 ms.
+In those, a remote waiter had a lost local holder's lock 4.8 and 4.7 s after the owner was cut off.
 
 The host was too noisy to resolve small differences in the state machine. These are nanoseconds per request, as ranges of five alternating runs.
 

@@ -18,7 +18,8 @@ func (t *Transition) ReplayRegional() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := state.Apply(&lockstate.Context{GetGatewayID: func(string) lockstate.GatewayID { return 1 }}, t.Entry); err != nil {
+	index, _ := binary.Uvarint(t.Index)
+	if err := state.Apply(&lockstate.Context{Index: index, GetGatewayID: func(string) lockstate.GatewayID { return 1 }}, t.Entry); err != nil {
 		return nil, err
 	}
 	var after bytes.Buffer

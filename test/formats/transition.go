@@ -19,7 +19,7 @@ import (
 type Transition struct {
 	Before, Entry, After []byte
 	// Index is the entry's log index as a varint, and Backup is the backup file of After.
-	// Both are empty in the regional tier.
+	// The regional tier has no backup, and up to release 0.6.0 no index.
 	Index, Backup []byte
 }
 
