@@ -53,4 +53,5 @@ and a client times its first renewal from the response. The scenario now waits f
 ## Not built
 
 A watch of a local lock waits behind the delayed changes of the same gateway and namespace, because a feed is ordered. Sending a lock only once it has no unacknowledged change would starve the watch of a busy one.
+A leader under load divides a batch, and only the last part has its ID. The gateway does not learn of delayed responses in earlier parts, so after a change of leader their clients repeat them only at their own timeout.
 An activated session that never renews could expire after the overrun instead of its TTL, which would free the locks of a second lost region 4 s sooner.
