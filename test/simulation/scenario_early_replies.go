@@ -146,7 +146,8 @@ func runEarlyApplyNeedsSnapshot(s *simulation) {
 	request := s.addWaiter("a")
 	s.waitForEarlyApply(g)
 	followers[1].start()
-	s.waitForGrant(request)
+	s.runFor(3 * s.timing.RegionalElectionTimeout) // A takeover would take longer.
+	s.expectGranted(request)
 	s.expectCondition(g.findLeader().node == leader, "%s still leads", leader)
 	s.finishScript()
 }
