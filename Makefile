@@ -6,7 +6,7 @@ TEST_FLAGS := -timeout 60m
 # These packages start server processes. They run one at a time, so that they do
 # not starve each other, and uncached, because the go command cannot see that
 # they depend on the server's sources.
-PACKAGING_PACKAGES := ./examples/orderbook ./examples/settlement ./test/install ./test/deploy
+PACKAGING_PACKAGES := ./examples/batch ./examples/orderbook ./examples/settlement ./test/install ./test/deploy
 CLUSTER_PACKAGES := $(PACKAGING_PACKAGES) ./test/conformance ./test/e2e ./test/faults ./test/knownissues
 CLUSTER_TEST_FLAGS := $(TEST_FLAGS) -p 1 -count 1
 UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go list ./...))

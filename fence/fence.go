@@ -8,20 +8,22 @@
 //
 // A stale holder is rejected only once its successor has reached the resource, so
 // a new holder must advance the mark before its first read.
+//
+// The calls that take a token are for exclusive grants. Those that take a Claim also
+// fence shared grants and permits.
 package fence
 
 import (
 	"errors"
 	"fmt"
-	"sync"
 )
 
 var (
 	// ErrStaleToken reports that a later holder has reached the resource. It is
 	// final: the caller has lost the lock, and must not retry with the same token.
 	ErrStaleToken = errors.New("stale fencing token")
-	// ErrInvalidArgument reports an empty lock name, a token that is not positive, or a
-	// transaction that cannot be fenced.
+	// ErrInvalidArgument reports an empty lock name, a token that is not positive, an impossible
+	// mode, or a transaction that cannot be fenced.
 	ErrInvalidArgument = errors.New("invalid fencing argument")
 )
 
@@ -38,47 +40,4 @@ func CompareToken(lock string, token, mark int64) error {
 		return fmt.Errorf("%w: token %d for lock %q is below the high-water mark %d", ErrStaleToken, token, lock, mark)
 	}
 	return nil
-}
-
-// Guard fences a resource that lives in this process's memory. It keeps one mark
-// per lock until the process exits, so it cannot fence state that survives a restart.
-//
-// The zero value is ready for concurrent use. It must not be copied after first use.
-type Guard struct {
-	marks sync.Map // lock name -> *highWaterMark
-}
-
-type highWaterMark struct {
-	mutex sync.Mutex
-	token int64
-}
-
-// Do raises the mark of lock to token, runs operation and returns its error. If
-// token is below the mark, it returns ErrStaleToken instead. The mark stays raised
-// if operation fails.
-//
-// Operations on one lock run one at a time, so operation must not call the Guard
-// with the same lock. Operations on different locks run concurrently.
-func (g *Guard) Do(lock string, token int64, operation func() error) error {
-	if err := CompareToken(lock, token, 0); err != nil {
-		return err
-	}
-	value, exists := g.marks.Load(lock)
-	if !exists {
-		value, _ = g.marks.LoadOrStore(lock, &highWaterMark{})
-	}
-	mark := value.(*highWaterMark)
-	mark.mutex.Lock()
-	defer mark.mutex.Unlock()
-	if err := CompareToken(lock, token, mark.token); err != nil {
-		return err
-	}
-	mark.token = token
-	return operation()
-}
-
-// Advance raises the mark of lock to token, or returns ErrStaleToken. Once it has
-// returned nil, no operation with a lower token is running or will run.
-func (g *Guard) Advance(lock string, token int64) error {
-	return g.Do(lock, token, func() error { return nil })
 }

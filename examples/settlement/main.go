@@ -9,17 +9,13 @@ import (
 	"io"
 	"log"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/cinderholt/meridian/fence/pgfence"
-	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
+	"github.com/cinderholt/meridian/examples/internal/demo"
 )
 
 const (
@@ -44,72 +40,37 @@ func runDemo(ctx context.Context, output io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, demoTimeout)
 	defer cancel()
 	fmt.Fprintln(output, "starting PostgreSQL and a one-region Meridian cluster")
-	postgres, err := postgrestest.Start(ctx)
+	deployment, err := demo.Start(ctx, demo.Options{Regions: []string{region}, Schema: schema, WorkerPackage: workerPackage, Output: output})
 	if err != nil {
 		return err
 	}
-	defer postgres.Close()
-	database, err := pgx.Connect(ctx, postgres.URL)
-	if err != nil {
+	defer deployment.Close()
+	if err := replacePausedLeader(ctx, deployment, output); err != nil {
 		return err
 	}
-	defer database.Close(ctx)
-	if _, err := database.Exec(ctx, schema+pgfence.Schema); err != nil {
-		return err
-	}
-
-	outputDirectory, err := os.MkdirTemp("", "meridian-settlement")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(outputDirectory)
-	workerBinary := filepath.Join(outputDirectory, "worker")
-	if message, err := exec.CommandContext(ctx, "go", "build", "-o", workerBinary, workerPackage).CombinedOutput(); err != nil {
-		return fmt.Errorf("build %s: %w: %s", workerPackage, err, message)
-	}
-	options := devcluster.Options{DataDirectory: filepath.Join(outputDirectory, "cluster"), Regions: []string{region}}
-	if options.Binary, err = devcluster.BuildBinary(ctx, outputDirectory); err != nil {
-		return err
-	}
-	cluster, err := devcluster.Start(ctx, options)
-	if err != nil {
-		return err
-	}
-	defer cluster.Stop()
-	settings, err := cluster.GetClientSettings(region)
-	if err != nil {
-		return err
-	}
-
-	launcher := workerLauncher{workerBinary, append(settings.FormatEnvironment(), "DATABASE_URL="+postgres.URL), output}
-	if err := replacePausedLeader(ctx, launcher); err != nil {
-		return err
-	}
-	return checkPayments(ctx, database, output)
+	return checkPayments(ctx, deployment.Database, output)
 }
 
-func replacePausedLeader(ctx context.Context, launcher workerLauncher) error {
-	blue, err := launcher.startWorker(ctx, "blue", "-pause-at-trade=3")
+func replacePausedLeader(ctx context.Context, deployment *demo.Deployment, output io.Writer) error {
+	blue, err := deployment.StartWorker(ctx, region, "blue", "-pause-at-trade=3")
 	if err != nil {
 		return err
 	}
-	defer blue.killProcess()
-	if err := blue.copyOutputUntil("pausing"); err != nil {
+	if err := blue.CopyOutputUntil("pausing"); err != nil {
 		return err
 	}
-	green, err := launcher.startWorker(ctx, "green")
+	green, err := deployment.StartWorker(ctx, region, "green")
 	if err != nil {
 		return err
 	}
-	defer green.killProcess()
-	if err := green.copyOutputUntil("paid trade 4"); err != nil {
+	if err := green.CopyOutputUntil("paid trade 4"); err != nil {
 		return err
 	}
-	fmt.Fprintln(launcher.output, "resuming blue (SIGCONT), which is about to pay trade 3 again")
-	if err := blue.command.Process.Signal(syscall.SIGCONT); err != nil {
+	fmt.Fprintln(output, "resuming blue (SIGCONT), which is about to pay trade 3 again")
+	if err := blue.Resume(); err != nil {
 		return err
 	}
-	return blue.copyOutputUntil("campaigning")
+	return blue.CopyOutputUntil("campaigning")
 }
 
 func checkPayments(ctx context.Context, database *pgx.Conn, output io.Writer) error {

@@ -21,5 +21,5 @@ func TestPausedLeaderIsReplacedAndFenced(t *testing.T) {
 		t.Skip(err)
 	}
 	require.NoError(t, err, output.String())
-	require.Regexp(t, `(?s)blue  \| paid trade 2.*green \| paid trade 3.*blue  \| PostgreSQL rejected the write: pay trade 3.*exactly once`, output.String())
+	require.Regexp(t, `(?s)blue +\| paid trade 2.*green +\| paid trade 3.*blue +\| PostgreSQL rejected the write: pay trade 3.*exactly once`, output.String())
 }

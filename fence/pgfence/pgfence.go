@@ -24,8 +24,15 @@ ON CONFLICT (lock_name) DO UPDATE SET token = GREATEST(mark.token, EXCLUDED.toke
 RETURNING token, xmin::text::bigint <> mod(txid_current(), 4294967296),
 	(SELECT relpersistence = 'u' FROM pg_catalog.pg_class WHERE oid = 'meridian.meridian_fence'::regclass::oid)`
 
-// undefinedTable is the SQLSTATE for a missing table, also if its schema is missing.
-const undefinedTable = "42P01"
+// raiseModeMarks is raiseMark for a shared grant or a permit. Schema defines the function.
+const raiseModeMarks = `SELECT * FROM meridian.raise_mode_marks($1, $2, $3, $4)`
+
+// These SQLSTATEs show that CreateTable has not run.
+const (
+	undefinedTable    = "42P01"
+	undefinedFunction = "42883"
+	undefinedSchema   = "3F000"
+)
 
 // unpreparedMode leaves no prepared statement on the server connection, which a
 // pooler in transaction mode shares among clients.
@@ -36,7 +43,7 @@ type Database interface {
 	BeginTx(ctx context.Context, options pgx.TxOptions) (pgx.Tx, error)
 }
 
-// Check fences tx. Call it first in the transaction; inside a savepoint it fails.
+// Check fences tx for an exclusive grant. Call it first in the transaction; inside a savepoint it fails.
 // It waits for other fenced transactions on lock, raises the mark to token, and
 // blocks other holders until tx ends. If token is below the mark, it returns
 // fence.ErrStaleToken.
@@ -45,13 +52,20 @@ type Database interface {
 // that ignores the error cannot commit.
 // Under REPEATABLE READ and SERIALIZABLE the error may be a serialization failure
 // (SQLSTATE 40001); retry the transaction as usual.
-func Check(ctx context.Context, tx pgx.Tx, lock string, token int64) (err error) {
+func Check(ctx context.Context, tx pgx.Tx, lock string, token int64) error {
+	return CheckClaim(ctx, tx, lock, fence.Claim{Token: token})
+}
+
+// CheckClaim is Check for a grant of any mode. It waits for and blocks only the transactions of
+// conflicting grants, provided that AdvanceClaim has committed claim. Otherwise tx also blocks the
+// first check of every other grant of lock.
+func CheckClaim(ctx context.Context, tx pgx.Tx, lock string, claim fence.Claim) (err error) {
 	defer func() {
 		if err != nil {
 			abortTransaction(ctx, tx)
 		}
 	}()
-	if err := fence.CompareToken(lock, token, 0); err != nil {
+	if err := claim.Validate(lock); err != nil {
 		return err
 	}
 	encodings, err := listNameEncodings(ctx, tx, lock)
@@ -59,32 +73,39 @@ func Check(ctx context.Context, tx pgx.Tx, lock string, token int64) (err error)
 		return fmt.Errorf("convert lock %q to the database's encoding: %w", lock, err)
 	}
 	for _, encoding := range encodings {
-		if err := checkMark(ctx, tx, lock, encoding, token); err != nil {
+		if err := checkMark(ctx, tx, lock, encoding, claim); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func checkMark(ctx context.Context, tx pgx.Tx, lock, encoding string, token int64) error {
-	statement, arguments := raiseMark, []any{unpreparedMode, lock, token}
+func checkMark(ctx context.Context, tx pgx.Tx, lock, encoding string, claim fence.Claim) error {
+	statement, arguments := raiseMark, []any{unpreparedMode, lock, claim.Token}
+	if !claim.IsExclusive() {
+		statement, arguments = raiseModeMarks, append(arguments, claim.Permits, claim.Slot)
+	}
 	if encoding != "" {
-		statement, arguments = strings.Replace(raiseMark, "$1", "convert_from($1, $3)", 1), []any{unpreparedMode, []byte(lock), token, encoding}
+		statement = strings.Replace(statement, "$1", fmt.Sprintf("convert_from($1, $%d)", len(arguments)), 1)
+		arguments[1] = []byte(lock)
+		arguments = append(arguments, encoding)
 	}
 	var mark int64
 	var isInSavepoint, isUnlogged bool
 	err := tx.QueryRow(ctx, statement, arguments...).Scan(&mark, &isInSavepoint, &isUnlogged)
 	switch failure, ok := errors.AsType[*pgconn.PgError](err); {
-	case ok && failure.Code == undefinedTable:
+	case ok && (failure.Code == undefinedTable || failure.Code == undefinedSchema):
 		return fmt.Errorf("the table of marks is missing; call pgfence.CreateTable: %w", err)
+	case ok && failure.Code == undefinedFunction:
+		return fmt.Errorf("the table of marks lacks shared grants and permits; call pgfence.CreateTable as its owner: %w", err)
 	case err != nil:
-		return fmt.Errorf("raise the high-water mark of lock %q to %d: %w", lock, token, err)
+		return fmt.Errorf("raise the high-water mark of lock %q to %d: %w", lock, claim.Token, err)
 	case isInSavepoint:
 		return fmt.Errorf("%w: tx must not be inside a savepoint, whose rollback would undo the check", fence.ErrInvalidArgument)
 	case isUnlogged:
 		return errors.New("a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED")
 	}
-	return fence.CompareToken(lock, token, mark)
+	return fence.CompareToken(lock, claim.Token, mark)
 }
 
 // Advance commits Check in a transaction of its own. Once it has returned nil, no
@@ -96,12 +117,18 @@ func checkMark(ctx context.Context, tx pgx.Tx, lock, encoding string, token int6
 // applied it, regardless of synchronous_commit. After an error other than
 // fence.ErrStaleToken the mark may or may not be raised; call Advance again.
 func Advance(ctx context.Context, database Database, lock string, token int64) error {
+	return AdvanceClaim(ctx, database, lock, fence.Claim{Token: token})
+}
+
+// AdvanceClaim is Advance for a grant of any mode. Once it has returned nil, no fenced transaction
+// of an earlier conflicting grant can commit.
+func AdvanceClaim(ctx context.Context, database Database, lock string, claim fence.Claim) error {
 	return runTransaction(ctx, database, func(tx pgx.Tx) error {
-		if err := Check(ctx, tx, lock, token); err != nil {
+		if err := CheckClaim(ctx, tx, lock, claim); err != nil {
 			return err
 		}
 		if err := commitReplicated(ctx, tx.Conn().PgConn()); err != nil {
-			return fmt.Errorf("commit the high-water mark %d of lock %q: %w", token, lock, err)
+			return fmt.Errorf("commit the high-water mark %d of lock %q: %w", claim.Token, lock, err)
 		}
 		return nil
 	})

@@ -33,6 +33,14 @@ func Run(
 	ctx context.Context, client redis.Scripter, locks []string, token int64,
 	script string, keys []string, arguments ...any,
 ) (any, error) {
+	return RunWithClaim(ctx, client, locks, fence.Claim{Token: token}, script, keys, arguments...)
+}
+
+// RunWithClaim is Run for a grant of any mode.
+func RunWithClaim(
+	ctx context.Context, client redis.Scripter, locks []string, claim fence.Claim,
+	script string, keys []string, arguments ...any,
+) (any, error) {
 	if _, isPipeline := client.(redis.Pipeliner); isPipeline {
 		return nil, fmt.Errorf("%w: client must not be a pipeline, which has no result yet", fence.ErrInvalidArgument)
 	}
@@ -44,7 +52,7 @@ func Run(
 	for _, lock := range locks {
 		keys = append(keys, keyPrefix+lock)
 	}
-	arguments = slices.Concat(arguments, []any{strconv.FormatInt(token, 10), len(locks)})
+	arguments = slices.Concat(arguments, []any{strconv.FormatInt(claim.Token, 10), claim.Shared, claim.Permits, claim.Slot, len(locks)})
 	result, err := redis.NewScript(checkScript+script).Run(ctx, client, keys, arguments...).Result()
 	if err == nil || errors.Is(err, redis.Nil) {
 		return result, nil
@@ -55,12 +63,17 @@ func Run(
 	case "MERIDIAN_INVALID_ARGUMENT":
 		return nil, fmt.Errorf("%w: %s", fence.ErrInvalidArgument, detail)
 	}
-	return nil, fmt.Errorf("run a fenced script with token %d of locks %q: %w", token, locks, err)
+	return nil, fmt.Errorf("run a fenced script with token %d of locks %q: %w", claim.Token, locks, err)
 }
 
 // Advance raises the marks of locks to token, or returns fence.ErrStaleToken. Once it has returned
 // nil, no fenced script with a lower token runs. A new holder calls it before its first read.
 func Advance(ctx context.Context, client redis.Scripter, locks []string, token int64) error {
-	_, err := Run(ctx, client, locks, token, "", nil)
+	return AdvanceClaim(ctx, client, locks, fence.Claim{Token: token})
+}
+
+// AdvanceClaim is Advance for a grant of any mode. It excludes the scripts of earlier conflicting grants.
+func AdvanceClaim(ctx context.Context, client redis.Scripter, locks []string, claim fence.Claim) error {
+	_, err := RunWithClaim(ctx, client, locks, claim, "", nil)
 	return err
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cinderholt/meridian/fence"
 	"github.com/cinderholt/meridian/fence/pgfence"
+	"github.com/cinderholt/meridian/internal/testutil/fencetest"
 	"github.com/cinderholt/meridian/internal/testutil/polltest"
 	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
 )
@@ -43,6 +44,7 @@ func getJavaFenceDriver(autosave string) []string {
 // fenceDriver is a process with one connection to PostgreSQL, without autocommit. It
 // executes each input line: "create", "check LOCK TOKEN", "advance LOCK TOKEN",
 // "autocommit", or SQL. It answers with OK, the client's error code, or an SQLSTATE.
+// "SHARED PERMITS SLOT" may follow a TOKEN.
 // Python's also takes "pipeline LOCK TOKEN", a check behind a pending statement.
 // TypeScript's takes checks on a "pool", behind a "pending" COMMIT, and with a "timeout".
 type fenceDriver struct {
@@ -60,6 +62,7 @@ func runFenceScenario(t *testing.T, arguments ...string) {
 	d.executeLines("ROLLBACK", "create", "create", "CREATE TABLE ledger (token bigint)", "COMMIT")
 	d.checkOnlyTheFixedTableIsUsed()
 	d.checkMarksAreShared()
+	d.checkModesAreFenced()
 	d.checkTransactionsAreSerialized()
 	d.checkUnsafeUseIsRejected()
 	d.checkFailureInSavepointIsFinal()
@@ -161,6 +164,23 @@ func (d *fenceDriver) checkMarksAreShared() {
 	d.executeLines(fmt.Sprintf("advance %s %d", lock, token+2))
 	require.ErrorIs(d.t, pgfence.Advance(d.t.Context(), d.database, lock, token+1), fence.ErrStaleToken)
 	require.Equal(d.t, 1, d.queryInteger("SELECT count(*) FROM ledger"))
+}
+
+func (d *fenceDriver) checkModesAreFenced() {
+	advanceClaim := func(lock string, claim fence.Claim) error {
+		fmt.Fprintln(d.input, "advance", lock, claim.Token, claim.Shared, claim.Permits, claim.Slot)
+		result := d.readResult()
+		err, isKnown := map[string]error{"OK": nil, "STALE_TOKEN": fence.ErrStaleToken, "INVALID_ARGUMENT": fence.ErrInvalidArgument}[result]
+		require.True(d.t, isKnown, result)
+		return err
+	}
+	fencetest.CheckHistories(d.t, 3, advanceClaim)
+	for _, claim := range fencetest.InvalidClaims {
+		require.ErrorIs(d.t, advanceClaim("l", claim), fence.ErrInvalidArgument, claim)
+	}
+	d.executeLines("advance read 2 true 0 0", "check read 1 true 0 0")
+	require.NoError(d.t, pgfence.AdvanceClaim(d.t.Context(), d.database, "read", fence.Claim{Token: 3, Shared: true}))
+	d.executeLines("COMMIT")
 }
 
 func (d *fenceDriver) checkTransactionsAreSerialized() {

@@ -7,7 +7,7 @@ import (
 )
 
 // languagesWithModes has the clients that offer shared locks and permits.
-var languagesWithModes = []string{"go"}
+var languagesWithModes = []string{"go", "java", "python", "typescript"}
 
 var modeScenarios = map[string]func(*fixture){
 	"ReadersShareAndWritersWait": checkReadersShareAndWritersWait,

@@ -13,6 +13,13 @@ func init() {
 		{"fence-older-table", "../fence/pgfence/table.go", "oid IS DISTINCT FROM fence_table.oid", "oid <> fence_table.oid"},
 		{"fence-restored-table", "../fence/pgfence/table.go", "pg_relation_size(older_table.name) > 0", "false"},
 		{"fence-foreign-table", "../fence/pgfence/table.go", "EXIT WHEN older_table.relowner <> ALL (trusted_roles);", ""},
+		{"fence-mode-end", "../fence/pgfence/table.go", "WHERE lock_name >= OLD.lock_name", "WHERE false AND lock_name >= OLD.lock_name"},
+		{"fence-reader-lock", "../fence/pgfence/table.go", "slot_name FOR SHARE", "slot_name"},
+		{"fence-mode-floor", "../fence/pgfence/table.go", "THEN mode_floor ELSE token END\n", "THEN mode_floor ELSE 1 END\n"},
+		{"fence-slot-mark", "../fence/pgfence/table.go", "GREATEST(token, claim_token)", "claim_token"},
+		{"fence-mode-savepoint", "../fence/pgfence/table.go", "count(*) > 1 INTO", "false INTO"},
+		{"guard-mode-floor", "../fence/guard.go", "floor, slotMarks = l.newest.Token, nil", "slotMarks = nil"},
+		{"guard-running-slot", "../fence/guard.go", " && !l.runningSlots[claim.Slot]", ""},
 		{"fence-search-path", "../fence/pgfence/table.go", "SET LOCAL search_path = pg_catalog, pg_temp;", ""},
 	}...)
 
@@ -21,8 +28,12 @@ func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"redis-exact-comparison", script, "mark and is_below(token, mark)", "mark and tonumber(token) < tonumber(mark)"},
 		{"redis-token-length", script, "#a < #b or #a == #b and a < b", "a < b"},
-		{"redis-valid-mark", script, "mark and not is_token(mark)", "false"},
+		{"redis-valid-mark", script, "newest and not is_token(newest)", "false"},
 		{"redis-evicted-mark", script, "if lacks_mark then", "if false then"},
+		{"redis-mode-change", script, " and permits == newest_permits", " and newest_permits"},
+		{"redis-mode-floor", script, "pad(permits) .. pad(lock.newest)", "pad(permits) .. pad('0')"},
+		{"redis-slot-mark", script, "if is_permit then", "if false then"},
+		{"redis-newest-reader", script, "is_below(token, lock.newest) and lock.newest or token", "token"},
 		{"redis-pipeline", "../fence/redisfence/redisfence.go", "; isPipeline {", "; isPipeline && false {"},
 	}...)
 }

@@ -17,7 +17,7 @@ func TestFencesOfAllLanguagesRunTheSameCode(t *testing.T) {
 	require.Equal(t, pgfence.Schema+"\n", readFiles(t, ".sql")["fence/pgfence/sql/schema.sql"])
 
 	// A bundler would omit the SQL and Lua files from a TypeScript program.
-	for _, name := range []string{"schema", "raise_mark"} {
+	for _, name := range []string{"schema", "raise_mark", "raise_mode_marks"} {
 		statement := readFiles(t, ".sql")["fence/pgfence/sql/"+name+".sql"]
 		require.Contains(t, readFiles(t, ".ts")["clients/typescript/src/postgres-fence-sql.ts"], "String.raw`"+statement+"`;")
 	}

@@ -11,6 +11,7 @@ import pytest
 import redis
 import redis.asyncio
 
+import meridian
 from meridian import FailedPreconditionError, InvalidArgumentError, StaleTokenError, redisfence
 
 TOKEN = 1799544679595577842
@@ -90,3 +91,19 @@ def test_server_that_evicts_marks_is_rejected(client):
     client.config_set("maxmemory-policy", "allkeys-lru")
     with pytest.raises(FailedPreconditionError, match="can evict marks"):
         append_token(client, "a/b", TOKEN)
+
+
+def test_fences_grants_of_each_mode(client, server):
+    with meridian.Client.connect(server.config) as connected:
+        session = connected.create_session()
+        readers = [session.acquire("test/fenced", shared=True) for _ in range(2)]
+        for reader in reversed(readers):
+            append_token(client, reader.paths, reader)
+            reader.release()
+        permits = [session.acquire("test/fenced", permits=2) for _ in range(2)]
+    for permit in reversed(permits):
+        append_token(client, permit.paths, permit)
+    for stale in (readers[1], meridian.Claim(permits[0].token, permits=2, slot=1)):
+        with pytest.raises(StaleTokenError):
+            append_token(client, "test/fenced", stale)
+    assert client.llen("ledger") == 4

@@ -59,11 +59,17 @@ def describe_output(output: object) -> Message:
         case MeridianError():
             return {"error": output.code}
         case aio.Grant():
-            return {"token": str(output.token)}
+            return {"token": str(output.token), "slot": output.slot}
         case Term():
             return {"token": str(output.token), "text": output.leadership.election}
         case LockState(token=token, value=value, label=label, stale=stale):
-            return {"token": str(token), "text": value.decode(), "label": label, "stale": stale}
+            return {
+                "token": str(token),
+                "text": value.decode(),
+                "label": label,
+                "stale": stale,
+                "holderCount": output.holder_count,
+            }
         case PrefixUpdate():
             states = [f"{state.name}={state.token}" for state in output.locks]
             parts = ["restart"] * output.restart + states + ["complete"] * output.complete
@@ -106,11 +112,12 @@ class Driver:
         paths: list[str] = command["paths"] or []
         target: Any = self.outputs.get(command["target"])
         options: dict[str, Any] = {"release_on_exit": True} if command["releaseOnExit"] else {}
+        mode: dict[str, Any] = {"shared": command["shared"], "permits": command["permits"] or None}
         operations: dict[str, Callable[[], object]] = {
             "createSession": lambda: client.create_session(ttl=seconds, label=text, **options),
             "closeSession": lambda: target.close(),
-            "acquire": lambda: target.acquire(paths, min_hold=seconds),
-            "tryAcquire": lambda: target.try_acquire(paths, min_hold=seconds),
+            "acquire": lambda: target.acquire(paths, min_hold=seconds, **mode),
+            "tryAcquire": lambda: target.try_acquire(paths, min_hold=seconds, **mode),
             "campaign": lambda: target.campaign(paths[0], text),
             "cancel": lambda: self.cancel_command(command["target"]),
             "release": lambda: target.release(successor=text),
@@ -118,7 +125,7 @@ class Driver:
             "getRemaining": lambda: target.get_remaining(),
             "waitForEnd": lambda: target.wait_until_ended(),
             "get": lambda: client.get(paths[0]),
-            "validateToken": lambda: client.validate_token(paths[0], int(command["token"])),
+            "validateToken": lambda: client.validate_token(paths[0], int(command["token"]), **mode),
             "watch": lambda: client.watch(paths[0]),
             "readWatch": lambda: read_watch(target),
             "watchPrefix": lambda: client.watch_prefix(paths[0]),

@@ -7,7 +7,7 @@ from typing import Any
 
 import psycopg
 
-from meridian import MeridianError, pgfence
+from meridian import Claim, MeridianError, pgfence
 
 
 def check_in_pipeline(connection: psycopg.Connection[Any], lock: str, token: int) -> None:
@@ -39,7 +39,8 @@ async def serve_lines(port: str, is_async: bool, encoding: str) -> None:
                 arguments = [connection, lock, int(token)]
             case [operation, *rest] if operation in functions:
                 function = getattr(pgfence, functions[operation] + "_async" * is_async)
-                arguments = [connection, *rest[:1], *map(json.loads, rest[1:])]
+                values = [json.loads(word) for word in rest[1:]]
+                arguments = [connection, *rest[:1], *([Claim(*values)] if len(values) > 1 else values)]
             case _:
                 function, arguments = connection.execute, [line]
         try:

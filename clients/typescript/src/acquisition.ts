@@ -4,7 +4,7 @@ import { runCleanup } from "./cleanup.js";
 import { addJitter, readClock } from "./clock.js";
 import { createResponseError, MeridianError } from "./errors.js";
 import { Grant } from "./grant.js";
-import type { LockNames } from "./validate.js";
+import type { LockNames, Mode } from "./validate.js";
 import { Operation, type Response, Status } from "./wire.js";
 
 /** What to acquire, and where the result goes. */
@@ -13,6 +13,7 @@ export interface AcquisitionOptions extends CallOptions {
   acquireId: bigint;
   wait: boolean;
   minHoldMs: number;
+  mode: Mode;
   value: Uint8Array | undefined;
   /** Returns the session's current namespace session for the namespace, or throws CLOSED or the signal's reason. */
   getNamespaceSession(): NamespaceSession;
@@ -46,9 +47,9 @@ export class Acquisition implements Dependent, Waiter {
   }
 
   /** Requires a confirmed namespace session whose deadline was just checked. */
-  acceptGrant(token: bigint): void {
+  acceptGrant({ token, slot }: Response): void {
     this.#unbindNamespaceSession();
-    this.options.resolve(new Grant(this.#namespaceSession, this.options.names, token));
+    this.options.resolve(new Grant(this.#namespaceSession, this.options.names, token, this.options.mode, slot));
   }
 
   handleNamespaceSessionEnd(): void {
@@ -90,9 +91,9 @@ export class Acquisition implements Dependent, Waiter {
   }
 
   #createCall(): Call {
-    const { names, acquireId, wait, value, minHoldMs, waitForAvailability } = this.options;
+    const { names, acquireId, wait, value, minHoldMs, mode, waitForAvailability } = this.options;
     const handlers: CallHandlers = {
-      buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, minHoldMs, ...names }),
+      buildRequest: () => ({ operation: Operation.ACQUIRE, acquireId, wait, value, minHoldMs, ...mode, ...names }),
       handleResponse: (response) => this.#handleResponse(response),
       cancel: (error) => {
         if (!waitForAvailability) this.#abandon(error, this.#call.sendCount > 0);
@@ -129,7 +130,7 @@ export class Acquisition implements Dependent, Waiter {
   #handleResponse(response: Response): void {
     if (response.status === Status.OK) {
       if (this.#namespaceSession.isNearlyExpired(response.validityMs)) this.transmit();
-      else this.acceptGrant(response.token);
+      else this.acceptGrant(response);
     } else if (response.status === Status.QUEUED) {
       this.#wasQueued = true;
       this.#call.park();

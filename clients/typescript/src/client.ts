@@ -8,12 +8,38 @@ import { MeridianError } from "./errors.js";
 import { Query, type Reply } from "./query.js";
 import { Renewer } from "./renewer.js";
 import { Session, type SessionOptions, waitForAll } from "./session.js";
-import { checkRange, parsePath } from "./validate.js";
+import {
+  checkListing,
+  checkRange,
+  MAX_PERMITS,
+  MAX_TOKEN,
+  type ModeOptions,
+  parseMode,
+  parsePath,
+} from "./validate.js";
 import { Watch, WatchMonitor } from "./watch.js";
-import { type LockState, LockStateSchema, Operation, type PrefixUpdate, type RequestFields } from "./wire.js";
+import {
+  type HolderState,
+  ListKind,
+  type ListPage,
+  type LockState,
+  LockStateSchema,
+  Operation,
+  type PrefixUpdate,
+  type RequestFields,
+  type SessionState,
+  type WaiterState,
+} from "./wire.js";
 
 const CLOSE_TIMEOUT_MS = 2000;
-const MAX_TOKEN = 2n ** 63n - 1n;
+const MAX_PAGE_SIZE = 1000;
+
+/** The result of a permit's validation. */
+export interface PermitValidity {
+  slot: number;
+  /** How long the permit cannot expire. */
+  validityMs: number;
+}
 
 /** A connection to a cluster. It reconnects and fails over by itself, without losing locks or watches. */
 export class Client {
@@ -60,17 +86,51 @@ export class Client {
     return getState(await this.#runRead({ operation: Operation.GET, ...parsePath(path) }, options));
   }
 
-  /** Returns the milliseconds for which the grant of path under token cannot expire, or rejects with NOT_HELD. */
-  async validateToken(path: string, token: bigint, options: CallOptions = {}): Promise<number> {
-    if (typeof token === "number") throw new MeridianError("INVALID_ARGUMENT", "token must be a bigint: numbers round");
-    checkRange("token", token, 1, MAX_TOKEN);
-    const request = { operation: Operation.VALIDATE_TOKEN, token, ...parsePath(path) };
-    const { response, sentAt } = await this.#runRead(request, options);
-    return Math.max(0, sentAt + response.validityMs - CLOCK_RESOLUTION_MS - readClock());
+  /**
+   * Returns the milliseconds for which the grant of path under token cannot expire, or rejects with NOT_HELD. The grant
+   * must have the mode in options, by default exclusive.
+   */
+  async validateToken(path: string, token: bigint, options: CallOptions & ModeOptions = {}): Promise<number> {
+    return computeValidityMs(await this.#validateGrant(path, token, options));
+  }
+
+  /** Like validateToken for one of that many permits, with its slot. */
+  async validatePermit(
+    path: string,
+    token: bigint,
+    permits: number,
+    options: CallOptions = {},
+  ): Promise<PermitValidity> {
+    checkRange("permits", permits, 1, MAX_PERMITS);
+    const reply = await this.#validateGrant(path, token, { ...options, permits });
+    return { slot: reply.response.slot, validityMs: computeValidityMs(reply) };
   }
 
   /**
-   * Yields the current state, then each change of holder or value. A slow consumer skips to the latest state. If the
+   * Yields the held locks whose names start with prefix, in no order. A lock that is held throughout appears exactly
+   * once. A change of leader rejects with FAILED_PRECONDITION.
+   */
+  listLocks(namespace: string, prefix = "", options: CallOptions = {}): AsyncGenerator<LockState, void> {
+    return this.#listEntries(ListKind.LOCKS, (page) => page.locks, namespace, prefix, options);
+  }
+
+  /** Like listLocks, for every holder of those locks. */
+  listHolders(namespace: string, prefix = "", options: CallOptions = {}): AsyncGenerator<HolderState, void> {
+    return this.#listEntries(ListKind.HOLDERS, (page) => page.holders, namespace, prefix, options);
+  }
+
+  /** Like listLocks, for the waiters of those locks. */
+  listWaiters(namespace: string, prefix = "", options: CallOptions = {}): AsyncGenerator<WaiterState, void> {
+    return this.#listEntries(ListKind.WAITERS, (page) => page.waiters, namespace, prefix, options);
+  }
+
+  /** Like listLocks, for the sessions whose labels start with prefix. */
+  listSessions(namespace: string, prefix = "", options: CallOptions = {}): AsyncGenerator<SessionState, void> {
+    return this.#listEntries(ListKind.SESSIONS, (page) => page.sessions, namespace, prefix, options);
+  }
+
+  /**
+   * Yields the current state, then each change of holders or value. A slow consumer skips to the latest state. If the
    * watch is more than a few seconds behind, it yields the last state again with stale, and later one without it.
    */
   async *watch(path: string, options: CallOptions = {}): AsyncGenerator<LockState, never> {
@@ -81,7 +141,11 @@ export class Client {
         await watch.waitForChange();
         if (!watch.state) continue;
         const state = { ...watch.state, stale: watch.isStale };
-        const isRepeated = previous?.token === state.token && Buffer.compare(previous.value, state.value) === 0;
+        const isRepeated =
+          previous?.token === state.token &&
+          previous.holderCount === state.holderCount &&
+          previous.newestToken === state.newestToken &&
+          Buffer.compare(previous.value, state.value) === 0;
         if (!isRepeated || previous?.stale !== state.stale) yield state;
         previous = state;
       }
@@ -141,6 +205,32 @@ export class Client {
     }
   }
 
+  #validateGrant(path: string, token: bigint, options: CallOptions & ModeOptions): Promise<Reply> {
+    if (typeof token === "number") throw new MeridianError("INVALID_ARGUMENT", "token must be a bigint: numbers round");
+    checkRange("token", token, 1, MAX_TOKEN);
+    const names = parsePath(path);
+    return this.#runRead(
+      { operation: Operation.VALIDATE_TOKEN, token, ...parseMode(options, names), ...names },
+      options,
+    );
+  }
+
+  async *#listEntries<Entry>(
+    kind: ListKind,
+    getEntries: (page: ListPage) => Entry[],
+    namespace: string,
+    prefix: string,
+    options: CallOptions,
+  ): AsyncGenerator<Entry, void> {
+    checkListing(namespace, prefix);
+    let page: ListPage | undefined;
+    do {
+      const list = { kind, prefix, pageSize: MAX_PAGE_SIZE, pageToken: page?.nextPageToken };
+      ({ page } = (await this.#runRead({ operation: Operation.LIST, namespace, list }, options)).response);
+      if (page) yield* getEntries(page);
+    } while (page?.nextPageToken.length);
+  }
+
   #createWatch(buildRequest: (cursor: string) => RequestFields, options: CallOptions): Watch {
     this.#lifetime.signal.throwIfAborted();
     return new Watch(this.#watchMonitor, buildRequest, options);
@@ -161,6 +251,10 @@ export class Client {
       query.finish();
     }
   }
+}
+
+function computeValidityMs({ response, sentAt }: Reply): number {
+  return Math.max(0, sentAt + response.validityMs - CLOCK_RESOLUTION_MS - readClock());
 }
 
 function getState({ response }: Reply): LockState {

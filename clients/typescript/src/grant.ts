@@ -3,7 +3,7 @@ import type { Call } from "./call.js";
 import { runCleanup } from "./cleanup.js";
 import { createResponseError, MeridianError } from "./errors.js";
 import { addDeadlineCheck } from "./signal.js";
-import { checkLabel, encodeValue, type LockNames } from "./validate.js";
+import { checkLabel, encodeValue, type LockNames, type Mode } from "./validate.js";
 import { Operation, Status } from "./wire.js";
 
 const MAX_QUEUED_PROCLAMATIONS = 1024;
@@ -11,6 +11,10 @@ const RELEASED = new MeridianError("NOT_HELD", "the grant was released");
 
 /** A held lock, several that were acquired together, or a won election. Once it ends it is never valid again. */
 export class Grant {
+  /** Whether other shared grants may hold the same locks. */
+  readonly shared: boolean;
+  /** The lock's number of permits, or 0 if the grant is no permit. */
+  readonly permits: number;
   /** Created on demand, because aborting a signal costs more than the rest of a release. */
   #controller: AbortController | undefined;
   readonly #dependent: Dependent = {
@@ -28,7 +32,12 @@ export class Grant {
     private readonly names: LockNames,
     /** The fencing token, or an election's term. Pass it with each write to a guarded resource. */
     readonly token: bigint,
+    mode: Mode = { shared: false, permits: 0 },
+    /** A permit's slot, from 0, which no other valid grant of the lock has. Otherwise 0. */
+    readonly slot = 0,
   ) {
+    this.shared = mode.shared;
+    this.permits = mode.permits;
     namespaceSession.dependents.add(this.#dependent);
   }
 

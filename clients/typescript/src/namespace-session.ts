@@ -33,7 +33,7 @@ export interface Dependent {
 /** An acquisition that may be in a queue. */
 export interface Waiter {
   transmit(): void;
-  acceptGrant(token: bigint): void;
+  acceptGrant(granted: Response): void;
 }
 
 /** The session's settings, and the callbacks of the namespace session's owner. */
@@ -148,7 +148,7 @@ export class NamespaceSession {
       waiter?.transmit();
     } else if (this.#checkIncarnation(event)) {
       if (event.token === 0n) waiter?.transmit();
-      else waiter?.acceptGrant(event.token);
+      else waiter?.acceptGrant(event);
       this.#recordNotifications(event.notificationCount, 1n);
     }
   }

@@ -1,12 +1,13 @@
 /** Fences PostgreSQL transactions on node-postgres, with the table meridian.meridian_fence of the other languages. */
 
+import { parseClaim, type Claim } from "./claim.js";
 import { MeridianError } from "./errors.js";
-import { RAISE_MARK, SCHEMA } from "./postgres-fence-sql.js";
+import { RAISE_MARK, RAISE_MODE_MARKS, SCHEMA } from "./postgres-fence-sql.js";
 
-export { SCHEMA };
+export { SCHEMA, type Claim };
 
-const MAX_TOKEN = 2n ** 63n - 1n;
-const UNDEFINED_TABLE = "42P01";
+/** The SQLSTATEs of a missing table, schema and function. */
+const UNDEFINED_OBJECTS: unknown[] = ["42P01", "3F000", "42883"];
 const REQUIRE_REPLICATION = "SET LOCAL synchronous_commit = remote_apply; SET LOCAL client_min_messages = warning";
 // After a rollback, the caller's next statement would run without a fence. So this leaves an aborted transaction,
 // without a savepoint from which it could continue.
@@ -36,14 +37,17 @@ export interface Connection {
  * It waits for other fenced transactions on lock, raises the mark to token, and blocks other holders until the
  * transaction ends. If token is below the mark, it rejects with STALE_TOKEN. After any error the transaction can only
  * be rolled back.
+ *
+ * token is a grant or a Claim of any mode, or the token of an exclusive grant. Once advanceMark has committed a shared
+ * grant or a permit, its transactions wait for and block only those of conflicting grants.
  */
-export async function checkToken(connection: Connection, lock: string, token: bigint): Promise<void> {
+export async function checkToken(connection: Connection, lock: string, token: bigint | Claim): Promise<void> {
   checkConnection(connection);
   try {
-    checkArguments(lock, token);
+    const claim = parseArguments(lock, token);
     if (connection.getTransactionStatus() !== "T") await waitForStatus(connection);
     requireTransaction(connection);
-    await raiseMark(connection, lock, token);
+    await raiseMark(connection, lock, claim);
     requireTransaction(connection); // A COMMIT may have been pending.
   } catch (error) {
     await runCleanup(connection, ABORT_TRANSACTION);
@@ -54,13 +58,13 @@ export async function checkToken(connection: Connection, lock: string, token: bi
 /**
  * Commits checkToken in a transaction of its own, and waits until the synchronous standbys have applied it.
  *
- * Afterwards no fenced transaction with a lower token can commit. A new holder calls it before any read that is not
- * part of a fenced transaction that commits. After an error other than STALE_TOKEN, call it again.
+ * Afterwards no fenced transaction of an earlier conflicting grant can commit. A new holder calls it before any read
+ * that is not part of a fenced transaction that commits. After an error other than STALE_TOKEN, call it again.
  */
-export async function advanceMark(connection: Connection, lock: string, token: bigint): Promise<void> {
-  checkArguments(lock, token);
+export async function advanceMark(connection: Connection, lock: string, token: bigint | Claim): Promise<void> {
+  const claim = parseArguments(lock, token);
   await runTransaction(connection, async () => {
-    await raiseMark(connection, lock, token);
+    await raiseMark(connection, lock, claim);
     // If the wait for replication is canceled, PostgreSQL reports a successful commit with a warning.
     const warnings: unknown[] = [];
     const recordWarning: NoticeListener = (notice) => warnings.push(notice.message);
@@ -102,12 +106,17 @@ async function runTransaction(connection: Connection, runAndCommit: () => Promis
   }
 }
 
-async function raiseMark(connection: Connection, lock: string, token: bigint): Promise<void> {
+async function raiseMark(connection: Connection, lock: string, { token, shared, permits, slot }: Claim): Promise<void> {
+  const [text, values] =
+    shared || permits > 0 ? [RAISE_MODE_MARKS, [lock, token, permits, slot]] : [RAISE_MARK, [lock, token]];
   const { rows } = await connection
-    .query({ text: RAISE_MARK, values: [lock, String(token)], rowMode: "array", types: TEXT_PARSERS })
+    .query({ text, values: values.map(String), rowMode: "array", types: TEXT_PARSERS })
     .catch((error: unknown) => {
-      if (getSqlState(error) !== UNDEFINED_TABLE) throw error;
-      throw new MeridianError("FAILED_PRECONDITION", "table meridian.meridian_fence does not exist; call createTable");
+      if (!UNDEFINED_OBJECTS.includes(getSqlState(error))) throw error;
+      throw new MeridianError(
+        "FAILED_PRECONDITION",
+        "table meridian.meridian_fence is missing or outdated; call createTable as its owner",
+      );
     });
   const [mark, isInSavepoint, isUnlogged] = rows[0] as [string, string, string];
   checkArgument(
@@ -153,12 +162,9 @@ function requireTransaction(connection: Connection): void {
   checkArgument(connection.getTransactionStatus() !== "I", "connection must be in a transaction; run BEGIN first");
 }
 
-function checkArguments(lock: unknown, token: unknown): void {
+function parseArguments(lock: unknown, token: bigint | Claim): Claim {
   checkArgument(typeof lock === "string" && lock !== "", `lock (${String(lock)}) must be a non-empty string`);
-  checkArgument(
-    typeof token === "bigint" && token > 0n && token <= MAX_TOKEN,
-    `token (${String(token)}) must be a bigint from 1 to ${String(MAX_TOKEN)}; a number rounds it`,
-  );
+  return parseClaim(token);
 }
 
 function checkArgument(isValid: boolean, detail: string): void {

@@ -1,9 +1,17 @@
 // A copy of fence/redisfence/lua/fence.lua, with which test/repository compares it.
 export const CHECK_SCRIPT = String.raw`do
-  -- This block precedes the caller's script. It removes its own arguments: the last two of ARGV are
-  -- the token and the number of locks, and the last keys of KEYS are the marks of those locks.
-  local lock_count, token = tonumber(table.remove(ARGV)), table.remove(ARGV)
-  local key_prefix = 'meridian:fence:'
+  -- This block precedes the caller's script. It removes its own arguments: the last five of ARGV are the token,
+  -- shared (0 or 1), permits, slot and the number of locks. The last keys of KEYS are the marks of those locks.
+  local lock_count, slot, permits = tonumber(table.remove(ARGV)), table.remove(ARGV), table.remove(ARGV)
+  local is_shared, token = table.remove(ARGV) == '1', table.remove(ARGV)
+  local key_prefix, max_permits = 'meridian:fence:', 10000
+
+  -- A key has the highest token. If that grant was not exclusive, further fields follow: its number of permits
+  -- (0 if shared), the highest token of another mode, and the highest token of each slot. All have this width.
+  local width = 20
+  local function pad(text)
+    return text .. string.rep(' ', width - #text)
+  end
 
   -- Lua's numbers are doubles, which round a token. So tokens stay decimal strings without leading zeros.
   local function is_below(a, b)
@@ -20,20 +28,34 @@ export const CHECK_SCRIPT = String.raw`do
     return reject('INVALID_ARGUMENT', 'token (%s) must be a positive 64-bit integer', token)
   elseif lock_count == 0 then
     return reject('INVALID_ARGUMENT', 'locks must not be empty')
+  elseif not string.find(permits, '^%d+$') or tonumber(permits) > (is_shared and 0 or max_permits) then
+    return reject('INVALID_ARGUMENT', 'permits (%s) must be from 0 to %d, and 0 in a shared claim', permits, max_permits)
+  elseif not string.find(slot, '^%d+$') or tonumber(slot) >= math.max(tonumber(permits), 1) then
+    return reject('INVALID_ARGUMENT', 'slot (%s) must be from 0 to %d', slot, math.max(tonumber(permits), 1) - 1)
   end
-  local keys, lacks_mark = {}, false
+  local is_permit, slot_offset = permits ~= '0', (3 + tonumber(slot)) * width
+  local locks, lacks_mark = {}, false
   for index = 1, lock_count do
     local key = table.remove(KEYS)
     if key == key_prefix then
       return reject('INVALID_ARGUMENT', 'lock must not be empty')
     end
-    local mark = redis.call('GET', key)
-    if mark and not is_token(mark) then
+    local value = redis.call('GET', key)
+    local newest, newest_permits, floor = string.match(value or '', '^(%d+) +(%d+) +(%d+) ')
+    newest = newest or value
+    if newest and not is_token(newest) then
       return reject('FAILED_PRECONDITION', 'key %s must contain a token', key)
-    elseif mark and is_below(token, mark) then
+    end
+    local is_same_mode = (is_shared or is_permit) and permits == newest_permits
+    local mark = newest
+    if is_same_mode then
+      -- A slot's mark is above the floor, because a change of mode removes it.
+      mark = string.match(string.sub(value, slot_offset + 1, slot_offset + width), '^%d+') or floor
+    end
+    if mark and is_below(token, mark) then
       return reject('STALE_TOKEN', 'token %s is below the high-water mark %s in key %s', token, mark, key)
     end
-    keys[index], lacks_mark = key, lacks_mark or not mark
+    locks[index], lacks_mark = { key = key, newest = newest or '0', is_same_mode = is_same_mode }, lacks_mark or not value
   end
 
   -- A missing mark shows that the lock is new only if the server evicts no key without an expiry.
@@ -51,8 +73,17 @@ export const CHECK_SCRIPT = String.raw`do
 
   -- A script has no rollback, so nothing is written before every check has passed. Writing an
   -- unchanged mark makes a replica, whose marks can be outdated, reject the script.
-  for _, key in ipairs(keys) do
-    redis.call('SET', key, token)
+  for _, lock in ipairs(locks) do
+    if lock.is_same_mode then
+      redis.call('SETRANGE', lock.key, 0, pad(is_below(token, lock.newest) and lock.newest or token))
+    elseif is_shared or is_permit then
+      redis.call('SET', lock.key, pad(token) .. pad(permits) .. pad(lock.newest))
+    else
+      redis.call('SET', lock.key, token)
+    end
+    if is_permit then
+      redis.call('SETRANGE', lock.key, slot_offset, pad(token))
+    end
   end
 end
 `;

@@ -1,5 +1,6 @@
 /** Fences Lua scripts on Redis and Valkey, with the same marks as the Go, Java and Python fences. */
 
+import { parseClaim, type Claim } from "./claim.js";
 import { MeridianError } from "./errors.js";
 import { CHECK_SCRIPT } from "./redis-fence-script.js";
 
@@ -22,16 +23,16 @@ export class RedisFence {
    *
    * script is Lua source without a shebang line, and finds keys in KEYS and args in ARGV. The call resolves to its
    * result. The marks stay raised if it fails.
+   *
+   * token is a grant or a Claim of any mode, or the token of an exclusive grant.
    */
   async runScript(
     locks: string | readonly string[],
-    token: bigint,
+    token: bigint | Claim,
     script: string,
     { keys = [], args = [] }: { keys?: readonly string[]; args?: readonly string[] } = {},
   ): Promise<unknown> {
-    if (typeof token !== "bigint") {
-      throw new MeridianError("INVALID_ARGUMENT", `token (${String(token)}) must be a bigint; a number rounds it`);
-    }
+    const claim = parseClaim(token);
     const markKeys = [locks].flat().map((lock) => {
       if (typeof lock !== "string") {
         throw new MeridianError("INVALID_ARGUMENT", `lock (${String(lock)}) must be a string`);
@@ -39,7 +40,10 @@ export class RedisFence {
       return KEY_PREFIX + lock;
     });
     try {
-      const allArgs = [...args, String(token), String(markKeys.length)];
+      const allArgs = [
+        ...args,
+        ...[claim.token, Number(claim.shared), claim.permits, claim.slot, markKeys.length].map(String),
+      ];
       return await this.#evaluate(CHECK_SCRIPT + script, [...keys, ...markKeys], allArgs);
     } catch (error) {
       const message = error instanceof Error ? error.message : "";
@@ -49,10 +53,10 @@ export class RedisFence {
   }
 
   /**
-   * Raises the marks of locks to token, or rejects with STALE_TOKEN. Afterwards no fenced script with a lower token
-   * runs. A new holder calls it before its first read.
+   * Raises the marks of locks to token, or rejects with STALE_TOKEN. Afterwards no fenced script of an earlier
+   * conflicting grant runs. A new holder calls it before its first read.
    */
-  async advanceMark(locks: string | readonly string[], token: bigint): Promise<void> {
+  async advanceMark(locks: string | readonly string[], token: bigint | Claim): Promise<void> {
     if (Number(await this.runScript(locks, token, "return 1")) !== 1) {
       throw new MeridianError("INVALID_ARGUMENT", "evaluate must resolve to the script's result, not queue the script");
     }

@@ -6,7 +6,7 @@ import { runCleanup } from "./cleanup.js";
 import { MeridianError } from "./errors.js";
 import type { Grant } from "./grant.js";
 import type { Renewer } from "./renewer.js";
-import { checkLabel, checkRange, encodeValue, parsePaths } from "./validate.js";
+import { checkLabel, checkRange, encodeValue, type ModeOptions, parseMode, parsePaths } from "./validate.js";
 import { Operation } from "./wire.js";
 
 const DEFAULT_TTL_MS = 10_000;
@@ -16,7 +16,7 @@ const MAX_TTL_MS = 86_400_000;
 const MAX_MIN_HOLD_MS = 86_400_000;
 
 /** Options of an acquisition. */
-export interface AcquireOptions extends CallOptions {
+export interface AcquireOptions extends CallOptions, ModeOptions {
   /**
    * The locks are not granted again until this long, at most a day, after the grant. That outlasts a release, a crash of
    * the holder and a takeover.
@@ -81,7 +81,11 @@ export class Session {
   }
 
   /** Waits until the session leads the election at path. Observers see value. Releasing the grant resigns. */
-  campaign(path: string, value: string | Uint8Array, options: AcquireOptions = {}): Promise<Grant> {
+  campaign(
+    path: string,
+    value: string | Uint8Array,
+    options: Omit<AcquireOptions, keyof ModeOptions> = {},
+  ): Promise<Grant> {
     return this.#startAcquisition(path, true, options, value);
   }
 
@@ -113,12 +117,20 @@ export class Session {
       const names = parsePaths(paths);
       const { minHoldMs = 0 } = options;
       checkRange("minHoldMs", minHoldMs, 0, MAX_MIN_HOLD_MS);
+      const mode = parseMode(options, names);
+      if (value !== undefined && (mode.shared || mode.permits > 0)) {
+        throw new MeridianError(
+          "INVALID_ARGUMENT",
+          "a campaign is exclusive, so options must have neither shared nor permits",
+        );
+      }
       new Acquisition({
         signal: options.signal,
         waitForAvailability: options.waitForAvailability,
         names,
         wait,
         minHoldMs,
+        mode,
         value: value === undefined ? undefined : encodeValue(value),
         acquireId: channel.allocateId(),
         getNamespaceSession: () => this.#getNamespaceSession(names.namespace, options.signal),

@@ -9,6 +9,8 @@ const MAX_NAME_SIZE = 512;
 const MAX_LABEL_SIZE = 128;
 const MAX_VALUE_SIZE = 4096;
 const MAX_LOCKS_PER_ACQUISITION = 32;
+export const MAX_PERMITS = 10_000;
+export const MAX_TOKEN = 2n ** 63n - 1n;
 const MAX_ELECTIONS = 16_384;
 const MAX_ELECTION_LIST_SIZE = 768 * 1024;
 
@@ -17,6 +19,34 @@ export interface LockNames {
   namespace: string;
   name: string;
   additionalNames?: string[];
+}
+
+/** The mode of a grant, which is exclusive by default. */
+export interface ModeOptions {
+  /** The locks are shared with other such acquisitions, and with no other. */
+  shared?: boolean;
+  /**
+   * The grant is one of this many permits of one lock, from 1 to 10,000. An acquisition rejects with FAILED_PRECONDITION
+   * while a holder or waiter has another number.
+   */
+  permits?: number;
+}
+
+/** The request fields of a mode. */
+export type Mode = Required<ModeOptions>;
+
+export function parseMode({ shared = false, permits }: ModeOptions, names: LockNames): Mode {
+  if (typeof shared !== "boolean")
+    throw new MeridianError("INVALID_ARGUMENT", `shared (${String(shared)}) must be a boolean`);
+  if (permits === undefined) return { shared, permits: 0 };
+  checkRange("permits", permits, 1, MAX_PERMITS);
+  if (shared) throw new MeridianError("INVALID_ARGUMENT", `shared must not be set with permits (${permits})`);
+  if (names.additionalNames?.length) {
+    throw new MeridianError("INVALID_ARGUMENT", `a permit must have one path, not ${names.additionalNames.length + 1}`);
+  }
+  if (typeof permits !== "number")
+    throw new MeridianError("INVALID_ARGUMENT", `permits (${String(permits)}) must be a number`);
+  return { shared, permits };
 }
 
 /** Throws INVALID_ARGUMENT unless value is an integer from minimum to maximum. */
@@ -65,6 +95,12 @@ export function parsePath(path: string): LockNames {
     namespace: checkText("namespace", path.slice(0, index), MAX_NAMESPACE_SIZE),
     name: checkText("name", path.slice(index + 1), MAX_NAME_SIZE),
   };
+}
+
+/** Throws INVALID_ARGUMENT unless the arguments of a listing can be sent. */
+export function checkListing(namespace: string, prefix: string): void {
+  checkText("namespace", namespace, MAX_NAMESPACE_SIZE);
+  checkText("prefix", prefix, MAX_NAME_SIZE);
 }
 
 function checkName(parameter: string, name: string): void {

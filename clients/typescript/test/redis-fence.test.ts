@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { test } from "node:test";
 import { createClient } from "redis";
+import type { Claim } from "../src/index.js";
 import { RedisFence } from "../src/redis-fence.js";
 
 /** A token that a cluster has issued. Its neighbors round to the same number. */
@@ -26,8 +27,8 @@ await test("the Redis fence", { skip }, async (t) => {
   });
   await redis.on("error", () => undefined).connect(); // It retries until the server listens.
   const fence = new RedisFence((script, keys, args) => redis.eval(script, { keys, arguments: args }));
-  const append = (locks: string | string[], token: bigint) =>
-    fence.runScript(locks, token, APPEND, { keys: ["ledger"], args: [String(token)] });
+  const append = (locks: string | string[], token: bigint | Claim) =>
+    fence.runScript(locks, token, APPEND, { keys: ["ledger"], args: ["entry"] });
 
   await t.test("rejects a token that is one below the mark", async () => {
     assert.equal(await append("a/zürich", TOKEN), 1);
@@ -36,6 +37,18 @@ await test("the Redis fence", { skip }, async (t) => {
     await assert.rejects(append(["a/new", "a/other"], TOKEN), { code: "STALE_TOKEN" });
     assert.equal(await append("a/zürich", TOKEN + 1n), 2);
     assert.equal(await redis.get("meridian:fence:a/zürich"), String(TOKEN + 1n));
+  });
+
+  await t.test("fences readers and permits", async () => {
+    const reader = { shared: true, permits: 0, slot: 0 };
+    const permit = { shared: false, permits: 2, slot: 0 };
+    await append("a/modes", { ...reader, token: TOKEN + 1n });
+    await append("a/modes", { ...reader, token: TOKEN });
+    await append("a/modes", { ...permit, token: TOKEN + 3n, slot: 1 });
+    await append("a/modes", { ...permit, token: TOKEN + 2n });
+    await assert.rejects(append("a/modes", { ...permit, token: TOKEN + 2n, slot: 1 }), { code: "STALE_TOKEN" });
+    await assert.rejects(append("a/modes", { ...reader, token: TOKEN + 1n }), { code: "STALE_TOKEN" });
+    await assert.rejects(append("a/modes", { token: TOKEN } as Claim), { code: "INVALID_ARGUMENT" });
   });
 
   await t.test("rejects invalid arguments", async () => {

@@ -22,6 +22,8 @@ interface Command {
   token: string;
   durationMs: number;
   releaseOnExit: boolean;
+  shared: boolean;
+  permits: number;
 }
 
 type StartedTerm = Term & { finish(): void };
@@ -45,16 +47,18 @@ const getSession = ({ target }: Command) => objects.get(target) as Session;
 const getGrant = ({ target }: Command) => objects.get(target) as Grant;
 const getWatch = ({ target }: Command) => objects.get(target) as ReturnType<Client["watch"]>;
 const getPrefixWatch = ({ target }: Command) => objects.get(target) as ReturnType<Client["watchPrefix"]>;
-const describeState = ({ token, value, label, stale }: LockState) => ({
+const getMode = ({ shared, permits }: Command) => ({ shared, permits: permits || undefined });
+const describeState = ({ token, value, label, stale, holderCount }: LockState) => ({
   token: String(token),
   text: Buffer.from(value).toString(),
   label,
   stale,
+  holderCount,
 });
 
 function storeGrant({ id }: Command, grant: Grant) {
   objects.set(id, grant);
-  return { token: String(grant.token) };
+  return { token: String(grant.token), slot: grant.slot };
 }
 
 const operations = {
@@ -65,9 +69,19 @@ const operations = {
     ),
   closeSession: (command: Command) => getSession(command).close(),
   acquire: async (command: Command, signal: AbortSignal) =>
-    storeGrant(command, await getSession(command).acquire(command.paths, { signal, minHoldMs: command.durationMs })),
+    storeGrant(
+      command,
+      await getSession(command).acquire(command.paths, { signal, minHoldMs: command.durationMs, ...getMode(command) }),
+    ),
   tryAcquire: async (command: Command, signal: AbortSignal) =>
-    storeGrant(command, await getSession(command).tryAcquire(command.paths, { signal, minHoldMs: command.durationMs })),
+    storeGrant(
+      command,
+      await getSession(command).tryAcquire(command.paths, {
+        signal,
+        minHoldMs: command.durationMs,
+        ...getMode(command),
+      }),
+    ),
   campaign: async (command: Command, signal: AbortSignal) =>
     storeGrant(command, await getSession(command).campaign(command.paths[0], command.text, { signal })),
   cancel: ({ target }: Command) => controllers.get(target)?.abort(),
@@ -80,8 +94,10 @@ const operations = {
     signal.throwIfAborted();
   },
   get: async ({ paths }: Command, signal: AbortSignal) => describeState(await client.get(paths[0], { signal })),
-  validateToken: async ({ paths, token }: Command, signal: AbortSignal) => ({
-    durationMs: Math.ceil(await client.validateToken(paths[0], BigInt(token), { signal })),
+  validateToken: async (command: Command, signal: AbortSignal) => ({
+    durationMs: Math.ceil(
+      await client.validateToken(command.paths[0], BigInt(command.token), { signal, ...getMode(command) }),
+    ),
   }),
   watch: ({ id, paths }: Command, signal: AbortSignal) => void objects.set(id, client.watch(paths[0], { signal })),
   readWatch: async (command: Command) => describeState((await getWatch(command).next()).value),

@@ -22,15 +22,18 @@ async function checkWithTimeout(lock: string, token: bigint): Promise<void> {
 }
 
 async function executeLine(line: string): Promise<unknown> {
-  const [operation, lock = "", token = ""] = line.split(" ");
+  const [operation, lock = "", token = "", shared, permits, slot] = line.split(" ");
+  const getClaim = () =>
+    shared
+      ? { token: BigInt(token), shared: shared === "true", permits: Number(permits), slot: Number(slot) }
+      : BigInt(token);
   if (operation === "autocommit") return (isAutocommit = true);
   if (operation === "create") return createTable(client);
-  if (operation === "advance")
-    return advanceMark(client, lock, token.includes("e") ? (+token as never) : BigInt(token));
+  if (operation === "advance") return advanceMark(client, lock, token.includes("e") ? (+token as never) : getClaim());
   if (operation === "pool") return checkToken(new pg.Pool() as never, lock, BigInt(token));
   await client.query(";");
   if (!isAutocommit && client.getTransactionStatus() === "I") await client.query("BEGIN");
-  if (operation === "check") return checkToken(client, lock, BigInt(token));
+  if (operation === "check") return checkToken(client, lock, getClaim());
   if (operation === "timeout") return checkWithTimeout(lock, BigInt(token));
   if (operation === "pending") return Promise.all([client.query("COMMIT"), checkToken(client, lock, BigInt(token))]);
   return client.query(line);

@@ -71,5 +71,70 @@ BEGIN
 	ELSIF fence_table.relpersistence = 'u' THEN
 		RAISE 'a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED';
 	END IF;
+
+	-- Shared grants and permits need more than the table, which only its owner can add.
+	SELECT * INTO fence_table FROM pg_class WHERE oid = 'meridian.meridian_fence'::regclass::oid;
+	IF pg_has_role(fence_table.relowner, 'USAGE') AND has_schema_privilege('meridian', 'CREATE')
+		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = fence_table.oid AND tgname = 'end_mode') THEN
+		-- In the row of a lock, token is the highest of any mode. If mode_token equals it, that grant was one of
+		-- mode_permits permits, or shared if that is 0, and mode_floor is the highest token of another mode.
+		-- A statement that knows no modes raises only token, which thereby becomes exclusive.
+		-- The mark of a slot is in the row LOCK || chr(31) || SLOT. Readers lock LOCK || chr(31).
+		-- This statement also serializes concurrent calls.
+		ALTER TABLE meridian.meridian_fence ADD IF NOT EXISTS mode_token bigint,
+			ADD IF NOT EXISTS mode_permits integer, ADD IF NOT EXISTS mode_floor bigint;
+
+		-- Waits for the transactions of the mode that ends. Above READ COMMITTED, the writes fail
+		-- whichever side has the older snapshot.
+		CREATE OR REPLACE FUNCTION meridian.end_mode() RETURNS trigger
+		LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
+		BEGIN
+			UPDATE meridian.meridian_fence SET token = token
+			WHERE lock_name >= OLD.lock_name || chr(31) AND lock_name < OLD.lock_name || chr(32);
+			RETURN NULL;
+		END $function$;
+		DROP TRIGGER IF EXISTS end_mode ON meridian.meridian_fence;
+		CREATE TRIGGER end_mode AFTER UPDATE ON meridian.meridian_fence FOR EACH ROW
+		WHEN (OLD.mode_token = OLD.token AND (NEW.mode_token <> NEW.token OR NEW.mode_permits <> OLD.mode_permits))
+		EXECUTE FUNCTION meridian.end_mode();
+
+		-- The caller must roll back if claim_token is below mark, or if another result is true.
+		CREATE OR REPLACE FUNCTION meridian.raise_mode_marks(claim_lock text, claim_token bigint, permits integer, slot integer,
+			OUT mark bigint, OUT is_in_savepoint boolean, OUT is_unlogged boolean)
+		LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $function$
+		DECLARE
+			slot_name constant text := claim_lock || chr(31) || CASE WHEN permits > 0 THEN slot::text ELSE '' END;
+		BEGIN
+			IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'meridian.meridian_fence'::regclass::oid
+				AND tgname = 'end_mode' AND tgenabled IN ('O', 'A')) THEN
+				RAISE undefined_function USING MESSAGE = 'trigger end_mode of meridian.meridian_fence is missing or disabled';
+			END IF;
+			-- Writing the lock's row blocks the first check of every other grant, so later checks only read it.
+			-- A slot's row is inserted only behind that write, so that end_mode cannot miss it.
+			IF NOT EXISTS (SELECT FROM meridian.meridian_fence AS lock_row, meridian.meridian_fence AS slot_row
+				WHERE lock_row.lock_name = claim_lock AND slot_row.lock_name = slot_name AND lock_row.token >= claim_token
+					AND lock_row.mode_token = lock_row.token AND lock_row.mode_permits = permits) THEN
+				INSERT INTO meridian.meridian_fence AS lock_row (lock_name, token) VALUES (claim_lock, 1)
+				ON CONFLICT (lock_name) DO UPDATE SET token = lock_row.token;
+				UPDATE meridian.meridian_fence SET token = claim_token, mode_token = claim_token, mode_permits = permits,
+					mode_floor = CASE WHEN mode_token = token AND mode_permits = permits THEN mode_floor ELSE token END
+				WHERE lock_name = claim_lock AND token <= claim_token;
+				INSERT INTO meridian.meridian_fence (lock_name, token) VALUES (slot_name, 1) ON CONFLICT DO NOTHING;
+			END IF;
+			IF permits > 0 THEN
+				UPDATE meridian.meridian_fence SET token = GREATEST(token, claim_token) WHERE lock_name = slot_name
+				RETURNING token INTO STRICT mark;
+			ELSE
+				SELECT token INTO STRICT mark FROM meridian.meridian_fence WHERE lock_name = slot_name FOR SHARE;
+			END IF;
+			-- The mode may have ended during that wait.
+			SELECT GREATEST(mark, CASE WHEN mode_token = token AND mode_permits = permits THEN mode_floor ELSE token END)
+			INTO STRICT mark FROM meridian.meridian_fence WHERE lock_name = claim_lock;
+			-- A savepoint that has locked a row holds a lock on its own transaction ID.
+			SELECT count(*) > 1 INTO is_in_savepoint FROM pg_locks WHERE locktype = 'transactionid' AND pid = pg_backend_pid();
+			SELECT relpersistence = 'u' INTO is_unlogged FROM pg_class WHERE oid = 'meridian.meridian_fence'::regclass::oid;
+		END $function$;
+		GRANT EXECUTE ON FUNCTION meridian.raise_mode_marks TO PUBLIC;
+	END IF;
 	PERFORM set_config('search_path', caller_search_path, true);
 END $$

@@ -4,8 +4,9 @@ from meridian._blocking.client import Client, Watch
 from meridian._blocking.elector import Campaign, Elector, Leadership
 from meridian._blocking.listener import Candidacy, ElectionListener
 from meridian._blocking.session import Grant, Session
+from meridian._claim import Claim
 from meridian._core.listing import SessionState, WaiterState
-from meridian._core.read import LockState
+from meridian._core.read import HolderState, LockState, PermitValidity
 from meridian._core.watch import PrefixUpdate
 from meridian._elector.config import ElectorConfig
 from meridian.config import Config, TlsFiles
@@ -29,6 +30,7 @@ from meridian.errors import (
 __all__ = [
     "Campaign",
     "Candidacy",
+    "Claim",
     "Client",
     "ClosedError",
     "Config",
@@ -38,6 +40,7 @@ __all__ = [
     "FailedPreconditionError",
     "Grant",
     "HandoverError",
+    "HolderState",
     "InvalidArgumentError",
     "Leadership",
     "LockLostError",
@@ -47,6 +50,7 @@ __all__ = [
     "NotFoundError",
     "NotHeldError",
     "PermissionDeniedError",
+    "PermitValidity",
     "PrefixUpdate",
     "ResourceExhaustedError",
     "Session",

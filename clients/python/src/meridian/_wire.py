@@ -8,6 +8,7 @@ would be rejected and repeated indefinitely.
 import math
 import re
 from collections.abc import Sequence
+from numbers import Integral
 from typing import NamedTuple
 
 from meridian._generated import wire_pb2 as wire
@@ -19,6 +20,7 @@ MAX_LABEL_SIZE = 128
 MAX_VALUE_SIZE = 4096
 MAX_LOCKS_PER_ACQUISITION = 32
 MAX_MIN_HOLD = 86_400
+MAX_PERMITS = 10_000
 MAX_TOKEN = 2**63 - 1
 
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f]")
@@ -36,6 +38,31 @@ class LockNames(NamedTuple):
     namespace: str
     name: str
     additional_names: Sequence[str] = ()
+
+
+class Mode(NamedTuple):
+    """The mode of a grant, as in a request."""
+
+    shared: bool = False
+    permits: int = 0
+
+
+EXCLUSIVE = Mode()
+
+
+def parse_mode(shared: bool, permits: int | None) -> Mode:
+    if permits is None:
+        return Mode(shared=True) if shared else EXCLUSIVE
+    if shared:
+        raise InvalidArgumentError(f"shared must not be set with permits ({permits})")
+    return Mode(permits=parse_integer("permits", permits, 1, MAX_PERMITS))
+
+
+def parse_integer(parameter: str, value: object, minimum: int, maximum: int) -> int:
+    if isinstance(value, bool) or not isinstance(value, Integral):
+        raise InvalidArgumentError(f"{parameter} ({value!r}) must be an int, because other types round it")
+    check_range(parameter, int(value), minimum, maximum)
+    return int(value)
 
 
 def create_response_error(response: wire.Response) -> MeridianError:

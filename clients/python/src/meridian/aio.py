@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Any, Self
 
 from meridian._clock import read_clock
 from meridian._core.grant import Grant
-from meridian._core.listing import LOCKS, SESSIONS, WAITERS, Listing, SessionState, WaiterState
-from meridian._core.read import LockState, Read
+from meridian._core.listing import HOLDERS, LOCKS, SESSIONS, WAITERS, Listing, SessionState, WaiterState
+from meridian._core.read import HolderState, LockState, PermitValidity, Read
 from meridian._core.session import DEFAULT_TTL, ClientState, Session, wait_for_all
 from meridian._core.watch import LagMonitor, LockWatchCall, PrefixUpdate, PrefixWatchCall, Watch
 from meridian._elector.async_campaign import CampaignCallbacks, Leadership
@@ -15,7 +15,7 @@ from meridian._elector.config import ElectorConfig
 from meridian._elector.elector import CampaignCallback, Elector, ElectorState
 from meridian._generated import wire_pb2 as wire
 from meridian._link.link import Link
-from meridian._wire import MAX_TOKEN, check_range, parse_path
+from meridian._wire import MAX_TOKEN, Mode, check_range, parse_mode, parse_path
 from meridian.config import Config
 from meridian.errors import ClosedError, UnavailableError
 
@@ -88,13 +88,43 @@ class Client:
         return LockState.from_message(response.state)
 
     async def validate_token(
-        self, path: str, token: int, *, timeout: float | None = None, wait_for_availability: bool = False
+        self,
+        path: str,
+        token: int,
+        *,
+        shared: bool = False,
+        permits: int | None = None,
+        timeout: float | None = None,
+        wait_for_availability: bool = False,
     ) -> float:
-        """Returns the seconds for which the grant of path under token cannot expire, or raises NotHeldError."""
+        """Returns the seconds for which the grant of path under token cannot expire, or raises NotHeldError.
+
+        The grant must have the mode that shared and permits select, by default exclusive.
+        """
+        _, deadline = await self._validate_grant(
+            path, token, parse_mode(shared, permits), timeout, wait_for_availability
+        )
+        return max(0.0, deadline - read_clock())
+
+    async def validate_permit(
+        self, path: str, token: int, permits: int, *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> PermitValidity:
+        """Like validate_token for one of that many permits, with its slot."""
+        slot, deadline = await self._validate_grant(
+            path, token, parse_mode(False, permits), timeout, wait_for_availability
+        )
+        return PermitValidity(slot, max(0.0, deadline - read_clock()))
+
+    async def _validate_grant(
+        self, path: str, token: int, mode: Mode, timeout: float | None, wait_for_availability: bool
+    ) -> tuple[int, float]:
+        """Returns the grant's slot, and the time until which it cannot expire."""
         check_range("token", token, 1, MAX_TOKEN)
-        request = wire.Request(operation=wire.OPERATION_VALIDATE_TOKEN, token=token)
+        request = wire.Request(
+            operation=wire.OPERATION_VALIDATE_TOKEN, token=token, shared=mode.shared, permits=mode.permits
+        )
         response, sent_at = await self._run_read(request, path, timeout, wait_for_availability)
-        return max(0.0, sent_at + response.validity_ms / 1000 - read_clock())
+        return response.slot, sent_at + response.validity_ms / 1000
 
     def list_locks(
         self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
@@ -104,6 +134,12 @@ class Client:
         A lock that is held throughout appears exactly once. A change of leader raises FailedPreconditionError.
         """
         return Listing(self._state, LOCKS, namespace, prefix, timeout, wait_for_availability).iterate_entries()
+
+    def list_holders(
+        self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> AsyncIterator[HolderState]:
+        """Like list_locks, for every holder of those locks."""
+        return Listing(self._state, HOLDERS, namespace, prefix, timeout, wait_for_availability).iterate_entries()
 
     def list_waiters(
         self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
@@ -118,7 +154,7 @@ class Client:
         return Listing(self._state, SESSIONS, namespace, prefix, timeout, wait_for_availability).iterate_entries()
 
     def watch(self, path: str, *, wait_for_availability: bool = False) -> Watch[LockState]:
-        """Yields the current state, then each change of holder or value. A slow consumer skips to the latest state."""
+        """Yields the current state, then each change of holders or value. A slow consumer skips to the latest state."""
         self._state.check_open()
         return Watch(LockWatchCall(self._inactivity_monitor, parse_path(path), wait_for_availability))
 

@@ -3,7 +3,6 @@
 import contextlib
 from collections.abc import Iterator
 from importlib import resources
-from numbers import Integral
 from typing import Any
 
 import psycopg
@@ -11,7 +10,7 @@ from psycopg import AsyncConnection, Connection
 from psycopg.pq import PipelineStatus, TransactionStatus
 from psycopg.rows import tuple_row
 
-from meridian._wire import MAX_TOKEN, check_range
+from meridian._claim import Claim, ClaimSource, parse_claim
 from meridian.errors import FailedPreconditionError, InvalidArgumentError, StaleTokenError, UnavailableError
 
 
@@ -23,6 +22,7 @@ SCHEMA = _read_statement("schema")
 """The statement that create_table runs, for use in a migration tool."""
 
 _RAISE_MARK = _read_statement("raise_mark")
+_RAISE_MODE_MARKS = _read_statement("raise_mode_marks")
 _READ_COMMITTED = "SET TRANSACTION ISOLATION LEVEL READ COMMITTED"
 _REQUIRE_REPLICATION = "SET LOCAL synchronous_commit = remote_apply; SET LOCAL client_min_messages = warning"
 # After a rollback, the caller's next statement would start a transaction that is not fenced. So these leave an
@@ -30,21 +30,25 @@ _REQUIRE_REPLICATION = "SET LOCAL synchronous_commit = remote_apply; SET LOCAL c
 _ABORT_STATEMENTS = ("ROLLBACK AND CHAIN", "DO $$ BEGIN RAISE 'the fencing check has failed'; END $$")
 
 
-def check_token(connection: Connection[Any], lock: str, token: int) -> None:
+def check_token(connection: Connection[Any], lock: str, token: int | ClaimSource) -> None:
     """Fences the connection's transaction. Call it first in the transaction; inside a savepoint it fails.
 
     It waits for other fenced transactions on lock, raises the mark to token, and blocks other holders until the
     transaction ends. If token is below the mark, it raises StaleTokenError. After any error the transaction can only
     be rolled back.
+
+    token is a grant or a Claim of any mode, or the token of an exclusive grant. Once advance_mark has committed a
+    shared grant or a permit, its transactions wait for and block only those of conflicting grants.
     """
     with psycopg.RawCursor(connection, row_factory=tuple_row) as cursor:
         try:
             _sync_pipeline(connection)
-            _check_arguments(connection, lock, token)
+            claim = parse_claim(token)
+            _check_arguments(connection, lock)
             with _explain_missing_table():
                 # A pooler in transaction mode would share prepared statements among clients.
-                row = next(cursor.execute(_RAISE_MARK, (lock, token), prepare=False))
-            _compare_token(lock, token, *row)
+                row = next(cursor.execute(*_build_query(lock, claim), prepare=False))
+            _compare_token(lock, claim.token, *row)
         except BaseException:
             with contextlib.suppress(psycopg.Error):
                 _sync_pipeline(connection)
@@ -57,15 +61,16 @@ def check_token(connection: Connection[Any], lock: str, token: int) -> None:
             raise
 
 
-async def check_token_async(connection: AsyncConnection[Any], lock: str, token: int) -> None:
+async def check_token_async(connection: AsyncConnection[Any], lock: str, token: int | ClaimSource) -> None:
     """Like check_token."""
     async with psycopg.AsyncRawCursor(connection, row_factory=tuple_row) as cursor:
         try:
             await _sync_pipeline_async(connection)
-            _check_arguments(connection, lock, token)
+            claim = parse_claim(token)
+            _check_arguments(connection, lock)
             with _explain_missing_table():
-                row = await anext(await cursor.execute(_RAISE_MARK, (lock, token), prepare=False))
-            _compare_token(lock, token, *row)
+                row = await anext(await cursor.execute(*_build_query(lock, claim), prepare=False))
+            _compare_token(lock, claim.token, *row)
         except BaseException:
             with contextlib.suppress(psycopg.Error):
                 await _sync_pipeline_async(connection)
@@ -78,11 +83,12 @@ async def check_token_async(connection: AsyncConnection[Any], lock: str, token: 
             raise
 
 
-def advance_mark(connection: Connection[Any], lock: str, token: int) -> None:
+def advance_mark(connection: Connection[Any], lock: str, token: int | ClaimSource) -> None:
     """Commits check_token in a transaction of its own, and waits until the synchronous standbys have applied it.
 
-    Afterwards no fenced transaction with a lower token can commit. A new holder calls it before any read that is not
-    part of a fenced transaction that commits. After an error other than StaleTokenError, call it again.
+    Afterwards no fenced transaction of an earlier conflicting grant can commit. A new holder calls it before any read
+    that is not part of a fenced transaction that commits. After an error other than StaleTokenError, call it
+    again.
     """
     _require_idle(connection)
     with _reject_warnings(connection), connection.transaction():
@@ -90,7 +96,7 @@ def advance_mark(connection: Connection[Any], lock: str, token: int) -> None:
         check_token(connection, lock, token)
 
 
-async def advance_mark_async(connection: AsyncConnection[Any], lock: str, token: int) -> None:
+async def advance_mark_async(connection: AsyncConnection[Any], lock: str, token: int | ClaimSource) -> None:
     """Like advance_mark."""
     _require_idle(connection)
     with _reject_warnings(connection):
@@ -141,9 +147,13 @@ def _require_idle(connection: psycopg.BaseConnection[Any]) -> None:
         raise InvalidArgumentError("connection must not be in a transaction, because the call commits its own")
 
 
-def _check_arguments(connection: psycopg.BaseConnection[Any], lock: str, token: int) -> None:
-    _check_integer(token)
-    check_range("token", token, 1, MAX_TOKEN)
+def _build_query(lock: str, claim: Claim) -> tuple[str, tuple[str | int, ...]]:
+    if claim.shared or claim.permits:
+        return _RAISE_MODE_MARKS, (lock, claim.token, claim.permits, claim.slot)
+    return _RAISE_MARK, (lock, claim.token)
+
+
+def _check_arguments(connection: psycopg.BaseConnection[Any], lock: str) -> None:
     _check_lock_name(lock)
     status = connection.info.transaction_status
     if connection.autocommit and status in (TransactionStatus.IDLE, TransactionStatus.ACTIVE):
@@ -161,17 +171,14 @@ def _check_lock_name(lock: object) -> None:
         raise InvalidArgumentError(f"lock ({lock!r}) must be a non-empty str")
 
 
-def _check_integer(token: object) -> None:
-    if isinstance(token, bool) or not isinstance(token, Integral):
-        raise InvalidArgumentError(f"token ({token!r}) must be an int, because other types round it")
-
-
 @contextlib.contextmanager
 def _explain_missing_table() -> Iterator[None]:
     try:
         yield
-    except psycopg.errors.UndefinedTable as error:
-        raise FailedPreconditionError("table meridian.meridian_fence does not exist; call create_table") from error
+    except (psycopg.errors.UndefinedTable, psycopg.errors.InvalidSchemaName, psycopg.errors.UndefinedFunction) as error:
+        raise FailedPreconditionError(
+            "table meridian.meridian_fence is missing or outdated; call create_table as its owner"
+        ) from error
 
 
 def _compare_token(lock: str, token: int, mark: int, is_in_savepoint: bool, is_unlogged: bool) -> None:

@@ -3,9 +3,9 @@
 import contextlib
 from collections.abc import Iterator, Sequence
 from importlib import resources
-from numbers import Integral
 from typing import Any, Protocol
 
+from meridian._claim import ClaimSource, parse_claim
 from meridian.errors import FailedPreconditionError, InvalidArgumentError, StaleTokenError
 
 _CHECK_SCRIPT = (resources.files("meridian") / "_lua" / "fence.lua").read_text(encoding="utf-8")
@@ -28,7 +28,7 @@ class ScriptClient(Protocol):
 def run_script(
     client: ScriptClient,
     locks: str | Sequence[str],
-    token: int,
+    token: int | ClaimSource,
     script: str,
     keys: Sequence[str | bytes] = (),
     arguments: Sequence[Argument] = (),
@@ -37,6 +37,8 @@ def run_script(
 
     If token is below one of the marks, it changes nothing and raises StaleTokenError. script is Lua source without a
     shebang line, and finds keys in KEYS and arguments in ARGV. The marks stay raised if it fails.
+
+    token is a grant or a Claim of any mode, or the token of an exclusive grant.
     """
     with _convert_rejection():
         return client.eval(*_build_command(locks, token, script, keys, arguments))
@@ -45,7 +47,7 @@ def run_script(
 async def run_script_async(
     client: ScriptClient,
     locks: str | Sequence[str],
-    token: int,
+    token: int | ClaimSource,
     script: str,
     keys: Sequence[str | bytes] = (),
     arguments: Sequence[Argument] = (),
@@ -55,25 +57,28 @@ async def run_script_async(
         return await client.eval(*_build_command(locks, token, script, keys, arguments))
 
 
-def advance_mark(client: ScriptClient, locks: str | Sequence[str], token: int) -> None:
+def advance_mark(client: ScriptClient, locks: str | Sequence[str], token: int | ClaimSource) -> None:
     """Raises the marks of locks to token, or raises StaleTokenError.
 
-    Afterwards no fenced script with a lower token runs. A new holder calls it before its first read.
+    Afterwards no fenced script of an earlier conflicting grant runs. A new holder calls it before its first read.
     """
     _require_execution(run_script(client, locks, token, _ADVANCE_SCRIPT))
 
 
-async def advance_mark_async(client: ScriptClient, locks: str | Sequence[str], token: int) -> None:
+async def advance_mark_async(client: ScriptClient, locks: str | Sequence[str], token: int | ClaimSource) -> None:
     """Like advance_mark."""
     _require_execution(await run_script_async(client, locks, token, _ADVANCE_SCRIPT))
 
 
 def _build_command(
-    locks: str | Sequence[str], token: object, script: str, keys: Sequence[str | bytes], arguments: Sequence[Argument]
+    locks: str | Sequence[str],
+    token: int | ClaimSource,
+    script: str,
+    keys: Sequence[str | bytes],
+    arguments: Sequence[Argument],
 ) -> tuple[Any, ...]:
-    """The script checks the values. This checks the types, which the library would convert."""
-    if isinstance(token, bool) or not isinstance(token, Integral):
-        raise InvalidArgumentError(f"token ({token!r}) must be an int, because other types round it")
+    """Checks the types, which the library would convert."""
+    claim = parse_claim(token)
     names = [locks] if isinstance(locks, str) else list(locks)
     if not all(isinstance(name, str) for name in names):
         raise InvalidArgumentError(f"locks ({locks!r}) must be a str or a sequence of str")
@@ -81,7 +86,8 @@ def _build_command(
         raise InvalidArgumentError(f"keys ({keys!r}) and arguments ({arguments!r}) must be lists or tuples")
     # As bytes, the key of a mark does not depend on the client's encoding.
     all_keys = [*keys, *(_KEY_PREFIX + name.encode() for name in names)]
-    return _CHECK_SCRIPT + script, len(all_keys), *all_keys, *arguments, int(token), len(names)
+    check_arguments = claim.token, int(claim.shared), claim.permits, claim.slot, len(names)
+    return _CHECK_SCRIPT + script, len(all_keys), *all_keys, *arguments, *check_arguments
 
 
 def _require_execution(result: object) -> None:

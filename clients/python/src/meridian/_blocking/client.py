@@ -12,12 +12,13 @@ from meridian._blocking.listener import ElectionListener, run_with_listener
 from meridian._blocking.loop_thread import LoopThread
 from meridian._blocking.session import Session
 from meridian._clock import read_clock
-from meridian._core.listing import LOCKS, SESSIONS, WAITERS, Entry, Listing, SessionState, WaiterState
-from meridian._core.read import LockState
+from meridian._core.listing import HOLDERS, LOCKS, SESSIONS, WAITERS, Entry, Listing, SessionState, WaiterState
+from meridian._core.read import HolderState, LockState, PermitValidity
 from meridian._core.session import DEFAULT_TTL
 from meridian._core.watch import Item, PrefixUpdate
 from meridian._elector.config import ElectorConfig
 from meridian._elector.elector import CampaignCallback
+from meridian._wire import parse_mode
 from meridian.config import Config
 from meridian.errors import ClosedError
 
@@ -100,18 +101,34 @@ class Client:
         return self._thread.run_coroutine(read)
 
     def validate_token(
-        self, path: str, token: int, *, timeout: float | None = None, wait_for_availability: bool = False
+        self,
+        path: str,
+        token: int,
+        *,
+        shared: bool = False,
+        permits: int | None = None,
+        timeout: float | None = None,
+        wait_for_availability: bool = False,
     ) -> float:
-        """Returns the seconds for which the grant of path under token cannot expire, or raises NotHeldError."""
+        """Returns the seconds for which the grant of path under token cannot expire, or raises NotHeldError.
 
-        async def read_deadline() -> float:
-            sent_at = read_clock()
-            validate = partial(
-                self._client.validate_token, timeout=timeout, wait_for_availability=wait_for_availability
-            )
-            return sent_at + await validate(path, token)
+        The grant must have the mode that shared and permits select, by default exclusive.
+        """
+        validate = partial(
+            self._client._validate_grant, path, token, parse_mode(shared, permits), timeout, wait_for_availability
+        )
+        _, deadline = self._thread.run_coroutine(validate)
+        return max(0.0, deadline - read_clock())
 
-        return max(0.0, self._thread.run_coroutine(read_deadline) - read_clock())
+    def validate_permit(
+        self, path: str, token: int, permits: int, *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> PermitValidity:
+        """Like validate_token for one of that many permits, with its slot."""
+        validate = partial(
+            self._client._validate_grant, path, token, parse_mode(False, permits), timeout, wait_for_availability
+        )
+        slot, deadline = self._thread.run_coroutine(validate)
+        return PermitValidity(slot, max(0.0, deadline - read_clock()))
 
     def list_locks(
         self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
@@ -122,6 +139,14 @@ class Client:
         """
         return self._iterate_listing(
             Listing(self._client._state, LOCKS, namespace, prefix, timeout, wait_for_availability)
+        )
+
+    def list_holders(
+        self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> Iterator[HolderState]:
+        """Like list_locks, for every holder of those locks."""
+        return self._iterate_listing(
+            Listing(self._client._state, HOLDERS, namespace, prefix, timeout, wait_for_availability)
         )
 
     def list_waiters(
@@ -141,7 +166,7 @@ class Client:
         )
 
     def watch(self, path: str, *, wait_for_availability: bool = False) -> Watch[LockState]:
-        """Yields the current state, then each change of holder or value. A slow consumer skips to the latest state."""
+        """Yields the current state, then each change of holders or value. A slow consumer skips to the latest state."""
         return Watch(self._thread, partial(self._client.watch, path, wait_for_availability=wait_for_availability))
 
     def watch_prefix(self, path_prefix: str, *, wait_for_availability: bool = False) -> Watch[PrefixUpdate]:

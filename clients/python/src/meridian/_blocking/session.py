@@ -21,6 +21,12 @@ class Grant:
     def __init__(self, thread: LoopThread, grant: aio.Grant) -> None:
         self.token = grant.token
         """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
+        self.shared = grant.shared
+        """Whether other shared grants may hold the same locks."""
+        self.permits = grant.permits
+        """The lock's number of permits, or 0 if the grant is no permit."""
+        self.slot = grant.slot
+        """A permit's slot, from 0, which no other valid grant of the lock has. Otherwise 0."""
         self._thread, self._grant = thread, grant
         self._ended = Latch()
         self._is_awaited = False
@@ -120,14 +126,22 @@ class Session:
         timeout: float | None = None,
         wait_for_availability: bool = False,
         min_hold: float = 0,
+        shared: bool = False,
+        permits: int | None = None,
     ) -> Grant:
         """Waits in the FIFO queue of "namespace/name". A list takes up to 32 locks of one namespace, all or none.
 
         The locks are not granted again until min_hold seconds, at most a day, after the grant. That outlasts a release,
         a crash of the holder and a takeover.
+
+        With shared, the locks are shared with other such acquisitions, and with no other. With permits, from 1 to
+        10,000, the call takes one of that many permits of one lock. It raises FailedPreconditionError while a holder or
+        waiter has another number.
         """
         return self._run_acquisition(
-            partial(self._session.acquire, paths, min_hold=min_hold), timeout, wait_for_availability
+            partial(self._session.acquire, paths, min_hold=min_hold, shared=shared, permits=permits),
+            timeout,
+            wait_for_availability,
         )
 
     def try_acquire(
@@ -137,10 +151,14 @@ class Session:
         timeout: float | None = None,
         wait_for_availability: bool = False,
         min_hold: float = 0,
+        shared: bool = False,
+        permits: int | None = None,
     ) -> Grant:
         """Like acquire, but raises LockedError if any lock is taken."""
         return self._run_acquisition(
-            partial(self._session.try_acquire, paths, min_hold=min_hold), timeout, wait_for_availability
+            partial(self._session.try_acquire, paths, min_hold=min_hold, shared=shared, permits=permits),
+            timeout,
+            wait_for_availability,
         )
 
     def campaign(

@@ -9,7 +9,7 @@ from meridian._core.command import Cleanup, Command
 from meridian._core.grant import Grant
 from meridian._core.namespace_session import NamespaceSession
 from meridian._generated import wire_pb2 as wire
-from meridian._wire import LockNames, create_response_error
+from meridian._wire import EXCLUSIVE, LockNames, Mode, create_response_error
 from meridian.errors import ClosedError, MeridianError, NotHeldError, ResourceExhaustedError, UnavailableError
 
 ANY_INCARNATION = 2**63 - 1
@@ -28,11 +28,13 @@ class Acquisition(Command):
         wait: bool,
         wait_for_availability: bool,
         min_hold_ms: int = 0,
+        mode: Mode = EXCLUSIVE,
     ) -> None:
         namespace_session = get_namespace_session(names.namespace)
         self._names, self._acquire_id = names, namespace_session.channel.allocate_id()
         super().__init__(namespace_session, self._create_request(wire.OPERATION_ACQUIRE))
         self.request.wait, self.request.value, self.request.min_hold_ms = wait, value, min_hold_ms
+        self.request.shared, self.request.permits = self._mode = mode
         self._result: asyncio.Future[Grant] = self.channel.loop.create_future()
         self._get_namespace_session, self._wait_for_availability = get_namespace_session, wait_for_availability
         self._grant: Grant | None = None
@@ -60,11 +62,11 @@ class Acquisition(Command):
                 self.handle_fatal_error(NotHeldError("the acquisition was canceled"))
             raise
 
-    def accept_grant(self, token: int) -> None:
+    def accept_grant(self, granted: wire.Response) -> None:
         """Requires a confirmed namespace session whose deadline was just checked."""
         self.finish()
         self._leave_namespace_session()
-        self._grant = Grant(self.namespace_session, self._names, token)
+        self._grant = Grant(self.namespace_session, self._names, granted.token, self._mode, granted.slot)
         if not self._result.cancelled():
             self._result.set_result(self._grant)
 
@@ -89,7 +91,7 @@ class Acquisition(Command):
         if response.status == wire.STATUS_OK and self.namespace_session.is_nearly_expired(response.validity_ms):
             self.transmit()
         elif response.status == wire.STATUS_OK:
-            self.accept_grant(response.token)
+            self.accept_grant(response)
         elif response.status == wire.STATUS_QUEUED:
             self._was_queued = True
             self.park()

@@ -10,7 +10,7 @@ from meridian._core.call import settle_future
 from meridian._core.command import Cleanup, Command
 from meridian._core.namespace_session import NamespaceSession
 from meridian._generated import wire_pb2 as wire
-from meridian._wire import MAX_LABEL_SIZE, LockNames, check_text, create_response_error, encode_value
+from meridian._wire import EXCLUSIVE, MAX_LABEL_SIZE, LockNames, Mode, check_text, create_response_error, encode_value
 from meridian.errors import FailedPreconditionError, LockLostError, MeridianError, NotHeldError, ResourceExhaustedError
 
 MAX_QUEUED_PROCLAMATIONS = 1024
@@ -44,9 +44,17 @@ class Grant:
     As a context manager it is released on exit, which raises LockLostError if it was lost inside the block.
     """
 
-    def __init__(self, namespace_session: NamespaceSession, names: LockNames, token: int) -> None:
+    def __init__(
+        self, namespace_session: NamespaceSession, names: LockNames, token: int, mode: Mode = EXCLUSIVE, slot: int = 0
+    ) -> None:
         self.token = token
         """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
+        self.shared = mode.shared
+        """Whether other shared grants may hold the same locks."""
+        self.permits = mode.permits
+        """The lock's number of permits, or 0 if the grant is no permit."""
+        self.slot = slot
+        """A permit's slot, from 0, which no other valid grant of the lock has. Otherwise 0."""
         self._namespace_session, self._names = namespace_session, names
         self._end_cause: MeridianError | None = None
         self._ended: asyncio.Future[MeridianError] = namespace_session.channel.loop.create_future()

@@ -1,11 +1,11 @@
-"""Listings of a namespace's locks, waiters and sessions."""
+"""Listings of a namespace's locks, holders, waiters and sessions."""
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from typing import Generic, Self, TypeVar
 
-from meridian._core.read import LockState, Read
+from meridian._core.read import HolderState, LockState, Read
 from meridian._core.session import ClientState
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import MAX_NAME_SIZE, MAX_NAMESPACE_SIZE, check_text
@@ -28,10 +28,27 @@ class WaiterState:
     """Orders a queue. Lower is earlier."""
     suspended: bool
     """The waiter has not answered, and later waiters pass it until it does."""
+    identity: str
+    """The identity in the certificate of the waiter's client."""
+    waited_for: float
+    """About how many seconds it has waited."""
+    shared: bool
+    permits: int
+    """The number of permits that it has stated, or 0."""
 
     @classmethod
     def from_message(cls, state: wire.WaiterState) -> Self:
-        return cls(*(getattr(state, name) for name in cls.__slots__))
+        return cls(
+            state.name,
+            state.session_id,
+            state.label,
+            state.revision,
+            state.suspended,
+            state.identity,
+            state.waited_ms / 1000,
+            state.shared,
+            state.permits,
+        )
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,6 +67,7 @@ class SessionState:
     revoked: bool
     """A forced release has stopped its renewals."""
     requested_ttl: float
+    identity: str
 
     @classmethod
     def from_message(cls, state: wire.SessionState) -> Self:
@@ -63,6 +81,7 @@ class SessionState:
             state.disconnected,
             state.revoked,
             state.requested_ttl_ms / 1000,
+            state.identity,
         )
 
 
@@ -75,6 +94,7 @@ class ListKind(Generic[Entry]):
 
 
 LOCKS = ListKind(wire.LIST_KIND_LOCKS, lambda page: list(map(LockState.from_message, page.locks)))
+HOLDERS = ListKind(wire.LIST_KIND_HOLDERS, lambda page: list(map(HolderState.from_message, page.holders)))
 WAITERS = ListKind(wire.LIST_KIND_WAITERS, lambda page: list(map(WaiterState.from_message, page.waiters)))
 SESSIONS = ListKind(wire.LIST_KIND_SESSIONS, lambda page: list(map(SessionState.from_message, page.sessions)))
 

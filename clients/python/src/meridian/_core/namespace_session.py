@@ -45,7 +45,7 @@ class Waiter(Protocol):
     """An acquisition that may be in a queue."""
 
     def transmit(self) -> None: ...
-    def accept_grant(self, token: int) -> None: ...
+    def accept_grant(self, granted: wire.Response) -> None: ...
 
 
 class NamespaceSessionOwner(Protocol):
@@ -206,7 +206,7 @@ class NamespaceSession:
         if waiter := self.waiters.get(event.acquire_id):
             # An event has no validity, so an unconfirmed namespace session needs a response.
             if is_confirmed and event.token:
-                waiter.accept_grant(event.token)
+                waiter.accept_grant(event)
             else:
                 waiter.transmit()
         if is_confirmed:

@@ -1,8 +1,8 @@
 """Requests that need no session."""
 
 import asyncio
-from dataclasses import dataclass
-from typing import Self
+from dataclasses import dataclass, field
+from typing import NamedTuple, Self
 
 from meridian._core.call import Call, settle_future
 from meridian._core.channel import Channel
@@ -11,9 +11,53 @@ from meridian._wire import create_response_error
 from meridian.errors import MeridianError
 
 
+class PermitValidity(NamedTuple):
+    """The result of a permit's validation."""
+
+    slot: int
+    validity: float
+    """The seconds for which the permit cannot expire."""
+
+
+@dataclass(frozen=True, slots=True)
+class HolderState:
+    """One grant of one lock."""
+
+    name: str
+    """The lock's name within its namespace."""
+    token: int
+    session_id: int
+    label: str
+    """The label of the holder's session."""
+    identity: str
+    """The identity in the certificate of the holder's client."""
+    held_for: float = field(compare=False)
+    """About how many seconds the grant has lasted. Safety must not depend on it."""
+    shared: bool
+    permits: int
+    """The lock's number of permits, or 0 if the grant is no permit."""
+    slot: int
+
+    @classmethod
+    def from_message(cls, holder: wire.HolderState, lock: wire.LockState | None = None) -> Self:
+        """Within a lock's state, a holder has no name or mode of its own."""
+        source = holder if lock is None else lock
+        return cls(
+            source.name,
+            holder.token,
+            holder.session_id,
+            holder.label,
+            holder.identity,
+            holder.held_ms / 1000,
+            source.shared,
+            source.permits,
+            holder.slot,
+        )
+
+
 @dataclass(frozen=True, slots=True)
 class LockState:
-    """The state of a lock or an election."""
+    """The state of a lock or an election. Of several holders, token, label, identity and held_for are the oldest's."""
 
     name: str
     """The lock's name within its namespace."""
@@ -30,10 +74,38 @@ class LockState:
     """Orders the states of one namespace."""
     stale: bool
     """Only from a watch: this is the last known state, and the lock may have changed since."""
+    identity: str = ""
+    held_for: float = field(default=0.0, compare=False)
+    """As in HolderState."""
+    shared: bool = False
+    permits: int = 0
+    holder_count: int = 0
+    """The number of shared holders or of held permits. It is 0 for an exclusive holder."""
+    newest_token: int = 0
+    """The highest token of those holders."""
+    holders: tuple[HolderState, ...] = ()
+    """The oldest 16 of those holders, oldest first."""
 
     @classmethod
     def from_message(cls, state: wire.LockState) -> Self:
-        return cls(*(getattr(state, name) for name in cls.__slots__))
+        return cls(
+            state.name,
+            state.held,
+            state.token,
+            state.value,
+            state.label,
+            state.waiter_count,
+            state.region,
+            state.revision,
+            state.stale,
+            state.identity,
+            state.held_ms / 1000,
+            state.shared,
+            state.permits,
+            state.holder_count,
+            state.newest_token,
+            tuple(HolderState.from_message(holder, state) for holder in state.holders),
+        )
 
 
 class Read(Call):

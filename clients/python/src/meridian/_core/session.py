@@ -13,8 +13,18 @@ from meridian._core.namespace_session import NamespaceSession, SessionSettings
 from meridian._core.renewer import Renewer
 from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
-from meridian._wire import MAX_LABEL_SIZE, check_range, check_text, encode_min_hold, encode_value, parse_paths
-from meridian.errors import ClosedError, LockedError, LockLostError, MeridianError
+from meridian._wire import (
+    EXCLUSIVE,
+    MAX_LABEL_SIZE,
+    Mode,
+    check_range,
+    check_text,
+    encode_min_hold,
+    encode_value,
+    parse_mode,
+    parse_paths,
+)
+from meridian.errors import ClosedError, InvalidArgumentError, LockedError, LockLostError, MeridianError
 
 DEFAULT_TTL = 10.0
 MIN_TTL = 1
@@ -68,13 +78,21 @@ class Session:
         timeout: float | None = None,
         wait_for_availability: bool = False,
         min_hold: float = 0,
+        shared: bool = False,
+        permits: int | None = None,
     ) -> Grant:
         """Waits in the FIFO queue of "namespace/name". A list takes up to 32 locks of one namespace, all or none.
 
         The locks are not granted again until min_hold seconds, at most a day, after the grant. That outlasts a release,
         a crash of the holder and a takeover.
+
+        With shared, the locks are shared with other such acquisitions, and with no other. With permits, from 1 to
+        10,000, the call takes one of that many permits of one lock. It raises FailedPreconditionError while a holder or
+        waiter has another number.
         """
-        return await self._run_acquisition(paths, b"", True, timeout, wait_for_availability, min_hold)
+        return await self._run_acquisition(
+            paths, b"", True, timeout, wait_for_availability, min_hold, parse_mode(shared, permits)
+        )
 
     async def try_acquire(
         self,
@@ -83,9 +101,13 @@ class Session:
         timeout: float | None = None,
         wait_for_availability: bool = False,
         min_hold: float = 0,
+        shared: bool = False,
+        permits: int | None = None,
     ) -> Grant:
         """Like acquire, but raises LockedError if any lock is taken."""
-        return await self._run_acquisition(paths, b"", False, timeout, wait_for_availability, min_hold)
+        return await self._run_acquisition(
+            paths, b"", False, timeout, wait_for_availability, min_hold, parse_mode(shared, permits)
+        )
 
     async def campaign(
         self, path: str, value: str | bytes, *, timeout: float | None = None, wait_for_availability: bool = False
@@ -144,16 +166,19 @@ class Session:
         timeout: float | None,
         wait_for_availability: bool,
         min_hold: float = 0,
+        mode: Mode = EXCLUSIVE,
     ) -> Grant:
         if timeout is not None and timeout <= 0:  # No response could arrive in that time.
             try:
-                return await self._run_acquisition(paths, value, False, None, False, min_hold)
+                return await self._run_acquisition(paths, value, False, None, False, min_hold, mode)
             except LockedError as error:
                 if wait:
                     raise TimeoutError(f"the lock is taken, and timeout ({timeout}) permits no wait") from error
                 raise
         self._client.channel.check_capacity()
         names, min_hold_ms = parse_paths(paths), encode_min_hold(min_hold)
+        if mode.permits and names.additional_names:
+            raise InvalidArgumentError(f"a permit must have one path, not {len(paths)}")
         async with asyncio.timeout(timeout):
             while True:
                 grant = await Acquisition(
@@ -163,6 +188,7 @@ class Session:
                     wait=wait,
                     wait_for_availability=wait_for_availability,
                     min_hold_ms=min_hold_ms,
+                    mode=mode,
                 ).run()
                 # Other tasks may have blocked the event loop since the response arrived.
                 if grant.is_valid():

@@ -7,6 +7,7 @@ import math
 import weakref
 from abc import abstractmethod
 from dataclasses import dataclass, replace
+from operator import attrgetter
 from typing import Any, Generic, Self, TypeVar
 
 from meridian._clock import read_clock
@@ -25,6 +26,8 @@ LAG_CHECK_INTERVAL = 0.25
 # Ages of the last confirmation. With the check interval, they are at most 1 s and 3 s.
 PING_DELAY = 0.75
 MAX_LAG = 2.75
+
+_get_watched_fields = attrgetter("held", "token", "value", "holder_count", "newest_token")
 
 
 @dataclass(frozen=True, slots=True)
@@ -221,7 +224,7 @@ class LockWatchCall(WatchCall[LockState]):
     def _store_item(self, response: wire.Response) -> None:
         state, last, self.is_subscribed = response.state, self._repetition, not response.stale
         if response.HasField("state") and state.revision >= self._revision:
-            is_repeated = last and (last.held, last.token, last.value) == (state.held, state.token, state.value)
+            is_repeated = last and _get_watched_fields(last) == _get_watched_fields(state)
             self._revision, self._pending = state.revision, None if is_repeated else LockState.from_message(state)
 
     def _create_repetition(self, item: LockState) -> LockState:

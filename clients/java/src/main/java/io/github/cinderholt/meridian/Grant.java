@@ -11,6 +11,21 @@ public interface Grant extends Lease, AutoCloseable {
     return List.of(getPath());
   }
 
+  /** Returns whether other shared grants may hold the same locks. */
+  default boolean isShared() {
+    return false;
+  }
+
+  /** Returns the lock's number of permits, or 0 if the grant is no permit. */
+  default int getPermits() {
+    return 0;
+  }
+
+  /** Returns a permit's slot, from 0, which no other valid grant of the lock has. Otherwise 0. */
+  default int getSlot() {
+    return 0;
+  }
+
   /**
    * Returns why the grant ends: {@code LOCK_LOST} just before its deadline, {@code NOT_HELD} after
    * a release, or {@code CLOSED}. Its stages may block, so each may need a new thread, and

@@ -49,17 +49,24 @@ public interface MeridianClient extends AutoCloseable {
 
   /**
    * Returns how long the grant of {@code path} under {@code token} cannot expire, or fails with
-   * {@code NOT_HELD}.
+   * {@code NOT_HELD}. The grant must have the mode in {@code options}, by default exclusive.
    */
   Duration validateToken(String path, long token, CallOptions options) throws InterruptedException;
 
   /** Like {@link #validateToken}, without blocking. */
   CompletableFuture<Duration> validateTokenAsync(String path, long token, CallOptions options);
 
+  /** Like {@link #validateToken} for one of {@code permitCount} permits, with its slot. */
+  PermitValidity validatePermit(String path, long token, int permitCount, CallOptions options)
+      throws InterruptedException;
+
   /**
    * Lists the held locks whose names start with {@code prefix}. {@code options} apply to each page.
    */
   Listing<LockState> listLocks(String namespace, String prefix, CallOptions options);
+
+  /** Like {@link #listLocks}, for every holder of those locks. */
+  Listing<HolderState> listHolders(String namespace, String prefix, CallOptions options);
 
   /** Like {@link #listLocks}, for the waiters of those locks. */
   Listing<WaiterState> listWaiters(String namespace, String prefix, CallOptions options);
@@ -72,7 +79,7 @@ public interface MeridianClient extends AutoCloseable {
   }
 
   /**
-   * Delivers the current state, then each change of holder or value. {@code options} apply until
+   * Delivers the current state, then each change of holders or value. {@code options} apply until
    * the first state.
    */
   Watch<LockState> watch(String path, CallOptions options);

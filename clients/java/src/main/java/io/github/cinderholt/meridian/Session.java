@@ -22,6 +22,16 @@ public interface Session extends AutoCloseable {
     return acquire(List.of(path), CallOptions.ofTimeout(timeout));
   }
 
+  /** Like {@link #acquire(String)}, with {@link CallOptions#withShared}. */
+  default Grant acquireShared(String path) throws InterruptedException {
+    return acquire(List.of(path), CallOptions.DEFAULT.withShared());
+  }
+
+  /** Like {@link #acquire(String)}, with {@link CallOptions#withPermits}. */
+  default Grant acquirePermit(String path, int permitCount) throws InterruptedException {
+    return acquire(List.of(path), CallOptions.DEFAULT.withPermits(permitCount));
+  }
+
   /** Waits for up to 32 locks of one namespace, and takes all or none. */
   Grant acquire(List<String> paths, CallOptions options) throws InterruptedException;
 

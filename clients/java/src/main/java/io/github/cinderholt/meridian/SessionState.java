@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param disconnected its waiters are skipped
  * @param revoked a forced release has stopped its renewals
  * @param requestedTtl the TTL with which it was opened
+ * @param identity the identity in the certificate of the session's client
  */
 public record SessionState(
     long sessionId,
@@ -24,4 +25,5 @@ public record SessionState(
     int waiterCount,
     boolean disconnected,
     boolean revoked,
-    Duration requestedTtl) {}
+    Duration requestedTtl,
+    String identity) {}

@@ -1,5 +1,7 @@
 package io.github.cinderholt.meridian;
 
+import java.time.Duration;
+
 /**
  * A queued acquisition.
  *
@@ -8,6 +10,18 @@ package io.github.cinderholt.meridian;
  * @param label the label of the waiter's session
  * @param revision orders a queue; lower is earlier
  * @param suspended the waiter has not answered, and later waiters pass it until it does
+ * @param identity the identity in the certificate of the waiter's client
+ * @param waitedFor about how long it has waited
+ * @param shared whether it waits for a shared grant
+ * @param permits the number of permits that it has stated, or 0
  */
 public record WaiterState(
-    String name, long sessionId, String label, long revision, boolean suspended) {}
+    String name,
+    long sessionId,
+    String label,
+    long revision,
+    boolean suspended,
+    String identity,
+    Duration waitedFor,
+    boolean shared,
+    int permits) {}

@@ -9,6 +9,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.List;
 
 /**
  * Fences PostgreSQL transactions over JDBC, with the same table {@code meridian.meridian_fence} as
@@ -18,7 +19,11 @@ public final class PostgresFence {
   /** The statement that {@link #createTable} runs, for use in a migration tool. */
   public static final String SCHEMA = Resources.readText("schema.sql");
 
-  private static final String UNDEFINED_TABLE = "42P01";
+  /** The SQLSTATEs of a missing table, schema and function. */
+  private static final List<String> UNDEFINED_OBJECTS = List.of("42P01", "3F000", "42883");
+
+  private static final String RAISE_MODE_MARKS =
+      Resources.readText("raise_mode_marks.sql").replaceAll("\\$\\d", "?");
   private static final String RAISE_MARK =
       Resources.readText("raise_mark.sql").replaceAll("\\$\\d", "?");
 
@@ -41,8 +46,8 @@ public final class PostgresFence {
   private PostgresFence() {}
 
   /**
-   * Fences the connection's transaction. Call it first in the transaction; inside a savepoint it
-   * fails.
+   * Fences the connection's transaction for an exclusive grant. Call it first in the transaction;
+   * inside a savepoint it fails.
    *
    * <p>It waits for other fenced transactions on {@code lock}, raises the mark to {@code token},
    * and blocks other holders until the transaction ends. After any failure the transaction can only
@@ -52,14 +57,24 @@ public final class PostgresFence {
    */
   public static void checkToken(Connection connection, String lock, long token)
       throws SQLException {
-    DriverSettings.runWithOverrides(connection, () -> raiseMarkOrAbort(connection, lock, token));
+    checkToken(connection, lock, Claim.ofExclusive(token));
   }
 
-  private static void raiseMarkOrAbort(Connection connection, String lock, long token)
+  /**
+   * Fences the connection's transaction for a grant of any mode. It waits for and blocks only the
+   * transactions of conflicting grants, provided that {@code advanceMark} has committed {@code
+   * claim}. Otherwise it also blocks the first check of every other grant of {@code lock}.
+   */
+  public static void checkToken(Connection connection, String lock, Claim claim)
+      throws SQLException {
+    DriverSettings.runWithOverrides(connection, () -> raiseMarkOrAbort(connection, lock, claim));
+  }
+
+  private static void raiseMarkOrAbort(Connection connection, String lock, Claim claim)
       throws SQLException {
     try {
       Arguments.check(!connection.getAutoCommit(), "connection must not be in auto-commit mode");
-      raiseMark(connection, lock, token);
+      raiseMark(connection, lock, claim);
     } catch (SQLException | RuntimeException | Error error) {
       try (Statement statement = connection.createStatement()) {
         statement.execute(ABORT_TRANSACTION);
@@ -80,10 +95,16 @@ public final class PostgresFence {
    */
   public static void advanceMark(Connection connection, String lock, long token)
       throws SQLException {
+    advanceMark(connection, lock, Claim.ofExclusive(token));
+  }
+
+  /** Advances the marks for a grant of any mode, which excludes earlier conflicting grants. */
+  public static void advanceMark(Connection connection, String lock, Claim claim)
+      throws SQLException {
     runTransaction(
         connection,
         statement -> {
-          raiseMark(connection, lock, token);
+          raiseMark(connection, lock, claim);
           statement.execute(COMMIT_REPLICATED);
           // If the wait is canceled, PostgreSQL reports a successful commit with a warning.
           SQLWarning warning = statement.getWarnings();
@@ -130,13 +151,19 @@ public final class PostgresFence {
     }
   }
 
-  private static void raiseMark(Connection connection, String lock, long token)
+  private static void raiseMark(Connection connection, String lock, Claim claim)
       throws SQLException {
     Arguments.check(!lock.isEmpty(), "lock must not be empty");
-    Arguments.checkRange("token", token, 1, Long.MAX_VALUE);
-    try (PreparedStatement statement = connection.prepareStatement(RAISE_MARK)) {
+    claim.validate();
+    boolean isExclusive = !claim.shared() && claim.permits() == 0;
+    try (PreparedStatement statement =
+        connection.prepareStatement(isExclusive ? RAISE_MARK : RAISE_MODE_MARKS)) {
       statement.setString(1, lock);
-      statement.setLong(2, token);
+      statement.setLong(2, claim.token());
+      if (!isExclusive) {
+        statement.setInt(3, claim.permits());
+        statement.setInt(4, claim.slot());
+      }
       ResultSet row = statement.executeQuery();
       row.next();
       if (row.getBoolean(3)) {
@@ -149,17 +176,17 @@ public final class PostgresFence {
           !row.getBoolean(2),
           "connection must not be inside a savepoint, whose rollback would undo the check");
       long mark = row.getLong(1);
-      if (token < mark) {
+      if (claim.token() < mark) {
         throw new MeridianException(
             Code.STALE_TOKEN,
             "token %s for lock \"%s\" is below the high-water mark %s"
-                .formatted(token, lock, mark));
+                .formatted(claim.token(), lock, mark));
       }
     } catch (SQLException error) {
-      if (UNDEFINED_TABLE.equals(error.getSQLState())) {
+      if (UNDEFINED_OBJECTS.contains(String.valueOf(error.getSQLState()))) {
         throw new MeridianException(
             Code.FAILED_PRECONDITION,
-            "table meridian.meridian_fence does not exist; call createTable");
+            "table meridian.meridian_fence is missing or outdated; call createTable as its owner");
       }
       throw error;
     }

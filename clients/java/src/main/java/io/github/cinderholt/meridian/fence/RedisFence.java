@@ -6,6 +6,7 @@ import io.github.cinderholt.meridian.internal.core.Arguments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Fences Lua scripts on Redis and Valkey, with the same marks as the Go, Python and TypeScript
@@ -41,12 +42,19 @@ public final class RedisFence {
    */
   public Object runScript(
       List<String> locks, long token, String script, List<String> keys, List<String> arguments) {
+    return runScript(locks, Claim.ofExclusive(token), script, keys, arguments);
+  }
+
+  /** Runs {@code script} for a grant of any mode. */
+  public Object runScript(
+      List<String> locks, Claim claim, String script, List<String> keys, List<String> arguments) {
     List<String> allKeys = new ArrayList<>(keys);
     for (String lock : locks) {
       allKeys.add(KEY_PREFIX.concat(lock));
     }
     List<String> allArguments = new ArrayList<>(arguments);
-    allArguments.addAll(List.of(Long.toString(token), Integer.toString(locks.size())));
+    Stream.of(claim.token(), claim.shared() ? 1 : 0, claim.permits(), claim.slot(), locks.size())
+        .forEach(number -> allArguments.add(number.toString()));
     try {
       return evaluator.evaluateScript(CHECK_SCRIPT.concat(script), allKeys, allArguments);
     } catch (RuntimeException error) {
@@ -61,7 +69,12 @@ public final class RedisFence {
    * @throws MeridianException with {@code STALE_TOKEN} if {@code token} is below one of the marks
    */
   public void advanceMark(List<String> locks, long token) {
-    Object result = runScript(locks, token, "return 1", List.of(), List.of());
+    advanceMark(locks, Claim.ofExclusive(token));
+  }
+
+  /** Advances the marks for a grant of any mode, which excludes earlier conflicting grants. */
+  public void advanceMark(List<String> locks, Claim claim) {
+    Object result = runScript(locks, claim, "return 1", List.of(), List.of());
     Arguments.check(
         result instanceof Number,
         "the evaluator must return the script's result, not queue the script; it returned %s",

@@ -6,9 +6,11 @@ import io.github.cinderholt.meridian.ClientConfig;
 import io.github.cinderholt.meridian.ElectionListener;
 import io.github.cinderholt.meridian.Elector;
 import io.github.cinderholt.meridian.ElectorConfig;
+import io.github.cinderholt.meridian.HolderState;
 import io.github.cinderholt.meridian.Listing;
 import io.github.cinderholt.meridian.LockState;
 import io.github.cinderholt.meridian.MeridianClient;
+import io.github.cinderholt.meridian.PermitValidity;
 import io.github.cinderholt.meridian.PrefixUpdate;
 import io.github.cinderholt.meridian.Session;
 import io.github.cinderholt.meridian.SessionOptions;
@@ -90,6 +92,18 @@ public final class ConnectedClient implements MeridianClient {
   public CompletableFuture<Duration> validateTokenAsync(
       String path, long token, CallOptions options) {
     return startCall(() -> Read.startValidation(channel, path, token, options)).toFuture();
+  }
+
+  @Override
+  public PermitValidity validatePermit(
+      String path, long token, int permitCount, CallOptions options) throws InterruptedException {
+    CallOptions permitOptions = options.withPermits(permitCount);
+    return startCall(() -> Read.startPermitValidation(channel, path, token, permitOptions)).await();
+  }
+
+  @Override
+  public Listing<HolderState> listHolders(String namespace, String prefix, CallOptions options) {
+    return new PagedListing<>(state, PagedListing.HOLDERS, namespace, prefix, options);
   }
 
   @Override

@@ -50,6 +50,19 @@ class RedisFenceTest {
   }
 
   @Test
+  void fencesReadersAndPermits() {
+    List<String> locks = List.of("a/b");
+    Claim reader = new Claim(TOKEN + 1, true, 0, 0);
+    fence.advanceMark(locks, reader);
+    fence.advanceMark(locks, new Claim(TOKEN, true, 0, 0));
+    fence.advanceMark(locks, new Claim(TOKEN + 3, false, 2, 1));
+    fence.advanceMark(locks, new Claim(TOKEN + 2, false, 2, 0));
+    assertRejected(
+        Code.STALE_TOKEN, () -> fence.advanceMark(locks, new Claim(TOKEN + 2, false, 2, 1)));
+    assertRejected(Code.STALE_TOKEN, () -> fence.advanceMark(locks, reader));
+  }
+
+  @Test
   void rejectsATokenBelowTheMarkByOne() {
     assertEquals(1L, appendToken(TOKEN, "a/zürich"));
     fence.advanceMark(List.of("a/zürich", "a/other"), TOKEN + 1);

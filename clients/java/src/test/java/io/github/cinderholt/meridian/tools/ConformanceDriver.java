@@ -45,7 +45,9 @@ public final class ConformanceDriver {
       String text,
       long token,
       long durationMs,
-      boolean releaseOnExit) {
+      boolean releaseOnExit,
+      boolean shared,
+      int permits) {
     Command {
       paths = paths == null ? List.of() : paths;
     }
@@ -118,7 +120,8 @@ public final class ConformanceDriver {
   }
 
   private Object executeCommand(Command command, Object target) throws InterruptedException {
-    CallOptions options = CallOptions.DEFAULT;
+    CallOptions options =
+        new CallOptions(null, false, Duration.ZERO, command.shared, command.permits);
     CallOptions acquireOptions = options.withMinHold(Duration.ofMillis(command.durationMs));
     String path = command.paths.isEmpty() ? "" : command.paths.get(0);
     byte[] value = command.text.getBytes(StandardCharsets.UTF_8);
@@ -195,7 +198,7 @@ public final class ConformanceDriver {
 
   private static Map<String, Object> describeOutput(Object output) {
     if (output instanceof Grant grant) {
-      return Map.of("token", Long.toString(grant.getToken()));
+      return Map.of("token", Long.toString(grant.getToken()), "slot", grant.getSlot());
     } else if (output instanceof Term term) {
       return Map.of(
           "token", Long.toString(term.lease.getToken()), "text", term.campaign.getElection());
@@ -207,6 +210,8 @@ public final class ConformanceDriver {
           state.value().toStringUtf8(),
           "label",
           state.label(),
+          "holderCount",
+          state.holderCount(),
           "stale",
           state.stale());
     } else if (output instanceof PrefixUpdate update) {

@@ -1,6 +1,7 @@
 package io.github.cinderholt.meridian.tools;
 
 import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.fence.Claim;
 import io.github.cinderholt.meridian.fence.PostgresFence;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -29,7 +30,7 @@ public final class FenceDriver {
     try {
       switch (words[0]) {
         case "autocommit" -> connection.setAutoCommit(true);
-        case "check" -> PostgresFence.checkToken(connection, words[1], Long.parseLong(words[2]));
+        case "check" -> PostgresFence.checkToken(connection, words[1], parseClaim(words));
         case "create", "advance" -> runOwnTransaction(connection, words);
         default -> {
           if (line.equals("ROLLBACK")) {
@@ -47,6 +48,17 @@ public final class FenceDriver {
     }
   }
 
+  private static Claim parseClaim(String[] words) {
+    long token = Long.parseLong(words[2]);
+    return words.length == 3
+        ? Claim.ofExclusive(token)
+        : new Claim(
+            token,
+            Boolean.parseBoolean(words[3]),
+            Integer.parseInt(words[4]),
+            Integer.parseInt(words[5]));
+  }
+
   private static void runOwnTransaction(Connection connection, String[] words) throws SQLException {
     boolean wasAutoCommit = connection.getAutoCommit();
     connection.setAutoCommit(true);
@@ -54,7 +66,7 @@ public final class FenceDriver {
       if (words.length == 1) {
         PostgresFence.createTable(connection);
       } else {
-        PostgresFence.advanceMark(connection, words[1], Long.parseLong(words[2]));
+        PostgresFence.advanceMark(connection, words[1], parseClaim(words));
       }
     } finally {
       connection.setAutoCommit(wasAutoCommit);

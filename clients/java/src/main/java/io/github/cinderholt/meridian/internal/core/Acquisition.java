@@ -1,6 +1,7 @@
 package io.github.cinderholt.meridian.internal.core;
 
 import com.google.protobuf.ByteString;
+import io.github.cinderholt.meridian.CallOptions;
 import io.github.cinderholt.meridian.Grant;
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
@@ -27,13 +28,14 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   /** Set while a restart cancels the transmissions there, which may hold the lock. */
   private NamespaceSession endedSession;
 
-  Acquisition(ClientSession session, LockNames names, boolean waitForAvailability) {
+  Acquisition(ClientSession session, LockNames names, CallOptions options) {
     super(
         session.getNamespaceSession(names.namespace()),
         names.createRequest(Operation.OPERATION_ACQUIRE));
     this.session = session;
     this.names = names;
-    this.waitForAvailability = waitForAvailability;
+    waitForAvailability = options.waitForAvailability();
+    request.setShared(options.shared()).setPermits(options.permits());
   }
 
   Outcome<Grant> start(boolean wait, ByteString value, int minHoldMs) {
@@ -52,10 +54,10 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   }
 
   /** Requires a confirmed namespace session whose deadline was just checked. */
-  void acceptGrant(long token) {
+  void acceptGrant(Response granted) {
     finish();
     leaveNamespaceSession();
-    grant = new HeldGrant(namespaceSession, names, token);
+    grant = new HeldGrant(namespaceSession, names, request, granted);
     outcome.succeed(grant);
   }
 
@@ -89,7 +91,7 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
         if (namespaceSession.isNearlyExpired(response)) {
           transmit();
         } else {
-          acceptGrant(response.getToken());
+          acceptGrant(response);
         }
       }
       case STATUS_QUEUED -> {

@@ -13,6 +13,7 @@ import java.time.Duration;
  */
 public final class Arguments {
   public static final int MAX_NAME_SIZE = 512;
+  public static final int MAX_PERMITS = 10_000;
   private static final int MAX_LABEL_SIZE = 128;
   private static final int MAX_VALUE_SIZE = 4096;
   private static final Duration MAX_MIN_HOLD = Duration.ofDays(1);

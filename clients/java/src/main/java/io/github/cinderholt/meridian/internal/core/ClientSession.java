@@ -62,17 +62,24 @@ public final class ClientSession implements Session {
   @Override
   public Grant campaign(String path, byte[] value, CallOptions options)
       throws InterruptedException {
-    return startAcquisition(List.of(path), true, Arguments.copyValue(value), options).await();
+    return startCampaign(path, value, options).await();
   }
 
   @Override
   public CompletableFuture<Grant> campaignAsync(String path, byte[] value, CallOptions options) {
-    return startAcquisition(List.of(path), true, Arguments.copyValue(value), options).toFuture();
+    return startCampaign(path, value, options).toFuture();
   }
 
   @Override
   public void close() {
     scheduler.callLocked(this::startClose).awaitUnlessInterrupted();
+  }
+
+  private Outcome<Grant> startCampaign(String path, byte[] value, CallOptions options) {
+    Arguments.check(
+        !options.shared() && options.permits() == 0,
+        "a campaign is exclusive, so options must have neither shared nor permits");
+    return startAcquisition(List.of(path), true, Arguments.copyValue(value), options);
   }
 
   /** Takes the mutex. The result's value is a {@link HeldGrant}. */
@@ -82,11 +89,15 @@ public final class ClientSession implements Session {
       return scheduler.callLocked(() -> startWithoutWait(paths, wait, value, options));
     }
     LockNames names = LockNames.parsePaths(paths);
+    Arguments.check(
+        options.permits() == 0 || paths.size() == 1,
+        "a permit must have one path, not %s",
+        paths.size());
     int minHoldMs = Arguments.encodeMinHold(options.minHold());
     return scheduler.callLocked(
         () -> {
           client.checkAdmission();
-          return new Acquisition(this, names, options.waitForAvailability())
+          return new Acquisition(this, names, options)
               .start(wait, value, minHoldMs)
               .limitTime(options.timeout());
         });
@@ -175,8 +186,9 @@ public final class ClientSession implements Session {
   /** Makes one attempt, because no response could arrive within the timeout of {@code options}. */
   private Outcome<Grant> startWithoutWait(
       List<String> paths, boolean wait, ByteString value, CallOptions options) {
-    Outcome<Grant> attempt =
-        startAcquisition(paths, false, value, CallOptions.DEFAULT.withMinHold(options.minHold()));
+    CallOptions attemptOptions =
+        new CallOptions(null, false, options.minHold(), options.shared(), options.permits());
+    Outcome<Grant> attempt = startAcquisition(paths, false, value, attemptOptions);
     Outcome<Grant> result = new Outcome<>(scheduler, attempt::withdraw);
     attempt.addListener(
         (grant, error) -> {

@@ -26,6 +26,9 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   private final Scheduler scheduler;
   private final LockNames names;
   private final long token;
+  private final boolean isShared;
+  private final int permits;
+  private final int slot;
   private final Outcome<MeridianException> ended;
 
   /** Only the first is ever sent, so the retry of an older value cannot overwrite a newer one. */
@@ -39,10 +42,17 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   /** Null unless the session's close has waited for this grant's release. */
   private Outcome<Void> closeDelay;
 
-  HeldGrant(NamespaceSession namespaceSession, LockNames names, long token) {
+  HeldGrant(
+      NamespaceSession namespaceSession,
+      LockNames names,
+      Request.Builder acquisition,
+      Response granted) {
     this.namespaceSession = namespaceSession;
     this.names = names;
-    this.token = token;
+    token = granted.getToken();
+    isShared = acquisition.getShared();
+    permits = acquisition.getPermits();
+    slot = granted.getSlot();
     scheduler = namespaceSession.channel.getScheduler();
     ended = new Outcome<>(scheduler);
     namespaceSession.dependents.add(this);
@@ -51,6 +61,21 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   @Override
   public long getToken() {
     return token;
+  }
+
+  @Override
+  public boolean isShared() {
+    return isShared;
+  }
+
+  @Override
+  public int getPermits() {
+    return permits;
+  }
+
+  @Override
+  public int getSlot() {
+    return slot;
   }
 
   @Override

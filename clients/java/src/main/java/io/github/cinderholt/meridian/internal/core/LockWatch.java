@@ -46,6 +46,8 @@ public final class LockWatch extends WatchCall<LockState> {
             && delivered.stale() == isStale
             && delivered.held() == latest.getHeld()
             && delivered.token() == latest.getToken()
+            && delivered.holderCount() == latest.getHolderCount()
+            && delivered.newestToken() == latest.getNewestToken()
             && delivered.value().equals(latest.getValue())) {
       return Optional.empty();
     }

@@ -283,7 +283,7 @@ final class NamespaceSession {
     Acquisition waiter = waiters.get(event.getAcquireId());
     // An event has no validity, so an unconfirmed namespace session needs a response.
     if (waiter != null && isConfirmed && event.getToken() != 0) {
-      waiter.acceptGrant(event.getToken());
+      waiter.acceptGrant(event);
     } else if (waiter != null) {
       waiter.transmit();
     }

@@ -1,6 +1,7 @@
 package io.github.cinderholt.meridian.internal.core;
 
 import io.github.cinderholt.meridian.CallOptions;
+import io.github.cinderholt.meridian.HolderState;
 import io.github.cinderholt.meridian.Listing;
 import io.github.cinderholt.meridian.LockState;
 import io.github.cinderholt.meridian.SessionState;
@@ -24,6 +25,10 @@ public final class PagedListing<T> implements Listing<T> {
           ListKind.LIST_KIND_LOCKS,
           page ->
               page.getLocksList().stream().map(lock -> Read.convertState(lock, false)).toList());
+  public static final Kind<HolderState> HOLDERS =
+      new Kind<>(
+          ListKind.LIST_KIND_HOLDERS,
+          page -> page.getHoldersList().stream().map(Read::convertHolder).toList());
   public static final Kind<WaiterState> WAITERS =
       new Kind<>(
           ListKind.LIST_KIND_WAITERS,
@@ -82,7 +87,11 @@ public final class PagedListing<T> implements Listing<T> {
         waiter.getSessionId(),
         waiter.getLabel(),
         waiter.getRevision(),
-        waiter.getSuspended());
+        waiter.getSuspended(),
+        waiter.getIdentity(),
+        Duration.ofMillis(waiter.getWaitedMs()),
+        waiter.getShared(),
+        waiter.getPermits());
   }
 
   private static SessionState convertSession(Wire.SessionState session) {
@@ -95,6 +104,7 @@ public final class PagedListing<T> implements Listing<T> {
         session.getWaiterCount(),
         session.getDisconnected(),
         session.getRevoked(),
-        Duration.ofMillis(session.getRequestedTtlMs()));
+        Duration.ofMillis(session.getRequestedTtlMs()),
+        session.getIdentity());
   }
 }

@@ -1,8 +1,10 @@
 package io.github.cinderholt.meridian.internal.core;
 
 import io.github.cinderholt.meridian.CallOptions;
+import io.github.cinderholt.meridian.HolderState;
 import io.github.cinderholt.meridian.LockState;
 import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.PermitValidity;
 import java.time.Duration;
 import meridian.v1.Wire;
 import meridian.v1.Wire.Operation;
@@ -38,9 +40,24 @@ public final class Read<T> extends Call {
 
   public static Outcome<Duration> startValidation(
       Channel channel, String path, long token, CallOptions options) {
-    Request.Builder request =
-        LockNames.parsePath(path).createRequest(Operation.OPERATION_VALIDATE_TOKEN).setToken(token);
+    Request.Builder request = createValidation(path, token, options);
     return new Read<>(channel, request, options, Read::computeValidity).outcome;
+  }
+
+  public static Outcome<PermitValidity> startPermitValidation(
+      Channel channel, String path, long token, CallOptions options) {
+    Decoder<PermitValidity> decoder =
+        (response, sentAt) ->
+            new PermitValidity(response.getSlot(), computeValidity(response, sentAt));
+    return new Read<>(channel, createValidation(path, token, options), options, decoder).outcome;
+  }
+
+  private static Request.Builder createValidation(String path, long token, CallOptions options) {
+    return LockNames.parsePath(path)
+        .createRequest(Operation.OPERATION_VALIDATE_TOKEN)
+        .setToken(token)
+        .setShared(options.shared())
+        .setPermits(options.permits());
   }
 
   static Outcome<Wire.ListPage> startList(
@@ -58,7 +75,35 @@ public final class Read<T> extends Call {
         state.getWaiterCount(),
         state.getRegion(),
         state.getRevision(),
-        isStale);
+        isStale,
+        state.getIdentity(),
+        Duration.ofMillis(state.getHeldMs()),
+        state.getShared(),
+        state.getPermits(),
+        state.getHolderCount(),
+        state.getNewestToken(),
+        state.getHoldersList().stream()
+            .map(
+                holder ->
+                    convertHolder(
+                        holder.toBuilder()
+                            .setName(state.getName())
+                            .setShared(state.getShared())
+                            .setPermits(state.getPermits())))
+            .toList());
+  }
+
+  static HolderState convertHolder(Wire.HolderStateOrBuilder holder) {
+    return new HolderState(
+        holder.getName(),
+        holder.getToken(),
+        holder.getSessionId(),
+        holder.getLabel(),
+        holder.getIdentity(),
+        Duration.ofMillis(holder.getHeldMs()),
+        holder.getShared(),
+        holder.getPermits(),
+        holder.getSlot());
   }
 
   private static Duration computeValidity(Response response, long sentAt) {

@@ -1,0 +1,1 @@
+SELECT * FROM meridian.raise_mode_marks($1, $2, $3, $4)
