@@ -35,6 +35,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Expiry across leader changes](expiry-across-terms.md)
 - [The slowest acquire after a server fails](failover-time.md)
 - [The fast policy](fast-policy.md)
+- [Fences for shared locks and permits](fences-for-modes.md)
 - [The fencing quorum](fencing-quorum.md)
 - [The figures before they became one table](figures-before-one-table.md)
 - [`init --first-cluster` omits the wait, and looks for an earlier cluster](first-cluster.md)
