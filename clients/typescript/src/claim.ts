@@ -18,7 +18,7 @@ export interface Claim {
 /** Returns the checked claim of source. A bigint is the token of an exclusive grant. */
 export function parseClaim(source: bigint | Claim): Claim {
   const { token, shared, permits, slot } =
-    Object(source) === source ? (source as Claim) : { token: source, shared: false, permits: 0, slot: 0 };
+    Object(source) === source ? (source as Claim) : { token: source as bigint, shared: false, permits: 0, slot: 0 };
   if (typeof token !== "bigint" || token <= 0n || token > MAX_TOKEN) {
     const detail = `token (${String(token)}) must be a bigint from 1 to ${String(MAX_TOKEN)}; a number rounds it`;
     throw new MeridianError("INVALID_ARGUMENT", detail);
