@@ -53,8 +53,8 @@ def start_coordinator():
 def test_passes_the_lock_tests_of_tooz(url):
     command = [sys.executable, "-m", "unittest", "-k", "lock", "tooz.tests.test_coordination"]
     result = subprocess.run(command, env=os.environ | {"TOOZ_TEST_URL": url}, capture_output=True, text=True)
-    # Five need shared locks, and one needs break_.
-    assert re.search(r"Ran 27 tests .*\n\nOK \(skipped=6\)", result.stderr), result.stderr
+    # One needs break_.
+    assert re.search(r"Ran 27 tests .*\n\nOK \(skipped=1\)", result.stderr), result.stderr
 
 
 def test_example_prints_a_token():
@@ -123,6 +123,47 @@ def test_stop_fails_an_acquisition_that_is_granted_during_it(url, server):
         lock.release()
         with pytest.raises(tooz.ToozError):
             waiter.result()
+
+
+def test_reader_reenters_past_a_waiting_writer(url, start_coordinator, client):
+    reader, writer = (start_coordinator(url).get_lock(b"reentered") for _ in range(2))
+    assert reader.acquire(shared=True)
+    claim = reader.claim
+    assert claim.shared
+    with ThreadPoolExecutor() as executor:
+        waiter = executor.submit(writer.acquire)
+        wait_until(lambda: client.get(reader.path).waiter_count == 1)
+        assert not executor.submit(reader.acquire, blocking=False, shared=True).result()
+        assert reader.acquire(shared=True)
+        assert reader.release()
+        assert (reader.claim, waiter.done()) == (claim, False)
+        assert reader.release()
+        assert waiter.result()
+    assert writer.claim == meridian.Claim(writer.token)
+
+
+def test_threads_that_share_a_lock_have_their_own_grants(url, start_coordinator, client):
+    lock = start_coordinator(url).get_lock(b"threads")
+    with lock(shared=True), ThreadPoolExecutor(1) as executor:
+        token = lock.token
+        assert not executor.submit(lock.acquire, timeout=0.05).result()
+        assert executor.submit(lock.acquire, shared=True).result()
+        assert executor.submit(lambda: lock.token).result() > token
+        assert executor.submit(lock.release).result()
+        assert [holder.token for holder in client.get(lock.path).holders] == [token] == [lock.token]
+    assert lock.acquire(blocking=False)
+    assert not lock.acquire(blocking=False, shared=True)
+    assert lock.release()
+
+
+def test_lost_reader_cannot_reenter(url, start_coordinator):
+    coordinator = start_coordinator(url)
+    lock = coordinator.get_lock(b"lost-reader")
+    assert lock.acquire(shared=True)
+    coordinator.get_session().close()
+    with pytest.raises(tooz.ToozError, match="was lost"):
+        lock.acquire(shared=True)
+    assert not lock.release()
 
 
 def test_timeout_returns_false(url, start_coordinator):

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import math
 import threading
 import uuid
 from collections.abc import Iterator
@@ -35,8 +36,12 @@ def _decode_name(name: bytes | str) -> str:
     return name if isinstance(name, str) else name.decode()
 
 
+def _get_wait_timeout(deadline: float) -> float:
+    return min(max(0, deadline - read_clock()), threading.TIMEOUT_MAX)
+
+
 class MeridianDriver(coordination.CoordinationDriver):
-    """Provides exclusive locks. The client renews them itself, so it needs no heartbeat."""
+    """Provides exclusive and shared locks. The client renews them itself, so it needs no heartbeat."""
 
     CHARACTERISTICS = (
         coordination.Characteristics.DISTRIBUTED_ACROSS_THREADS,
@@ -49,8 +54,8 @@ class MeridianDriver(coordination.CoordinationDriver):
         super().__init__(member_id, parsed_url, options)
         self._client: meridian.Client | None = None
         self._session: meridian.Session | None = None
-        self._held_locks: set[MeridianLock] = set()
-        self._lock_removed = threading.Condition()
+        self._held_grants: set[meridian.Grant] = set()
+        self._grant_removed = threading.Condition()
         self.namespace = parsed_url.path.removeprefix("/")
         if not self.namespace or "/" in self.namespace:
             raise tooz.ToozError(f"the URL's path ({parsed_url.path!r}) must be /NAMESPACE")
@@ -82,16 +87,16 @@ class MeridianDriver(coordination.CoordinationDriver):
     def is_running(self) -> bool:
         return self._session is not None
 
-    def add_held_lock(self, lock: "MeridianLock") -> None:
-        """Makes stop() wait for the lock's release. Raises ToozError if stop() has begun."""
-        with self._lock_removed:
+    def add_held_grant(self, grant: meridian.Grant) -> None:
+        """Makes stop() wait for the grant's release. Raises ToozError if stop() has begun."""
+        with self._grant_removed:
             self.get_session()
-            self._held_locks.add(lock)
+            self._held_grants.add(grant)
 
-    def remove_held_lock(self, lock: "MeridianLock") -> None:
-        with self._lock_removed:
-            self._held_locks.discard(lock)
-            self._lock_removed.notify_all()
+    def remove_held_grant(self, grant: meridian.Grant) -> None:
+        with self._grant_removed:
+            self._held_grants.discard(grant)
+            self._grant_removed.notify_all()
 
     def _start(self) -> None:
         with _translate_errors(), contextlib.ExitStack() as stack:
@@ -102,11 +107,11 @@ class MeridianDriver(coordination.CoordinationDriver):
             stack.pop_all()
 
     def _stop(self) -> None:
-        with self._lock_removed:
+        with self._grant_removed:
             client, self._client, self._session = self._client, None, None
             # The close frees every lock, and a holder works for stop_timeout after its last check.
-            self._lock_removed.wait_for(lambda: not self._held_locks, self.stop_timeout)
-            self._held_locks.clear()
+            self._grant_removed.wait_for(lambda: not self._held_grants, self.stop_timeout)
+            self._held_grants.clear()
         if client is not None:
             with contextlib.suppress(meridian.UnavailableError):  # The locks then expire.
                 client.close()
@@ -125,69 +130,114 @@ class MeridianDriver(coordination.CoordinationDriver):
         )
 
 
+@dataclasses.dataclass(eq=False)
+class _Hold:
+    """A grant, and the thread that has acquired it."""
+
+    grant: meridian.Grant
+    thread: threading.Thread
+    acquisition_count: int = 1
+    is_lost: bool = False
+
+
 class MeridianLock(locking.Lock):
-    """An exclusive lock with a fencing token. It is not reentrant, and any thread may release it."""
+    """An exclusive or shared lock with a fencing token. Any thread may release it.
+
+    Only a shared lock is reentrant. Each thread that shares it has its own grant, and any other thread uses the oldest.
+    """
 
     def __init__(self, driver: MeridianDriver, name: str) -> None:
         super().__init__(name.encode())
         self.path = f"{driver.namespace}/{name}"
         """Identifies the lock to a fence."""
         self._driver = driver
-        # Held until the release, so that a holder that has lost its grant cannot read its successor's token.
+        # A writer has it until its release, so that a holder that has lost its grant cannot read its successor's token.
+        # A reader has it only while it acquires.
         self._mutex = threading.Lock()
-        self._grants: list[meridian.Grant] = []  # At most one. A pop lets only one thread release it.
-        self._is_lost = False
+        self._holds_changed = threading.Condition()
+        self._holds: list[_Hold] = []
 
     @property
     def token(self) -> int:
         """The fencing token. Raises ToozError unless is_still_owner()."""
-        if grant := self._find_valid_grant():
-            return grant.token
+        return self.claim.token
+
+    @property
+    def claim(self) -> meridian.Claim:
+        """Like token, with the grant's mode. A fence needs this for a shared lock."""
+        if (hold := self._find_hold()) and self._is_valid(hold):
+            return meridian.Claim(hold.grant.token, hold.grant.shared)
         raise tooz.ToozError(f"the lock {self.path} is not held")
 
     def is_still_owner(self) -> bool:
         """Returns whether the grant outlasts stop_timeout. False is final, until the next acquisition."""
-        return self._find_valid_grant() is not None
+        hold = self._find_hold()
+        return hold is not None and self._is_valid(hold)
 
     def acquire(self, blocking: bool | float = True, shared: bool = False, timeout: float | None = None) -> bool:
-        if shared:
-            raise tooz.NotImplemented("Meridian has no shared locks")
+        if shared and self._reenter_shared_hold():
+            return True
         is_blocking, timeout = utils.convert_blocking(blocking, timeout)
         timeout = timeout if is_blocking else 0
-        started_at = read_clock()
-        if not self._mutex.acquire(timeout=-1 if timeout is None else min(max(0, timeout), threading.TIMEOUT_MAX)):
+        deadline = read_clock() + (math.inf if timeout is None else timeout)
+        if not self._mutex.acquire(timeout=_get_wait_timeout(deadline)):
             return False
         try:
-            with _translate_errors():
-                grant = self._acquire_grant(None if timeout is None else timeout - (read_clock() - started_at))
-            self._driver.add_held_lock(self)  # If it fails, the client's close frees the lock.
-        except BaseException as error:
-            self._mutex.release()
-            if isinstance(error, TimeoutError):
-                return False
-            raise
-        self._is_lost = False
-        self._grants.append(grant)
+            with contextlib.ExitStack() as cleanup:
+                if shared:
+                    self._mutex.release()
+                else:
+                    cleanup.callback(self._mutex.release)
+                    with self._holds_changed:
+                        if not self._holds_changed.wait_for(lambda: not self._holds, _get_wait_timeout(deadline)):
+                            return False
+                with _translate_errors():
+                    grant = self._acquire_grant(shared, None if timeout is None else deadline - read_clock())
+                self._driver.add_held_grant(grant)  # If it fails, the client's close frees the lock.
+                cleanup.pop_all()
+        except TimeoutError:
+            return False
+        with self._holds_changed:
+            self._holds.append(_Hold(grant, threading.current_thread()))
         return True
 
     def release(self) -> bool:
         """Returns False if the lock was not held, or was lost."""
-        was_owner = self.is_still_owner()
-        try:
-            grant = self._grants.pop()
-        except IndexError:
-            return False
+        with self._holds_changed:
+            if not (hold := self._find_hold()):
+                return False
+            was_owner = self._is_valid(hold)
+            hold.acquisition_count -= 1
+            if hold.acquisition_count > 0:
+                return was_owner
+            self._holds.remove(hold)
         try:
             with contextlib.suppress(meridian.MeridianError):  # It continues in the background, or the grant expires.
-                grant.release()
+                hold.grant.release()
         finally:
-            self._driver.remove_held_lock(self)
-            self._mutex.release()
+            self._driver.remove_held_grant(hold.grant)
+            with self._holds_changed:
+                self._holds_changed.notify_all()
+            if not hold.grant.shared:
+                self._mutex.release()
         return was_owner
 
-    def _acquire_grant(self, timeout: float | None) -> meridian.Grant:
+    def _reenter_shared_hold(self) -> bool:
+        """A second grant would wait behind a writer, which waits for the first."""
+        with self._holds_changed:
+            hold = self._find_hold()
+            if not hold or not hold.grant.shared or hold.thread is not threading.current_thread():
+                return False
+            if not self._is_valid(hold):
+                raise tooz.ToozError(f"the lock {self.path} was lost; release it before the next acquisition")
+            hold.acquisition_count += 1
+            return True
+
+    def _acquire_grant(self, shared: bool, timeout: float | None) -> meridian.Grant:
         is_waiting = timeout is None or timeout > 0
-        grant = self._driver.get_session().acquire(self.path, timeout=timeout, wait_for_availability=is_waiting)
+        grant = self._driver.get_session().acquire(
+            self.path, timeout=timeout, wait_for_availability=is_waiting, shared=shared
+        )
         if grant.get_remaining() > self._driver.stop_timeout:
             return grant
         with contextlib.suppress(meridian.MeridianError):
@@ -197,9 +247,12 @@ class MeridianLock(locking.Lock):
             f"stop_timeout ({self._driver.stop_timeout} s)"
         )
 
-    def _find_valid_grant(self) -> meridian.Grant | None:
-        for grant in self._grants:
-            if not self._is_lost and self._driver.is_running() and grant.get_remaining() > self._driver.stop_timeout:
-                return grant
-            self._is_lost = True
-        return None
+    def _find_hold(self) -> _Hold | None:
+        with self._holds_changed:
+            own_holds = [hold for hold in self._holds if hold.thread is threading.current_thread()]
+            return next(iter(own_holds or self._holds), None)
+
+    def _is_valid(self, hold: _Hold) -> bool:
+        if not self._driver.is_running() or hold.grant.get_remaining() <= self._driver.stop_timeout:
+            hold.is_lost = True
+        return not hold.is_lost

@@ -1,6 +1,8 @@
 package io.github.cinderholt.meridian.locks;
 
+import io.github.cinderholt.meridian.CallOptions;
 import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.fence.Claim;
 import io.github.cinderholt.meridian.locks.internal.Hold;
 import io.github.cinderholt.meridian.locks.internal.Interrupts;
 import io.github.cinderholt.meridian.locks.internal.LockSource;
@@ -18,20 +20,20 @@ import java.util.concurrent.locks.Lock;
  * #getToken}, a re-entry and the last {@link #unlock} throw a {@link MeridianException}.
  */
 public class FencedLock implements Lock {
-  private static final byte[] NO_VALUE = {};
-
   private final LockSource source;
   private final LocalLocks localLocks;
   private final String path;
+  private final boolean isShared;
   private final boolean delaysRelease;
 
   /** The latest hold that was acquired through this view, if it delays its release. */
   private volatile Hold delayedHold;
 
-  FencedLock(LockSource source, LocalLocks localLocks, String path) {
+  FencedLock(LockSource source, LocalLocks localLocks, String path, boolean isShared) {
     this.source = source;
     this.localLocks = localLocks;
     this.path = path;
+    this.isShared = isShared;
     delaysRelease = false;
   }
 
@@ -45,6 +47,7 @@ public class FencedLock implements Lock {
     source = original.source;
     localLocks = original.localLocks;
     path = original.path;
+    isShared = original.isShared;
     this.delaysRelease = delaysRelease;
   }
 
@@ -59,19 +62,23 @@ public class FencedLock implements Lock {
    * @throws IllegalMonitorStateException if the current thread has not locked this lock
    */
   public final long getToken() {
-    return getOwnEntry().hold.getToken();
+    return getClaim().token();
+  }
+
+  /** Like {@link #getToken}, with the grant's mode. A fence needs this for a read lock. */
+  public final Claim getClaim() {
+    return getOwnEntry().getOwnHold().getClaim();
   }
 
   /** Returns whether the current thread may work under this lock. It reads the clock. */
   public final boolean isHeldByCurrentThread() {
-    LocalLocks.Entry entry = localLocks.findOwnEntry(path);
-    return entry != null && entry.hold.getStopCause() == null;
+    return getHoldCount() > 0 && getOwnEntry().getOwnHold().getStopCause() == null;
   }
 
   /** Returns how often the current thread must call {@link #unlock}, also after a loss. */
   public final int getHoldCount() {
     LocalLocks.Entry entry = localLocks.findOwnEntry(path);
-    return entry == null ? 0 : entry.mutex.getHoldCount();
+    return entry == null ? 0 : entry.getOwnHoldCount(isShared);
   }
 
   @Override
@@ -96,8 +103,12 @@ public class FencedLock implements Lock {
     LocalLocks.Entry entry = localLocks.findOwnEntry(path);
     if (entry != null) {
       // After a result of false, a caller that polls would omit its last unlock.
-      entry.hold.getToken();
-      entry.mutex.lockInterruptibly();
+      entry.getOwnHold().getToken();
+      if (!isShared && entry.getOwnHoldCount(false) == 0) {
+        throw new IllegalMonitorStateException(
+            "the current thread must unlock the read lock of " + path + " before it writes");
+      }
+      entry.getLock(isShared).lockInterruptibly();
       return true;
     }
     boolean isAcquired = false;
@@ -120,12 +131,12 @@ public class FencedLock implements Lock {
   @Override
   public final void unlock() {
     LocalLocks.Entry entry = getOwnEntry();
-    if (entry.mutex.getHoldCount() > 1) {
-      entry.mutex.unlock();
+    if (entry.getOwnHoldCount(true) + entry.getOwnHoldCount(false) > 1) {
+      entry.getLock(isShared).unlock();
       return;
     }
     try {
-      Hold hold = entry.hold;
+      Hold hold = entry.getOwnHold();
       MeridianException stopCause = hold.detachThread();
       if (stopCause == null && !delaysRelease) {
         hold.release();
@@ -159,32 +170,34 @@ public class FencedLock implements Lock {
 
   private boolean acquire(LocalLocks.Entry entry, long timeoutNanos) throws InterruptedException {
     long startedAt = System.nanoTime();
-    if (!entry.mutex.tryLock(timeoutNanos, TimeUnit.NANOSECONDS)) {
+    if (!entry.getLock(isShared).tryLock(timeoutNanos, TimeUnit.NANOSECONDS)) {
       return false;
     }
     long waitedNanos =
         timeoutNanos == LockSource.UNLIMITED_NANOS ? 0 : System.nanoTime() - startedAt;
+    CallOptions mode = isShared ? CallOptions.DEFAULT.withShared() : CallOptions.DEFAULT;
     Optional<Hold> hold =
         timeoutNanos <= 0
-            ? source.tryAcquire(path, Duration.ZERO)
-            : source.acquire(path, NO_VALUE, timeoutNanos - waitedNanos);
-    entry.hold = hold.orElse(null);
+            ? source.tryAcquire(path, mode)
+            : source.acquire(path, mode, timeoutNanos - waitedNanos);
+    hold.ifPresent(started -> entry.holds.put(Thread.currentThread(), started));
     if (delaysRelease && hold.isPresent()) {
-      delayedHold = entry.hold;
+      delayedHold = hold.get();
     }
     return hold.isPresent();
   }
 
   private void leaveEntry(LocalLocks.Entry entry) {
-    if (entry.mutex.isHeldByCurrentThread()) {
-      entry.mutex.unlock();
+    entry.holds.remove(Thread.currentThread());
+    if (entry.getOwnHoldCount(isShared) > 0) {
+      entry.getLock(isShared).unlock();
     }
     localLocks.removeReference(path);
   }
 
   private LocalLocks.Entry getOwnEntry() {
     LocalLocks.Entry entry = localLocks.findOwnEntry(path);
-    if (entry == null) {
+    if (entry == null || entry.getOwnHoldCount(isShared) == 0) {
       throw new IllegalMonitorStateException("the current thread has not locked " + path);
     }
     return entry;

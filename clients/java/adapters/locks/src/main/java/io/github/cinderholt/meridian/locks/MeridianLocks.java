@@ -29,6 +29,12 @@ public final class MeridianLocks {
 
   /** Returns the lock {@code namespace/name}. All results for one name are interchangeable. */
   public FencedLock get(String name) {
-    return new FencedLock(source, localLocks, source.getPath(name));
+    return new FencedLock(source, localLocks, source.getPath(name), false);
+  }
+
+  /** Returns the same lock in both modes. Its write lock is interchangeable with {@link #get}'s. */
+  public FencedReadWriteLock getReadWriteLock(String name) {
+    return new FencedReadWriteLock(
+        new FencedLock(source, localLocks, source.getPath(name), true), get(name));
   }
 }

@@ -3,6 +3,7 @@ package io.github.cinderholt.meridian.locks.internal;
 import io.github.cinderholt.meridian.Grant;
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
+import io.github.cinderholt.meridian.fence.Claim;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -58,11 +59,16 @@ public final class Hold {
 
   /** Returns the fencing token, or throws the cause of the stop. */
   public long getToken() {
+    return getClaim().token();
+  }
+
+  /** Returns the token with its mode, or throws the cause of the stop. */
+  public Claim getClaim() {
     MeridianException cause = getStopCause();
     if (cause != null) {
       throw cause;
     }
-    return grant.getToken();
+    return Claim.of(grant);
   }
 
   /** Returns why the work must stop, or null. It reads the clock, so it is right after a pause. */

@@ -24,13 +24,16 @@ public final class LockSource {
   public static final long UNLIMITED_NANOS = Long.MAX_VALUE;
 
   private static final System.Logger LOGGER = System.getLogger(LockSource.class.getName());
-  private static final CallOptions WAITING = CallOptions.DEFAULT.withWaitForAvailability();
 
   /** A shorter timeout could elapse before the grant of a free lock in another region arrives. */
   private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
 
   private static final long SHORT_GRANT_RETRY_DELAY_MS = 250;
   private static final int MAX_PROBE_COUNT = 3;
+
+  private interface GrantRequest {
+    Grant waitForGrant(CallOptions options) throws InterruptedException;
+  }
 
   private final Session session;
   private final String namespace;
@@ -54,8 +57,12 @@ public final class LockSource {
 
   /** Makes one attempt, which fails with {@code UNAVAILABLE} in an outage. */
   public Optional<Hold> tryAcquire(String path, Duration minHold) throws InterruptedException {
-    Optional<Grant> grant =
-        session.tryAcquire(List.of(path), CallOptions.DEFAULT.withMinHold(minHold));
+    return tryAcquire(path, CallOptions.DEFAULT.withMinHold(minHold));
+  }
+
+  /** Like {@link #tryAcquire(String, Duration)}, in the mode of {@code options}. */
+  public Optional<Hold> tryAcquire(String path, CallOptions options) throws InterruptedException {
+    Optional<Grant> grant = session.tryAcquire(List.of(path), options);
     return grant.isEmpty()
         ? Optional.empty()
         : Optional.of(startHold(grant.get()).orElseThrow(() -> createShortGrantError(path)));
@@ -64,10 +71,25 @@ public final class LockSource {
   /** Waits in the queue and through outages. Observers of the lock see {@code value}. */
   public Optional<Hold> acquire(String path, byte[] value, long timeoutNanos)
       throws InterruptedException {
+    return waitForHold(
+        path, CallOptions.DEFAULT, timeoutNanos, options -> session.campaign(path, value, options));
+  }
+
+  /** Waits in the queue and through outages, in the mode of {@code mode}. */
+  public Optional<Hold> acquire(String path, CallOptions mode, long timeoutNanos)
+      throws InterruptedException {
+    return waitForHold(
+        path, mode, timeoutNanos, options -> session.acquire(List.of(path), options));
+  }
+
+  private Optional<Hold> waitForHold(
+      String path, CallOptions mode, long timeoutNanos, GrantRequest request)
+      throws InterruptedException {
+    CallOptions waiting = mode.withWaitForAvailability();
     long startedAt = System.nanoTime();
     try {
       if (timeoutNanos < MIN_ATTEMPT_TIMEOUT.toNanos()) {
-        CallOptions options = new CallOptions(MIN_ATTEMPT_TIMEOUT, true);
+        CallOptions options = waiting.withTimeout(MIN_ATTEMPT_TIMEOUT);
         Optional<Hold> hold = session.tryAcquire(List.of(path), options).flatMap(this::startHold);
         if (hold.isPresent()) {
           return hold;
@@ -79,8 +101,8 @@ public final class LockSource {
           return Optional.empty();
         }
         CallOptions options =
-            timeoutNanos == UNLIMITED_NANOS ? WAITING : new CallOptions(timeout, true);
-        Optional<Hold> hold = startHold(session.campaign(path, value, options));
+            timeoutNanos == UNLIMITED_NANOS ? waiting : waiting.withTimeout(timeout);
+        Optional<Hold> hold = startHold(request.waitForGrant(options));
         if (hold.isPresent()) {
           return hold;
         }
