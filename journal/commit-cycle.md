@@ -62,7 +62,7 @@ It gains perhaps 5 to 10%, as [before](pipelined-throughput.md), and is kept. A 
 | A heap that allows a third of the collections | They meet 3% of the requests and a third of the slowest hundredth. But RSS rose from 370 to 618 MiB, and omitting the remaining ones would lower the p99 by only 0.4 ms. Most of the garbage is the entries' own bytes |
 | Snapshots that use a quarter of the time | They then met 30% of the requests and 43% of the slowest hundredth, instead of 10% and 29 to 47%. The gain in p99 could not be separated from the hosts |
 | Decoding an entry during its sync | Not built. Decoding is a tenth of the leader's thread in one namespace, and the decoded requests would have to cross cores |
-| Applying an entry during its sync | Not built. A deposed leader would have to undo it, and a table can only be reloaded |
+| Applying an entry during its sync | Not built then, because a deposed leader would have to undo it. See [early replies](early-replies.md) |
 | Several syncs in flight | Not built. It would remove the 0.19 ms for which an append waits, but needs [a new format](direct-log-writes.md#options) |
 
 No change alters what a commit means, so none needed a model.
