@@ -29,6 +29,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Direct log writes, and a check that cost a disk write](direct-log-writes.md)
 - [Disjoint token ranges](disjoint-token-ranges.md)
 - [Proving that a disk is current](disk-marker.md)
+- [Taking the apply and a hop out of the commit cycle](early-replies.md)
 - [Election sets](election-sets.md)
 - [End-to-end findings](end-to-end-findings.md)
 - [Event loops with their own threads: built and rejected](event-loops.md)
