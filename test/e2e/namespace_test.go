@@ -118,6 +118,7 @@ func TestPreviousCommandLineReportsAnAbortedDeletion(t *testing.T) {
 		if <-deletion.exited; deletion.command.ProcessState.ExitCode() != exitConflict {
 			deletion.requireExit(0)
 			require.True(t, err != nil || !grant.Valid(), "a deleted namespace has no valid grant")
+			c.Heal() // A gateway confirms an absence with a global majority, for which it waits only 2 s.
 			c.newCLI(usEast).runFailingCommand(exitNotFound, "get", "eu-central/book")
 			return
 		}

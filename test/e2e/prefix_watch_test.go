@@ -221,5 +221,5 @@ func testPrefixWatchCommandAndHTTP(t *testing.T, c *testCluster) {
 	remoteLock.waitForLine("us-east/jobs/a free .* stale")
 	c.Heal()
 	remotePrefix.waitForLine(fmt.Sprintf("us-east/jobs/a held token=%d .*", grant.Token()))
-	remoteLock.waitForLine(fmt.Sprintf("us-east/jobs/a held token=%d .* region=us-east", grant.Token()))
+	remoteLock.waitForLine(fmt.Sprintf("us-east/jobs/a held token=%d .* region=us-east identity=\"dev\" for=\\S+", grant.Token()))
 }

@@ -115,7 +115,7 @@ func TestAnotherModuleLinksNoServerCode(t *testing.T) {
 
 	dependencies := s.runProgram("go", "list", "-deps", "-f", "{{if and .DepOnly (not .Standard)}}{{.ImportPath}}{{end}}")
 	require.Contains(t, dependencies, modulePath+"/fence")
-	const allowedPackages = `^(` + modulePath + `/(client|fence|api/meridian/v1|internal/(client/(clientcore|gatewaylink)|platform/(clock|cpucache|hostprocess|netio|pki)|protocol(/prefixlog)?))` +
+	const allowedPackages = `^(` + modulePath + `/(client|fence|api/meridian/v1|internal/(client/(clientcore|gatewaylink)|platform/(clock|cpucache|hostprocess|netio|pki)|protocol(/prefixlog|/multipath)?))` +
 		`|(google.golang.org/protobuf|github.com/planetscale/vtprotobuf|golang.org/x/sys)(/.*)?)$`
 	for dependency := range strings.FieldsSeq(dependencies) {
 		require.Regexp(t, allowedPackages, dependency, "client and fence must not link the server, Raft or a database driver")

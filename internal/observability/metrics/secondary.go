@@ -10,14 +10,12 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
-// addMissingCopies omits a cluster of one region, which can have no secondary.
+// addMissingCopies counts nothing in a cluster of one region, which can have no secondary.
 func (o output) addMissingCopies(current *meridianv1.Directory) {
-	if !slices.ContainsFunc(current.Groups, func(group *meridianv1.Group) bool { return group.Region != current.Groups[0].Region }) {
-		return
-	}
+	hasSeveralRegions := slices.ContainsFunc(current.Groups, func(group *meridianv1.Group) bool { return group.Region != current.Groups[0].Region })
 	counts := map[string]int{}
 	for _, namespace := range current.Namespaces {
-		if directory.GetSecondaryOverrun(current, namespace) > 0 && !namespace.Secondary.GetIsComplete() {
+		if hasSeveralRegions && directory.GetSecondaryOverrun(current, namespace) > 0 && !namespace.Secondary.GetIsComplete() {
 			counts[namespace.Group]++
 		}
 	}
