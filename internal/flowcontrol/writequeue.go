@@ -102,7 +102,7 @@ func (q *WriteQueue) logRuns(runs []Run, now clock.Instant, logPart func(*peerpb
 		for ; count < len(runs) && runs[count].source == source; count++ {
 			size += runs[count].Cost
 		}
-		part := &peerpb.Batch{Kind: source.Kind, Gateway: source.Gateway, IsRemote: source.IsRemote, HasBulk: true, Segments: make([]byte, 0, size)}
+		part := NewBatchPart(source.Batch, 0, make([]byte, 0, size))
 		for i := range count {
 			part.Segments = protocol.AppendSegment(part.Segments, runs[i].Segment)
 		}
@@ -115,6 +115,14 @@ func (q *WriteQueue) logRuns(runs []Run, now clock.Instant, logPart func(*peerpb
 			logPart(part)
 		}
 		runs = runs[count:]
+	}
+}
+
+// NewBatchPart returns a batch with some segments of source, which are applied as if they were in that.
+func NewBatchPart(source *peerpb.Batch, id uint64, segments []byte) *peerpb.Batch {
+	return &peerpb.Batch{
+		Id: id, Segments: segments, Kind: source.Kind, Gateway: source.Gateway,
+		IsRemote: source.IsRemote, RegionId: source.RegionId, HasBulk: source.HasBulk,
 	}
 }
 

@@ -1,6 +1,6 @@
 package regional
 
-// While bulk writes, remote writes or import chunks wait for the log, each applied entry makes room for another. A pass that
+// While full entries, bulk writes, remote writes or import chunks wait for the log, each applied entry makes room for another. A pass that
 // went on proposing and applying them would leave the other requests unread in its mailbox, and then log
 // those behind a full window. So such a pass applies one slice, and the next pass proposes (journal/apply-slices.md).
 
@@ -9,9 +9,14 @@ const applySliceSize = 16 << 10
 
 // flushMember reports whether the leader must read its mailbox before it proposes or applies more.
 func (r *Replica) flushMember() (isSliceOver bool) {
-	if leader := r.leadership; leader == nil || leader.writes.Size() == 0 && leader.remoteWrites.IsEmpty() && leader.imports.IsEmpty() {
+	if r.leadership == nil || !r.hasLogBacklog() {
 		r.member.Flush()
 		return false
 	}
 	return r.member.FlushUpTo(applySliceSize) >= applySliceSize
+}
+
+func (r *Replica) hasLogBacklog() bool {
+	leader := r.leadership
+	return r.isEntryFull() || leader.writes.Size() > 0 || !leader.remoteWrites.IsEmpty() || !leader.imports.IsEmpty()
 }

@@ -8,15 +8,13 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate"
-	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
-// maxReadSlice is how long a leader answers one queue's reads before it handles its other
+// maxReadSlice is how long a leader answers reads before it handles its other
 // input, so that no amount of them delays heartbeats, renewals or writes.
 const maxReadSlice = time.Millisecond
 
-// readQueue holds batches that need a confirmation of leadership. Each kind has its own,
-// so reads cannot displace renewals.
+// readQueue holds the batches of reads, which need a confirmation of leadership.
 type readQueue struct {
 	waiting, confirmed []*peerpb.Batch
 	// size adds the batches whose confirmation is in progress.
@@ -38,15 +36,13 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 		return
 	}
 	r.placement.countBatch(batch)
-	queue := &leader.reads
-	if batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW {
-		queue = &leader.renewals
-	}
-	switch isWrite := batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE; {
+	switch isWrite, isRenewal := batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE, batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW; {
 	case isWrite && r.canQueueBatch(batch, leader.pendingSize+leader.writes.Size()+leader.remoteWrites.Size()):
 		r.receiveWrites(batch)
-	case !isWrite && r.canQueueBatch(batch, queue.size):
-		queue.waiting, queue.size = append(queue.waiting, batch), queue.size+len(batch.Segments)
+	case isRenewal && r.canQueueBatch(batch, leader.renewals.waiting.Size()):
+		leader.renewals.waiting.AddBatch(batch, r.environment.Now())
+	case !isWrite && !isRenewal && r.canQueueBatch(batch, leader.reads.size):
+		leader.reads.waiting, leader.reads.size = append(leader.reads.waiting, batch), leader.reads.size+len(batch.Segments)
 	default:
 		r.rejectedBatchCount++
 		r.rejectBatch(batch, peerpb.BatchOutcome_BATCH_OUTCOME_OVERLOADED)
@@ -80,7 +76,7 @@ func (r *Replica) receiveWrites(batch *peerpb.Batch) {
 func (r *Replica) queueRemoteWrites() {
 	for leader := r.leadership; !leader.remoteWrites.IsEmpty(); {
 		now := r.environment.Now()
-		batch, arrivedAt := leader.remoteWrites.TakeBatch(leader.pendingSize >= fullEntrySize, now)
+		batch, arrivedAt := leader.remoteWrites.TakeBatch(r.isEntryFull(), now)
 		if batch == nil {
 			return
 		}
@@ -106,7 +102,7 @@ func (r *Replica) queueWaitingWrites() {
 }
 
 func (r *Replica) queueBatch(batch *peerpb.Batch) {
-	r.queueCommand(&statepb.Command{Kind: &statepb.Command_Batch{Batch: batch}})
+	r.queueCommand(newBatchCommand(batch))
 }
 
 func (r *Replica) rejectBatch(batch *peerpb.Batch, outcome peerpb.BatchOutcome) {
@@ -119,19 +115,18 @@ func (r *Replica) rejectBatch(batch *peerpb.Batch, outcome peerpb.BatchOutcome) 
 	}
 }
 
-// confirmReads answers the first batchCount waiting batches once a quorum has confirmed that this
-// replica still leads. It reports whether there were any. onEnd follows a success or a failure within the term.
-func (r *Replica) confirmReads(queue *readQueue, batchCount int, lane peerpb.Lane, onEnd func()) bool {
-	if batchCount == 0 {
+// confirmReads answers the waiting reads once a quorum has confirmed that this replica still leads. It reports whether there were any.
+func (r *Replica) confirmReads() bool {
+	leader, queue := r.leadership, &r.leadership.reads
+	if len(queue.waiting) == 0 {
 		return false
 	}
-	leader, batches, requestedAt := r.leadership, queue.waiting[:batchCount:batchCount], r.environment.Now()
-	queue.waiting = append([]*peerpb.Batch(nil), queue.waiting[batchCount:]...)
+	batches, requestedAt := queue.waiting, r.environment.Now()
+	queue.waiting = nil
 	r.member.ReadIndex(func(confirmed bool) {
 		if r.leadership != leader {
 			return
 		}
-		defer onEnd()
 		if !confirmed {
 			// A leader that cannot reach a quorum is soon deposed.
 			queue.waiting = append(batches, queue.waiting...) //nolint:gocritic // Keeps the order of arrival.
@@ -142,7 +137,7 @@ func (r *Replica) confirmReads(queue *readQueue, batchCount int, lane peerpb.Lan
 			return
 		}
 		queue.confirmed, queue.requestedAt = batches, requestedAt
-		r.answerConfirmedReads(queue, lane)
+		r.answerConfirmedReads()
 	})
 	return true
 }
@@ -150,6 +145,9 @@ func (r *Replica) confirmReads(queue *readQueue, batchCount int, lane peerpb.Lan
 // answerReads reports the real cost of bulk reads, of which their gateway has only an upper bound.
 func (r *Replica) answerReads(context *lockstate.Context, batch *peerpb.Batch) {
 	responseSize, before := r.outbox.responseSize, r.state.Counters()
+	if batch.Kind != peerpb.BatchKind_BATCH_KIND_RENEW {
+		r.leadership.reads.size -= len(batch.Segments)
+	}
 	if rest := r.state.AnswerReads(context, batch); rest != nil {
 		r.queueBatch(rest)
 	}
@@ -163,22 +161,33 @@ func (r *Replica) answerReads(context *lockstate.Context, batch *peerpb.Batch) {
 }
 
 // answerConfirmedReads answers batches for maxReadSlice, and schedules another slice for the rest.
-func (r *Replica) answerConfirmedReads(queue *readQueue, lane peerpb.Lane) {
-	leader, context := r.leadership, r.refreshContext()
-	context.SharedAt = queue.requestedAt
-	for isDue := true; isDue; isDue = len(queue.confirmed) > 0 && r.environment.Now().Sub(context.Now) < maxReadSlice {
-		batch := queue.confirmed[0]
-		queue.confirmed[0], queue.confirmed, queue.size = nil, queue.confirmed[1:], queue.size-len(batch.Segments)
-		r.answerReads(context, batch)
+func (r *Replica) answerConfirmedReads() {
+	queue := &r.leadership.reads
+	if queue.confirmed = r.answerSlice(queue.confirmed, queue.requestedAt, maxReadSlice, peerpb.Lane_LANE_DATA); len(queue.confirmed) > 0 {
+		r.scheduleSlice(r.answerConfirmedReads)
+	}
+}
+
+// answerSlice answers at least one of batches, whose confirmation began at sharedAt. It returns those that remain after duration.
+func (r *Replica) answerSlice(batches []*peerpb.Batch, sharedAt clock.Instant, duration time.Duration, lane peerpb.Lane) []*peerpb.Batch {
+	context := r.refreshContext()
+	context.SharedAt = sharedAt
+	for isDue := true; isDue; isDue = len(batches) > 0 && r.environment.Now().Sub(context.Now) < duration {
+		r.answerReads(context, batches[0])
+		batches[0], batches = nil, batches[1:]
 	}
 	r.outbox.flush(lane)
-	if len(queue.confirmed) > 0 {
-		r.environment.RunInBackground(func() error { return nil }, func(error) {
-			if r.leadership == leader {
-				startedAt := r.environment.Now() // Flush counts only the first slice.
-				r.answerConfirmedReads(queue, lane)
-				leader.load.busyTime += r.environment.Now().Sub(startedAt)
-			}
-		})
-	}
+	return batches
+}
+
+// scheduleSlice calls answerBatches in a later pass of this term.
+func (r *Replica) scheduleSlice(answerBatches func()) {
+	leader := r.leadership
+	r.environment.RunInBackground(func() error { return nil }, func(error) {
+		if r.leadership == leader {
+			startedAt := r.environment.Now() // Flush counts only the first slice.
+			answerBatches()
+			leader.load.busyTime += r.environment.Now().Sub(startedAt)
+		}
+	})
 }

@@ -47,7 +47,7 @@ func TestLocalWriteOvertakesABacklogOfRemoteOnes(t *testing.T) {
 	const firstRemoteID, remoteCount = 100, 64
 	leader := startContendedLeader(t)
 	for index := range uint64(remoteCount) {
-		leader.receiveBatch(&peerpb.Batch{Id: firstRemoteID + index, IsRemote: true, Segments: make([]byte, fullEntrySize)})
+		leader.receiveBatch(&peerpb.Batch{Id: firstRemoteID + index, IsRemote: true, Segments: make([]byte, maxFullEntrySize)})
 	}
 	leader.receiveRequest(newAcquire(2, "free"))
 	var answeredIDs []uint64

@@ -14,24 +14,20 @@ import (
 )
 
 const (
-	// fullEntrySize is the size at which an entry takes no more commands.
-	fullEntrySize = 128 << 10
 	// An entry of minOverlappingEntrySize is worth its messages, so it does not wait for the leader's log write.
 	minOverlappingEntrySize = 4 << 10
 	// maxSyncWait bounds the time between entries while the leader's disk is slow.
 	maxSyncWait = 2 * time.Millisecond
-	// maxUnappliedEntries bounds the pipeline of full entries. Smaller ones are paced.
-	maxUnappliedEntries = 16
 )
 
 // proposal describes an entry that the leader does not know to be committed.
 type proposal struct {
 	index uint64
 	earlyTerms
-	commandCount int
-	proposedAt   clock.Instant
-	entry        flowcontrol.LoggedEntry
-	importSize   int
+	commandCount, size int
+	proposedAt         clock.Instant
+	entry              flowcontrol.LoggedEntry
+	importSize         int
 }
 
 // leadership is what a replica keeps only for one term as leader.
@@ -48,17 +44,16 @@ type leadership struct {
 	pendingCommands []*statepb.Command
 	pendingSize     int
 	// deferredUntil is 0 unless deferWaiters has delayed pendingCommands.
-	deferredUntil   clock.Instant
-	proposals       []proposal
-	commitLatency   time.Duration
-	pacer           flowcontrol.Pacer
-	reclaims        reclaimPacer
-	reads, renewals readQueue
-	// sharedRenewals has the segments of the renewals whose confirmation is in progress.
-	sharedRenewals [][]byte
-	voterAges      voterAges
-	links          map[string]*gatewayLink
-	demand         flowcontrol.DemandTracker
+	deferredUntil clock.Instant
+	proposals     []proposal
+	commitLatency time.Duration
+	pacer         flowcontrol.Pacer
+	reclaims      reclaimPacer
+	reads         readQueue
+	renewals      renewalState
+	voterAges     voterAges
+	links         map[string]*gatewayLink
+	demand        flowcontrol.DemandTracker
 	// lapsedPolicies is what the gateways were last told.
 	lapsedPolicies uint32
 
@@ -143,7 +138,7 @@ func (r *Replica) flushLeadership(isSliceOver bool) bool {
 		r.advanceMoves()
 	}
 	r.flushCopies()
-	hasReads := !r.isEarlyEntryStalled() && r.confirmReads(&r.leadership.reads, len(r.leadership.reads.waiting), peerpb.Lane_LANE_DATA, func() {})
+	hasReads := !r.isEarlyEntryStalled() && r.confirmReads()
 	if isSliceOver {
 		r.environment.ScheduleFlush(0)
 		return false
@@ -158,7 +153,8 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 	r.queueWaitingWrites()
 	for leader := r.leadership; r.isEntryDue(); hasProposed = true {
 		count, size, bulkSize, importSize := 0, 0, 0, 0
-		for ; count < len(leader.pendingCommands) && size < fullEntrySize; count++ {
+		for ; count < len(leader.pendingCommands) && size < r.getFullEntrySize(); count++ {
+			r.divideLongBatch(count)
 			size += leader.pendingCommands[count].SizeVT()
 			bulkSize += flowcontrol.GetBulkSize(leader.pendingCommands[count].GetBatch())
 			importSize += flowcontrol.GetImportSize(leader.pendingCommands[count].GetImportChunk())
@@ -184,8 +180,8 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 
 func (r *Replica) isEntryDue() bool {
 	switch leader := r.leadership; {
-	case leader.pendingSize >= fullEntrySize:
-		return len(leader.proposals) < maxUnappliedEntries
+	case r.isEntryFull():
+		return !r.isPipelineFull()
 	case len(leader.pendingCommands) > 0:
 		return !r.isAwaitingSync() && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now()) && !r.deferWaiters()
 	default:
@@ -204,7 +200,7 @@ func (r *Replica) isAwaitingSync() bool {
 
 func (r *Replica) recordProposal(commandCount, bulkSize, importSize int, terms earlyTerms) {
 	l, now := r.leadership, r.environment.Now()
-	next := proposal{uint64(r.member.GetLastProposedIndex()), terms, commandCount, now, l.writes.RecordProposal(bulkSize), importSize}
+	next := proposal{uint64(r.member.GetLastProposedIndex()), terms, commandCount, len(l.encodedEntry), now, l.writes.RecordProposal(bulkSize), importSize}
 	l.proposals, l.deferredUntil = append(l.proposals, next), 0
 	l.imports.RecordProposal(importSize)
 	l.pacer.AddBatch(commandCount, now)

@@ -1,6 +1,8 @@
 package regional
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -20,12 +22,15 @@ const (
 	busyMargin        = 2 * time.Millisecond
 	busyBatchCount    = 400
 	busyProbeInterval = 50 * time.Millisecond
-	// Each window adds the fraction by which the leader is too slow, between -1 and 1, to a sum.
+	// Each window adds the fraction by which the leader is too slow, between -1 and 1, to a sum for each follower.
 	// At requiredEvidence it hands over: after three windows if it is very slow, later if slightly.
 	requiredEvidence = peerdelay.SustainedWindowCount - 0.75
 	// For leaderRecordDuration, a replica that was slow only while it led is judged by that
 	// round trip. Otherwise an overloaded group would pass its leadership around.
 	leaderRecordDuration = 5 * time.Minute
+	// A saturated leader hands over only to a machine that applies the log minSaturatedSpeedup times as fast.
+	// A factor of about 1.25 is due to the responses, which only a leader encodes.
+	minSaturatedSpeedup = 1.75
 	// handoverRetryDelay follows a handover that did not happen, which has paused the group too.
 	handoverRetryDelay = 10 * time.Second
 )
@@ -35,6 +40,7 @@ type placement struct {
 	environment actor.Environment
 	member      *replication.Member
 	meter       peerdelay.Meter[*peerpb.PlacementReport]
+	speed       speedMeter
 	// membership is that of the meter's peers.
 	membership *peerpb.Membership
 
@@ -42,7 +48,7 @@ type placement struct {
 	batchCount, totalWeight, bulkWeight int
 	// isBusy is set if this replica led in the last window, with mostly sparse traffic.
 	isBusy   bool
-	evidence float64
+	evidence map[string]float64
 	// leaderRoundTrip is the one that made this replica hand over at handedOverAt, or 0.
 	leaderRoundTrip time.Duration
 	handedOverAt    clock.Instant
@@ -62,17 +68,19 @@ func (p *placement) receiveReport(from string, report *peerpb.PlacementReport) {
 }
 
 func (p *placement) sendProbe(node string, probe *peerpb.DelayProbe) {
-	report := &peerpb.PlacementReport{Probe: probe, IsBusy: p.isBusy, LeaderRoundTripUs: peerdelay.ToMicroseconds(p.leaderRoundTrip)}
+	report := &peerpb.PlacementReport{Probe: probe, IsBusy: p.isBusy, LeaderRoundTripUs: peerdelay.ToMicroseconds(p.leaderRoundTrip), ApplyCost: p.speed.applyCost}
 	p.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_PlacementReport{PlacementReport: report}})
 }
 
-func (p *placement) tick(now clock.Instant) {
+func (p *placement) tick(now clock.Instant, hasLogBacklog bool) {
+	p.speed.recordTick(now, hasLogBacklog)
 	if membership := p.member.Membership(); membership != p.membership {
 		p.membership = membership
 		p.meter.SetPeers(p.member.ListOtherNodes(), now, p.environment.Random())
 	}
 	if p.meter.FinishWindow(now) {
 		p.isBusy = p.batchCount >= busyBatchCount && !p.isMostlyBulk()
+		p.speed.finishWindow()
 		p.expireLeaderRecord(now)
 		p.checkLeaderSpeed(now)
 		p.batchCount, p.totalWeight, p.bulkWeight = 0, 0, 0
@@ -101,20 +109,21 @@ func (p *placement) isMostlyBulk() bool { return 2*p.bulkWeight > p.totalWeight 
 
 func (p *placement) checkLeaderSpeed(now clock.Instant) {
 	if !p.member.IsLeader() || !p.member.IsHistoryProven() || p.handedOverAt != 0 && now.Sub(p.handedOverAt) < handoverRetryDelay {
-		p.evidence = 0
+		p.evidence = nil
 		return
 	}
-	successor, slowness := p.findFastestFollower(now)
-	if p.evidence = max(p.evidence+min(slowness-1, 1), 0); p.evidence >= requiredEvidence {
-		p.leaderRoundTrip, p.handedOverAt, p.evidence = p.meter.RoundTrip(), now, 0
-		p.environment.Logger().Warn("the leader's machine is slow", "round_trip", p.leaderRoundTrip)
+	if successor := p.addEvidence(now); p.evidence[successor] >= requiredEvidence {
+		p.leaderRoundTrip, p.handedOverAt, p.evidence = p.meter.RoundTrip(), now, nil
+		p.environment.Logger().Warn("the leader's machine is slow", "round_trip", p.leaderRoundTrip, "apply_ps_per_byte", p.speed.applyCost)
 		p.member.TransferLeadership(func(node string) bool { return node == successor })
 	}
 }
 
-// findFastestFollower also returns the leader's round trip as a multiple of the one that it
-// expects of that follower as leader. That is 0 if no follower could take over.
-func (p *placement) findFastestFollower(now clock.Instant) (fastest string, slowness float64) {
+// addEvidence compares the leader's round trip with the one that it expects of each follower as leader. It
+// returns the follower with the most evidence, and of those the fastest, or "" if none could take over.
+func (p *placement) addEvidence(now clock.Instant) (best string) {
+	previous, bestSlowness := p.evidence, 0.0
+	p.evidence = map[string]float64{}
 	own, getRoundTrip, margin := p.meter.RoundTrip(), (*peerpb.DelayProbe).GetRoundTripUs, idleMargin
 	if p.isBusy {
 		margin = busyMargin
@@ -124,11 +133,31 @@ func (p *placement) findFastestFollower(now clock.Instant) (fastest string, slow
 	for node, report := range p.meter.ListReports(now) {
 		roundTrip := peerdelay.FromMicroseconds(getRoundTrip(report.Probe))
 		expected := max(roundTrip*3/2+margin, peerdelay.FromMicroseconds(report.LeaderRoundTripUs)*5/4)
-		if ratio := own.Seconds() / expected.Seconds(); roundTrip > 0 && ratio > slowness && p.member.IsCaughtUp(node) {
-			fastest, slowness = node, ratio
+		slowness := min(own.Seconds()/expected.Seconds(), p.getMaxGain(report))
+		if roundTrip == 0 || !p.member.IsCaughtUp(node) {
+			slowness = 0
+		}
+		p.evidence[node] = max(previous[node]+min(slowness-1, 1), 0)
+		if cmp.Or(cmp.Compare(p.evidence[node], p.evidence[best]), cmp.Compare(slowness, bestSlowness)) > 0 && slowness > 1 {
+			best, bestSlowness = node, slowness
 		}
 	}
-	return fastest, slowness
+	return best
+}
+
+// getMaxGain bounds how many times too slow the leader counts beside the sender of report. The leader's
+// round trip includes its load, which a successor would inherit. Guard HANDOVER_NEEDS_GAIN.
+func (p *placement) getMaxGain(report *peerpb.PlacementReport) float64 {
+	speedup := p.speed.getSpeedup(report.ApplyCost)
+	if !p.speed.isSaturated && (speedup == 0 || speedup >= 1) {
+		return math.Inf(1)
+	}
+	networkDelay := p.meter.MinRoundTrip()
+	if p.speed.isSaturated {
+		networkDelay -= p.speed.ownDelay
+	}
+	expectedDelay := peerdelay.FromMicroseconds(report.Probe.MinRoundTripUs)*3/2 + busyMargin
+	return max(speedup/minSaturatedSpeedup, networkDelay.Seconds()/expectedDelay.Seconds())
 }
 
 // isComparable reports whether node has caught up with this leader, and would lead about as fast.

@@ -18,7 +18,7 @@ func init() {
 		{"throttle-interactive", "flowcontrol/demand.go", "IsUncontended: !isContended", "IsUncontended: true || isContended"},
 		{"throttle-decrease", "flowcontrol/throttle.go", "t.rate*rateDecrease", "t.rate*rateIncrease"},
 		{"write-queue-order", "flowcontrol/writequeue.go", "; connectionSize > 0 {", "; connectionSize < 0 {"},
-		{"write-queue-completion", "flowcontrol/writequeue.go", "HasBulk: true, ", "HasBulk: true, Id: source.Id, "},
+		{"write-queue-completion", "flowcontrol/writequeue.go", "NewBatchPart(source.Batch, 0,", "NewBatchPart(source.Batch, source.Id,"},
 		{"write-queue-expiry", "flowcontrol/writequeue.go", "< RequestTimeout", ">= 0"},
 		{"remote-queue-expiry", "flowcontrol/remotequeue.go", "< RequestTimeout", ">= 0"},
 		{"log-window-decrease", "flowcontrol/logwindow.go", "0.5), 2)", "1), 2)"},

@@ -33,7 +33,7 @@ var safetyMutations = []mutation{
 	{"session-expiry-wait", "regional/lockstate/liveness.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index) / 2"},
 	{"session-drift-stretch", "regional/lockstate/liveness.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index)"},
 	{"new-leader-full-ttl", "regional/lockstate/renewals.go", "known.recordRenewal(now)", ""},
-	{"RENEWAL_SHARED", "regional/renewals.go", "return r.leadership.sharedRenewals", "return nil"},
+	{"RENEWAL_SHARED", "regional/renewals.go", "return id, r.leadership.renewals.attachments", "return id, nil"},
 	{"RECORD_ALL", "regional/ages.go", "r.state.RecordAllSessions(now)", ""},
 	{"AGE_MAJORITY", "regional/lockstate/ages.go", "records[voterCount/2]", "records[0]"},
 	{"no-renewal-while-expiring", "regional/lockstate/liveness.go", "return !known.isExpiring", "return true"},

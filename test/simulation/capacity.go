@@ -19,6 +19,8 @@ const (
 type capacity struct {
 	// costPerByte is the processor time that a replica needs for one byte of input.
 	costPerByte time.Duration
+	// costPerRequest adds a replica's time to apply or answer one request.
+	costPerRequest time.Duration
 	// Each bandwidth is that of one lane of one link, in bytes per second.
 	lanBandwidth, wanBandwidth int
 }
@@ -28,6 +30,15 @@ func (c capacity) isLimited() bool { return c != capacity{} }
 // chargeBytes makes the current step of r longer.
 func (r *role) chargeBytes(size int) {
 	r.chargeWork(time.Duration(messageCostInBytes+size) * r.simulation.capacity.costPerByte)
+}
+
+// chargeRequests covers those that a replica has executed since the last call.
+func (r *role) chargeRequests() {
+	if r.replica != nil {
+		count := r.replica.CountRequests()
+		r.chargeWork(time.Duration(max(count, r.chargedRequestCount)-r.chargedRequestCount) * r.simulation.capacity.costPerRequest)
+		r.chargedRequestCount = count
+	}
 }
 
 func (r *role) chargeCopy(size int) { r.chargeBytes(size / copyCostDivisor) }

@@ -32,7 +32,8 @@ type role struct {
 	// hasReadWallTime is false until a voter has taken its baseline.
 	hasReadWallTime bool
 	// flushAt is the time of the last scheduled flush, on the node's clock.
-	flushAt clock.Instant
+	flushAt             clock.Instant
+	chargedRequestCount uint64
 
 	// actor is the one of router, replica and voter that is set.
 	actor   actor.Actor
@@ -104,6 +105,7 @@ func (r *role) submitFrame(route *routing.Connection, frame []byte) {
 
 func (r *role) flushActor() {
 	r.actor.Flush()
+	r.chargeRequests()
 	if r.member != nil && !r.isStopped {
 		r.simulation.checkMember(r)
 	} else if !r.isStopped {
@@ -123,6 +125,7 @@ func (r *role) Config() *config.Config { return r.node.config }
 func (r *role) Logger() *slog.Logger   { return r.logger }
 func (r *role) Random() *rand.Rand     { return r.random }
 func (r *role) Now() clock.Instant {
+	r.chargeRequests()
 	return r.node.clock.read().Add(time.Duration(float64(r.stepWork) * r.node.clock.rate))
 }
 

@@ -108,6 +108,7 @@ func ListScenarios() []Scenario {
 		{Name: "slow-disk", Description: "T9: each sync of the regional leader takes 2 s; needs strace", separateGateways: 3, run: runSlowDisk},
 		{Name: "planned-restart", Description: "T9: SIGTERM of the regional leader", run: runPlannedRestart},
 		{Name: "region-loss", Description: "T10: the hot region is cut off, with one machine down in every other region", loadsAllRegions: true, votersPerRegion: 3, run: runRegionLoss},
+		{Name: "region-return", Description: "the hot region's load returns after a takeover, and overloads the new owner", loadsAllRegions: true, run: runRegionReturn},
 		{
 			Name: "fast-takeover", Description: "T20: the owner of a fast namespace with 12,000 elections is cut off at peak",
 			loadsAllRegions: true, policy: "fast", run: fastTakeover{[]string{hotRegion}, nearestRegion}.run,

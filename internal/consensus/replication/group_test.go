@@ -54,6 +54,7 @@ type testNode struct {
 	// appliesEarly makes a leader apply each entry early, and ask for the notices that their senders keep in notices.
 	appliesEarly bool
 	notices      []*peerpb.LogProgress
+	testAttachments
 }
 
 func (g *testGroup) addNode(name string) *testNode {
@@ -95,7 +96,7 @@ func (n *testNode) routeEnvelope(envelope *peerpb.Envelope) {
 func (n *testNode) startMember() {
 	member, err := Open(Options{
 		Environment: n, StateMachine: n, Role: meridianv1.Role_ROLE_REPLICA, Group: testGroupName,
-		FS: n.fs, Directory: "/store", ElectionTimeout: time.Second, EarlyApply: n,
+		FS: n.fs, Directory: "/store", ElectionTimeout: time.Second, EarlyApply: n, Attachments: n,
 	})
 	require.NoError(n.t, err)
 	n.member = member

@@ -48,15 +48,6 @@ type StateMachine interface {
 	SetLeadership(isLeader bool)
 }
 
-// Attachments passes data from a leader to its followers outside the log. If ListAttachments returns
-// an element from a call of Member.ReadIndex until its confirmation, each follower that confirmed has received it.
-type Attachments interface {
-	// ListAttachments is called for each heartbeat. The result must not be modified later.
-	ListAttachments() [][]byte
-	// ReceiveAttachments precedes the response to a heartbeat.
-	ReceiveAttachments(attachments [][]byte)
-}
-
 // Tuning trades memory, disk writes and messages. The zero value suits a small,
 // quiet log.
 type Tuning struct {

@@ -14,6 +14,7 @@ type peer struct {
 	lastEmptyAppendAt clock.Instant
 	// snapshotDeadline is when an unacknowledged snapshot counts as lost.
 	snapshotDeadline clock.Instant
+	attachments      attachmentState
 }
 
 func (m *Member) registerPeer(id uint64, node string) *peer {
@@ -56,14 +57,13 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 	}
 	m.observeHistory(message)
 	m.observeLag(message)
-	m.registerPeer(message.From, from).lastHeardAt = m.environment.Now()
+	sender := m.registerPeer(message.From, from)
+	sender.lastHeardAt = m.environment.Now()
 	if message.Snapshot != nil {
 		m.startIncomingSnapshot(from, message)
 		return
 	}
-	if m.options.Attachments != nil {
-		m.options.Attachments.ReceiveAttachments(message.Attachments)
-	}
+	message = m.receiveAttachments(&sender.attachments, message)
 	for _, entry := range message.Entries {
 		m.receivedSize += len(entry.Data)
 	}
@@ -99,9 +99,9 @@ func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 	case raftadapter.MessageAppendResponse:
 		defer m.sendNotices(message)
 	case raftadapter.MessageHeartbeat:
-		if m.options.Attachments != nil {
-			message.Attachments = m.options.Attachments.ListAttachments()
-		}
+		m.addAttachments(&destination.attachments, message)
+	case raftadapter.MessageHeartbeatResponse:
+		destination.attachments.reportMissingList(message)
 	case raftadapter.MessageSnapshot:
 		m.sendSnapshotMessage(destination, message)
 		return

@@ -291,6 +291,10 @@ type RaftMessage struct {
 	IsHistoryUnproven bool `protobuf:"varint,17,opt,name=is_history_unproven,json=isHistoryUnproven,proto3" json:"is_history_unproven,omitempty"`
 	// In a heartbeat: data for the state machine of the recipient, which is not logged.
 	Attachments [][]byte `protobuf:"bytes,30,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	// In a heartbeat: identifies the attachments within the term. An earlier heartbeat may have carried them.
+	AttachmentId uint64 `protobuf:"fixed64,31,opt,name=attachment_id,json=attachmentId,proto3" json:"attachment_id,omitempty"`
+	// In a response to a heartbeat: the attachment_id of attachments that the sender lacks.
+	MissingAttachmentId uint64 `protobuf:"fixed64,32,opt,name=missing_attachment_id,json=missingAttachmentId,proto3" json:"missing_attachment_id,omitempty"`
 	// In a response to a leader: the IDs of the sender's machine, the preferred one first.
 	MachineIds []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
 	// In an append: asks the follower to tell gateways too when it has synced the entries.
@@ -453,6 +457,20 @@ func (x *RaftMessage) GetAttachments() [][]byte {
 		return x.Attachments
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetAttachmentId() uint64 {
+	if x != nil {
+		return x.AttachmentId
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetMissingAttachmentId() uint64 {
+	if x != nil {
+		return x.MissingAttachmentId
+	}
+	return 0
 }
 
 func (x *RaftMessage) GetMachineIds() []uint64 {
@@ -1757,7 +1775,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"fenceQuery\x12<\n" +
 	"\vfence_reply\x18y \x01(\v2\x19.meridian.peer.FenceReplyH\x00R\n" +
 	"fenceReplyB\x06\n" +
-	"\x04body\"\xe5\x05\n" +
+	"\x04body\"\xbe\x06\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
@@ -1778,7 +1796,9 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x0eto_incarnation\x18\x0f \x01(\x04R\rtoIncarnation\x12>\n" +
 	"\fincarnations\x18\x10 \x03(\v2\x1a.meridian.peer.IncarnationR\fincarnations\x12.\n" +
 	"\x13is_history_unproven\x18\x11 \x01(\bR\x11isHistoryUnproven\x12 \n" +
-	"\vattachments\x18\x1e \x03(\fR\vattachments\x12\x1f\n" +
+	"\vattachments\x18\x1e \x03(\fR\vattachments\x12#\n" +
+	"\rattachment_id\x18\x1f \x01(\x06R\fattachmentId\x122\n" +
+	"\x15missing_attachment_id\x18  \x01(\x06R\x13missingAttachmentId\x12\x1f\n" +
 	"\vmachine_ids\x18< \x03(\x06R\n" +
 	"machineIds\x12P\n" +
 	"\x13sync_notice_request\x18( \x01(\v2 .meridian.peer.SyncNoticeRequestR\x11syncNoticeRequest\"\x9d\x01\n" +

@@ -134,6 +134,8 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.FromIncarnation = m.FromIncarnation
 	r.ToIncarnation = m.ToIncarnation
 	r.IsHistoryUnproven = m.IsHistoryUnproven
+	r.AttachmentId = m.AttachmentId
+	r.MissingAttachmentId = m.MissingAttachmentId
 	r.SyncNoticeRequest = m.SyncNoticeRequest.CloneVT()
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
@@ -892,6 +894,12 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.AttachmentId != that.AttachmentId {
+		return false
+	}
+	if this.MissingAttachmentId != that.MissingAttachmentId {
+		return false
 	}
 	if !this.SyncNoticeRequest.EqualVT(that.SyncNoticeRequest) {
 		return false
@@ -1801,6 +1809,22 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.MissingAttachmentId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissingAttachmentId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x81
+	}
+	if m.AttachmentId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttachmentId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf9
 	}
 	if len(m.Attachments) > 0 {
 		for iNdEx := len(m.Attachments) - 1; iNdEx >= 0; iNdEx-- {
@@ -3236,6 +3260,12 @@ func (m *RaftMessage) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AttachmentId != 0 {
+		n += 10
+	}
+	if m.MissingAttachmentId != 0 {
+		n += 10
+	}
 	if m.SyncNoticeRequest != nil {
 		l = m.SyncNoticeRequest.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4534,6 +4564,26 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			m.Attachments = append(m.Attachments, make([]byte, postIndex-iNdEx))
 			copy(m.Attachments[len(m.Attachments)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 31:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttachmentId", wireType)
+			}
+			m.AttachmentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttachmentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 32:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingAttachmentId", wireType)
+			}
+			m.MissingAttachmentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingAttachmentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SyncNoticeRequest", wireType)
@@ -8176,6 +8226,26 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Attachments = append(m.Attachments, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 31:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttachmentId", wireType)
+			}
+			m.AttachmentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttachmentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 32:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingAttachmentId", wireType)
+			}
+			m.MissingAttachmentId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingAttachmentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SyncNoticeRequest", wireType)

@@ -280,7 +280,11 @@ type PlacementReport struct {
 	// The round trip at which the sender recently gave up its leadership, or 0.
 	LeaderRoundTripUs uint32 `protobuf:"varint,2,opt,name=leader_round_trip_us,json=leaderRoundTripUs,proto3" json:"leader_round_trip_us,omitempty"`
 	// The sender leads, and has enough traffic for all replicas to probe more often.
-	IsBusy        bool `protobuf:"varint,3,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	IsBusy bool `protobuf:"varint,3,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// The sender's recent time to apply the log, in picoseconds per byte, or 0 if there was too little of it.
+	ApplyCost uint32 `protobuf:"varint,4,opt,name=apply_cost,json=applyCost,proto3" json:"apply_cost,omitempty"`
+	// From a busy leader: the other voters, in the order in which they should campaign if it fails.
+	Successors    []string `protobuf:"bytes,5,rep,name=successors,proto3" json:"successors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +340,20 @@ func (x *PlacementReport) GetIsBusy() bool {
 	return false
 }
 
+func (x *PlacementReport) GetApplyCost() uint32 {
+	if x != nil {
+		return x.ApplyCost
+	}
+	return 0
+}
+
+func (x *PlacementReport) GetSuccessors() []string {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
 var File_internal_protocol_peerpb_steering_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_steering_proto_rawDesc = "" +
@@ -363,11 +381,16 @@ const file_internal_protocol_peerpb_steering_proto_rawDesc = "" +
 	"\bHostList\x12\x1f\n" +
 	"\vhost_hashes\x18\x01 \x03(\x06R\n" +
 	"hostHashes\x12+\n" +
-	"\x11connection_counts\x18\x02 \x03(\rR\x10connectionCounts\"\x8c\x01\n" +
+	"\x11connection_counts\x18\x02 \x03(\rR\x10connectionCounts\"\xcb\x01\n" +
 	"\x0fPlacementReport\x12/\n" +
 	"\x05probe\x18\x01 \x01(\v2\x19.meridian.peer.DelayProbeR\x05probe\x12/\n" +
 	"\x14leader_round_trip_us\x18\x02 \x01(\rR\x11leaderRoundTripUs\x12\x17\n" +
-	"\ais_busy\x18\x03 \x01(\bR\x06isBusyB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\ais_busy\x18\x03 \x01(\bR\x06isBusy\x12\x1d\n" +
+	"\n" +
+	"apply_cost\x18\x04 \x01(\rR\tapplyCost\x12\x1e\n" +
+	"\n" +
+	"successors\x18\x05 \x03(\tR\n" +
+	"successorsB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_steering_proto_rawDescOnce sync.Once

@@ -12,6 +12,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	math "math"
+	unsafe "unsafe"
 )
 
 const (
@@ -101,6 +102,12 @@ func (m *PlacementReport) CloneVT() *PlacementReport {
 	r.Probe = m.Probe.CloneVT()
 	r.LeaderRoundTripUs = m.LeaderRoundTripUs
 	r.IsBusy = m.IsBusy
+	r.ApplyCost = m.ApplyCost
+	if rhs := m.Successors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Successors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -234,6 +241,18 @@ func (this *PlacementReport) EqualVT(that *PlacementReport) bool {
 	}
 	if this.IsBusy != that.IsBusy {
 		return false
+	}
+	if this.ApplyCost != that.ApplyCost {
+		return false
+	}
+	if len(this.Successors) != len(that.Successors) {
+		return false
+	}
+	for i, vx := range this.Successors {
+		vy := that.Successors[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -500,6 +519,20 @@ func (m *PlacementReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Successors) > 0 {
+		for iNdEx := len(m.Successors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Successors[iNdEx])
+			copy(dAtA[i:], m.Successors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Successors[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if m.ApplyCost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApplyCost))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsBusy {
 		i--
 		if m.IsBusy {
@@ -627,6 +660,15 @@ func (m *PlacementReport) SizeVT() (n int) {
 	}
 	if m.IsBusy {
 		n += 2
+	}
+	if m.ApplyCost != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ApplyCost))
+	}
+	if len(m.Successors) > 0 {
+		for _, s := range m.Successors {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1303,6 +1345,57 @@ func (m *PlacementReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyCost", wireType)
+			}
+			m.ApplyCost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplyCost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Successors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Successors = append(m.Successors, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1996,6 +2089,61 @@ func (m *PlacementReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplyCost", wireType)
+			}
+			m.ApplyCost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ApplyCost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Successors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Successors = append(m.Successors, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

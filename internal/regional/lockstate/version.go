@@ -21,6 +21,8 @@ const (
 	FastPolicyVersion = 6
 	// SyncNoticeVersion is the first version whose replicas send sync notices.
 	SyncNoticeVersion = 6
+	// From AttachmentIDVersion on, a follower confirms no heartbeat that names renewals which it lacks.
+	AttachmentIDVersion = 6
 	// HistoryIDVersion adds Command.start_history.
 	HistoryIDVersion = 3
 	// GlobalLogIDVersion is the first version whose replicas obey the log ID and the

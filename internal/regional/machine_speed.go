@@ -1,0 +1,60 @@
+package regional
+
+// A round trip shows how busy a machine is, and leading makes any machine busy. But all replicas apply
+// the same entries, so the time that each needs for them compares the machines under equal load (journal/leader-choice.md).
+
+import (
+	"math"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/clock"
+)
+
+// minMeteredSize is the size of long entries from which a window has an apply cost.
+const minMeteredSize = 256 << 10
+
+// speedMeter covers the windows of a peerdelay.Meter.
+type speedMeter struct {
+	// These are for the current window.
+	appliedSize                int
+	applyTime, longestPassTime time.Duration
+	tickCount, backlogCount    int
+	tickedAt                   clock.Instant
+
+	// applyCost is the last window's, in picoseconds per byte, or 0.
+	applyCost uint32
+	// isSaturated is set if writes often waited for this leader's log in the last window.
+	isSaturated bool
+	// ownDelay is the longest that a probe may then have waited for this replica's own work.
+	ownDelay time.Duration
+}
+
+func (m *speedMeter) recordApply(size int, duration time.Duration) {
+	m.appliedSize, m.applyTime = m.appliedSize+size, m.applyTime+duration
+}
+
+func (m *speedMeter) recordTick(now clock.Instant, hasLogBacklog bool) {
+	if m.tickCount++; hasLogBacklog {
+		m.backlogCount++
+	}
+	if m.tickedAt != 0 {
+		m.longestPassTime = max(m.longestPassTime, now.Sub(m.tickedAt))
+	}
+	m.tickedAt = now
+}
+
+func (m *speedMeter) finishWindow() {
+	last := *m
+	*m = speedMeter{tickedAt: last.tickedAt, isSaturated: 4*last.backlogCount > last.tickCount, ownDelay: last.longestPassTime}
+	if last.appliedSize >= minMeteredSize {
+		m.applyCost = uint32(min(1000*last.applyTime/time.Duration(last.appliedSize), math.MaxUint32))
+	}
+}
+
+// getSpeedup returns how many times faster than this machine one with applyCost is, or 0 if either cost is unknown.
+func (m *speedMeter) getSpeedup(applyCost uint32) float64 {
+	if applyCost == 0 {
+		return 0
+	}
+	return float64(m.applyCost) / float64(applyCost)
+}
