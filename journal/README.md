@@ -105,6 +105,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [A rejoin keeps the member ID](rejoin-without-new-id.md)
 - [Release numbers](releases.md)
 - [The cost of renewals and of many namespaces](renewal-cost.md)
+- [Renewals in an overloaded group](renewals-in-overload.md)
 - [A replaced store gives way, and an earlier log stops nobody](replaced-stores.md)
 - [Residual validity, and TTLs that outlast the lease](residual-validity.md)
 - [Two restores that gave two holders](restored-markers-and-memberships.md)
