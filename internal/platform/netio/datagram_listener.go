@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// A DatagramListener's sockets buffer totalBufferSize together, which is about 20,000 small datagrams.
-	// Linux limits each socket to twice net.core.rmem_max, whose default was long 208 KiB.
+	// A DatagramListener's sockets buffer totalBufferSize together, which is about 20,000 small datagrams. Linux limits
+	// each to twice net.core.rmem_max. With its old default of 208 KiB, maxSocketCount sockets hold about 6,000.
 	totalBufferSize = 16 << 20
-	maxSocketCount  = 40
+	maxSocketCount  = 12
 )
 
 // DatagramListener is a set of UDP sockets that share one address. Go's network poller does not
