@@ -1,0 +1,76 @@
+# Datagrams between clients and gateways
+
+## Problem
+
+At the hot region's peak, half of the servers' CPU was the kernel's work on sockets, mostly those of clients ([the commit cycle](commit-cycle.md#what-remains)). A prototype without
+retransmission, ordering or key updates had gained 11 to 26% of the median, with a p99.9 that seemed worse. [The design](../docs/design/datagrams.md) had to add all of that without adding packets.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| What is reliable? | Each request, by the client's retries; QUIC; one sequence of bytes over both paths | The sequence, so nothing above the link changes. Retries would reorder a session's commands and lose events. QUIC acknowledges in packets of its own, and still needs a fallback |
+| How are losses and reordering repaired? | A reorder buffer with selective acknowledgements; each datagram repeats all unacknowledged bytes | Repetition. A receiver has no buffer, the replay window is one number, and the window of one datagram sends pipelined clients to TCP by itself |
+| Who detects a lost response? | The gateway, with a timer and an acknowledgement of each response; the client | The client, so an operation is two packets. Parsing response IDs to learn what it awaits would miss renewals, so the gateway counts requests and sets a flag |
+| How long is the timeout? | From the round trip; the 100 ms of the existing `PING` | 100 ms. Between virtual machines the hop had a p99 of 24 to 34 ms without any loss. An expiry alone suspends nothing: only a gap in the numbers does |
+| Where do keys come from? | The TLS exporter; a secret in the first `PING`'s answer | The secret, as between nodes. Java has no exporter before version 25 |
+| Are the nodes' datagrams reused? | | No. Those are a library's DTLS sessions, with a handshake and goroutines for each, and no batches. The JDK has no DTLS with pre-shared keys |
+| How many readers has a gateway? | One for each socket reader, with a BPF program to steer by connection; one | One, at about 4 µs a datagram. A lock keeps a connection's two paths in order until their requests are submitted. Its several sockets only add buffer space |
+| How many sockets has a Go client? | One each; one for up to 64 clients of a process | Shared. See below |
+
+## Results
+
+Three alternating pairs of `hot-peak` on an otherwise idle machine with 32 cores. No request failed, and no socket dropped a datagram.
+
+| | Only TCP | With datagrams |
+|---|---|---|
+| Withheld by the host, s | 112, 23, 5 | 59, 31, 5 |
+| p50, ms | 8.71, 4.40, 3.73 | 4.01, 3.68, 2.92 |
+| p99, ms | 25.5, 12.5, 9.53 | 10.8, 9.03, 7.12 |
+| p99.9, ms | 50.8, 19.0, 13.1 | 15.4, 13.5, **20.2** |
+| Slowest, ms | 81, 31, 60 | 56, 28, 33 |
+| Cores of the hot region's servers | 7.91, 8.47, 8.55 | 7.19, 7.30, 7.47 |
+| Cores of the generator | 10.9 | 9.9 |
+| Greatest RSS, MiB | 368, 349, 349 | 393, 384, 366 |
+| Packets of all processes, millions | 19.5 | 13.6 datagrams and 3.4 segments |
+
+The following ran on five busy CPUs.
+
+| | Only TCP | With datagrams |
+|---|---|---|
+| Java, one caller, p50 of a cycle in µs; the paths alternate in one process | 1,479; 1,318; 1,240 | 1,413; 1,274; 1,193 |
+| Go, one caller, the same in ms; separate runs | 1.58, 2.88, 2.66 | 1.54, 2.67, 2.44 |
+| Go, 256 callers, thousand operations/s | 103, 117, 69 | 118, 130, 72; nearly all of it on TCP |
+| `overload` at scale 0.05: the other traffic's p99, ms | 78, 78, 164, 131, 115, 147, 180 | 123, 127, 147, 197, 172, 115, 172 |
+| Its goodput, share of the capacity | 0.35, 0.57, 0.36, 0.39, 0.36, 0.23, 0.39 | 0.43, 0.26, 0.33, 0.23, 0.65, 0.33, 0.23 |
+
+The overload's runs differ more than its two columns. In the five with counters, the gateways rejected no datagram, and 5 of 230,000 were late.
+
+## The p99.9
+
+P999
+
+## What failed
+
+| Attempt | Outcome |
+|---|---|
+| A UDP socket for each client | With a standby, that is three descriptors, and a process with 8,000 clients exceeded its limit of 20,000. Sharing also lowered the generator from between 1.51 and 1.57 cores to 1.44. A shared socket's reader runs no callback |
+| [Hiding that socket behind an epoll instance](patches/datagram-socket-behind-epoll.patch), because each send wakes Go's poller | 1.55 cores against 1.51 |
+| Asynchronous calls send inline (the same patch) | 1.49 cores against 1.51, which is noise |
+| [A busy gateway reads every 100 or 200 µs](patches/datagram-read-coalescing.patch), or its router sends replies itself | COALESCE |
+| Up to 40 sockets at the gateway, for kernels with small buffers | They took the descriptors that handshakes need under a limit of 256. Twelve remain |
+
+## What standbys cost
+
+With 4,000 clients at a low rate, a replica's greatest RSS was 178 and 179 MiB with [standbys](standby-connections.md), and 145 and 146 without. That is 25 KiB for each, and explains the rise since 0.6.0.
+The servers used 1.81 and 1.84 cores against 1.93 and 1.92, so their `PING`s are below the noise; they are 0.5% of the generator's profile.
+
+A connection has 12.5 KB of live heap, which the collector doubles. About 9 KB are private to `crypto/tls`: its two input buffers, the ciphers and the parsed certificate. **That cost remains.** Freeing it needs a record layer
+of our own, or standbys that hold a session ticket instead of a connection.
+
+## What remains
+
+- Each operation is still two packets. A release's answer could wait for the next response, but a caller may be waiting for it.
+- A request to another region outlasts the timeout, so on a quiet connection it costs a `PING` on TCP and a probe.
+- A connection whose responses take over 100 ms uses TCP more, so a gateway that is far beyond its capacity gains nothing from datagrams.
+- When a socket's buffer is full, the kernel drops any client's datagrams. A flood at the UDP port therefore costs the others 100 ms, before they use TCP.
