@@ -48,7 +48,10 @@ The overload's runs differ more than its two columns. In the five with counters,
 
 ## The p99.9
 
-P999
+The prototype's p99.9 was 20 ms in its one quiet run, and so was that of the third run above. **We found no cause in the datagram path.** Ten further quiet runs, with the variants below and with
+[early replies](../docs/design/early-replies.md), had 8.4 to 11.4 ms. A thousandth of a run is 30 ms of traffic, so one or two stalls decide that figure, and most runs had one bad second, at no fixed time.
+Socket drops are excluded, because there were none, and each would cost 100 ms. The single reader was in all ten runs, and the generator collected garbage in none of them.
+The two runs with 20 ms had no such records, so their stalls are unexplained, and the prototype was not run again.
 
 ## What failed
 
@@ -57,7 +60,8 @@ P999
 | A UDP socket for each client | With a standby, that is three descriptors, and a process with 8,000 clients exceeded its limit of 20,000. Sharing also lowered the generator from between 1.51 and 1.57 cores to 1.44. A shared socket's reader runs no callback |
 | [Hiding that socket behind an epoll instance](patches/datagram-socket-behind-epoll.patch), because each send wakes Go's poller | 1.55 cores against 1.51 |
 | Asynchronous calls send inline (the same patch) | 1.49 cores against 1.51, which is noise |
-| [A busy gateway reads every 100 or 200 µs](patches/datagram-read-coalescing.patch), or its router sends replies itself | COALESCE |
+| [A busy gateway reads every 100 or 250 µs](patches/datagram-read-coalescing.patch) | At the peak, the p50 was 2.98, 2.93, 2.99 or 2.89, 2.93, 3.07 ms, against 2.73 and 2.76. The longer interval saved 4% of the servers' CPU, and the shorter one nothing |
+| The router sends up to 32 replies itself (the same patch) | A p50 of 2.84 and 2.65 ms, and 7.72 and 7.52 cores against 7.78 and 7.81. Two quiet runs cannot separate that from noise |
 | Up to 40 sockets at the gateway, for kernels with small buffers | They took the descriptors that handshakes need under a limit of 256. Twelve remain |
 
 ## What standbys cost
@@ -69,6 +73,8 @@ A connection has 12.5 KB of live heap, which the collector doubles. About 9 KB a
 of our own, or standbys that hold a session ticket instead of a connection.
 
 ## What remains
+
+With early replies, two quiet runs had a p50 of 2.73 and 2.76 ms, a p99 of 6.0 and 6.5 ms, and 7.8 cores. The goal of three quarters of 0.6.0's CPU is missed, and fewer wake-ups of the reader do not reach it.
 
 - Each operation is still two packets. A release's answer could wait for the next response, but a caller may be waiting for it.
 - A request to another region outlasts the timeout, so on a quiet connection it costs a `PING` on TCP and a probe.
