@@ -76,4 +76,6 @@ A replica zeroes about 20 more segments in its first busy half minute after a st
 | The apply, the syncs, and back to the gateway | 1.63 | 3.85 |
 | The wait for a writer | 0.17 | 0.54 |
 
-The stages outside the commit alone take 4.1 ms around the p99, which is nearly the whole target of 4.5.
+The slow requests are slow in every stage. In the two quieter runs, a sync of over 2 ms met 13 to 20% of the requests and three quarters of the slowest hundredth, and bursts met 10% and a third.
+Those syncs probably wait for the one disk that all fifteen replicas share. In one short run on a busy machine, a sync's p99 was 5.4 ms in the kernel and 0.04 ms in Go's scheduler, and two thirds of the
+slow ones overlapped another replica's. No quorum hides that, so only separate machines can show what the removed hop is worth in the tail.
