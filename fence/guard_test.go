@@ -15,7 +15,8 @@ var _ fence.Grant = (*client.Grant)(nil)
 
 func TestGuardFollowsTheRuleInEveryMode(t *testing.T) {
 	var guard fence.Guard
-	fencetest.CheckHistories(t, 5000, guard.AdvanceClaim)
+	fencetest.CheckAllOrders(t, 4, guard.AdvanceClaim)
+	fencetest.CheckHistories(t, 2000, guard.AdvanceClaim)
 	for _, claim := range fencetest.InvalidClaims {
 		require.ErrorIs(t, guard.AdvanceClaim("lock", claim), fence.ErrInvalidArgument, claim)
 	}

@@ -20,7 +20,8 @@ stands for the marks of all slots, so a change of limit writes no 10,000 marks.
 The mode is stored together with the token for which it was recorded. A statement of 0.6.0 raises the token alone, and thereby ends the mode without knowing it.
 For the same reason, a reader's bare token is safe: it can only raise the floor.
 
-`internal/testutil/fencetest` compares each implementation with the rule's definition, on random histories in which the mode and the limit change.
+`internal/testutil/fencetest` compares each implementation with the rule's definition, on random histories in which the mode and the limit change. Those missed one mutation, in which
+an older reader lowers the newest token, so it also runs every order of every three grants.
 
 ## PostgreSQL: who waits for whom
 
@@ -45,8 +46,9 @@ A reader writes no row, so `xmin` cannot show a savepoint. The function counts t
 - The table's owner must run `CreateTable` once. It takes the table's exclusive lock.
 - While a successor waits for a stale transaction, it holds the lock's row, so other new grants wait too. Transactions of grants that have advanced do not.
 - Stale readers whose transactions overlap without a gap delay a writer. The fence in memory raises its marks before it waits, and has no such delay.
+- A check of a reader or a permit reads `pg_locks`, whose cost grows with the server's connections. It was timed on one connection only.
 
 ## Redis
 
 Further keys would need the hash slot of the lock's key, and 10,000 of them would have to be declared. So the one key has fields of a fixed width, and
-an exclusive grant overwrites it with the plain token, as before.
+an exclusive grant overwrites it with the plain token, as before. The script reads the whole key, which at 10,000 slots doubles its time. With 4 slots it is unchanged.

@@ -24,6 +24,8 @@ var (
 	concurrency = flag.Int("concurrency", 1, "number of workers, each with its own lock")
 	seconds     = flag.Int("seconds", 2, "measured time")
 	isLarge     = flag.Bool("large", false, "add 400 bytes to each name, and a value of 4 KiB")
+	mode        = flag.String("mode", "exclusive", "exclusive, shared or permit, with a permit for each worker")
+	isOneLock   = flag.Bool("one-lock", false, "give all workers the same lock")
 )
 
 func main() {
@@ -56,7 +58,11 @@ func runBenchmark(ctx context.Context) error {
 	var workers sync.WaitGroup
 	for index := range *concurrency {
 		workers.Go(func() {
-			timesByWorker[index], failures[index] = timeCycles(ctx, session, fmt.Sprint(prefix, index), value, measurementStart)
+			path := fmt.Sprint(prefix, index)
+			if *isOneLock {
+				path = prefix + "0"
+			}
+			timesByWorker[index], failures[index] = timeCycles(ctx, session, path, value, measurementStart)
 		})
 	}
 	workers.Wait()
@@ -72,10 +78,22 @@ func runBenchmark(ctx context.Context) error {
 	return nil
 }
 
+func acquireInMode(ctx context.Context, session *client.Session, path string, value []byte) (*client.Grant, error) {
+	switch *mode {
+	case "exclusive":
+		return session.Acquire(ctx, path, client.WithValue(value))
+	case "shared":
+		return session.AcquireShared(ctx, path)
+	case "permit":
+		return session.AcquirePermit(ctx, path, *concurrency)
+	}
+	return nil, fmt.Errorf("mode (%s) must be exclusive, shared or permit", *mode)
+}
+
 func timeCycles(ctx context.Context, session *client.Session, path string, value []byte, measurementStart time.Time) (times []time.Duration, _ error) {
 	var lastToken int64
 	for start := time.Now(); start.Sub(measurementStart) < time.Duration(*seconds)*time.Second; start = time.Now() {
-		grant, err := session.Campaign(ctx, path, value)
+		grant, err := acquireInMode(ctx, session, path, value)
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times every client once with each load, on the cluster that the MERIDIAN_ variables name.
-# Run `make clients-benchmark-build` first. The arguments select clients.
+# Run `make clients-benchmark-build` first. The arguments select clients, and LOADS has other loads, with commas.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -13,7 +13,8 @@ declare -A commands=(
 )
 (($# > 0)) || set -- go java typescript python-asyncio python-blocking
 
-for load in "--concurrency 1" "--concurrency 256" "--concurrency 256 --large"; do
+IFS=, read -ra loads <<<"${LOADS:---concurrency 1,--concurrency 256,--concurrency 256 --large}"
+for load in "${loads[@]}"; do
 	for name in "$@"; do
 		read -ra arguments <<<"${commands[$name]} $load"
 		printf '%-16s %-26s ' "$name" "$load"

@@ -77,7 +77,9 @@ func TestStatementsFollowTheRuleInEveryMode(t *testing.T) {
 	f := startModeFixture(t)
 	_, err := f.first.Exec(t.Context(), "SET synchronous_commit = off")
 	require.NoError(t, err)
-	fencetest.CheckHistories(t, 80, func(lock string, claim fence.Claim) error { return f.commitClaim(f.first, lock, claim) })
+	runOperation := func(lock string, claim fence.Claim) error { return f.commitClaim(f.first, lock, claim) }
+	fencetest.CheckAllOrders(t, 3, runOperation)
+	fencetest.CheckHistories(t, 40, runOperation)
 	for _, claim := range fencetest.InvalidClaims {
 		require.ErrorIs(t, pgfence.AdvanceClaim(t.Context(), f.first, "lock", claim), fence.ErrInvalidArgument, claim)
 	}

@@ -16,6 +16,7 @@ func (f fixture) advanceClaim(lock string, claim fence.Claim) error {
 
 func TestScriptFollowsTheRuleInEveryMode(t *testing.T) {
 	f := startFixture(t)
+	fencetest.CheckAllOrders(t, 3, f.advanceClaim)
 	fencetest.CheckHistories(t, 300, f.advanceClaim)
 	for _, claim := range fencetest.InvalidClaims {
 		require.ErrorIs(t, f.advanceClaim("lock", claim), fence.ErrInvalidArgument, claim)

@@ -1,5 +1,5 @@
 // Times acquire and release in a closed loop, on the cluster that the MERIDIAN_ variables name.
-// Each worker has its own lock, or with --shared all wait for one. A wrong answer fails the run.
+// Each worker has its own lock, or with --one-lock all use one. A wrong answer fails the run.
 
 import assert from "node:assert/strict";
 import { setImmediate } from "node:timers/promises";
@@ -13,7 +13,8 @@ const { values } = parseArgs({
     namespace: { type: "string", default: "us-east" },
     concurrency: { type: "string", default: "1" },
     seconds: { type: "string", default: "2" },
-    shared: { type: "boolean", default: false },
+    "one-lock": { type: "boolean", default: false },
+    mode: { type: "string", default: "exclusive" },
     large: { type: "boolean", default: false },
   },
 });
@@ -22,6 +23,9 @@ const seconds = Number(values.seconds);
 assert(concurrency >= 1 && seconds > 0, `--concurrency (${concurrency}) and --seconds (${seconds}) must be positive`);
 const namePadding = "x".repeat(values.large ? 400 : 0);
 const value = new Uint8Array(values.large ? 4096 : 0);
+
+const options = { exclusive: undefined, shared: { shared: true }, permit: { permits: concurrency } }[values.mode];
+assert(options ?? values.mode === "exclusive", `--mode (${values.mode}) must be exclusive, shared or permit`);
 
 const client = await Client.connect();
 const session = client.createSession({ label: "benchmark" });
@@ -37,16 +41,17 @@ async function checkGrant(path: string, grant: Grant): Promise<void> {
   lastTokens.set(path, grant.token);
   heldPaths.add(path);
   // Yielding lets a second holder run while this one has the lock.
-  if (values.shared) await setImmediate();
+  if (values["one-lock"]) await setImmediate();
   assert(grant.isValid(), `grant ${grant.token} of ${path} ended before its release`);
   heldPaths.delete(path);
 }
 
 async function runWorker(index: number): Promise<void> {
-  const path = `${values.namespace}/benchmark/${process.pid}/${namePadding}${values.shared ? 0 : index}`;
+  const path = `${values.namespace}/benchmark/${process.pid}/${namePadding}${values["one-lock"] ? 0 : index}`;
   for (let start = performance.now(); start < measurementStart + seconds * 1000; start = performance.now()) {
-    const grant = await session.campaign(path, value);
-    await checkGrant(path, grant);
+    const grant = await (options ? session.acquire(path, options) : session.campaign(path, value));
+    // Only one worker's readers, and only one slot's permits, follow each other.
+    await checkGrant(options ? `${path}#${grant.shared ? index : grant.slot}` : path, grant);
     await grant.release();
     if (start >= measurementStart) cycleTimesMs.push(performance.now() - start);
   }

@@ -1,4 +1,4 @@
-// Package fencetest compares a fence with the rule that it implements, on random histories of one lock.
+// Package fencetest compares a fence with the rule that it implements, on random and exhaustive histories of one lock.
 package fencetest
 
 import (
@@ -20,6 +20,9 @@ var firstTokens = []int64{1799544679595577842, 95}
 // modes has each kind of mode, and numbers of permits that rise and fall.
 var modes = []fence.Claim{{}, {Shared: true}, {Permits: 1}, {Permits: 2}, {Permits: 3}}
 
+// claimKinds has an exclusive grant, a reader, two slots, and a permit of another number.
+var claimKinds = []fence.Claim{{}, {Shared: true}, {Permits: 2}, {Permits: 2, Slot: 1}, {Permits: 1}}
+
 // CheckHistories runs historyCount histories of grants, expiries and operations, each on a new lock. runOperation
 // presents a claim to the fence. It must accept the claim unless it has accepted a later conflicting one.
 //
@@ -37,9 +40,7 @@ func CheckHistories(t *testing.T, historyCount int, runOperation func(lock strin
 			if omitsModes && h.random.IntN(3) == 0 {
 				presented = fence.Claim{Token: claim.Token}
 			}
-			isSuperseded := slices.ContainsFunc(h.accepted, func(other fence.Claim) bool {
-				return other.Token > claim.Token && areInConflict(claim, other)
-			})
+			isSuperseded := hasSuccessor(claim, h.accepted)
 			require.False(t, isSuperseded && slices.Contains(h.valid, claim), "the rule rejects a valid holder")
 			err := runOperation(lock, presented)
 			if isSuperseded || omitsModes && err != nil {
@@ -50,6 +51,42 @@ func CheckHistories(t *testing.T, historyCount int, runOperation func(lock strin
 			h.accepted = append(h.accepted, claim)
 		}
 	}
+}
+
+// CheckAllOrders presents every sequence of grantCount grants to the fence, in every order, each on a new lock.
+func CheckAllOrders(t *testing.T, grantCount int, runOperation func(lock string, claim fence.Claim) error) {
+	t.Helper()
+	for index, claims := range listSequences(grantCount, nil) {
+		var accepted []fence.Claim
+		for _, claim := range claims {
+			err := runOperation(fmt.Sprintf("order/%d", index), claim)
+			if hasSuccessor(claim, accepted) {
+				require.ErrorIs(t, err, fence.ErrStaleToken, "%+v after %+v", claim, accepted)
+			} else {
+				require.NoError(t, err, "%+v after %+v", claim, accepted)
+				accepted = append(accepted, claim)
+			}
+		}
+	}
+}
+
+// listSequences extends prefix in every way to length claims, whose tokens are a permutation of 1 to length.
+func listSequences(length int, prefix []fence.Claim) (sequences [][]fence.Claim) {
+	if len(prefix) == length {
+		return [][]fence.Claim{prefix}
+	}
+	for _, claim := range claimKinds {
+		for claim.Token = 1; claim.Token <= int64(length); claim.Token++ {
+			if !slices.ContainsFunc(prefix, func(other fence.Claim) bool { return other.Token == claim.Token }) {
+				sequences = append(sequences, listSequences(length, append(slices.Clip(prefix), claim))...)
+			}
+		}
+	}
+	return sequences
+}
+
+func hasSuccessor(claim fence.Claim, accepted []fence.Claim) bool {
+	return slices.ContainsFunc(accepted, func(other fence.Claim) bool { return other.Token > claim.Token && areInConflict(claim, other) })
 }
 
 type history struct {
@@ -91,11 +128,10 @@ type Pair struct {
 	IsConflict bool
 }
 
-// ListPairs returns every combination of an exclusive grant, a reader, two slots, and a permit of another number.
+// ListPairs returns every combination of two kinds of claim.
 func ListPairs() (pairs []Pair) {
-	claims := []fence.Claim{{}, {Shared: true}, {Permits: 2}, {Permits: 2, Slot: 1}, {Permits: 1}}
-	for _, earlier := range claims {
-		for _, later := range claims {
+	for _, earlier := range claimKinds {
+		for _, later := range claimKinds {
 			earlier.Token, later.Token = 10, 20
 			pairs = append(pairs, Pair{earlier, later, areInConflict(earlier, later)})
 		}

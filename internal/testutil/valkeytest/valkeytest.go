@@ -16,7 +16,7 @@ import (
 
 // StartForTest returns a client of a server that stops when the test ends. flags are those of
 // valkey-server. If that is not installed it skips the test, or fails it if the environment has CI=true.
-func StartForTest(t *testing.T, flags ...string) *redis.Client {
+func StartForTest(t testing.TB, flags ...string) *redis.Client {
 	t.Helper()
 	program, err := exec.LookPath("valkey-server")
 	if err != nil && os.Getenv("CI") != "true" {

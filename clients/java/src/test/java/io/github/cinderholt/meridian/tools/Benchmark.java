@@ -19,8 +19,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Times acquire and release in a closed loop, on the cluster that the MERIDIAN_ variables name. The
- * arguments are {@code --concurrency N [--large] [--shared]}. Each thread has its own lock in
- * us-east, or with {@code --shared} all wait for one. A wrong answer fails the run.
+ * arguments are {@code --concurrency N [--large] [--one-lock] [--mode shared|permit]}. Each thread
+ * has its own lock in us-east, or with {@code --one-lock} all use one. A wrong answer fails it.
  */
 public final class Benchmark {
   private static final long WARMUP_SECONDS = 4;
@@ -29,7 +29,7 @@ public final class Benchmark {
   private final long measurementStart =
       System.nanoTime() + TimeUnit.SECONDS.toNanos(WARMUP_SECONDS);
   private final long measurementEnd = measurementStart + TimeUnit.SECONDS.toNanos(MEASURED_SECONDS);
-  private final Map<String, Long> lastTokens = new ConcurrentHashMap<>();
+  private final Map<Object, Long> lastTokens = new ConcurrentHashMap<>();
 
   private Benchmark() {}
 
@@ -43,10 +43,16 @@ public final class Benchmark {
       String prefix =
           "us-east/benchmark/" + ProcessHandle.current().pid() + "x".repeat(isLarge ? 400 : 0);
       byte[] value = new byte[isLarge ? 4096 : 0];
+      CallOptions options =
+          List.of(arguments).contains("permit")
+              ? CallOptions.DEFAULT.withPermits(Integer.parseInt(arguments[1]))
+              : List.of(arguments).contains("shared")
+                  ? CallOptions.DEFAULT.withShared()
+                  : CallOptions.DEFAULT;
       List<Callable<List<Long>>> workers = new ArrayList<>();
       for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
-        String path = prefix + "/" + (List.of(arguments).contains("--shared") ? 0 : index);
-        workers.add(() -> benchmark.timeCycles(session, path, value));
+        String path = prefix + "/" + (List.of(arguments).contains("--one-lock") ? 0 : index);
+        workers.add(() -> benchmark.timeCycles(session, path, value, options));
       }
       for (Future<List<Long>> worker : pool.invokeAll(workers)) {
         times.addAll(worker.get());
@@ -62,15 +68,20 @@ public final class Benchmark {
         times.get((int) (times.size() * 0.99)) / 1e6);
   }
 
-  private List<Long> timeCycles(Session session, String path, byte[] value)
+  private List<Long> timeCycles(Session session, String path, byte[] value, CallOptions options)
       throws InterruptedException {
     List<Long> times = new ArrayList<>();
     for (long start = System.nanoTime(); start < measurementEnd; start = System.nanoTime()) {
-      try (Grant grant = session.campaign(path, value, CallOptions.DEFAULT)) {
-        long previous = Objects.requireNonNullElse(lastTokens.put(path, grant.getToken()), 0L);
+      try (Grant grant =
+          options == CallOptions.DEFAULT
+              ? session.campaign(path, value, options)
+              : session.acquire(List.of(path), options)) {
+        // Only one thread's readers, and only one slot's permits, follow each other.
+        Object key = grant.isShared() ? Thread.currentThread() : List.of(path, grant.getSlot());
+        long previous = Objects.requireNonNullElse(lastTokens.put(key, grant.getToken()), 0L);
         Thread.yield();
         if (previous >= grant.getToken()
-            || lastTokens.get(path) != grant.getToken()
+            || lastTokens.get(key) != grant.getToken()
             || !grant.isValid()) {
           throw new AssertionError(
               "grant " + grant.getToken() + " of " + path + " is not exclusive");
