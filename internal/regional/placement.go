@@ -41,6 +41,7 @@ type placement struct {
 	member      *replication.Member
 	meter       peerdelay.Meter[*peerpb.PlacementReport]
 	speed       speedMeter
+	successors  successorOrder
 	// membership is that of the meter's peers.
 	membership *peerpb.Membership
 
@@ -62,13 +63,17 @@ func (p *placement) countBatch(batch *peerpb.Batch) {
 }
 
 func (p *placement) receiveReport(from string, report *peerpb.PlacementReport) {
+	p.member.SetSuccessors(from, report.Successors)
 	if reply := p.meter.ReceiveReport(from, report, p.environment.Now()); reply != nil {
 		p.sendProbe(from, reply)
 	}
 }
 
 func (p *placement) sendProbe(node string, probe *peerpb.DelayProbe) {
-	report := &peerpb.PlacementReport{Probe: probe, IsBusy: p.isBusy, LeaderRoundTripUs: peerdelay.ToMicroseconds(p.leaderRoundTrip), ApplyCost: p.speed.applyCost}
+	report := &peerpb.PlacementReport{
+		Probe: probe, IsBusy: p.isBusy, LeaderRoundTripUs: peerdelay.ToMicroseconds(p.leaderRoundTrip),
+		ApplyCost: p.speed.applyCost, Successors: p.successors.nodes,
+	}
 	p.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_PlacementReport{PlacementReport: report}})
 }
 
@@ -83,6 +88,7 @@ func (p *placement) tick(now clock.Instant, hasLogBacklog bool) {
 		p.speed.finishWindow()
 		p.expireLeaderRecord(now)
 		p.checkLeaderSpeed(now)
+		p.rankSuccessors(now)
 		p.batchCount, p.totalWeight, p.bulkWeight = 0, 0, 0
 	}
 	isBusy, interval := p.isBusy, peerdelay.ProbeInterval

@@ -10,6 +10,8 @@ func init() {
 		{"ATTACHMENT_RECEIVED", "consensus/replication/attachments.go", "message.Context = nil", ""},
 		{"attachment-repeated", "consensus/replication/attachments.go", "sender.sent = attachmentKey{}", ""},
 		{"ATTACHMENT_ID_VERSION", "regional/renewals.go", "r.state.Version() >= lockstate.AttachmentIDVersion", "lockstate.AttachmentIDVersion > 0"},
+		{"successor-order", "consensus/raftadapter/election.go", "position = n.election.position", ""},
+		{"new-leader-sheds", "gateway/steering/balancer.go", "b.newPlan().shedForLeadership()", ""},
 		{"renewal-slice", "regional/renewals.go", "max(r.environment.Now().Sub(pausedAt), maxReadSlice)", "maxReadSlice"},
 		{"renewal-round-size", "flowcontrol/renewalqueue.go", "minRenewalRate*now", "0*now"},
 		{"renewal-fair-round", "flowcontrol/renewalqueue.go", "		q.interleaveGateways()\n", ""},

@@ -29,3 +29,18 @@ func TestWrongReportsOfAnExitDeposeNoLeader(t *testing.T) {
 	}
 	require.Equal(t, term, leader.member.Term())
 }
+
+func TestFollowersCampaignInTheOrderOfTheirLeader(t *testing.T) {
+	for firstIndex := range 2 {
+		g, leader, followers := startGroup(t)
+		first, second := followers[firstIndex], followers[1-firstIndex]
+		for _, follower := range followers {
+			follower.member.SetSuccessors(leader.name, []string{first.name, second.name})
+			follower.member.SetSuccessors(second.name, []string{second.name, first.name})
+		}
+		g.runFor(time.Second)
+		leader.isIsolated = true
+		g.runFor(3 * time.Second)
+		require.True(t, first.member.IsLeader())
+	}
+}

@@ -112,6 +112,7 @@ func (b *Balancer) ReceiveReport(from string, report *peerpb.GatewayReport) {
 
 // Tick sends the probes and redirects that are due, and plans moves at the end of a window.
 func (b *Balancer) Tick(now clock.Instant, routes Routes) {
+	isNewLeader := routes.LeaderShare > b.routes.LeaderShare
 	b.now, b.routes = now, routes
 	b.updatePeers()
 	isWindowFinished := b.meter.FinishWindow(now)
@@ -122,6 +123,9 @@ func (b *Balancer) Tick(now clock.Instant, routes Routes) {
 	b.checkReachability()
 	if !b.updateDegradation() && isWindowFinished {
 		b.planMoves()
+	}
+	if isNewLeader && !b.IsDegraded() {
+		b.newPlan().shedForLeadership()
 	}
 	b.meter.SendProbes(now, peerdelay.ProbeInterval, b.sendProbe)
 	b.moves.sendRedirects(now, b.meter.PeerCount())

@@ -267,3 +267,28 @@ func TestLoopbackAddressOfAnotherMachineIsNeverNamed(t *testing.T) {
 	r.runFor(time.Second)
 	require.Equal(t, []int{0, 40, 0}, r.countHosts())
 }
+
+func TestNewLeaderShedsItsClientsAtOnceButNotToItsPredecessor(t *testing.T) {
+	r := newBalancedRegion(t, 13)
+	predecessor, successor := r.gateways[0], r.gateways[1]
+	predecessor.routes.LeaderShare = 1
+	r.runFor(40 * time.Second)
+	before := r.countHosts()
+	require.Greater(t, before[1], 15)
+	predecessor.isIsolated, successor.routes.LeaderShare = true, 1
+	r.runFor(600 * time.Millisecond)
+	require.Less(t, r.countHosts()[1], 4)
+	require.Equal(t, before[0], r.countHosts()[0])
+}
+
+func TestNewLeaderKeepsItsClientsIfTheOthersHaveNoRoom(t *testing.T) {
+	small, overloaded := newBalancedRegion(t, 3), newBalancedRegion(t, 13)
+	for _, g := range overloaded.gateways {
+		g.delay = 30 * time.Millisecond
+	}
+	for _, r := range []*region{small, overloaded} {
+		r.runFor(10 * time.Second)
+		r.gateways[0].routes.LeaderShare = 1
+		require.Zero(t, r.runFor(time.Second))
+	}
+}

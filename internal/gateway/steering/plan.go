@@ -35,6 +35,9 @@ const (
 	maxHostLoadShare   = 0.5
 	maxHostConnections = 256
 	maxReportedHosts   = 1024
+
+	// With fewer than minSheddingTargets other gateways, those are filled by the clients of a failed leader.
+	minSheddingTargets = 3
 )
 
 // gateway is what a plan assumes about a gateway. Planned moves change its load.
@@ -45,6 +48,7 @@ type gateway struct {
 	roundTrip    time.Duration
 	fairLoad     float64
 	isOverloaded bool
+	leaderShare  float32
 }
 
 func (g *gateway) getCapacity() float64 { return 1 / (g.roundTrip + baseDelay).Seconds() }
@@ -92,7 +96,7 @@ func (b *Balancer) newPlan() *plan {
 	var totalWork, totalCapacity float64
 	for index, report := range reports {
 		g := &gateway{
-			name: names[index], roundTrip: peerdelay.FromMicroseconds(report.SmoothedRoundTripUs),
+			name: names[index], leaderShare: report.LeaderShare, roundTrip: peerdelay.FromMicroseconds(report.SmoothedRoundTripUs),
 			isOverloaded: peerdelay.FromMicroseconds(max(report.SmoothedRoundTripUs, report.Probe.GetRoundTripUs())) >= overloadedRoundTrip,
 			load:         float64(report.Load) + float64(report.LeaderShare)*leaderLoadShare*totalLoad,
 		}
@@ -185,9 +189,25 @@ func (p *plan) shedExcessLoad(hosts []*host) {
 		return
 	}
 	p.excessWindowCount = 0 // The next decision sees reports that include these moves.
+	p.moveRandomHosts(hosts, goal, minBalanceAge)
+}
+
+// shedForLeadership moves all of the excess at once, because the node's new work is known without a measurement.
+// It begins with the backlog of the election, so the leader needs its processors most in the first second.
+func (p *plan) shedForLeadership() {
+	// Such a report is from before the election, so its sender has probably failed.
+	p.targets = slices.DeleteFunc(p.targets, func(target *gateway) bool { return target.leaderShare+p.self.leaderShare > 1 })
+	if len(p.targets) >= minSheddingTargets {
+		hosts := slices.Concat(splitLargeHosts(p.clients.groupByHost(p.now, func(c *Client) bool { return c.isDirect }), p.maxHostLoad))
+		p.moveRandomHosts(hosts, max(p.self.fairLoad, minBalancedLoad), 0)
+	}
+}
+
+// moveRandomHosts moves hosts that have been here for minAge, while the gateway's load exceeds goal.
+func (p *plan) moveRandomHosts(hosts []*host, goal float64, minAge time.Duration) {
 	for _, index := range p.environment.Random().Perm(len(hosts)) {
 		h := hosts[index]
-		if p.self.load > goal && h.load > 0 && h.load/2 < p.self.load-p.self.fairLoad && h.isMovable(p.now, minBalanceAge) {
+		if p.self.load > goal && h.load > 0 && h.load/2 < p.self.load-p.self.fairLoad && h.isMovable(p.now, minAge) {
 			if target := p.drawTarget(h); target != nil {
 				p.moveHost(h, target)
 			}
