@@ -9,6 +9,7 @@ const applySliceSize = 16 << 10
 
 // flushMember reports whether the leader must read its mailbox before it proposes or applies more.
 func (r *Replica) flushMember() (isSliceOver bool) {
+	r.member.SetMaxFlushSize(r.applyMeter.GetPipelineSize())
 	if r.leadership == nil || !r.hasLogBacklog() {
 		r.member.Flush()
 		return false

@@ -12,16 +12,18 @@ import (
 
 func init() {
 	LongDirected = append(LongDirected,
-		Scenario{"sessions-outlast-remote-overload", func(s *simulation) { s.runSessionsInOverload("b") }},
-		Scenario{"sessions-outlast-local-overload", func(s *simulation) { s.runSessionsInOverload("a") }},
+		Scenario{"sessions-outlast-remote-overload", func(s *simulation) { s.runSessionsInOverload("b", false) }},
+		Scenario{"sessions-outlast-local-overload", func(s *simulation) { s.runSessionsInOverload("a", false) }},
+		Scenario{"sessions-outlast-catch-up", func(s *simulation) { s.runSessionsInOverload("a", true) }},
 	)
 }
 
 // runSessionsInOverload lets many ordinary connections in floodRegion send twice the writes that the slow
-// replicas of region a can apply, and renewals that need a quarter of the leader's time.
+// replicas of region a can apply, and renewals that need a quarter of the leader's time. If losesFollowers is set, one
+// follower is paused, and the other fails just as the first must catch up.
 //
 // Expected: the holders of both regions keep their locks, and the leader stays.
-func (s *simulation) runSessionsInOverload(floodRegion string) {
+func (s *simulation) runSessionsInOverload(floodRegion string, losesFollowers bool) {
 	const (
 		ttl, duration                    = 2 * time.Second, 6 * time.Second
 		costPerRequest                   = 100 * time.Microsecond
@@ -45,6 +47,10 @@ func (s *simulation) runSessionsInOverload(floodRegion string) {
 	s.waitForCondition("both locks are granted", func() bool { return len(holders) == 2 })
 	s.capacity = capacity{costPerByte: time.Nanosecond, costPerRequest: costPerRequest, lanBandwidth: 1250e6, wanBandwidth: 125e6}
 
+	if _, followers := s.splitMembers(s.groups[0]); losesFollowers {
+		s.scheduleAfter(duration/6, func() { followers[0].roles[roleReplica].pauseUntil(s.now + duration/3) })
+		s.scheduleAfter(duration/2, func() { followers[1].kill(time.Hour) })
+	}
 	electionCount := s.result.Counters["elections"]
 	for end := s.now + duration; s.now < end; s.runFor(frameInterval) {
 		var frame []byte

@@ -127,12 +127,11 @@ type Member struct {
 	pendingDiskWorkCount int
 	activationCount      uint64
 	attestationCount     uint64
-	// receivedSize counts the bytes of entries that have arrived since the last Flush.
-	receivedSize int
 
 	marker      markerFile
 	tokenMarker markerFile
 	writer      writerState
+	appends     appendBacklog
 	early       earlyState
 	notices     noticeState
 	lag         lagState
@@ -213,10 +212,7 @@ func (m *Member) Flush() { m.FlushUpTo(raftadapter.MaxApplySize) }
 
 // FlushUpTo is a Flush that stops applying entries once it has applied maxAppliedSize bytes. It returns their size.
 func (m *Member) FlushUpTo(maxAppliedSize int) (appliedSize int) {
-	// A follower applies more than it receives. So a slow one delays its acknowledgements,
-	// and the leader's window bounds its backlog.
-	maxAppliedSize += m.receivedSize
-	m.receivedSize = 0
+	maxAppliedSize += m.takeAppends()
 	for !m.hasFailed {
 		if !m.node.HasReady() {
 			m.startWrite()

@@ -33,7 +33,9 @@ func (m *Member) Receive(from string, message *peerpb.ReplicationMessage) {
 	}
 	switch body := message.Body.(type) {
 	case *peerpb.ReplicationMessage_Raft:
-		m.receiveRaftMessage(from, body.Raft)
+		if !m.appends.delayAppend(from, body.Raft) {
+			m.receiveRaftMessage(from, body.Raft)
+		}
 	case *peerpb.ReplicationMessage_RecoveryQuery:
 		m.receiveRecoveryQuery(from, body.RecoveryQuery)
 	case *peerpb.ReplicationMessage_RecoveryReply:
@@ -65,7 +67,7 @@ func (m *Member) receiveRaftMessage(from string, message *peerpb.RaftMessage) {
 	}
 	message = m.receiveAttachments(&sender.attachments, message)
 	for _, entry := range message.Entries {
-		m.receivedSize += len(entry.Data)
+		m.appends.unappliedSize += len(entry.Data)
 	}
 	m.recordNoticeRequest(message)
 	m.node.Step(message, nil)
