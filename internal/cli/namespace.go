@@ -18,7 +18,8 @@ import (
 func newNamespaceCommand() *cobra.Command {
 	return newParentCommand("namespace", "Create, list, move and delete namespaces",
 		newNamespaceCreateCommand(), newNamespaceListCommand(), newNamespaceDeleteCommand(),
-		newNamespaceMoveCommand(), newNamespaceSetPolicyCommand(), newNamespaceSetMaxTTLCommand(), newNamespaceSetFailoverCommand())
+		newNamespaceMoveCommand(), newNamespaceSetPolicyCommand(), newNamespaceSetMaxTTLCommand(), newNamespaceSetFailoverCommand(),
+		newNamespaceSetHistoryCommand())
 }
 
 // probeUntilServing reads a lock of the namespace until that succeeds.
@@ -41,6 +42,9 @@ func waitUntilServing(ctx context.Context, call *invocation, current *meridianv1
 	settings := "policy " + protocol.FormatPolicy(namespace.GetPolicy())
 	if namespace.GetMaxTtlMs() != 0 {
 		settings += fmt.Sprintf(", maximum TTL %s", directory.GetMaxTTL(current, namespace))
+	}
+	if namespace.GetHistory() != nil {
+		settings += ", " + formatHistorySettings(namespace.History)
 	}
 	return call.printResult("namespace %s serves in region %s (group %s, %s)", name, owner.GetRegion(), owner.GetName(), settings)
 }

@@ -41,6 +41,8 @@ func newNamespaceCreateCommand() *cobra.Command {
 	flags.StringSliceVar(&settings.FailoverRegions, "failover", nil, "regions that may take it over, in order of preference (default: all, nearest first)")
 	policy := flags.String("policy", "", "any-peer, majority, fast or pinned (default: any-peer with three or more regions, else majority)")
 	maxTTL := flags.String("max-ttl", defaultMaxTTL, "longest TTL of a session: "+maxTTLRange)
+	retention := flags.String("history", noHistory, "record its grants for this long, such as 24h or 30d")
+	historySize := flags.String("history-size", "", historySizeUsage)
 	path := flags.String("from-file", "", "file with one name on each line, or - for standard input")
 	skipsExisting := flags.Bool("skip-existing", false, "leave a namespace that exists as it is")
 	command.MarkFlagsMutuallyExclusive("region", "group")
@@ -59,6 +61,9 @@ func newNamespaceCreateCommand() *cobra.Command {
 		}
 		if settings.Policy, err = protocol.ParsePolicy(*policy); err != nil {
 			return &exitError{exitUsage, err}
+		}
+		if settings.History, err = parseHistorySettings(*retention, *historySize); err != nil {
+			return err
 		}
 		for _, name := range names {
 			if settings.MaxTtlMs, err = parseMaxTTL(name, *maxTTL); err != nil {

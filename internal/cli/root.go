@@ -78,6 +78,7 @@ func newRootCommand() *cobra.Command {
 		newWatchCommand(),
 		newValidateCommand(),
 		newListCommand(),
+		newHistoryCommand(),
 		newForceReleaseCommand(),
 		newElectionSetCommand(),
 		newStatusCommand(),

@@ -54,6 +54,7 @@ var capabilities = []capability{
 		return request.MinHoldMs != 0
 	}},
 	{name: "lock-modes", minClusterVersion: 5, isUsedBy: UsesLockModes},
+	{name: "history", minClusterVersion: 5, isUsedBy: UsesHistory},
 	{name: "fast-policy", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool { return UsesFastPolicy(request.Admin) }},
 }
 

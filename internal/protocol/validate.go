@@ -226,8 +226,8 @@ func validateRenewal(sessionCount, incarnationCount int) error {
 }
 
 func validateListQuery(query *meridianv1.ListQuery) error {
-	if kind := query.GetKind(); kind < meridianv1.ListKind_LIST_KIND_LOCKS || kind > meridianv1.ListKind_LIST_KIND_HOLDERS {
-		return fmt.Errorf("list.kind (%s) must select locks, holders, waiters or sessions", kind)
+	if kind := query.GetKind(); kind < meridianv1.ListKind_LIST_KIND_LOCKS || kind > meridianv1.ListKind_LIST_KIND_HISTORY {
+		return fmt.Errorf("list.kind (%s) must select locks, holders, waiters, sessions or the history", kind)
 	}
 	if query.PageSize > MaxPageSize {
 		return fmt.Errorf("list.page_size (%d) must not exceed %d", query.PageSize, MaxPageSize)
@@ -238,7 +238,8 @@ func validateListQuery(query *meridianv1.ListQuery) error {
 	if query.CandidateLabel != "" && query.Kind != meridianv1.ListKind_LIST_KIND_WAITERS {
 		return fmt.Errorf("list.candidate_label must not be set with list.kind %s", query.Kind)
 	}
-	return cmp.Or(validateText("list.prefix", query.Prefix, MaxNameLength), validateText("list.candidate_label", query.CandidateLabel, MaxLabelLength))
+	return cmp.Or(validateText("list.prefix", query.Prefix, MaxNameLength), validateText("list.candidate_label", query.CandidateLabel, MaxLabelLength),
+		validateHistoryQuery(query))
 }
 
 // validateAdminRequest checks syntax and sizes. The recipient checks that the
@@ -257,7 +258,9 @@ func validateAdminAction(request *meridianv1.AdminRequest) error {
 	switch action := request.Action.(type) {
 	case *meridianv1.AdminRequest_CreateNamespace:
 		return cmp.Or(validateFailoverRegions(action.CreateNamespace.GetFailoverRegions()), validatePlacement(action.CreateNamespace),
-			validateCreatedNames(action.CreateNamespace))
+			validateCreatedNames(action.CreateNamespace), ValidateHistorySettings(action.CreateNamespace.GetHistory()))
+	case *meridianv1.AdminRequest_SetHistory:
+		return cmp.Or(ValidateNamespace(action.SetHistory.GetName()), ValidateHistorySettings(action.SetHistory.GetHistory()))
 	case *meridianv1.AdminRequest_SetFailoverRegions:
 		return cmp.Or(validateFailoverRegions(action.SetFailoverRegions.GetFailoverRegions()), ValidateNamespace(action.SetFailoverRegions.GetName()))
 	case *meridianv1.AdminRequest_MoveNamespace:

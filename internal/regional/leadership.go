@@ -164,6 +164,7 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 			budget := leader.reclaims.takeBudget(r.environment.Now(), r.state.NeedsUrgentReclaim())
 			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
 		}
+		r.context.Stamp = r.getEntryStamp()
 		leader.encodedEntry = r.state.EncodeLeaderEntry(r.refreshClock(), leader.encodedEntry, leader.version, commands)
 		if !r.member.Propose(leader.encodedEntry) {
 			return hasProposed

@@ -18,6 +18,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional"
+	"github.com/cinderholt/meridian/internal/regional/grantarchive"
 	"github.com/cinderholt/meridian/internal/transport"
 )
 
@@ -128,7 +129,12 @@ func (s *Server) openRole(r *role) (err error) {
 		if err == nil && s.isUpgradeManual {
 			replica.RequireManualUpgrade()
 		}
-		return r.setMember(replica, err)
+		if err = r.setMember(replica, err); err == nil {
+			archive := grantarchive.New(regional.GetStoreDirectory(s.node, r.group) + "-history.db")
+			replica.SetGrantArchive(archive, r.loop.WallTime)
+			r.close = func() error { return errors.Join(replica.Member().Close(), archive.Close()) }
+		}
+		return err
 	default:
 		s.gateway, err = gateway.Start(gateway.Options{
 			Loop: r.loop, Config: s.config.Load(), Node: s.node.Name, Credentials: s.credentials,

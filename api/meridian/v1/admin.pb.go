@@ -105,6 +105,7 @@ type AdminRequest struct {
 	//	*AdminRequest_SetDuration
 	//	*AdminRequest_AttestDestroyed
 	//	*AdminRequest_SetFailoverRegions
+	//	*AdminRequest_SetHistory
 	//	*AdminRequest_AddMember
 	//	*AdminRequest_RemoveMember
 	//	*AdminRequest_TransferLeadership
@@ -286,6 +287,15 @@ func (x *AdminRequest) GetSetFailoverRegions() *SetFailoverRegions {
 	return nil
 }
 
+func (x *AdminRequest) GetSetHistory() *SetHistory {
+	if x != nil {
+		if x, ok := x.Action.(*AdminRequest_SetHistory); ok {
+			return x.SetHistory
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetAddMember() *AddMember {
 	if x != nil {
 		if x, ok := x.Action.(*AdminRequest_AddMember); ok {
@@ -394,6 +404,10 @@ type AdminRequest_SetFailoverRegions struct {
 	SetFailoverRegions *SetFailoverRegions `protobuf:"bytes,60,opt,name=set_failover_regions,json=setFailoverRegions,proto3,oneof"`
 }
 
+type AdminRequest_SetHistory struct {
+	SetHistory *SetHistory `protobuf:"bytes,260,opt,name=set_history,json=setHistory,proto3,oneof"`
+}
+
 type AdminRequest_AddMember struct {
 	// For the leader of either tier.
 	AddMember *AddMember `protobuf:"bytes,13,opt,name=add_member,json=addMember,proto3,oneof"`
@@ -443,6 +457,8 @@ func (*AdminRequest_SetDuration) isAdminRequest_Action() {}
 func (*AdminRequest_AttestDestroyed) isAdminRequest_Action() {}
 
 func (*AdminRequest_SetFailoverRegions) isAdminRequest_Action() {}
+
+func (*AdminRequest_SetHistory) isAdminRequest_Action() {}
 
 func (*AdminRequest_AddMember) isAdminRequest_Action() {}
 
@@ -586,8 +602,10 @@ type CreateNamespace struct {
 	// Up to 255 further namespaces with the same settings. Either all are created, or none.
 	// Needs the capability "bulk-creation".
 	AdditionalNames []string `protobuf:"bytes,250,rep,name=additional_names,json=additionalNames,proto3" json:"additional_names,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Makes the namespace record its grants. Needs the capability "history".
+	History       *HistorySettings `protobuf:"bytes,260,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateNamespace) Reset() {
@@ -672,6 +690,13 @@ func (x *CreateNamespace) GetMaxTtlMs() uint32 {
 func (x *CreateNamespace) GetAdditionalNames() []string {
 	if x != nil {
 		return x.AdditionalNames
+	}
+	return nil
+}
+
+func (x *CreateNamespace) GetHistory() *HistorySettings {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -865,6 +890,60 @@ func (x *SetFailoverRegions) GetFailoverRegions() []string {
 	return nil
 }
 
+// SetHistory enables, changes or disables the history of a namespace's grants. Needs the capability "history".
+type SetHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Unset disables it. A history that is enabled again starts empty.
+	History       *HistorySettings `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetHistory) Reset() {
+	*x = SetHistory{}
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetHistory) ProtoMessage() {}
+
+func (x *SetHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetHistory.ProtoReflect.Descriptor instead.
+func (*SetHistory) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetHistory) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetHistory) GetHistory() *HistorySettings {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 type DrainRegion struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
@@ -876,7 +955,7 @@ type DrainRegion struct {
 
 func (x *DrainRegion) Reset() {
 	*x = DrainRegion{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +967,7 @@ func (x *DrainRegion) String() string {
 func (*DrainRegion) ProtoMessage() {}
 
 func (x *DrainRegion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[7]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +980,7 @@ func (x *DrainRegion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRegion.ProtoReflect.Descriptor instead.
 func (*DrainRegion) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrainRegion) GetRegion() string {
@@ -928,7 +1007,7 @@ type AddGroup struct {
 
 func (x *AddGroup) Reset() {
 	*x = AddGroup{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1019,7 @@ func (x *AddGroup) String() string {
 func (*AddGroup) ProtoMessage() {}
 
 func (x *AddGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[8]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1032,7 @@ func (x *AddGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroup.ProtoReflect.Descriptor instead.
 func (*AddGroup) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddGroup) GetName() string {
@@ -979,7 +1058,7 @@ type RemoveGroup struct {
 
 func (x *RemoveGroup) Reset() {
 	*x = RemoveGroup{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1070,7 @@ func (x *RemoveGroup) String() string {
 func (*RemoveGroup) ProtoMessage() {}
 
 func (x *RemoveGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[9]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1083,7 @@ func (x *RemoveGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveGroup.ProtoReflect.Descriptor instead.
 func (*RemoveGroup) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveGroup) GetName() string {
@@ -1025,7 +1104,7 @@ type SetDuration struct {
 
 func (x *SetDuration) Reset() {
 	*x = SetDuration{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1116,7 @@ func (x *SetDuration) String() string {
 func (*SetDuration) ProtoMessage() {}
 
 func (x *SetDuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[10]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1129,7 @@ func (x *SetDuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDuration.ProtoReflect.Descriptor instead.
 func (*SetDuration) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetDuration) GetDurationMs() uint32 {
@@ -1080,7 +1159,7 @@ type AttestDestroyed struct {
 
 func (x *AttestDestroyed) Reset() {
 	*x = AttestDestroyed{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1171,7 @@ func (x *AttestDestroyed) String() string {
 func (*AttestDestroyed) ProtoMessage() {}
 
 func (x *AttestDestroyed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[11]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1184,7 @@ func (x *AttestDestroyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestDestroyed.ProtoReflect.Descriptor instead.
 func (*AttestDestroyed) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AttestDestroyed) GetVoter() string {
@@ -1138,7 +1217,7 @@ type AddMember struct {
 
 func (x *AddMember) Reset() {
 	*x = AddMember{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1229,7 @@ func (x *AddMember) String() string {
 func (*AddMember) ProtoMessage() {}
 
 func (x *AddMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[12]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1242,7 @@ func (x *AddMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMember.ProtoReflect.Descriptor instead.
 func (*AddMember) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddMember) GetNode() string {
@@ -1182,7 +1261,7 @@ type RemoveMember struct {
 
 func (x *RemoveMember) Reset() {
 	*x = RemoveMember{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1273,7 @@ func (x *RemoveMember) String() string {
 func (*RemoveMember) ProtoMessage() {}
 
 func (x *RemoveMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1286,7 @@ func (x *RemoveMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMember.ProtoReflect.Descriptor instead.
 func (*RemoveMember) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveMember) GetNode() string {
@@ -1227,7 +1306,7 @@ type TransferLeadership struct {
 
 func (x *TransferLeadership) Reset() {
 	*x = TransferLeadership{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1318,7 @@ func (x *TransferLeadership) String() string {
 func (*TransferLeadership) ProtoMessage() {}
 
 func (x *TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1331,7 @@ func (x *TransferLeadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadership.ProtoReflect.Descriptor instead.
 func (*TransferLeadership) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferLeadership) GetNode() string {
@@ -1272,7 +1351,7 @@ type GetNodeStatus struct {
 
 func (x *GetNodeStatus) Reset() {
 	*x = GetNodeStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1363,7 @@ func (x *GetNodeStatus) String() string {
 func (*GetNodeStatus) ProtoMessage() {}
 
 func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[15]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1376,7 @@ func (x *GetNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatus.ProtoReflect.Descriptor instead.
 func (*GetNodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetNodeStatus) GetIdentityId() uint64 {
@@ -1316,7 +1395,7 @@ type AttestDiskCurrent struct {
 
 func (x *AttestDiskCurrent) Reset() {
 	*x = AttestDiskCurrent{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1407,7 @@ func (x *AttestDiskCurrent) String() string {
 func (*AttestDiskCurrent) ProtoMessage() {}
 
 func (x *AttestDiskCurrent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[16]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1420,7 @@ func (x *AttestDiskCurrent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestDiskCurrent.ProtoReflect.Descriptor instead.
 func (*AttestDiskCurrent) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 // AttestStopped states that no process of nodes runs, now or in the next minute, apart
@@ -1355,7 +1434,7 @@ type AttestStopped struct {
 
 func (x *AttestStopped) Reset() {
 	*x = AttestStopped{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1446,7 @@ func (x *AttestStopped) String() string {
 func (*AttestStopped) ProtoMessage() {}
 
 func (x *AttestStopped) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[17]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1459,7 @@ func (x *AttestStopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestStopped.ProtoReflect.Descriptor instead.
 func (*AttestStopped) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AttestStopped) GetNodes() []string {
@@ -1400,7 +1479,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1491,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[18]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1504,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type AdminResponse struct {
@@ -1451,7 +1530,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1542,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[19]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1555,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdminResponse) GetDirectory() *Directory {
@@ -1546,7 +1625,7 @@ type PeerAddress struct {
 
 func (x *PeerAddress) Reset() {
 	*x = PeerAddress{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1637,7 @@ func (x *PeerAddress) String() string {
 func (*PeerAddress) ProtoMessage() {}
 
 func (x *PeerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[20]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1650,7 @@ func (x *PeerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerAddress.ProtoReflect.Descriptor instead.
 func (*PeerAddress) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PeerAddress) GetNode() string {
@@ -1644,7 +1723,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1735,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[21]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1748,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeStatus) GetNode() string {
@@ -1876,7 +1955,7 @@ type SteeringStatus struct {
 
 func (x *SteeringStatus) Reset() {
 	*x = SteeringStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1967,7 @@ func (x *SteeringStatus) String() string {
 func (*SteeringStatus) ProtoMessage() {}
 
 func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[22]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1980,7 @@ func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteeringStatus.ProtoReflect.Descriptor instead.
 func (*SteeringStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SteeringStatus) GetDegradation() string {
@@ -1942,7 +2021,7 @@ type StateSize struct {
 
 func (x *StateSize) Reset() {
 	*x = StateSize{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2033,7 @@ func (x *StateSize) String() string {
 func (*StateSize) ProtoMessage() {}
 
 func (x *StateSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2046,7 @@ func (x *StateSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
 func (*StateSize) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StateSize) GetBytes() uint64 {
@@ -2019,7 +2098,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2110,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2123,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeDescription) GetNode() string {
@@ -2106,7 +2185,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2197,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2210,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConsensusStatus) GetState() string {
@@ -2223,7 +2302,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2314,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2327,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaseStatus) GetGroup() string {
@@ -2303,7 +2382,7 @@ type NamespaceStatus struct {
 
 func (x *NamespaceStatus) Reset() {
 	*x = NamespaceStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2394,7 @@ func (x *NamespaceStatus) String() string {
 func (*NamespaceStatus) ProtoMessage() {}
 
 func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2407,7 @@ func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceStatus.ProtoReflect.Descriptor instead.
 func (*NamespaceStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NamespaceStatus) GetName() string {
@@ -2416,7 +2495,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2507,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2520,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RouteStatus) GetGroup() string {
@@ -2490,7 +2569,7 @@ var File_api_meridian_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\"\x90\v\n" +
+	"\x1bapi/meridian/v1/admin.proto\x12\vmeridian.v1\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1eapi/meridian/v1/election.proto\x1a\x1dapi/meridian/v1/history.proto\"\xcd\v\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.meridian.v1.RoleR\x04role\x12\x14\n" +
@@ -2508,7 +2587,9 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	" \x01(\v2\x18.meridian.v1.RemoveGroupH\x00R\vremoveGroup\x12=\n" +
 	"\fset_duration\x18\v \x01(\v2\x18.meridian.v1.SetDurationH\x00R\vsetDuration\x12I\n" +
 	"\x10attest_destroyed\x18\f \x01(\v2\x1c.meridian.v1.AttestDestroyedH\x00R\x0fattestDestroyed\x12S\n" +
-	"\x14set_failover_regions\x18< \x01(\v2\x1f.meridian.v1.SetFailoverRegionsH\x00R\x12setFailoverRegions\x127\n" +
+	"\x14set_failover_regions\x18< \x01(\v2\x1f.meridian.v1.SetFailoverRegionsH\x00R\x12setFailoverRegions\x12;\n" +
+	"\vset_history\x18\x84\x02 \x01(\v2\x17.meridian.v1.SetHistoryH\x00R\n" +
+	"setHistory\x127\n" +
 	"\n" +
 	"add_member\x18\r \x01(\v2\x16.meridian.v1.AddMemberH\x00R\taddMember\x12@\n" +
 	"\rremove_member\x18\x0e \x01(\v2\x19.meridian.v1.RemoveMemberH\x00R\fremoveMember\x12R\n" +
@@ -2524,7 +2605,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"B\n" +
 	"\fGetDirectory\x12\x16\n" +
 	"\x06cached\x18\x01 \x01(\bR\x06cached\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\x97\x02\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xd0\x02\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -2535,7 +2616,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"creationId\x12\x1d\n" +
 	"\n" +
 	"max_ttl_ms\x18\xc8\x01 \x01(\rR\bmaxTtlMs\x12*\n" +
-	"\x10additional_names\x18\xfa\x01 \x03(\tR\x0fadditionalNames\";\n" +
+	"\x10additional_names\x18\xfa\x01 \x03(\tR\x0fadditionalNames\x127\n" +
+	"\ahistory\x18\x84\x02 \x01(\v2\x1c.meridian.v1.HistorySettingsR\ahistory\";\n" +
 	"\x0fDeleteNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\xb1\x01\n" +
@@ -2549,7 +2631,11 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\v_max_ttl_ms\"S\n" +
 	"\x12SetFailoverRegions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
-	"\x10failover_regions\x18\x02 \x03(\tR\x0ffailoverRegions\"A\n" +
+	"\x10failover_regions\x18\x02 \x03(\tR\x0ffailoverRegions\"X\n" +
+	"\n" +
+	"SetHistory\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
+	"\ahistory\x18\x02 \x01(\v2\x1c.meridian.v1.HistorySettingsR\ahistory\"A\n" +
 	"\vDrainRegion\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"6\n" +
@@ -2702,7 +2788,7 @@ func file_api_meridian_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(Role)(0),                  // 0: meridian.v1.Role
 	(*AdminRequest)(nil),       // 1: meridian.v1.AdminRequest
@@ -2712,32 +2798,34 @@ var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(*DeleteNamespace)(nil),    // 5: meridian.v1.DeleteNamespace
 	(*MoveNamespace)(nil),      // 6: meridian.v1.MoveNamespace
 	(*SetFailoverRegions)(nil), // 7: meridian.v1.SetFailoverRegions
-	(*DrainRegion)(nil),        // 8: meridian.v1.DrainRegion
-	(*AddGroup)(nil),           // 9: meridian.v1.AddGroup
-	(*RemoveGroup)(nil),        // 10: meridian.v1.RemoveGroup
-	(*SetDuration)(nil),        // 11: meridian.v1.SetDuration
-	(*AttestDestroyed)(nil),    // 12: meridian.v1.AttestDestroyed
-	(*AddMember)(nil),          // 13: meridian.v1.AddMember
-	(*RemoveMember)(nil),       // 14: meridian.v1.RemoveMember
-	(*TransferLeadership)(nil), // 15: meridian.v1.TransferLeadership
-	(*GetNodeStatus)(nil),      // 16: meridian.v1.GetNodeStatus
-	(*AttestDiskCurrent)(nil),  // 17: meridian.v1.AttestDiskCurrent
-	(*AttestStopped)(nil),      // 18: meridian.v1.AttestStopped
-	(*FinishUpgrade)(nil),      // 19: meridian.v1.FinishUpgrade
-	(*AdminResponse)(nil),      // 20: meridian.v1.AdminResponse
-	(*PeerAddress)(nil),        // 21: meridian.v1.PeerAddress
-	(*NodeStatus)(nil),         // 22: meridian.v1.NodeStatus
-	(*SteeringStatus)(nil),     // 23: meridian.v1.SteeringStatus
-	(*StateSize)(nil),          // 24: meridian.v1.StateSize
-	(*NodeDescription)(nil),    // 25: meridian.v1.NodeDescription
-	(*ConsensusStatus)(nil),    // 26: meridian.v1.ConsensusStatus
-	(*LeaseStatus)(nil),        // 27: meridian.v1.LeaseStatus
-	(*NamespaceStatus)(nil),    // 28: meridian.v1.NamespaceStatus
-	(*RouteStatus)(nil),        // 29: meridian.v1.RouteStatus
-	nil,                        // 30: meridian.v1.NodeStatus.CountersEntry
-	(Policy)(0),                // 31: meridian.v1.Policy
-	(*Directory)(nil),          // 32: meridian.v1.Directory
-	(*ElectionSetStatus)(nil),  // 33: meridian.v1.ElectionSetStatus
+	(*SetHistory)(nil),         // 8: meridian.v1.SetHistory
+	(*DrainRegion)(nil),        // 9: meridian.v1.DrainRegion
+	(*AddGroup)(nil),           // 10: meridian.v1.AddGroup
+	(*RemoveGroup)(nil),        // 11: meridian.v1.RemoveGroup
+	(*SetDuration)(nil),        // 12: meridian.v1.SetDuration
+	(*AttestDestroyed)(nil),    // 13: meridian.v1.AttestDestroyed
+	(*AddMember)(nil),          // 14: meridian.v1.AddMember
+	(*RemoveMember)(nil),       // 15: meridian.v1.RemoveMember
+	(*TransferLeadership)(nil), // 16: meridian.v1.TransferLeadership
+	(*GetNodeStatus)(nil),      // 17: meridian.v1.GetNodeStatus
+	(*AttestDiskCurrent)(nil),  // 18: meridian.v1.AttestDiskCurrent
+	(*AttestStopped)(nil),      // 19: meridian.v1.AttestStopped
+	(*FinishUpgrade)(nil),      // 20: meridian.v1.FinishUpgrade
+	(*AdminResponse)(nil),      // 21: meridian.v1.AdminResponse
+	(*PeerAddress)(nil),        // 22: meridian.v1.PeerAddress
+	(*NodeStatus)(nil),         // 23: meridian.v1.NodeStatus
+	(*SteeringStatus)(nil),     // 24: meridian.v1.SteeringStatus
+	(*StateSize)(nil),          // 25: meridian.v1.StateSize
+	(*NodeDescription)(nil),    // 26: meridian.v1.NodeDescription
+	(*ConsensusStatus)(nil),    // 27: meridian.v1.ConsensusStatus
+	(*LeaseStatus)(nil),        // 28: meridian.v1.LeaseStatus
+	(*NamespaceStatus)(nil),    // 29: meridian.v1.NamespaceStatus
+	(*RouteStatus)(nil),        // 30: meridian.v1.RouteStatus
+	nil,                        // 31: meridian.v1.NodeStatus.CountersEntry
+	(Policy)(0),                // 32: meridian.v1.Policy
+	(*HistorySettings)(nil),    // 33: meridian.v1.HistorySettings
+	(*Directory)(nil),          // 34: meridian.v1.Directory
+	(*ElectionSetStatus)(nil),  // 35: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
@@ -2746,43 +2834,46 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	4,  // 3: meridian.v1.AdminRequest.create_namespace:type_name -> meridian.v1.CreateNamespace
 	5,  // 4: meridian.v1.AdminRequest.delete_namespace:type_name -> meridian.v1.DeleteNamespace
 	6,  // 5: meridian.v1.AdminRequest.move_namespace:type_name -> meridian.v1.MoveNamespace
-	8,  // 6: meridian.v1.AdminRequest.drain_region:type_name -> meridian.v1.DrainRegion
-	9,  // 7: meridian.v1.AdminRequest.add_group:type_name -> meridian.v1.AddGroup
-	10, // 8: meridian.v1.AdminRequest.remove_group:type_name -> meridian.v1.RemoveGroup
-	11, // 9: meridian.v1.AdminRequest.set_duration:type_name -> meridian.v1.SetDuration
-	12, // 10: meridian.v1.AdminRequest.attest_destroyed:type_name -> meridian.v1.AttestDestroyed
+	9,  // 6: meridian.v1.AdminRequest.drain_region:type_name -> meridian.v1.DrainRegion
+	10, // 7: meridian.v1.AdminRequest.add_group:type_name -> meridian.v1.AddGroup
+	11, // 8: meridian.v1.AdminRequest.remove_group:type_name -> meridian.v1.RemoveGroup
+	12, // 9: meridian.v1.AdminRequest.set_duration:type_name -> meridian.v1.SetDuration
+	13, // 10: meridian.v1.AdminRequest.attest_destroyed:type_name -> meridian.v1.AttestDestroyed
 	7,  // 11: meridian.v1.AdminRequest.set_failover_regions:type_name -> meridian.v1.SetFailoverRegions
-	13, // 12: meridian.v1.AdminRequest.add_member:type_name -> meridian.v1.AddMember
-	14, // 13: meridian.v1.AdminRequest.remove_member:type_name -> meridian.v1.RemoveMember
-	15, // 14: meridian.v1.AdminRequest.transfer_leadership:type_name -> meridian.v1.TransferLeadership
-	16, // 15: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
-	17, // 16: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
-	18, // 17: meridian.v1.AdminRequest.attest_stopped:type_name -> meridian.v1.AttestStopped
-	19, // 18: meridian.v1.AdminRequest.finish_upgrade:type_name -> meridian.v1.FinishUpgrade
-	31, // 19: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
-	31, // 20: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	31, // 21: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
-	32, // 22: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
-	22, // 23: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
-	21, // 24: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
-	0,  // 25: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	26, // 26: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	27, // 27: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	28, // 28: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	29, // 29: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	30, // 30: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	25, // 31: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	24, // 32: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	27, // 33: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
-	23, // 34: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
-	0,  // 35: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	31, // 36: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	33, // 37: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 12: meridian.v1.AdminRequest.set_history:type_name -> meridian.v1.SetHistory
+	14, // 13: meridian.v1.AdminRequest.add_member:type_name -> meridian.v1.AddMember
+	15, // 14: meridian.v1.AdminRequest.remove_member:type_name -> meridian.v1.RemoveMember
+	16, // 15: meridian.v1.AdminRequest.transfer_leadership:type_name -> meridian.v1.TransferLeadership
+	17, // 16: meridian.v1.AdminRequest.get_node_status:type_name -> meridian.v1.GetNodeStatus
+	18, // 17: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
+	19, // 18: meridian.v1.AdminRequest.attest_stopped:type_name -> meridian.v1.AttestStopped
+	20, // 19: meridian.v1.AdminRequest.finish_upgrade:type_name -> meridian.v1.FinishUpgrade
+	32, // 20: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
+	33, // 21: meridian.v1.CreateNamespace.history:type_name -> meridian.v1.HistorySettings
+	32, // 22: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
+	33, // 23: meridian.v1.SetHistory.history:type_name -> meridian.v1.HistorySettings
+	32, // 24: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
+	34, // 25: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	23, // 26: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
+	22, // 27: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
+	0,  // 28: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
+	27, // 29: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	28, // 30: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	29, // 31: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	30, // 32: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	31, // 33: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	26, // 34: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	25, // 35: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	28, // 36: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
+	24, // 37: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
+	0,  // 38: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	32, // 39: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	35, // 40: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -2792,6 +2883,7 @@ func file_api_meridian_v1_admin_proto_init() {
 	}
 	file_api_meridian_v1_directory_proto_init()
 	file_api_meridian_v1_election_proto_init()
+	file_api_meridian_v1_history_proto_init()
 	file_api_meridian_v1_admin_proto_msgTypes[0].OneofWrappers = []any{
 		(*AdminRequest_GetDirectory)(nil),
 		(*AdminRequest_CreateNamespace)(nil),
@@ -2803,6 +2895,7 @@ func file_api_meridian_v1_admin_proto_init() {
 		(*AdminRequest_SetDuration)(nil),
 		(*AdminRequest_AttestDestroyed)(nil),
 		(*AdminRequest_SetFailoverRegions)(nil),
+		(*AdminRequest_SetHistory)(nil),
 		(*AdminRequest_AddMember)(nil),
 		(*AdminRequest_RemoveMember)(nil),
 		(*AdminRequest_TransferLeadership)(nil),
@@ -2818,7 +2911,7 @@ func file_api_meridian_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_admin_proto_rawDesc), len(file_api_meridian_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1248,8 +1248,10 @@ type Namespace struct {
 	Secondary *Secondary `protobuf:"bytes,210,opt,name=secondary,proto3" json:"secondary,omitempty"`
 	// If not 0, the table table_id started as the copy with this Secondary.id. From version 5.
 	ActivatedSecondaryId uint64 `protobuf:"fixed64,211,opt,name=activated_secondary_id,json=activatedSecondaryId,proto3" json:"activated_secondary_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set while the namespace records its grants. From version 5.
+	History       *HistorySettings `protobuf:"bytes,260,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -1434,6 +1436,13 @@ func (x *Namespace) GetActivatedSecondaryId() uint64 {
 		return x.ActivatedSecondaryId
 	}
 	return 0
+}
+
+func (x *Namespace) GetHistory() *HistorySettings {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 // Secondary is a group in another region that keeps a copy of a table's remote sessions, for a takeover.
@@ -1763,7 +1772,7 @@ var File_api_meridian_v1_directory_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\"\x9c\x06\n" +
+	"\x1fapi/meridian/v1/directory.proto\x12\vmeridian.v1\x1a\x1dapi/meridian/v1/history.proto\"\x9c\x06\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
@@ -1860,7 +1869,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
 	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\x12\x16\n" +
-	"\x06weight\x18x \x01(\rR\x06weight\"\xd8\x06\n" +
+	"\x06weight\x18x \x01(\rR\x06weight\"\x91\a\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -1890,7 +1899,8 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x11residual_validity\x18\xca\x01 \x01(\v2\x1d.meridian.v1.ResidualValidityR\x10residualValidity\x12(\n" +
 	"\x0fsuspended_group\x18\xcb\x01 \x01(\tR\x0esuspendedGroup\x125\n" +
 	"\tsecondary\x18\xd2\x01 \x01(\v2\x16.meridian.v1.SecondaryR\tsecondary\x125\n" +
-	"\x16activated_secondary_id\x18\xd3\x01 \x01(\x06R\x14activatedSecondaryId\"R\n" +
+	"\x16activated_secondary_id\x18\xd3\x01 \x01(\x06R\x14activatedSecondaryId\x127\n" +
+	"\ahistory\x18\x84\x02 \x01(\v2\x1c.meridian.v1.HistorySettingsR\ahistory\"R\n" +
 	"\tSecondary\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
@@ -1971,6 +1981,7 @@ var file_api_meridian_v1_directory_proto_goTypes = []any{
 	(*ResidualValidity)(nil), // 16: meridian.v1.ResidualValidity
 	(*MoveAbort)(nil),        // 17: meridian.v1.MoveAbort
 	(*Move)(nil),             // 18: meridian.v1.Move
+	(*HistorySettings)(nil),  // 19: meridian.v1.HistorySettings
 }
 var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	6,  // 0: meridian.v1.Directory.voters:type_name -> meridian.v1.Voter
@@ -1995,14 +2006,15 @@ var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	17, // 19: meridian.v1.Namespace.last_abort:type_name -> meridian.v1.MoveAbort
 	16, // 20: meridian.v1.Namespace.residual_validity:type_name -> meridian.v1.ResidualValidity
 	15, // 21: meridian.v1.Namespace.secondary:type_name -> meridian.v1.Secondary
-	0,  // 22: meridian.v1.ResidualValidity.source_policy:type_name -> meridian.v1.Policy
-	1,  // 23: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
-	0,  // 24: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 22: meridian.v1.Namespace.history:type_name -> meridian.v1.HistorySettings
+	0,  // 23: meridian.v1.ResidualValidity.source_policy:type_name -> meridian.v1.Policy
+	1,  // 24: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
+	0,  // 25: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_directory_proto_init() }
@@ -2010,6 +2022,7 @@ func file_api_meridian_v1_directory_proto_init() {
 	if File_api_meridian_v1_directory_proto != nil {
 		return
 	}
+	file_api_meridian_v1_history_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

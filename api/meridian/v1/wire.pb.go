@@ -449,6 +449,8 @@ const (
 	ListKind_LIST_KIND_SESSIONS    ListKind = 3
 	// One item for each grant of each lock. Needs the capability "lock-modes".
 	ListKind_LIST_KIND_HOLDERS ListKind = 4
+	// The past and present grants of a namespace that has a history. Needs the capability "history".
+	ListKind_LIST_KIND_HISTORY ListKind = 5
 )
 
 // Enum value maps for ListKind.
@@ -459,6 +461,7 @@ var (
 		2: "LIST_KIND_WAITERS",
 		3: "LIST_KIND_SESSIONS",
 		4: "LIST_KIND_HOLDERS",
+		5: "LIST_KIND_HISTORY",
 	}
 	ListKind_value = map[string]int32{
 		"LIST_KIND_UNSPECIFIED": 0,
@@ -466,6 +469,7 @@ var (
 		"LIST_KIND_WAITERS":     2,
 		"LIST_KIND_SESSIONS":    3,
 		"LIST_KIND_HOLDERS":     4,
+		"LIST_KIND_HISTORY":     5,
 	}
 )
 
@@ -2023,8 +2027,10 @@ type ListQuery struct {
 	// LIST_KIND_WAITERS: only the first waiter with this label is needed, of the lock whose
 	// whole name is prefix. That takes no scan. An earlier release ignores this field.
 	CandidateLabel string `protobuf:"bytes,5,opt,name=candidate_label,json=candidateLabel,proto3" json:"candidate_label,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only for LIST_KIND_HISTORY.
+	History       *HistoryQuery `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListQuery) Reset() {
@@ -2092,6 +2098,13 @@ func (x *ListQuery) GetCandidateLabel() string {
 	return ""
 }
 
+func (x *ListQuery) GetHistory() *HistoryQuery {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // ListPage is unordered, and may be empty without being the last. An item that
 // exists throughout a listing appears in it exactly once. A page token is
 // rejected with FAILED_PRECONDITION after a change of leader or owner.
@@ -2101,6 +2114,10 @@ type ListPage struct {
 	Waiters  []*WaiterState         `protobuf:"bytes,2,rep,name=waiters,proto3" json:"waiters,omitempty"`
 	Sessions []*SessionState        `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Holders  []*HolderState         `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	// Unlike the other items, these are ordered, oldest first, and their page tokens outlast leaders and owners.
+	History []*HistoryRecord `protobuf:"bytes,6,rep,name=history,proto3" json:"history,omitempty"`
+	// With HistoryQuery.follow: the page ends with the latest event, so the next request should wait.
+	IsCurrent bool `protobuf:"varint,7,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2163,6 +2180,20 @@ func (x *ListPage) GetHolders() []*HolderState {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *ListPage) GetHistory() []*HistoryRecord {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *ListPage) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
 }
 
 func (x *ListPage) GetNextPageToken() string {
@@ -2408,7 +2439,7 @@ var File_api_meridian_v1_wire_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/meridian/v1/wire.proto\x12\vmeridian.v1\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1eapi/meridian/v1/election.proto\"@\n" +
+	"\x1aapi/meridian/v1/wire.proto\x12\vmeridian.v1\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1eapi/meridian/v1/election.proto\x1a\x1dapi/meridian/v1/history.proto\"@\n" +
 	"\fRequestFrame\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\"D\n" +
 	"\rResponseFrame\x123\n" +
@@ -2562,19 +2593,23 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05stale\x18d \x01(\bR\x05stale\x12'\n" +
 	"\rsent_after_ms\x18n \x01(\x04H\x00R\vsentAfterMs\x88\x01\x01B\x10\n" +
-	"\x0e_sent_after_ms\"\xb3\x01\n" +
+	"\x0e_sent_after_ms\"\xe8\x01\n" +
 	"\tListQuery\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.meridian.v1.ListKindR\x04kind\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12'\n" +
-	"\x0fcandidate_label\x18\x05 \x01(\tR\x0ecandidateLabel\"\xff\x01\n" +
+	"\x0fcandidate_label\x18\x05 \x01(\tR\x0ecandidateLabel\x123\n" +
+	"\ahistory\x18\x06 \x01(\v2\x19.meridian.v1.HistoryQueryR\ahistory\"\xd4\x02\n" +
 	"\bListPage\x12,\n" +
 	"\x05locks\x18\x01 \x03(\v2\x16.meridian.v1.LockStateR\x05locks\x122\n" +
 	"\awaiters\x18\x02 \x03(\v2\x18.meridian.v1.WaiterStateR\awaiters\x125\n" +
 	"\bsessions\x18\x03 \x03(\v2\x19.meridian.v1.SessionStateR\bsessions\x122\n" +
-	"\aholders\x18\x05 \x03(\v2\x18.meridian.v1.HolderStateR\aholders\x12&\n" +
+	"\aholders\x18\x05 \x03(\v2\x18.meridian.v1.HolderStateR\aholders\x124\n" +
+	"\ahistory\x18\x06 \x03(\v2\x1a.meridian.v1.HistoryRecordR\ahistory\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\a \x01(\bR\tisCurrent\x12&\n" +
 	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"\xfb\x01\n" +
 	"\vWaiterState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -2660,13 +2695,14 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fEVENT_RESYNC\x10\x02\x12\x13\n" +
 	"\x0fEVENT_AVAILABLE\x10\x1e\x12\x1c\n" +
 	"\x18EVENT_ASSIGNMENT_CHANGED\x10\b\x12\x12\n" +
-	"\x0eEVENT_REDIRECT\x10P*\x80\x01\n" +
+	"\x0eEVENT_REDIRECT\x10P*\x97\x01\n" +
 	"\bListKind\x12\x19\n" +
 	"\x15LIST_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fLIST_KIND_LOCKS\x10\x01\x12\x15\n" +
 	"\x11LIST_KIND_WAITERS\x10\x02\x12\x16\n" +
 	"\x12LIST_KIND_SESSIONS\x10\x03\x12\x15\n" +
-	"\x11LIST_KIND_HOLDERS\x10\x04B;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x11LIST_KIND_HOLDERS\x10\x04\x12\x15\n" +
+	"\x11LIST_KIND_HISTORY\x10\x05B;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_api_meridian_v1_wire_proto_rawDescOnce sync.Once
@@ -2710,6 +2746,8 @@ var file_api_meridian_v1_wire_proto_goTypes = []any{
 	(*AdminResponse)(nil),     // 24: meridian.v1.AdminResponse
 	(*ElectionSetReply)(nil),  // 25: meridian.v1.ElectionSetReply
 	(*ElectionSetStatus)(nil), // 26: meridian.v1.ElectionSetStatus
+	(*HistoryQuery)(nil),      // 27: meridian.v1.HistoryQuery
+	(*HistoryRecord)(nil),     // 28: meridian.v1.HistoryRecord
 }
 var file_api_meridian_v1_wire_proto_depIdxs = []int32{
 	10, // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
@@ -2736,15 +2774,17 @@ var file_api_meridian_v1_wire_proto_depIdxs = []int32{
 	14, // 21: meridian.v1.LockState.holders:type_name -> meridian.v1.HolderState
 	13, // 22: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
 	5,  // 23: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
-	13, // 24: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
-	19, // 25: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
-	20, // 26: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
-	14, // 27: meridian.v1.ListPage.holders:type_name -> meridian.v1.HolderState
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	27, // 24: meridian.v1.ListQuery.history:type_name -> meridian.v1.HistoryQuery
+	13, // 25: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
+	19, // 26: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
+	20, // 27: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
+	14, // 28: meridian.v1.ListPage.holders:type_name -> meridian.v1.HolderState
+	28, // 29: meridian.v1.ListPage.history:type_name -> meridian.v1.HistoryRecord
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_wire_proto_init() }
@@ -2754,6 +2794,7 @@ func file_api_meridian_v1_wire_proto_init() {
 	}
 	file_api_meridian_v1_admin_proto_init()
 	file_api_meridian_v1_election_proto_init()
+	file_api_meridian_v1_history_proto_init()
 	file_api_meridian_v1_wire_proto_msgTypes[7].OneofWrappers = []any{}
 	file_api_meridian_v1_wire_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}

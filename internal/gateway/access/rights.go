@@ -152,6 +152,8 @@ func getActionScope(request *meridianv1.AdminRequest) string {
 		return action.CreateNamespace.GetName()
 	case *meridianv1.AdminRequest_DeleteNamespace:
 		return action.DeleteNamespace.GetName()
+	case *meridianv1.AdminRequest_SetHistory:
+		return action.SetHistory.GetName()
 	case *meridianv1.AdminRequest_SetFailoverRegions:
 		return action.SetFailoverRegions.GetName()
 	case *meridianv1.AdminRequest_MoveNamespace:

@@ -37,6 +37,9 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 	if protocol.UsesFastPolicy(call.Request) && state.Version < directory.FastPolicyVersion {
 		return nil, rejectPrecondition(`the policy "fast" can be used only once every node is upgraded`)
 	}
+	if protocol.SetsHistory(call.Request) && state.Version < historyVersion {
+		return nil, rejectPrecondition("a namespace can have a history only once every node is upgraded")
+	}
 	if protocol.SetsMaxTTL(call.Request) && !state.HasResidualValidity() {
 		return nil, rejectPrecondition("a namespace can have a maximum TTL only once every node is upgraded")
 	}
@@ -130,6 +133,8 @@ func (t *transition) applyAdminCommand(command *AdminCommand) *Rejection {
 		return t.moveNamespace(action.MoveNamespace, newPlacement(t.State, command.Renewing))
 	case *meridianv1.AdminRequest_SetFailoverRegions:
 		return t.setFailoverRegions(action.SetFailoverRegions)
+	case *meridianv1.AdminRequest_SetHistory:
+		return t.setHistory(action.SetHistory)
 	case *meridianv1.AdminRequest_DrainRegion:
 		return t.drainRegion(action.DrainRegion)
 	case *meridianv1.AdminRequest_AddGroup:

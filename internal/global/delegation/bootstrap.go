@@ -152,6 +152,7 @@ func (t *transition) restoreNamespaces(backup *meridianv1.Directory) error {
 			return errors.New(rejection.Message)
 		}
 		namespace.UsesDefaultPolicy, namespace.MaxTtlMs = saved.UsesDefaultPolicy, saved.MaxTtlMs
+		namespace.History = restoreHistorySettings(saved.History)
 		namespace.TokenWeight = min(saved.TokenWeight, directory.MaxTokenWeight)
 		namespace.HomeGroup = cmp.Or(p.selectRestoredGroup(directory.FindGroup(backup, saved.HomeGroup)), p.selectRestoredGroup(directory.FindGroup(backup, saved.Group)))
 		p.countNamespace(namespace.HomeGroup)

@@ -62,7 +62,7 @@ func clearOwner(namespace *meridianv1.Namespace) {
 		if namespace.Group, namespace.SuspendedGroup = "", ""; namespace.ResidualValidity != nil { // Guard RESIDUAL_BLOCKS_DELETE.
 			return
 		}
-		namespace.Deleted, namespace.HomeGroup, namespace.FailoverRegions = true, "", nil
+		namespace.Deleted, namespace.HomeGroup, namespace.FailoverRegions, namespace.History = true, "", nil, nil
 	}
 	namespace.Group, namespace.Move, namespace.LastAbort = "", nil, nil
 }
@@ -132,6 +132,7 @@ func (t *transition) placeNamespace(name string, request *meridianv1.CreateNames
 	if rejection := checkMaxTTL(namespace.Name, namespace.Policy, namespace.MaxTtlMs); rejection != nil {
 		return nil, rejection
 	}
+	namespace.History = t.newHistorySettings(request.History, nil, true)
 	if t.Version >= creationIDVersion {
 		namespace.CreationId = request.CreationId
 	}

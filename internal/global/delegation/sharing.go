@@ -17,7 +17,8 @@ func listEditedNames(command *Command) (names []string, isBounded bool) {
 	switch action := command.Action.(type) {
 	case *Command_Admin:
 		request := action.Admin.GetCall().GetRequest()
-		name := request.GetDeleteNamespace().GetName() + request.GetMoveNamespace().GetName() + request.GetSetFailoverRegions().GetName()
+		name := request.GetDeleteNamespace().GetName() + request.GetMoveNamespace().GetName() + request.GetSetFailoverRegions().GetName() +
+			request.GetSetHistory().GetName()
 		return []string{name}, name != "" || request.GetCreateNamespace() != nil
 	case *Command_StartMove:
 		return []string{action.StartMove.GetNamespace()}, true

@@ -61,6 +61,9 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		Secondary:         b.describeSecondary(namespace, table),
 		OwnerLoss:         b.predictOwnerLoss(namespace),
 	}
+	if namespace.History != nil {
+		described.HistoryRetentionMs, described.HistoryMaxSize = namespace.History.RetentionMs, protocol.GetHistorySize(namespace.History)
+	}
 	hasLease := !directory.FindLease(owner, namespace.Policy).GetRevoked()
 	if leader != nil && namespace.Policy != meridianv1.Policy_POLICY_PINNED {
 		remainingMs := findLeaseRemainder(leader, namespace.Policy)

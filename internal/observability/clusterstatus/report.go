@@ -161,6 +161,9 @@ type Namespace struct {
 	Takeover *Takeover `json:"takeover,omitempty"`
 	// MaxTTLMs is the longest TTL of a new session.
 	MaxTTLMs uint32 `json:"max_ttl_ms"`
+	// HistoryRetentionMs and HistoryMaxSize are set while the namespace records its grants.
+	HistoryRetentionMs uint64 `json:"history_retention_ms,omitempty"`
+	HistoryMaxSize     uint64 `json:"history_max_size,omitempty"`
 	// ResidualValidity is set while deadlines from before a change of owner may not have passed.
 	ResidualValidity *ResidualValidity `json:"residual_validity,omitempty"`
 	// Secondary and OwnerLoss are set only under the fast policy.

@@ -320,6 +320,8 @@ type Envelope struct {
 	//	*Envelope_CopyChunk
 	//	*Envelope_CopyReply
 	//	*Envelope_DirectoryDelta
+	//	*Envelope_GrantFetch
+	//	*Envelope_GrantFetchReply
 	//	*Envelope_RevocationList
 	//	*Envelope_DriftQuery
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -767,6 +769,24 @@ func (x *Envelope) GetDirectoryDelta() *DirectoryDelta {
 	return nil
 }
 
+func (x *Envelope) GetGrantFetch() *GrantFetch {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_GrantFetch); ok {
+			return x.GrantFetch
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetGrantFetchReply() *GrantFetchReply {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_GrantFetchReply); ok {
+			return x.GrantFetchReply
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -939,6 +959,14 @@ type Envelope_DirectoryDelta struct {
 	DirectoryDelta *DirectoryDelta `protobuf:"bytes,250,opt,name=directory_delta,json=directoryDelta,proto3,oneof"`
 }
 
+type Envelope_GrantFetch struct {
+	GrantFetch *GrantFetch `protobuf:"bytes,260,opt,name=grant_fetch,json=grantFetch,proto3,oneof"`
+}
+
+type Envelope_GrantFetchReply struct {
+	GrantFetchReply *GrantFetchReply `protobuf:"bytes,261,opt,name=grant_fetch_reply,json=grantFetchReply,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -1021,6 +1049,10 @@ func (*Envelope_CopyChunk) isEnvelope_Body() {}
 func (*Envelope_CopyReply) isEnvelope_Body() {}
 
 func (*Envelope_DirectoryDelta) isEnvelope_Body() {}
+
+func (*Envelope_GrantFetch) isEnvelope_Body() {}
+
+func (*Envelope_GrantFetchReply) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -3172,7 +3204,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a(internal/protocol/peerpb/secondary.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xcc\x17\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a%internal/protocol/peerpb/grants.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a(internal/protocol/peerpb/secondary.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xda\x18\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -3234,7 +3266,10 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"copy_chunk\x18\xd2\x01 \x01(\v2\x18.meridian.peer.CopyChunkH\x00R\tcopyChunk\x12:\n" +
 	"\n" +
 	"copy_reply\x18\xd3\x01 \x01(\v2\x18.meridian.peer.CopyReplyH\x00R\tcopyReply\x12I\n" +
-	"\x0fdirectory_delta\x18\xfa\x01 \x01(\v2\x1d.meridian.peer.DirectoryDeltaH\x00R\x0edirectoryDelta\x12H\n" +
+	"\x0fdirectory_delta\x18\xfa\x01 \x01(\v2\x1d.meridian.peer.DirectoryDeltaH\x00R\x0edirectoryDelta\x12=\n" +
+	"\vgrant_fetch\x18\x84\x02 \x01(\v2\x19.meridian.peer.GrantFetchH\x00R\n" +
+	"grantFetch\x12M\n" +
+	"\x11grant_fetch_reply\x18\x85\x02 \x01(\v2\x1e.meridian.peer.GrantFetchReplyH\x00R\x0fgrantFetchReply\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationList\x12<\n" +
 	"\vdrift_query\x18] \x01(\v2\x19.meridian.peer.DriftQueryH\x00R\n" +
 	"driftQueryB\x06\n" +
@@ -3516,15 +3551,17 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*CopyChunk)(nil),             // 47: meridian.peer.CopyChunk
 	(*CopyReply)(nil),             // 48: meridian.peer.CopyReply
 	(*DirectoryDelta)(nil),        // 49: meridian.peer.DirectoryDelta
-	(*v1.LockState)(nil),          // 50: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 51: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 52: meridian.peer.Challenge
-	(v1.Policy)(0),                // 53: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 54: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 55: meridian.peer.RecoveryFence
-	(v1.AbortCause)(0),            // 56: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 57: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 58: meridian.v1.Response
+	(*GrantFetch)(nil),            // 50: meridian.peer.GrantFetch
+	(*GrantFetchReply)(nil),       // 51: meridian.peer.GrantFetchReply
+	(*v1.LockState)(nil),          // 52: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 53: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 54: meridian.peer.Challenge
+	(v1.Policy)(0),                // 55: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 56: meridian.v1.GroupMembers
+	(*RecoveryFence)(nil),         // 57: meridian.peer.RecoveryFence
+	(v1.AbortCause)(0),            // 58: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 59: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 60: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	30, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -3567,42 +3604,44 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	47, // 37: meridian.peer.Envelope.copy_chunk:type_name -> meridian.peer.CopyChunk
 	48, // 38: meridian.peer.Envelope.copy_reply:type_name -> meridian.peer.CopyReply
 	49, // 39: meridian.peer.Envelope.directory_delta:type_name -> meridian.peer.DirectoryDelta
-	6,  // 40: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	5,  // 41: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
-	1,  // 42: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 43: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	12, // 44: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	11, // 45: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	46, // 46: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
-	9,  // 47: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
-	46, // 48: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
-	50, // 49: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	50, // 50: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	51, // 51: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	52, // 52: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	18, // 53: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 54: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 55: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
-	18, // 56: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
-	53, // 57: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	21, // 58: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	54, // 59: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	20, // 60: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	55, // 61: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
-	18, // 62: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
-	53, // 63: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	23, // 64: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 65: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	56, // 66: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
-	57, // 67: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	51, // 68: meridian.peer.AdminCall.known_directory:type_name -> meridian.peer.DirectoryPosition
-	58, // 69: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	49, // 70: meridian.peer.AdminReply.directory_delta:type_name -> meridian.peer.DirectoryDelta
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	50, // 40: meridian.peer.Envelope.grant_fetch:type_name -> meridian.peer.GrantFetch
+	51, // 41: meridian.peer.Envelope.grant_fetch_reply:type_name -> meridian.peer.GrantFetchReply
+	6,  // 42: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 43: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 44: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 45: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	12, // 46: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	11, // 47: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	46, // 48: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
+	9,  // 49: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
+	46, // 50: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
+	52, // 51: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	52, // 52: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	53, // 53: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	54, // 54: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	18, // 55: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 56: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 57: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
+	18, // 58: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
+	55, // 59: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	21, // 60: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	56, // 61: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	20, // 62: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	57, // 63: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	18, // 64: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
+	55, // 65: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	23, // 66: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 67: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	58, // 68: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	59, // 69: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	53, // 70: meridian.peer.AdminCall.known_directory:type_name -> meridian.peer.DirectoryPosition
+	60, // 71: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	49, // 72: meridian.peer.AdminReply.directory_delta:type_name -> meridian.peer.DirectoryDelta
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3611,6 +3650,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		return
 	}
 	file_internal_protocol_peerpb_global_recovery_proto_init()
+	file_internal_protocol_peerpb_grants_proto_init()
 	file_internal_protocol_peerpb_promises_proto_init()
 	file_internal_protocol_peerpb_replication_proto_init()
 	file_internal_protocol_peerpb_secondary_proto_init()
@@ -3654,6 +3694,8 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_CopyChunk)(nil),
 		(*Envelope_CopyReply)(nil),
 		(*Envelope_DirectoryDelta)(nil),
+		(*Envelope_GrantFetch)(nil),
+		(*Envelope_GrantFetchReply)(nil),
 		(*Envelope_RevocationList)(nil),
 		(*Envelope_DriftQuery)(nil),
 	}

@@ -53,6 +53,8 @@ type Context struct {
 	GetGatewayID  func(node string) GatewayID
 	// GetLeaseAnswerTime returns the send time of the last lease request that a quorum has answered.
 	GetLeaseAnswerTime func(meridianv1.Policy) clock.Instant
+	// Stamp is for the next entry that the leader encodes.
+	Stamp EntryStamp
 	// Output is nil unless the replica leads.
 	Output Output
 

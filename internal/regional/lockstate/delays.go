@@ -226,10 +226,15 @@ func (t *Table) sendOutput(output *delayedOutput) {
 		return
 	}
 	recipient.SendResponse(output.route, t.decodeResponse(output))
-	if batch := output.batch; batch != nil {
-		if batch.responseCount--; batch.responseCount == 0 && batch.id != 0 {
-			recipient.CompleteBatch(output.route.Gateway, batch.id)
-		}
+	if output.batch != nil {
+		output.batch.finishResponse(recipient, output.route.Gateway)
+	}
+}
+
+// finishResponse follows each delayed response of the batch.
+func (b *delayedBatch) finishResponse(recipient Output, gateway GatewayID) {
+	if b.responseCount--; b.responseCount == 0 && b.id != 0 {
+		recipient.CompleteBatch(gateway, b.id)
 	}
 }
 

@@ -50,6 +50,7 @@ func (s *State) freezeTable(step *statepb.MoveStep, now clock.Instant) {
 			return
 		}
 		table.FrozenMoveID, table.frozenAt = protocol.MoveID(step.MoveId), now
+		table.closeGrantBlock() // The destination will fetch it.
 		table.MayUnfreeze = s.version >= unfreezeVersion && table.Namespace.Move.DestinationGroup != ""
 	}
 }

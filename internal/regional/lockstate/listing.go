@@ -20,6 +20,10 @@ import (
 // Table IDs and terms start again in a restore, but the global log gets a new ID.
 func (t *Table) listRecords(c *call) {
 	query := c.request.List
+	if query.GetKind() == meridianv1.ListKind_LIST_KIND_HISTORY {
+		t.listHistory(c)
+		return
+	}
 	if query.GetCandidateLabel() != "" {
 		c.response.Page = &meridianv1.ListPage{Waiters: t.listCandidate(query.Prefix, query.CandidateLabel)}
 		return

@@ -69,6 +69,7 @@ func (s *State) EncodeLeaderEntry(context *Context, buffer []byte, version uint3
 	if version >= CurrentRulesVersion {
 		leaderTime := s.clock.getLeaderTime(context)
 		entry.TimeMs, s.clock.nextEntryTime = uint64(leaderTime.Milliseconds()), leaderTime+clockEntryInterval
+		entry.WallTimeUs, entry.UnleasedPolicies = context.Stamp.WallTime, context.Stamp.UnleasedPolicies
 	}
 	return protocol.MarshalInto(buffer, entry)
 }

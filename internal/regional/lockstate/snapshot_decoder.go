@@ -65,6 +65,7 @@ func (s *State) loadHeader(header *statepb.Header) error {
 	}
 	s.unstableTermCount, s.logID, s.historyID = header.UnstableTermCount, header.LogId, header.HistoryId
 	s.clock.applyTime(header.TimeMs, 0)
+	s.grants.wallTime = header.WallTimeUs
 	s.globalLogTime = time.Duration(header.GlobalLogTimeMs) * time.Millisecond
 	view, err := copyView(header.View)
 	s.setView(view)
@@ -85,6 +86,7 @@ func (d *SnapshotDecoder) FinishState(now clock.Instant) (*State, error) {
 		table := newTable(records, &s.sharedState, now)
 		s.tables, s.tablesByName[records.Namespace.Name] = append(s.tables, table), table
 		table.restoreTracker(d.starts[i])
+		table.followHistorySettings(true)
 		if table.Namespace.Imported {
 			table.importedAt = now // The snapshot may directly follow the transfer.
 		}

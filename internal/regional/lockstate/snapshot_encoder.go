@@ -14,9 +14,11 @@ import (
 func (s *State) CaptureSnapshot() func(io.Writer) error {
 	header := &statepb.Header{Version: s.version, View: s.view, UnstableTermCount: s.unstableTermCount, LogId: s.logID, HistoryId: s.historyID}
 	header.TimeMs, header.GlobalLogTimeMs = uint64(s.clock.time.Milliseconds()), uint64(s.globalLogTime.Milliseconds())
+	header.WallTimeUs = s.grants.wallTime
 	var starts []*statepb.TableStart
 	var captures []*lockstore.TableCapture
 	for _, table := range s.tables {
+		table.closeGrantBlock() // A restart from the snapshot no longer derives its events.
 		starts = append(starts, table.encodeStart())
 		captures = append(captures, table.Capture())
 	}

@@ -51,6 +51,8 @@ type Table struct {
 	isActive                                    bool
 	checkedRequestCount, activationRequestCount uint64
 
+	// recorder is nil unless the namespace has a history.
+	recorder *grantRecorder
 	// tracker is nil unless the table has a secondary.
 	tracker *changeTracker
 	// delayed has a leader's outputs that wait for a secondary.
@@ -80,6 +82,7 @@ type sharedState struct {
 	hasCopyWork   bool
 	// delayedSize sums the sizes of the delayed outputs.
 	delayedSize int
+	grants      grantRecording
 }
 
 // newTable requires records that are completely loaded. It gives every session a full TTL.

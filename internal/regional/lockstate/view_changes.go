@@ -101,6 +101,7 @@ func (s *State) updateTables(previous []*meridianv1.Namespace, previousTiming di
 
 func (s *State) setEntry(table *Table, namespace *meridianv1.Namespace) {
 	table.Namespace = namespace
+	table.followHistorySettings(false)
 	floor, _ := directory.GetTokenRange(namespace)
 	table.Revision = max(table.Revision, floor)
 	table.followSecondary()
@@ -108,6 +109,7 @@ func (s *State) setEntry(table *Table, namespace *meridianv1.Namespace) {
 
 // dropTable leaves table in s.tables.
 func (s *State) dropTable(table *Table) {
+	table.stopRecorder()
 	delete(s.tablesByName, table.Namespace.Name)
 	s.countStore(table.Store, -1)
 	s.worklist.removeTable(table)
@@ -115,6 +117,9 @@ func (s *State) dropTable(table *Table) {
 
 // dropAllTables precedes the first view of another global log, in which table IDs have other meanings.
 func (s *State) dropAllTables() {
+	for _, table := range s.tables {
+		table.stopRecorder()
+	}
 	s.tables, s.tablesByName, s.worklist = nil, map[string]*Table{}, nil
 	clear(s.imports)
 	clear(s.copies)

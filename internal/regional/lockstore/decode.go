@@ -126,7 +126,7 @@ func (t *Store) loadSession(encoded *statepb.Session) error {
 	if record.IsRevoked, record.IsDisconnected = encoded.Revoked, encoded.Disconnected; encoded.Ended {
 		t.markEnded(index)
 	}
-	record.IsUnresponsive, record.HasHandle = encoded.Unresponsive, encoded.HasHandle
+	record.IsUnresponsive, record.HasHandle, record.IsClosed = encoded.Unresponsive, encoded.HasHandle, encoded.Closed
 	record.IsStale, record.FirstTentativeToken = encoded.Stale, protocol.Token(encoded.FirstTentativeToken)
 	record.MissedLockChecksum, record.PromotedAcquireID = encoded.MissedLockChecksum, encoded.PromotedAcquireId
 	t.storeUsedIDs(index, encoded.UsedAcquireIds)

@@ -59,6 +59,8 @@ type Session struct {
 	HasEnded, IsRevoked, IsDisconnected, IsStale bool
 	// HasHandle is set for a session that several gRPC or HTTP callers may use.
 	HasHandle bool
+	// IsClosed is set if the client ended the session while the namespace had a history.
+	IsClosed bool
 	LegacySession
 }
 

@@ -119,7 +119,7 @@ func (e *TableEncoder) writeSession(writer *RecordWriter, index int) {
 		Ended: record.HasEnded, Revoked: record.IsRevoked, Disconnected: record.IsDisconnected, Unresponsive: record.IsUnresponsive,
 		Stale: record.IsStale, FirstTentativeToken: int64(record.FirstTentativeToken),
 		MissedLockChecksum: record.MissedLockChecksum, PromotedAcquireId: record.PromotedAcquireID,
-		HasHandle: record.HasHandle, RegionId: uint32(record.Region),
+		HasHandle: record.HasHandle, Closed: record.IsClosed, RegionId: uint32(record.Region),
 		UsedAcquireIds: AppendBytes(e.session.UsedAcquireIds[:0], cells, record.UsedAcquireIDs),
 		SkippedTurns:   AppendBytes(e.session.SkippedTurns[:0], cells, record.SkippedTurns),
 		IdentityName:   AppendBytes(e.session.IdentityName[:0], cells, record.IdentityName),

@@ -23,6 +23,7 @@ func (t *Table) Close(sessionIndex lockstore.SessionSlot) *lockstore.Rejection {
 			}
 		}
 	}
+	t.Sessions.Edit(sessionIndex).IsClosed = t.Namespace.GetHistory() != nil
 	t.EndSession(sessionIndex)
 	t.reclaimRecords(sessionIndex, true, closeRecordBudget)
 	return nil

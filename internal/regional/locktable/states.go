@@ -178,6 +178,9 @@ func (t *Table) startGrant(
 	if minHoldMilliseconds != 0 {
 		t.startMinimumHold(key.Lock, minHoldMilliseconds)
 	}
+	if t.GrantObserver != nil {
+		t.GrantObserver.ObserveStart(key.Lock)
+	}
 	return Grant{t.Revision, slot}
 }
 
@@ -219,7 +222,9 @@ func (t *Table) endGrant(index lockstore.LockSlot, cause endCause) {
 		terms.ValidityMilliseconds = t.Sessions.Get(key.Session).TTLMilliseconds
 		terms.ValidityEndAge = t.GetHold(index).ValidityEndAge
 	}
-	t.AdvanceRevision()
+	if t.AdvanceRevision(); t.GrantObserver != nil {
+		t.GrantObserver.ObserveEnd(index, t.describeEnd(index, cause))
+	}
 	t.ClearHolder(index)
 	if terms.EndAge == 0 && terms.ValidityMilliseconds == 0 {
 		t.removeGrant(index, token)

@@ -8,6 +8,8 @@ import (
 // Table applies the commands of the current format to one namespace's store.
 type Table struct {
 	*lockstore.Store
+	// GrantObserver is nil unless the namespace has a history.
+	GrantObserver GrantObserver
 	// events has the effects that the caller has yet to take.
 	events []Event
 	// changedLocks has the locks whose first waiter may be able to advance. It is empty between commands.

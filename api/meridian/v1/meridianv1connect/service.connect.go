@@ -94,7 +94,7 @@ type LockServiceClient interface {
 	Get(context.Context, *v1.GetRequest) (*v1.LockState, error)
 	// Fails with FAILED_PRECONDITION unless the lock is held under token.
 	ValidateToken(context.Context, *v1.ValidateTokenRequest) (*v1.ValidateTokenResponse, error)
-	// Returns one page of locks, holders, waiters or sessions.
+	// Returns one page of locks, holders, waiters, sessions or the history.
 	List(context.Context, *v1.ListRequest) (*v1.ListPage, error)
 	// Stops the renewals of a lock's holder, and returns that holder. The lock is
 	// free once the holder's session expires.
@@ -364,7 +364,7 @@ type LockServiceHandler interface {
 	Get(context.Context, *v1.GetRequest) (*v1.LockState, error)
 	// Fails with FAILED_PRECONDITION unless the lock is held under token.
 	ValidateToken(context.Context, *v1.ValidateTokenRequest) (*v1.ValidateTokenResponse, error)
-	// Returns one page of locks, holders, waiters or sessions.
+	// Returns one page of locks, holders, waiters, sessions or the history.
 	List(context.Context, *v1.ListRequest) (*v1.ListPage, error)
 	// Stops the renewals of a lock's holder, and returns that holder. The lock is
 	// free once the holder's session expires.

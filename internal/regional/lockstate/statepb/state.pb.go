@@ -146,9 +146,14 @@ type Entry struct {
 	PreviousVersion uint32 `protobuf:"varint,3,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
 	// The log's clock. Between two entries it advances by no more than the time between their
 	// proposals. From version 6.
-	TimeMs        uint64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs uint64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The next two fields affect only the history of grants. This is the leader's wall clock,
+	// in microseconds since the Unix epoch. From version 6.
+	WallTimeUs int64 `protobuf:"varint,5,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"`
+	// Has bit 1 << policy for each policy whose lease the leader lacked. From version 6.
+	UnleasedPolicies uint32 `protobuf:"varint,6,opt,name=unleased_policies,json=unleasedPolicies,proto3" json:"unleased_policies,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -205,6 +210,20 @@ func (x *Entry) GetPreviousVersion() uint32 {
 func (x *Entry) GetTimeMs() uint64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Entry) GetWallTimeUs() int64 {
+	if x != nil {
+		return x.WallTimeUs
+	}
+	return 0
+}
+
+func (x *Entry) GetUnleasedPolicies() uint32 {
+	if x != nil {
+		return x.UnleasedPolicies
 	}
 	return 0
 }
@@ -1471,8 +1490,10 @@ type Header struct {
 	TimeMs uint64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The time_ms at which the group first applied a directory with which view.log_id serves. From version 6.
 	GlobalLogTimeMs uint64 `protobuf:"varint,7,opt,name=global_log_time_ms,json=globalLogTimeMs,proto3" json:"global_log_time_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last Entry.wall_time_us. From version 6.
+	WallTimeUs    int64 `protobuf:"varint,8,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -1550,6 +1571,13 @@ func (x *Header) GetTimeMs() uint64 {
 func (x *Header) GetGlobalLogTimeMs() uint64 {
 	if x != nil {
 		return x.GlobalLogTimeMs
+	}
+	return 0
+}
+
+func (x *Header) GetWallTimeUs() int64 {
+	if x != nil {
+		return x.WallTimeUs
 	}
 	return 0
 }
@@ -1781,6 +1809,8 @@ type Session struct {
 	HasHandle bool `protobuf:"varint,14,opt,name=has_handle,json=hasHandle,proto3" json:"has_handle,omitempty"`
 	// The name whose hash is identity. From version 6.
 	IdentityName []byte `protobuf:"bytes,15,opt,name=identity_name,json=identityName,proto3" json:"identity_name,omitempty"`
+	// The session was closed while its namespace had a history. From version 6.
+	Closed bool `protobuf:"varint,260,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The protocol.RegionID of the gateway that created the session, or 0 if that is unknown. From version 6.
 	RegionId      uint32 `protobuf:"fixed32,210,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1962,6 +1992,13 @@ func (x *Session) GetIdentityName() []byte {
 		return x.IdentityName
 	}
 	return nil
+}
+
+func (x *Session) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 func (x *Session) GetRegionId() uint32 {
@@ -2482,12 +2519,15 @@ var File_internal_regional_lockstate_statepb_state_proto protoreflect.FileDescri
 
 const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"/internal/regional/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\x1a(internal/protocol/peerpb/secondary.proto\"\x9e\x01\n" +
+	"/internal/regional/lockstate/statepb/state.proto\x12\x12meridian.lockstate\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\x1a(internal/protocol/peerpb/secondary.proto\"\xed\x01\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.meridian.lockstate.CommandR\bcommands\x12)\n" +
 	"\x10previous_version\x18\x03 \x01(\rR\x0fpreviousVersion\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\xe0\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\x12 \n" +
+	"\fwall_time_us\x18\x05 \x01(\x03R\n" +
+	"wallTimeUs\x12+\n" +
+	"\x11unleased_policies\x18\x06 \x01(\rR\x10unleasedPolicies\"\xe0\n" +
 	"\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
@@ -2585,7 +2625,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\vstart_index\x18\x03 \x01(\x04R\n" +
 	"startIndex\x123\n" +
 	"\x16inherited_until_age_ms\x18\x04 \x01(\x04R\x13inheritedUntilAgeMs\x12-\n" +
-	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\xfa\x01\n" +
+	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\x9c\x02\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\x04view\x12.\n" +
@@ -2594,7 +2634,9 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x05 \x01(\x06R\thistoryId\x12\x17\n" +
 	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\x12+\n" +
-	"\x12global_log_time_ms\x18\a \x01(\x04R\x0fglobalLogTimeMs\"\xee\x02\n" +
+	"\x12global_log_time_ms\x18\a \x01(\x04R\x0fglobalLogTimeMs\x12 \n" +
+	"\fwall_time_us\x18\b \x01(\x03R\n" +
+	"wallTimeUs\"\xee\x02\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
@@ -2613,7 +2655,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"pieceCount\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12\x1d\n" +
 	"\n" +
-	"is_corrupt\x18\x06 \x01(\bR\tisCorrupt\"\xe6\x05\n" +
+	"is_corrupt\x18\x06 \x01(\bR\tisCorrupt\"\xff\x05\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -2639,7 +2681,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\rskipped_turns\x18A \x01(\fR\fskippedTurns\x12\x1d\n" +
 	"\n" +
 	"has_handle\x18\x0e \x01(\bR\thasHandle\x12#\n" +
-	"\ridentity_name\x18\x0f \x01(\fR\fidentityName\x12\x1c\n" +
+	"\ridentity_name\x18\x0f \x01(\fR\fidentityName\x12\x17\n" +
+	"\x06closed\x18\x84\x02 \x01(\bR\x06closed\x12\x1c\n" +
 	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\"\xf6\x03\n" +
 	"\x04Lock\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +

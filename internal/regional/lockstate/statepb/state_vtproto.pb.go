@@ -31,6 +31,8 @@ func (m *Entry) CloneVT() *Entry {
 	r.Version = m.Version
 	r.PreviousVersion = m.PreviousVersion
 	r.TimeMs = m.TimeMs
+	r.WallTimeUs = m.WallTimeUs
+	r.UnleasedPolicies = m.UnleasedPolicies
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*Command, len(rhs))
 		for k, v := range rhs {
@@ -586,6 +588,7 @@ func (m *Header) CloneVT() *Header {
 	r.HistoryId = m.HistoryId
 	r.TimeMs = m.TimeMs
 	r.GlobalLogTimeMs = m.GlobalLogTimeMs
+	r.WallTimeUs = m.WallTimeUs
 	if rhs := m.View; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
 			r.View = vtpb.CloneVT()
@@ -678,6 +681,7 @@ func (m *Session) CloneVT() *Session {
 	r.PromotedAcquireId = m.PromotedAcquireId
 	r.Unresponsive = m.Unresponsive
 	r.HasHandle = m.HasHandle
+	r.Closed = m.Closed
 	r.RegionId = m.RegionId
 	if rhs := m.Label; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -878,6 +882,12 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if this.TimeMs != that.TimeMs {
+		return false
+	}
+	if this.WallTimeUs != that.WallTimeUs {
+		return false
+	}
+	if this.UnleasedPolicies != that.UnleasedPolicies {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1886,6 +1896,9 @@ func (this *Header) EqualVT(that *Header) bool {
 	if this.GlobalLogTimeMs != that.GlobalLogTimeMs {
 		return false
 	}
+	if this.WallTimeUs != that.WallTimeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2046,6 +2059,9 @@ func (this *Session) EqualVT(that *Session) bool {
 		return false
 	}
 	if this.RegionId != that.RegionId {
+		return false
+	}
+	if this.Closed != that.Closed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2295,6 +2311,16 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnleasedPolicies != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnleasedPolicies))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.WallTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
@@ -3711,6 +3737,11 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WallTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeUs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.GlobalLogTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GlobalLogTimeMs))
 		i--
@@ -3978,6 +4009,18 @@ func (m *Session) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Closed {
+		i--
+		if m.Closed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.RegionId != 0 {
 		i -= 4
@@ -4599,6 +4642,12 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.TimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
+	if m.WallTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTimeUs))
+	}
+	if m.UnleasedPolicies != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnleasedPolicies))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5267,6 +5316,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.GlobalLogTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GlobalLogTimeMs))
 	}
+	if m.WallTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5417,6 +5469,9 @@ func (m *Session) SizeVT() (n int) {
 	}
 	if m.RegionId != 0 {
 		n += 6
+	}
+	if m.Closed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5711,6 +5766,44 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeUs", wireType)
+			}
+			m.WallTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnleasedPolicies", wireType)
+			}
+			m.UnleasedPolicies = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnleasedPolicies |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8750,6 +8843,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeUs", wireType)
+			}
+			m.WallTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9647,6 +9759,26 @@ func (m *Session) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RegionId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10953,6 +11085,44 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeUs", wireType)
+			}
+			m.WallTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnleasedPolicies", wireType)
+			}
+			m.UnleasedPolicies = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnleasedPolicies |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14031,6 +14201,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTimeUs", wireType)
+			}
+			m.WallTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14920,6 +15109,26 @@ func (m *Session) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RegionId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

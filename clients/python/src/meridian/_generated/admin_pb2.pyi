@@ -1,5 +1,6 @@
 from meridian._generated import directory_pb2 as _directory_pb2
 from meridian._generated import election_pb2 as _election_pb2
+from meridian._generated import history_pb2 as _history_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
@@ -20,7 +21,7 @@ ROLE_REPLICA: Role
 ROLE_VOTER: Role
 
 class AdminRequest(_message.Message):
-    __slots__ = ("node", "role", "group", "request_ticket", "ticket", "namespace_page", "get_directory", "create_namespace", "delete_namespace", "move_namespace", "drain_region", "add_group", "remove_group", "set_duration", "attest_destroyed", "set_failover_regions", "add_member", "remove_member", "transfer_leadership", "get_node_status", "attest_disk_current", "attest_stopped", "finish_upgrade")
+    __slots__ = ("node", "role", "group", "request_ticket", "ticket", "namespace_page", "get_directory", "create_namespace", "delete_namespace", "move_namespace", "drain_region", "add_group", "remove_group", "set_duration", "attest_destroyed", "set_failover_regions", "set_history", "add_member", "remove_member", "transfer_leadership", "get_node_status", "attest_disk_current", "attest_stopped", "finish_upgrade")
     NODE_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
@@ -37,6 +38,7 @@ class AdminRequest(_message.Message):
     SET_DURATION_FIELD_NUMBER: _ClassVar[int]
     ATTEST_DESTROYED_FIELD_NUMBER: _ClassVar[int]
     SET_FAILOVER_REGIONS_FIELD_NUMBER: _ClassVar[int]
+    SET_HISTORY_FIELD_NUMBER: _ClassVar[int]
     ADD_MEMBER_FIELD_NUMBER: _ClassVar[int]
     REMOVE_MEMBER_FIELD_NUMBER: _ClassVar[int]
     TRANSFER_LEADERSHIP_FIELD_NUMBER: _ClassVar[int]
@@ -60,6 +62,7 @@ class AdminRequest(_message.Message):
     set_duration: SetDuration
     attest_destroyed: AttestDestroyed
     set_failover_regions: SetFailoverRegions
+    set_history: SetHistory
     add_member: AddMember
     remove_member: RemoveMember
     transfer_leadership: TransferLeadership
@@ -67,7 +70,7 @@ class AdminRequest(_message.Message):
     attest_disk_current: AttestDiskCurrent
     attest_stopped: AttestStopped
     finish_upgrade: FinishUpgrade
-    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., request_ticket: bool = ..., ticket: _Optional[int] = ..., namespace_page: _Optional[_Union[NamespacePage, _Mapping]] = ..., get_directory: _Optional[_Union[GetDirectory, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespace, _Mapping]] = ..., delete_namespace: _Optional[_Union[DeleteNamespace, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespace, _Mapping]] = ..., drain_region: _Optional[_Union[DrainRegion, _Mapping]] = ..., add_group: _Optional[_Union[AddGroup, _Mapping]] = ..., remove_group: _Optional[_Union[RemoveGroup, _Mapping]] = ..., set_duration: _Optional[_Union[SetDuration, _Mapping]] = ..., attest_destroyed: _Optional[_Union[AttestDestroyed, _Mapping]] = ..., set_failover_regions: _Optional[_Union[SetFailoverRegions, _Mapping]] = ..., add_member: _Optional[_Union[AddMember, _Mapping]] = ..., remove_member: _Optional[_Union[RemoveMember, _Mapping]] = ..., transfer_leadership: _Optional[_Union[TransferLeadership, _Mapping]] = ..., get_node_status: _Optional[_Union[GetNodeStatus, _Mapping]] = ..., attest_disk_current: _Optional[_Union[AttestDiskCurrent, _Mapping]] = ..., attest_stopped: _Optional[_Union[AttestStopped, _Mapping]] = ..., finish_upgrade: _Optional[_Union[FinishUpgrade, _Mapping]] = ...) -> None: ...
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., request_ticket: bool = ..., ticket: _Optional[int] = ..., namespace_page: _Optional[_Union[NamespacePage, _Mapping]] = ..., get_directory: _Optional[_Union[GetDirectory, _Mapping]] = ..., create_namespace: _Optional[_Union[CreateNamespace, _Mapping]] = ..., delete_namespace: _Optional[_Union[DeleteNamespace, _Mapping]] = ..., move_namespace: _Optional[_Union[MoveNamespace, _Mapping]] = ..., drain_region: _Optional[_Union[DrainRegion, _Mapping]] = ..., add_group: _Optional[_Union[AddGroup, _Mapping]] = ..., remove_group: _Optional[_Union[RemoveGroup, _Mapping]] = ..., set_duration: _Optional[_Union[SetDuration, _Mapping]] = ..., attest_destroyed: _Optional[_Union[AttestDestroyed, _Mapping]] = ..., set_failover_regions: _Optional[_Union[SetFailoverRegions, _Mapping]] = ..., set_history: _Optional[_Union[SetHistory, _Mapping]] = ..., add_member: _Optional[_Union[AddMember, _Mapping]] = ..., remove_member: _Optional[_Union[RemoveMember, _Mapping]] = ..., transfer_leadership: _Optional[_Union[TransferLeadership, _Mapping]] = ..., get_node_status: _Optional[_Union[GetNodeStatus, _Mapping]] = ..., attest_disk_current: _Optional[_Union[AttestDiskCurrent, _Mapping]] = ..., attest_stopped: _Optional[_Union[AttestStopped, _Mapping]] = ..., finish_upgrade: _Optional[_Union[FinishUpgrade, _Mapping]] = ...) -> None: ...
 
 class NamespacePage(_message.Message):
     __slots__ = ("first_name", "max_count")
@@ -86,7 +89,7 @@ class GetDirectory(_message.Message):
     def __init__(self, cached: bool = ..., complete: bool = ...) -> None: ...
 
 class CreateNamespace(_message.Message):
-    __slots__ = ("name", "region", "group", "policy", "failover_regions", "creation_id", "max_ttl_ms", "additional_names")
+    __slots__ = ("name", "region", "group", "policy", "failover_regions", "creation_id", "max_ttl_ms", "additional_names", "history")
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
@@ -95,6 +98,7 @@ class CreateNamespace(_message.Message):
     CREATION_ID_FIELD_NUMBER: _ClassVar[int]
     MAX_TTL_MS_FIELD_NUMBER: _ClassVar[int]
     ADDITIONAL_NAMES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
     name: str
     region: str
     group: str
@@ -103,7 +107,8 @@ class CreateNamespace(_message.Message):
     creation_id: int
     max_ttl_ms: int
     additional_names: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., failover_regions: _Optional[_Iterable[str]] = ..., creation_id: _Optional[int] = ..., max_ttl_ms: _Optional[int] = ..., additional_names: _Optional[_Iterable[str]] = ...) -> None: ...
+    history: _history_pb2.HistorySettings
+    def __init__(self, name: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., failover_regions: _Optional[_Iterable[str]] = ..., creation_id: _Optional[int] = ..., max_ttl_ms: _Optional[int] = ..., additional_names: _Optional[_Iterable[str]] = ..., history: _Optional[_Union[_history_pb2.HistorySettings, _Mapping]] = ...) -> None: ...
 
 class DeleteNamespace(_message.Message):
     __slots__ = ("name", "force")
@@ -134,6 +139,14 @@ class SetFailoverRegions(_message.Message):
     name: str
     failover_regions: _containers.RepeatedScalarFieldContainer[str]
     def __init__(self, name: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class SetHistory(_message.Message):
+    __slots__ = ("name", "history")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    history: _history_pb2.HistorySettings
+    def __init__(self, name: _Optional[str] = ..., history: _Optional[_Union[_history_pb2.HistorySettings, _Mapping]] = ...) -> None: ...
 
 class DrainRegion(_message.Message):
     __slots__ = ("region", "draining")

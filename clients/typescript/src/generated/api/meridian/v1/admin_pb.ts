@@ -8,13 +8,15 @@ import type { Directory, Policy } from "./directory_pb.js";
 import { file_api_meridian_v1_directory } from "./directory_pb.js";
 import type { ElectionSetStatus } from "./election_pb.js";
 import { file_api_meridian_v1_election } from "./election_pb.js";
+import type { HistorySettings } from "./history_pb.js";
+import { file_api_meridian_v1_history } from "./history_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file api/meridian/v1/admin.proto.
  */
 export const file_api_meridian_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("ChthcGkvbWVyaWRpYW4vdjEvYWRtaW4ucHJvdG8SC21lcmlkaWFuLnYxItUICgxBZG1pblJlcXVlc3QSDAoEbm9kZRgBIAEoCRIfCgRyb2xlGAIgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgDIAEoCRIXCg5yZXF1ZXN0X3RpY2tldBiCASABKAgSDwoGdGlja2V0GIMBIAEoBhIzCg5uYW1lc3BhY2VfcGFnZRj6ASABKAsyGi5tZXJpZGlhbi52MS5OYW1lc3BhY2VQYWdlEjIKDWdldF9kaXJlY3RvcnkYBCABKAsyGS5tZXJpZGlhbi52MS5HZXREaXJlY3RvcnlIABI4ChBjcmVhdGVfbmFtZXNwYWNlGAUgASgLMhwubWVyaWRpYW4udjEuQ3JlYXRlTmFtZXNwYWNlSAASOAoQZGVsZXRlX25hbWVzcGFjZRgGIAEoCzIcLm1lcmlkaWFuLnYxLkRlbGV0ZU5hbWVzcGFjZUgAEjQKDm1vdmVfbmFtZXNwYWNlGAcgASgLMhoubWVyaWRpYW4udjEuTW92ZU5hbWVzcGFjZUgAEjAKDGRyYWluX3JlZ2lvbhgIIAEoCzIYLm1lcmlkaWFuLnYxLkRyYWluUmVnaW9uSAASKgoJYWRkX2dyb3VwGAkgASgLMhUubWVyaWRpYW4udjEuQWRkR3JvdXBIABIwCgxyZW1vdmVfZ3JvdXAYCiABKAsyGC5tZXJpZGlhbi52MS5SZW1vdmVHcm91cEgAEjAKDHNldF9kdXJhdGlvbhgLIAEoCzIYLm1lcmlkaWFuLnYxLlNldER1cmF0aW9uSAASOAoQYXR0ZXN0X2Rlc3Ryb3llZBgMIAEoCzIcLm1lcmlkaWFuLnYxLkF0dGVzdERlc3Ryb3llZEgAEj8KFHNldF9mYWlsb3Zlcl9yZWdpb25zGDwgASgLMh8ubWVyaWRpYW4udjEuU2V0RmFpbG92ZXJSZWdpb25zSAASLAoKYWRkX21lbWJlchgNIAEoCzIWLm1lcmlkaWFuLnYxLkFkZE1lbWJlckgAEjIKDXJlbW92ZV9tZW1iZXIYDiABKAsyGS5tZXJpZGlhbi52MS5SZW1vdmVNZW1iZXJIABI+ChN0cmFuc2Zlcl9sZWFkZXJzaGlwGA8gASgLMh8ubWVyaWRpYW4udjEuVHJhbnNmZXJMZWFkZXJzaGlwSAASNQoPZ2V0X25vZGVfc3RhdHVzGBAgASgLMhoubWVyaWRpYW4udjEuR2V0Tm9kZVN0YXR1c0gAEj0KE2F0dGVzdF9kaXNrX2N1cnJlbnQYESABKAsyHi5tZXJpZGlhbi52MS5BdHRlc3REaXNrQ3VycmVudEgAEjQKDmF0dGVzdF9zdG9wcGVkGBIgASgLMhoubWVyaWRpYW4udjEuQXR0ZXN0U3RvcHBlZEgAEjUKDmZpbmlzaF91cGdyYWRlGKwCIAEoCzIaLm1lcmlkaWFuLnYxLkZpbmlzaFVwZ3JhZGVIAEIICgZhY3Rpb24iNgoNTmFtZXNwYWNlUGFnZRISCgpmaXJzdF9uYW1lGAEgASgJEhEKCW1heF9jb3VudBgCIAEoDSIwCgxHZXREaXJlY3RvcnkSDgoGY2FjaGVkGAEgASgIEhAKCGNvbXBsZXRlGAIgASgIIsIBCg9DcmVhdGVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIwoGcG9saWN5GAQgASgOMhMubWVyaWRpYW4udjEuUG9saWN5EhgKEGZhaWxvdmVyX3JlZ2lvbnMYBSADKAkSEwoLY3JlYXRpb25faWQYFCABKAYSEwoKbWF4X3R0bF9tcxjIASABKA0SGQoQYWRkaXRpb25hbF9uYW1lcxj6ASADKAkiLgoPRGVsZXRlTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDQoFZm9yY2UYAiABKAgiigEKDU1vdmVOYW1lc3BhY2USDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkSIwoGcG9saWN5GAQgASgOMhMubWVyaWRpYW4udjEuUG9saWN5EhgKCm1heF90dGxfbXMYyAEgASgNSACIAQFCDQoLX21heF90dGxfbXMiPAoSU2V0RmFpbG92ZXJSZWdpb25zEgwKBG5hbWUYASABKAkSGAoQZmFpbG92ZXJfcmVnaW9ucxgCIAMoCSIvCgtEcmFpblJlZ2lvbhIOCgZyZWdpb24YASABKAkSEAoIZHJhaW5pbmcYAiABKAgiKAoIQWRkR3JvdXASDAoEbmFtZRgBIAEoCRIOCgZyZWdpb24YAiABKAkiGwoLUmVtb3ZlR3JvdXASDAoEbmFtZRgBIAEoCSJHCgtTZXREdXJhdGlvbhITCgtkdXJhdGlvbl9tcxgBIAEoDRIjCgZwb2xpY3kYAiABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kiPwoPQXR0ZXN0RGVzdHJveWVkEg0KBXZvdGVyGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRINCgVncm91cBgDIAEoCSIZCglBZGRNZW1iZXISDAoEbm9kZRgBIAEoCSIcCgxSZW1vdmVNZW1iZXISDAoEbm9kZRgBIAEoCSIiChJUcmFuc2ZlckxlYWRlcnNoaXASDAoEbm9kZRgBIAEoCSIlCg1HZXROb2RlU3RhdHVzEhQKC2lkZW50aXR5X2lkGIwBIAEoBiITChFBdHRlc3REaXNrQ3VycmVudCIeCg1BdHRlc3RTdG9wcGVkEg0KBW5vZGVzGAEgAygJIg8KDUZpbmlzaFVwZ3JhZGUijgIKDUFkbWluUmVzcG9uc2USKQoJZGlyZWN0b3J5GAEgASgLMhYubWVyaWRpYW4udjEuRGlyZWN0b3J5EiwKC25vZGVfc3RhdHVzGAIgASgLMhcubWVyaWRpYW4udjEuTm9kZVN0YXR1cxIQCgdjbHVzdGVyGKoBIAEoCRIcChNjb21wcmVzc2VkX3Jlc3BvbnNlGKsBIAEoDBIPCgZ0aWNrZXQYggEgASgGEhcKDnRpY2tldF9leHBpcmVkGIMBIAEoCBIYCg9tYXhfY2xvY2tfZHJpZnQYvgEgASgBEjAKDnBlZXJfYWRkcmVzc2VzGEYgAygLMhgubWVyaWRpYW4udjEuUGVlckFkZHJlc3MiLAoLUGVlckFkZHJlc3MSDAoEbm9kZRgBIAEoCRIPCgdhZGRyZXNzGAIgASgJIpQHCgpOb2RlU3RhdHVzEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEh8KBHJvbGUYAyABKA4yES5tZXJpZGlhbi52MS5Sb2xlEg0KBWdyb3VwGAQgASgJEhcKD2RpcmVjdG9yeV9pbmRleBgFIAEoBBIvCgljb25zZW5zdXMYBiABKAsyHC5tZXJpZGlhbi52MS5Db25zZW5zdXNTdGF0dXMSKAoGbGVhc2VzGAcgAygLMhgubWVyaWRpYW4udjEuTGVhc2VTdGF0dXMSMAoKbmFtZXNwYWNlcxgIIAMoCzIcLm1lcmlkaWFuLnYxLk5hbWVzcGFjZVN0YXR1cxIoCgZyb3V0ZXMYCSADKAsyGC5tZXJpZGlhbi52MS5Sb3V0ZVN0YXR1cxI3Cghjb3VudGVycxgKIAMoCzIlLm1lcmlkaWFuLnYxLk5vZGVTdGF0dXMuQ291bnRlcnNFbnRyeRIuCgh0b3BvbG9neRgLIAMoCzIcLm1lcmlkaWFuLnYxLk5vZGVEZXNjcmlwdGlvbhIOCgZsb2dfaWQYDCABKAYSKgoKc3RhdGVfc2l6ZRgUIAEoCzIWLm1lcmlkaWFuLnYxLlN0YXRlU2l6ZRIrCghwcm9taXNlcxiMASADKAsyGC5tZXJpZGlhbi52MS5MZWFzZVN0YXR1cxIeChVyZWNvdmVyeV9yZW1haW5pbmdfbXMYjQEgASgNEh4KFXRva2Vuc19haGVhZF9vZl9jbG9jaxiqASABKAgSFwoOdW5mZW5jZWRfbm9kZXMYlgEgAygJEhcKDnVubGlzdGVkX25vZGVzGJgBIAMoCRIWCg10b3BvbG9neV9oYXNoGJcBIAEoBhIWCg1pZGVudGl0eV9uYW1lGI4BIAEoCRIUCgxidXN5X3BlcmNlbnQYbiABKA0SGgoSZG9taW5hbnRfbmFtZXNwYWNlGG8gASgJEi0KCHN0ZWVyaW5nGFAgASgLMhsubWVyaWRpYW4udjEuU3RlZXJpbmdTdGF0dXMSFgoNYXVkaXRfZmFpbHVyZRi+ASABKAkSEAoHcmVsZWFzZRisAiABKAkSHwoWbGF0ZXN0X2NsdXN0ZXJfdmVyc2lvbhitAiABKA0SFwoOZGVmZXJzX3VwZ3JhZGUYrgIgASgIGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJKCg5TdGVlcmluZ1N0YXR1cxITCgtkZWdyYWRhdGlvbhgBIAEoCRIVCg1yb3VuZF90cmlwX3VzGAIgASgNEgwKBGxvYWQYAyABKA0iigEKCVN0YXRlU2l6ZRINCgVieXRlcxgBIAEoBBIRCgltYXhfYnl0ZXMYAiABKAQSHQoVbGFyZ2VzdF9pZGVudGl0eV9uYW1lGAMgASgJEh4KFmxhcmdlc3RfaWRlbnRpdHlfYnl0ZXMYBCABKAQSHAoUaWRlbnRpdHlfc2hhcmVfYnl0ZXMYBSABKAQiewoPTm9kZURlc2NyaXB0aW9uEgwKBG5vZGUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiAKBXJvbGVzGAQgAygOMhEubWVyaWRpYW4udjEuUm9sZRIZChFhZGRpdGlvbmFsX2dyb3VwcxhuIAMoCSLvAQoPQ29uc2Vuc3VzU3RhdHVzEg0KBXN0YXRlGAEgASgJEg4KBmxlYWRlchgCIAEoCRIMCgR0ZXJtGAMgASgEEhIKCmxhc3RfaW5kZXgYBCABKAQSFQoNYXBwbGllZF9pbmRleBgFIAEoBBIWCg5zbmFwc2hvdF9pbmRleBgGIAEoBBIOCgZ2b3RlcnMYByADKAkSEAoIbGVhcm5lcnMYCCADKAkSFQoNYXdhaXRlZF9ub2RlcxgJIAMoCRIYChB1bnZlcmlmaWVkX25vZGVzGAogAygJEhkKEWhhc19sb3N0X21ham9yaXR5GEYgASgIImYKC0xlYXNlU3RhdHVzEg0KBWdyb3VwGAEgASgJEiMKBnBvbGljeRgCIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRINCgVlcG9jaBgDIAEoBBIUCgxyZW1haW5pbmdfbXMYBCABKA0ihwIKD05hbWVzcGFjZVN0YXR1cxIMCgRuYW1lGAEgASgJEg0KBWVwb2NoGAIgASgEEg8KB3NlcnZpbmcYAyABKAgSFQoNc2Vzc2lvbl9jb3VudBgEIAEoBBISCgpsb2NrX2NvdW50GAUgASgEEhQKDHdhaXRlcl9jb3VudBgGIAEoBBIWCg5zdXJyZW5kZXJlZF9tcxgUIAEoDRIbChNyZXF1ZXN0c19wZXJfc2Vjb25kGG4gASgNEjUKDWVsZWN0aW9uX3NldHMYWiADKAsyHi5tZXJpZGlhbi52MS5FbGVjdGlvblNldFN0YXR1cxIZChBzZWNvbmRhcnlfbGFnX21zGNIBIAEoDSJ2CgtSb3V0ZVN0YXR1cxINCgVncm91cBgBIAEoCRIOCgZyZWdpb24YAiABKAkSDgoGbGVhZGVyGAMgASgJEhEKCXJlYWNoYWJsZRgEIAEoCBIVCg1yb3VuZF90cmlwX3VzGAUgASgNEg4KBXJlbGF5GIwBIAEoCSpQCgRSb2xlEhQKEFJPTEVfVU5TUEVDSUZJRUQQABIQCgxST0xFX0dBVEVXQVkQARIQCgxST0xFX1JFUExJQ0EQAhIOCgpST0xFX1ZPVEVSEANCO1o5Z2l0aHViLmNvbS9jaW5kZXJob2x0L21lcmlkaWFuL2FwaS9tZXJpZGlhbi92MTttZXJpZGlhbnYxYgZwcm90bzM", [file_api_meridian_v1_directory, file_api_meridian_v1_election]);
+  fileDesc("ChthcGkvbWVyaWRpYW4vdjEvYWRtaW4ucHJvdG8SC21lcmlkaWFuLnYxIoYJCgxBZG1pblJlcXVlc3QSDAoEbm9kZRgBIAEoCRIfCgRyb2xlGAIgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgDIAEoCRIXCg5yZXF1ZXN0X3RpY2tldBiCASABKAgSDwoGdGlja2V0GIMBIAEoBhIzCg5uYW1lc3BhY2VfcGFnZRj6ASABKAsyGi5tZXJpZGlhbi52MS5OYW1lc3BhY2VQYWdlEjIKDWdldF9kaXJlY3RvcnkYBCABKAsyGS5tZXJpZGlhbi52MS5HZXREaXJlY3RvcnlIABI4ChBjcmVhdGVfbmFtZXNwYWNlGAUgASgLMhwubWVyaWRpYW4udjEuQ3JlYXRlTmFtZXNwYWNlSAASOAoQZGVsZXRlX25hbWVzcGFjZRgGIAEoCzIcLm1lcmlkaWFuLnYxLkRlbGV0ZU5hbWVzcGFjZUgAEjQKDm1vdmVfbmFtZXNwYWNlGAcgASgLMhoubWVyaWRpYW4udjEuTW92ZU5hbWVzcGFjZUgAEjAKDGRyYWluX3JlZ2lvbhgIIAEoCzIYLm1lcmlkaWFuLnYxLkRyYWluUmVnaW9uSAASKgoJYWRkX2dyb3VwGAkgASgLMhUubWVyaWRpYW4udjEuQWRkR3JvdXBIABIwCgxyZW1vdmVfZ3JvdXAYCiABKAsyGC5tZXJpZGlhbi52MS5SZW1vdmVHcm91cEgAEjAKDHNldF9kdXJhdGlvbhgLIAEoCzIYLm1lcmlkaWFuLnYxLlNldER1cmF0aW9uSAASOAoQYXR0ZXN0X2Rlc3Ryb3llZBgMIAEoCzIcLm1lcmlkaWFuLnYxLkF0dGVzdERlc3Ryb3llZEgAEj8KFHNldF9mYWlsb3Zlcl9yZWdpb25zGDwgASgLMh8ubWVyaWRpYW4udjEuU2V0RmFpbG92ZXJSZWdpb25zSAASLwoLc2V0X2hpc3RvcnkYhAIgASgLMhcubWVyaWRpYW4udjEuU2V0SGlzdG9yeUgAEiwKCmFkZF9tZW1iZXIYDSABKAsyFi5tZXJpZGlhbi52MS5BZGRNZW1iZXJIABIyCg1yZW1vdmVfbWVtYmVyGA4gASgLMhkubWVyaWRpYW4udjEuUmVtb3ZlTWVtYmVySAASPgoTdHJhbnNmZXJfbGVhZGVyc2hpcBgPIAEoCzIfLm1lcmlkaWFuLnYxLlRyYW5zZmVyTGVhZGVyc2hpcEgAEjUKD2dldF9ub2RlX3N0YXR1cxgQIAEoCzIaLm1lcmlkaWFuLnYxLkdldE5vZGVTdGF0dXNIABI9ChNhdHRlc3RfZGlza19jdXJyZW50GBEgASgLMh4ubWVyaWRpYW4udjEuQXR0ZXN0RGlza0N1cnJlbnRIABI0Cg5hdHRlc3Rfc3RvcHBlZBgSIAEoCzIaLm1lcmlkaWFuLnYxLkF0dGVzdFN0b3BwZWRIABI1Cg5maW5pc2hfdXBncmFkZRisAiABKAsyGi5tZXJpZGlhbi52MS5GaW5pc2hVcGdyYWRlSABCCAoGYWN0aW9uIjYKDU5hbWVzcGFjZVBhZ2USEgoKZmlyc3RfbmFtZRgBIAEoCRIRCgltYXhfY291bnQYAiABKA0iMAoMR2V0RGlyZWN0b3J5Eg4KBmNhY2hlZBgBIAEoCBIQCghjb21wbGV0ZRgCIAEoCCLyAQoPQ3JlYXRlTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiMKBnBvbGljeRgEIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRIYChBmYWlsb3Zlcl9yZWdpb25zGAUgAygJEhMKC2NyZWF0aW9uX2lkGBQgASgGEhMKCm1heF90dGxfbXMYyAEgASgNEhkKEGFkZGl0aW9uYWxfbmFtZXMY+gEgAygJEi4KB2hpc3RvcnkYhAIgASgLMhwubWVyaWRpYW4udjEuSGlzdG9yeVNldHRpbmdzIi4KD0RlbGV0ZU5hbWVzcGFjZRIMCgRuYW1lGAEgASgJEg0KBWZvcmNlGAIgASgIIooBCg1Nb3ZlTmFtZXNwYWNlEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJEg0KBWdyb3VwGAMgASgJEiMKBnBvbGljeRgEIAEoDjITLm1lcmlkaWFuLnYxLlBvbGljeRIYCgptYXhfdHRsX21zGMgBIAEoDUgAiAEBQg0KC19tYXhfdHRsX21zIjwKElNldEZhaWxvdmVyUmVnaW9ucxIMCgRuYW1lGAEgASgJEhgKEGZhaWxvdmVyX3JlZ2lvbnMYAiADKAkiSQoKU2V0SGlzdG9yeRIMCgRuYW1lGAEgASgJEi0KB2hpc3RvcnkYAiABKAsyHC5tZXJpZGlhbi52MS5IaXN0b3J5U2V0dGluZ3MiLwoLRHJhaW5SZWdpb24SDgoGcmVnaW9uGAEgASgJEhAKCGRyYWluaW5nGAIgASgIIigKCEFkZEdyb3VwEgwKBG5hbWUYASABKAkSDgoGcmVnaW9uGAIgASgJIhsKC1JlbW92ZUdyb3VwEgwKBG5hbWUYASABKAkiRwoLU2V0RHVyYXRpb24SEwoLZHVyYXRpb25fbXMYASABKA0SIwoGcG9saWN5GAIgASgOMhMubWVyaWRpYW4udjEuUG9saWN5Ij8KD0F0dGVzdERlc3Ryb3llZBINCgV2b3RlchgBIAEoCRIOCgZyZWdpb24YAiABKAkSDQoFZ3JvdXAYAyABKAkiGQoJQWRkTWVtYmVyEgwKBG5vZGUYASABKAkiHAoMUmVtb3ZlTWVtYmVyEgwKBG5vZGUYASABKAkiIgoSVHJhbnNmZXJMZWFkZXJzaGlwEgwKBG5vZGUYASABKAkiJQoNR2V0Tm9kZVN0YXR1cxIUCgtpZGVudGl0eV9pZBiMASABKAYiEwoRQXR0ZXN0RGlza0N1cnJlbnQiHgoNQXR0ZXN0U3RvcHBlZBINCgVub2RlcxgBIAMoCSIPCg1GaW5pc2hVcGdyYWRlIo4CCg1BZG1pblJlc3BvbnNlEikKCWRpcmVjdG9yeRgBIAEoCzIWLm1lcmlkaWFuLnYxLkRpcmVjdG9yeRIsCgtub2RlX3N0YXR1cxgCIAEoCzIXLm1lcmlkaWFuLnYxLk5vZGVTdGF0dXMSEAoHY2x1c3RlchiqASABKAkSHAoTY29tcHJlc3NlZF9yZXNwb25zZRirASABKAwSDwoGdGlja2V0GIIBIAEoBhIXCg50aWNrZXRfZXhwaXJlZBiDASABKAgSGAoPbWF4X2Nsb2NrX2RyaWZ0GL4BIAEoARIwCg5wZWVyX2FkZHJlc3NlcxhGIAMoCzIYLm1lcmlkaWFuLnYxLlBlZXJBZGRyZXNzIiwKC1BlZXJBZGRyZXNzEgwKBG5vZGUYASABKAkSDwoHYWRkcmVzcxgCIAEoCSKUBwoKTm9kZVN0YXR1cxIMCgRub2RlGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRIfCgRyb2xlGAMgASgOMhEubWVyaWRpYW4udjEuUm9sZRINCgVncm91cBgEIAEoCRIXCg9kaXJlY3RvcnlfaW5kZXgYBSABKAQSLwoJY29uc2Vuc3VzGAYgASgLMhwubWVyaWRpYW4udjEuQ29uc2Vuc3VzU3RhdHVzEigKBmxlYXNlcxgHIAMoCzIYLm1lcmlkaWFuLnYxLkxlYXNlU3RhdHVzEjAKCm5hbWVzcGFjZXMYCCADKAsyHC5tZXJpZGlhbi52MS5OYW1lc3BhY2VTdGF0dXMSKAoGcm91dGVzGAkgAygLMhgubWVyaWRpYW4udjEuUm91dGVTdGF0dXMSNwoIY291bnRlcnMYCiADKAsyJS5tZXJpZGlhbi52MS5Ob2RlU3RhdHVzLkNvdW50ZXJzRW50cnkSLgoIdG9wb2xvZ3kYCyADKAsyHC5tZXJpZGlhbi52MS5Ob2RlRGVzY3JpcHRpb24SDgoGbG9nX2lkGAwgASgGEioKCnN0YXRlX3NpemUYFCABKAsyFi5tZXJpZGlhbi52MS5TdGF0ZVNpemUSKwoIcHJvbWlzZXMYjAEgAygLMhgubWVyaWRpYW4udjEuTGVhc2VTdGF0dXMSHgoVcmVjb3ZlcnlfcmVtYWluaW5nX21zGI0BIAEoDRIeChV0b2tlbnNfYWhlYWRfb2ZfY2xvY2sYqgEgASgIEhcKDnVuZmVuY2VkX25vZGVzGJYBIAMoCRIXCg51bmxpc3RlZF9ub2RlcxiYASADKAkSFgoNdG9wb2xvZ3lfaGFzaBiXASABKAYSFgoNaWRlbnRpdHlfbmFtZRiOASABKAkSFAoMYnVzeV9wZXJjZW50GG4gASgNEhoKEmRvbWluYW50X25hbWVzcGFjZRhvIAEoCRItCghzdGVlcmluZxhQIAEoCzIbLm1lcmlkaWFuLnYxLlN0ZWVyaW5nU3RhdHVzEhYKDWF1ZGl0X2ZhaWx1cmUYvgEgASgJEhAKB3JlbGVhc2UYrAIgASgJEh8KFmxhdGVzdF9jbHVzdGVyX3ZlcnNpb24YrQIgASgNEhcKDmRlZmVyc191cGdyYWRlGK4CIAEoCBovCg1Db3VudGVyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEiSgoOU3RlZXJpbmdTdGF0dXMSEwoLZGVncmFkYXRpb24YASABKAkSFQoNcm91bmRfdHJpcF91cxgCIAEoDRIMCgRsb2FkGAMgASgNIooBCglTdGF0ZVNpemUSDQoFYnl0ZXMYASABKAQSEQoJbWF4X2J5dGVzGAIgASgEEh0KFWxhcmdlc3RfaWRlbnRpdHlfbmFtZRgDIAEoCRIeChZsYXJnZXN0X2lkZW50aXR5X2J5dGVzGAQgASgEEhwKFGlkZW50aXR5X3NoYXJlX2J5dGVzGAUgASgEInsKD05vZGVEZXNjcmlwdGlvbhIMCgRub2RlGAEgASgJEg4KBnJlZ2lvbhgCIAEoCRINCgVncm91cBgDIAEoCRIgCgVyb2xlcxgEIAMoDjIRLm1lcmlkaWFuLnYxLlJvbGUSGQoRYWRkaXRpb25hbF9ncm91cHMYbiADKAki7wEKD0NvbnNlbnN1c1N0YXR1cxINCgVzdGF0ZRgBIAEoCRIOCgZsZWFkZXIYAiABKAkSDAoEdGVybRgDIAEoBBISCgpsYXN0X2luZGV4GAQgASgEEhUKDWFwcGxpZWRfaW5kZXgYBSABKAQSFgoOc25hcHNob3RfaW5kZXgYBiABKAQSDgoGdm90ZXJzGAcgAygJEhAKCGxlYXJuZXJzGAggAygJEhUKDWF3YWl0ZWRfbm9kZXMYCSADKAkSGAoQdW52ZXJpZmllZF9ub2RlcxgKIAMoCRIZChFoYXNfbG9zdF9tYWpvcml0eRhGIAEoCCJmCgtMZWFzZVN0YXR1cxINCgVncm91cBgBIAEoCRIjCgZwb2xpY3kYAiABKA4yEy5tZXJpZGlhbi52MS5Qb2xpY3kSDQoFZXBvY2gYAyABKAQSFAoMcmVtYWluaW5nX21zGAQgASgNIocCCg9OYW1lc3BhY2VTdGF0dXMSDAoEbmFtZRgBIAEoCRINCgVlcG9jaBgCIAEoBBIPCgdzZXJ2aW5nGAMgASgIEhUKDXNlc3Npb25fY291bnQYBCABKAQSEgoKbG9ja19jb3VudBgFIAEoBBIUCgx3YWl0ZXJfY291bnQYBiABKAQSFgoOc3VycmVuZGVyZWRfbXMYFCABKA0SGwoTcmVxdWVzdHNfcGVyX3NlY29uZBhuIAEoDRI1Cg1lbGVjdGlvbl9zZXRzGFogAygLMh4ubWVyaWRpYW4udjEuRWxlY3Rpb25TZXRTdGF0dXMSGQoQc2Vjb25kYXJ5X2xhZ19tcxjSASABKA0idgoLUm91dGVTdGF0dXMSDQoFZ3JvdXAYASABKAkSDgoGcmVnaW9uGAIgASgJEg4KBmxlYWRlchgDIAEoCRIRCglyZWFjaGFibGUYBCABKAgSFQoNcm91bmRfdHJpcF91cxgFIAEoDRIOCgVyZWxheRiMASABKAkqUAoEUm9sZRIUChBST0xFX1VOU1BFQ0lGSUVEEAASEAoMUk9MRV9HQVRFV0FZEAESEAoMUk9MRV9SRVBMSUNBEAISDgoKUk9MRV9WT1RFUhADQjtaOWdpdGh1Yi5jb20vY2luZGVyaG9sdC9tZXJpZGlhbi9hcGkvbWVyaWRpYW4vdjE7bWVyaWRpYW52MWIGcHJvdG8z", [file_api_meridian_v1_directory, file_api_meridian_v1_election, file_api_meridian_v1_history]);
 
 /**
  * AdminRequest is an operator's action. It goes to node if that is set, else to
@@ -131,6 +133,12 @@ export type AdminRequest = Message<"meridian.v1.AdminRequest"> & {
      */
     value: SetFailoverRegions;
     case: "setFailoverRegions";
+  } | {
+    /**
+     * @generated from field: meridian.v1.SetHistory set_history = 260;
+     */
+    value: SetHistory;
+    case: "setHistory";
   } | {
     /**
      * For the leader of either tier.
@@ -298,6 +306,13 @@ export type CreateNamespace = Message<"meridian.v1.CreateNamespace"> & {
    * @generated from field: repeated string additional_names = 250;
    */
   additionalNames: string[];
+
+  /**
+   * Makes the namespace record its grants. Needs the capability "history".
+   *
+   * @generated from field: meridian.v1.HistorySettings history = 260;
+   */
+  history?: HistorySettings | undefined;
 };
 
 /**
@@ -405,6 +420,32 @@ export const SetFailoverRegionsSchema: GenMessage<SetFailoverRegions> = /*@__PUR
   messageDesc(file_api_meridian_v1_admin, 6);
 
 /**
+ * SetHistory enables, changes or disables the history of a namespace's grants. Needs the capability "history".
+ *
+ * @generated from message meridian.v1.SetHistory
+ */
+export type SetHistory = Message<"meridian.v1.SetHistory"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * Unset disables it. A history that is enabled again starts empty.
+   *
+   * @generated from field: meridian.v1.HistorySettings history = 2;
+   */
+  history?: HistorySettings | undefined;
+};
+
+/**
+ * Describes the message meridian.v1.SetHistory.
+ * Use `create(SetHistorySchema)` to create a new message.
+ */
+export const SetHistorySchema: GenMessage<SetHistory> = /*@__PURE__*/
+  messageDesc(file_api_meridian_v1_admin, 7);
+
+/**
  * @generated from message meridian.v1.DrainRegion
  */
 export type DrainRegion = Message<"meridian.v1.DrainRegion"> & {
@@ -426,7 +467,7 @@ export type DrainRegion = Message<"meridian.v1.DrainRegion"> & {
  * Use `create(DrainRegionSchema)` to create a new message.
  */
 export const DrainRegionSchema: GenMessage<DrainRegion> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 7);
+  messageDesc(file_api_meridian_v1_admin, 8);
 
 /**
  * @generated from message meridian.v1.AddGroup
@@ -448,7 +489,7 @@ export type AddGroup = Message<"meridian.v1.AddGroup"> & {
  * Use `create(AddGroupSchema)` to create a new message.
  */
 export const AddGroupSchema: GenMessage<AddGroup> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 8);
+  messageDesc(file_api_meridian_v1_admin, 9);
 
 /**
  * @generated from message meridian.v1.RemoveGroup
@@ -465,7 +506,7 @@ export type RemoveGroup = Message<"meridian.v1.RemoveGroup"> & {
  * Use `create(RemoveGroupSchema)` to create a new message.
  */
 export const RemoveGroupSchema: GenMessage<RemoveGroup> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 9);
+  messageDesc(file_api_meridian_v1_admin, 10);
 
 /**
  * @generated from message meridian.v1.SetDuration
@@ -489,7 +530,7 @@ export type SetDuration = Message<"meridian.v1.SetDuration"> & {
  * Use `create(SetDurationSchema)` to create a new message.
  */
 export const SetDurationSchema: GenMessage<SetDuration> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 10);
+  messageDesc(file_api_meridian_v1_admin, 11);
 
 /**
  * AttestDestroyed states that a voter, a whole region or a group will never run
@@ -519,7 +560,7 @@ export type AttestDestroyed = Message<"meridian.v1.AttestDestroyed"> & {
  * Use `create(AttestDestroyedSchema)` to create a new message.
  */
 export const AttestDestroyedSchema: GenMessage<AttestDestroyed> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 11);
+  messageDesc(file_api_meridian_v1_admin, 12);
 
 /**
  * @generated from message meridian.v1.AddMember
@@ -536,7 +577,7 @@ export type AddMember = Message<"meridian.v1.AddMember"> & {
  * Use `create(AddMemberSchema)` to create a new message.
  */
 export const AddMemberSchema: GenMessage<AddMember> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 12);
+  messageDesc(file_api_meridian_v1_admin, 13);
 
 /**
  * @generated from message meridian.v1.RemoveMember
@@ -553,7 +594,7 @@ export type RemoveMember = Message<"meridian.v1.RemoveMember"> & {
  * Use `create(RemoveMemberSchema)` to create a new message.
  */
 export const RemoveMemberSchema: GenMessage<RemoveMember> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 13);
+  messageDesc(file_api_meridian_v1_admin, 14);
 
 /**
  * @generated from message meridian.v1.TransferLeadership
@@ -572,7 +613,7 @@ export type TransferLeadership = Message<"meridian.v1.TransferLeadership"> & {
  * Use `create(TransferLeadershipSchema)` to create a new message.
  */
 export const TransferLeadershipSchema: GenMessage<TransferLeadership> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 14);
+  messageDesc(file_api_meridian_v1_admin, 15);
 
 /**
  * @generated from message meridian.v1.GetNodeStatus
@@ -591,7 +632,7 @@ export type GetNodeStatus = Message<"meridian.v1.GetNodeStatus"> & {
  * Use `create(GetNodeStatusSchema)` to create a new message.
  */
 export const GetNodeStatusSchema: GenMessage<GetNodeStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 15);
+  messageDesc(file_api_meridian_v1_admin, 16);
 
 /**
  * AttestDiskCurrent is AttestStopped for the name of the receiving node alone.
@@ -606,7 +647,7 @@ export type AttestDiskCurrent = Message<"meridian.v1.AttestDiskCurrent"> & {
  * Use `create(AttestDiskCurrentSchema)` to create a new message.
  */
 export const AttestDiskCurrentSchema: GenMessage<AttestDiskCurrent> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 16);
+  messageDesc(file_api_meridian_v1_admin, 17);
 
 /**
  * AttestStopped states that no process of nodes runs, now or in the next minute, apart
@@ -626,7 +667,7 @@ export type AttestStopped = Message<"meridian.v1.AttestStopped"> & {
  * Use `create(AttestStoppedSchema)` to create a new message.
  */
 export const AttestStoppedSchema: GenMessage<AttestStopped> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 17);
+  messageDesc(file_api_meridian_v1_admin, 18);
 
 /**
  * FinishUpgrade lets a replica that runs with MERIDIAN_UPGRADE=manual agree to its group's
@@ -642,7 +683,7 @@ export type FinishUpgrade = Message<"meridian.v1.FinishUpgrade"> & {
  * Use `create(FinishUpgradeSchema)` to create a new message.
  */
 export const FinishUpgradeSchema: GenMessage<FinishUpgrade> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 18);
+  messageDesc(file_api_meridian_v1_admin, 19);
 
 /**
  * @generated from message meridian.v1.AdminResponse
@@ -707,7 +748,7 @@ export type AdminResponse = Message<"meridian.v1.AdminResponse"> & {
  * Use `create(AdminResponseSchema)` to create a new message.
  */
 export const AdminResponseSchema: GenMessage<AdminResponse> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 19);
+  messageDesc(file_api_meridian_v1_admin, 20);
 
 /**
  * @generated from message meridian.v1.PeerAddress
@@ -731,7 +772,7 @@ export type PeerAddress = Message<"meridian.v1.PeerAddress"> & {
  * Use `create(PeerAddressSchema)` to create a new message.
  */
 export const PeerAddressSchema: GenMessage<PeerAddress> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 20);
+  messageDesc(file_api_meridian_v1_admin, 21);
 
 /**
  * NodeStatus describes one role of one node.
@@ -920,7 +961,7 @@ export type NodeStatus = Message<"meridian.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 21);
+  messageDesc(file_api_meridian_v1_admin, 22);
 
 /**
  * SteeringStatus is what a gateway knows about its own speed.
@@ -955,7 +996,7 @@ export type SteeringStatus = Message<"meridian.v1.SteeringStatus"> & {
  * Use `create(SteeringStatusSchema)` to create a new message.
  */
 export const SteeringStatusSchema: GenMessage<SteeringStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 22);
+  messageDesc(file_api_meridian_v1_admin, 23);
 
 /**
  * StateSize describes the bytes of a group's sessions, locks and waiters.
@@ -999,7 +1040,7 @@ export type StateSize = Message<"meridian.v1.StateSize"> & {
  * Use `create(StateSizeSchema)` to create a new message.
  */
 export const StateSizeSchema: GenMessage<StateSize> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 23);
+  messageDesc(file_api_meridian_v1_admin, 24);
 
 /**
  * @generated from message meridian.v1.NodeDescription
@@ -1038,7 +1079,7 @@ export type NodeDescription = Message<"meridian.v1.NodeDescription"> & {
  * Use `create(NodeDescriptionSchema)` to create a new message.
  */
 export const NodeDescriptionSchema: GenMessage<NodeDescription> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 24);
+  messageDesc(file_api_meridian_v1_admin, 25);
 
 /**
  * @generated from message meridian.v1.ConsensusStatus
@@ -1115,7 +1156,7 @@ export type ConsensusStatus = Message<"meridian.v1.ConsensusStatus"> & {
  * Use `create(ConsensusStatusSchema)` to create a new message.
  */
 export const ConsensusStatusSchema: GenMessage<ConsensusStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 25);
+  messageDesc(file_api_meridian_v1_admin, 26);
 
 /**
  * @generated from message meridian.v1.LeaseStatus
@@ -1147,7 +1188,7 @@ export type LeaseStatus = Message<"meridian.v1.LeaseStatus"> & {
  * Use `create(LeaseStatusSchema)` to create a new message.
  */
 export const LeaseStatusSchema: GenMessage<LeaseStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 26);
+  messageDesc(file_api_meridian_v1_admin, 27);
 
 /**
  * @generated from message meridian.v1.NamespaceStatus
@@ -1219,7 +1260,7 @@ export type NamespaceStatus = Message<"meridian.v1.NamespaceStatus"> & {
  * Use `create(NamespaceStatusSchema)` to create a new message.
  */
 export const NamespaceStatusSchema: GenMessage<NamespaceStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 27);
+  messageDesc(file_api_meridian_v1_admin, 28);
 
 /**
  * @generated from message meridian.v1.RouteStatus
@@ -1263,7 +1304,7 @@ export type RouteStatus = Message<"meridian.v1.RouteStatus"> & {
  * Use `create(RouteStatusSchema)` to create a new message.
  */
 export const RouteStatusSchema: GenMessage<RouteStatus> = /*@__PURE__*/
-  messageDesc(file_api_meridian_v1_admin, 28);
+  messageDesc(file_api_meridian_v1_admin, 29);
 
 /**
  * @generated from enum meridian.v1.Role
