@@ -67,6 +67,7 @@ var entryPoints = map[string]limitKind{
 	`ADMIN admin{delete_namespace{name:"orders"}}`:         limitedByActionRate,
 	`ADMIN admin{move_namespace{name:"orders"}}`:           limitedByActionRate,
 	`ADMIN admin{set_failover_regions{name:"orders"}}`:     limitedByActionRate,
+	`ADMIN admin{set_history{name:"orders"}}`:              limitedByActionRate,
 	`ADMIN admin{drain_region{}}`:                          limitedByActionRate,
 	`ADMIN admin{add_group{}}`:                             limitedByActionRate,
 	`ADMIN admin{remove_group{}}`:                          limitedByActionRate,

@@ -69,7 +69,7 @@ func (r *Replica) getEntryStamp() (stamp lockstate.EntryStamp) {
 	// The time is in every entry, because a directory in the pipeline may enable a history.
 	if stamp.WallTime = r.grants.readWallClock().UnixMicro(); r.state.RecordsGrants() {
 		now := r.environment.Now()
-		for policy := range meridianv1.Policy(lockstate.PolicyCount) {
+		for policy := range lockstate.PolicyCount {
 			if r.getLeaseRemainder(policy, now) == 0 {
 				stamp.UnleasedPolicies |= 1 << policy
 			}

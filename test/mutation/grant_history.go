@@ -4,8 +4,8 @@ package main
 func init() {
 	const recorder = "regional/lockstate/grant_recorder.go"
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"HISTORY_COMMIT", recorder, "pending.lastIndex <= commitIndex && ", ""},
-		{"HISTORY_LEASE", recorder, " && pending.eventIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy]", ""},
-		{"HISTORY_SECONDARY", recorder, "t.tracker != nil && min(pending.dependency, ", "false && min(pending.dependency, "},
+		{"GRANTS_AWAIT_COMMIT", recorder, "pending.lastIndex <= commitIndex && ", ""},
+		{"GRANTS_AWAIT_LEASE", recorder, " && pending.eventIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy]", ""},
+		{"GRANTS_AWAIT_SECONDARY", recorder, "t.tracker != nil && min(pending.dependency, ", "false && min(pending.dependency, "},
 	}...)
 }

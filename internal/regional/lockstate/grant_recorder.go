@@ -272,11 +272,11 @@ func (t *Table) closeGrantBlock() {
 // isServed reports whether the events of pending precede any takeover, and outlast it if they concern the secondary.
 func (r *grantRecorder) isServed(pending *pendingBlock) bool {
 	t := r.table
-	if t.tracker != nil && min(pending.dependency, t.tracker.changedIndex) > t.tracker.releasedIndex { // Guard HISTORY_SECONDARY.
+	if t.tracker != nil && min(pending.dependency, t.tracker.changedIndex) > t.tracker.releasedIndex { // Guard GRANTS_AWAIT_SECONDARY.
 		return false
 	}
 	return pending.eventIndex == 0 ||
-		t.Namespace.SuspendedGroup == "" && pending.eventIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy] // Guard HISTORY_LEASE.
+		t.Namespace.SuspendedGroup == "" && pending.eventIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy] // Guard GRANTS_AWAIT_LEASE.
 }
 
 func (r *grantRecorder) releaseBlocks(isFinal func(*pendingBlock) bool) {
@@ -349,7 +349,7 @@ func (s *State) TakeGrantWork(context *Context, commitIndex uint64) (work GrantW
 	recording.hasReads = false
 	recording.busyRecorders = slices.DeleteFunc(recording.busyRecorders, func(r *grantRecorder) bool {
 		r.releaseBlocks(func(pending *pendingBlock) bool {
-			return pending.lastIndex <= commitIndex && r.isServed(pending) // Guard HISTORY_COMMIT.
+			return pending.lastIndex <= commitIndex && r.isServed(pending) // Guard GRANTS_AWAIT_COMMIT.
 		})
 		work.Reads = r.takeReadyReads(context, work.Reads)
 		recording.hasReads = recording.hasReads || len(r.reads) > 0
