@@ -5,6 +5,7 @@ import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
 import { parseEndpoint, readConfigFromEnvironment } from "./config.js";
 import { Elector, type ElectorOptions } from "./elector.js";
 import { MeridianError } from "./errors.js";
+import { followHistory, type HistoryOptions, type HistoryRecord, type HistoryUpdate, listHistory } from "./history.js";
 import { Query, type Reply } from "./query.js";
 import { Renewer } from "./renewer.js";
 import { Session, type SessionOptions, waitForAll } from "./session.js";
@@ -130,6 +131,19 @@ export class Client {
   }
 
   /**
+   * Yields the past and present grants of a lock, oldest first. A record whose token is 0 is a gap: a period from which
+   * grants may be missing. It rejects with FAILED_PRECONDITION if the namespace has no history.
+   */
+  listHistory(path: string, options: HistoryOptions = {}): AsyncGenerator<HistoryRecord, void> {
+    return listHistory(this.#readPage.bind(this), path, options);
+  }
+
+  /** Yields the starts and ends of grants after cursor in their order, and then waits for later ones. */
+  followHistory(path: string, cursor = "", options: HistoryOptions = {}): AsyncGenerator<HistoryUpdate, never> {
+    return followHistory(this.#readPage.bind(this), path, cursor, options);
+  }
+
+  /**
    * Yields the current state, then each change of holders or value. A slow consumer skips to the latest state. If the
    * watch is more than a few seconds behind, it yields the last state again with stale, and later one without it.
    */
@@ -226,9 +240,13 @@ export class Client {
     let page: ListPage | undefined;
     do {
       const list = { kind, prefix, pageSize: MAX_PAGE_SIZE, pageToken: page?.nextPageToken };
-      ({ page } = (await this.#runRead({ operation: Operation.LIST, namespace, list }, options)).response);
+      page = await this.#readPage({ operation: Operation.LIST, namespace, list }, options);
       if (page) yield* getEntries(page);
     } while (page?.nextPageToken.length);
+  }
+
+  async #readPage(request: RequestFields, options: CallOptions): Promise<ListPage | undefined> {
+    return (await this.#runRead(request, options)).response.page;
   }
 
   #createWatch(buildRequest: (cursor: string) => RequestFields, options: CallOptions): Watch {

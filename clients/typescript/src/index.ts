@@ -6,6 +6,7 @@ export { type Config, readConfigFromEnvironment, type TlsFiles } from "./config.
 export type { Elector, ElectorOptions } from "./elector.js";
 export { type ErrorCode, MeridianError } from "./errors.js";
 export type { Grant } from "./grant.js";
+export { EndCause, GapCause, type HistoryOptions, type HistoryRecord, type HistoryUpdate } from "./history.js";
 export type { AcquireOptions, Session, SessionOptions } from "./session.js";
 export type { ModeOptions } from "./validate.js";
 export type { HolderState, LockState, PrefixUpdate, SessionState, WaiterState } from "./wire.js";

@@ -5,6 +5,7 @@ from meridian._blocking.elector import Campaign, Elector, Leadership
 from meridian._blocking.listener import Candidacy, ElectionListener
 from meridian._blocking.session import Grant, Session
 from meridian._claim import Claim
+from meridian._core.history import HistoryRecord, HistoryUpdate
 from meridian._core.listing import SessionState, WaiterState
 from meridian._core.read import HolderState, LockState, PermitValidity
 from meridian._core.watch import PrefixUpdate
@@ -40,6 +41,8 @@ __all__ = [
     "FailedPreconditionError",
     "Grant",
     "HandoverError",
+    "HistoryRecord",
+    "HistoryUpdate",
     "HolderState",
     "InvalidArgumentError",
     "Leadership",

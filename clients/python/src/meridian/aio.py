@@ -2,10 +2,12 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
+from datetime import datetime
 from typing import TYPE_CHECKING, Any, Self
 
 from meridian._clock import read_clock
 from meridian._core.grant import Grant
+from meridian._core.history import HistoryFollower, HistoryRecord, HistoryUpdate, create_history_listing
 from meridian._core.listing import HOLDERS, LOCKS, SESSIONS, WAITERS, Listing, SessionState, WaiterState
 from meridian._core.read import HolderState, LockState, PermitValidity, Read
 from meridian._core.session import DEFAULT_TTL, ClientState, Session, wait_for_all
@@ -140,6 +142,29 @@ class Client:
     ) -> AsyncIterator[HolderState]:
         """Like list_locks, for every holder of those locks."""
         return Listing(self._state, HOLDERS, namespace, prefix, timeout, wait_for_availability).iterate_entries()
+
+    def list_history(
+        self,
+        path: str,
+        *,
+        prefix: bool = False,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        timeout: float | None = None,
+        wait_for_availability: bool = False,
+    ) -> AsyncIterator[HistoryRecord]:
+        """Yields the grants that were held at some time from since to until, and the gaps, oldest first.
+
+        With prefix, path is NAMESPACE/PREFIX. Raises FailedPreconditionError if the namespace has no history.
+        """
+        listing = create_history_listing(self._state, path, prefix, since, until, timeout, wait_for_availability)
+        return listing.iterate_entries()
+
+    def follow_history(
+        self, path: str, *, prefix: bool = False, since: datetime | None = None, cursor: str = ""
+    ) -> AsyncIterator[HistoryUpdate]:
+        """Yields the starts and ends of grants after cursor in their order, and then waits for later ones."""
+        return HistoryFollower(self._state, path, prefix, since, cursor).iterate_updates()
 
     def list_waiters(
         self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Iterator
+from datetime import datetime
 from functools import partial
 from typing import Generic, Self
 
@@ -12,6 +13,7 @@ from meridian._blocking.listener import ElectionListener, run_with_listener
 from meridian._blocking.loop_thread import LoopThread
 from meridian._blocking.session import Session
 from meridian._clock import read_clock
+from meridian._core.history import HistoryFollower, HistoryRecord, HistoryUpdate, create_history_listing
 from meridian._core.listing import HOLDERS, LOCKS, SESSIONS, WAITERS, Entry, Listing, SessionState, WaiterState
 from meridian._core.read import HolderState, LockState, PermitValidity
 from meridian._core.session import DEFAULT_TTL
@@ -148,6 +150,31 @@ class Client:
         return self._iterate_listing(
             Listing(self._client._state, HOLDERS, namespace, prefix, timeout, wait_for_availability)
         )
+
+    def list_history(
+        self,
+        path: str,
+        *,
+        prefix: bool = False,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        timeout: float | None = None,
+        wait_for_availability: bool = False,
+    ) -> Iterator[HistoryRecord]:
+        """Yields the grants that were held at some time from since to until, and the gaps, oldest first.
+
+        With prefix, path is NAMESPACE/PREFIX. Raises FailedPreconditionError if the namespace has no history.
+        """
+        return self._iterate_listing(
+            create_history_listing(self._client._state, path, prefix, since, until, timeout, wait_for_availability)
+        )
+
+    def follow_history(
+        self, path: str, *, prefix: bool = False, since: datetime | None = None, cursor: str = ""
+    ) -> Iterator[HistoryUpdate]:
+        """Yields the starts and ends of grants after cursor in their order, and then waits for later ones."""
+        follower = HistoryFollower(self._client._state, path, prefix, since, cursor)
+        return iter(lambda: self._thread.run_coroutine(follower.read_update), None)
 
     def list_waiters(
         self, namespace: str, prefix: str = "", *, timeout: float | None = None, wait_for_availability: bool = False

@@ -7,10 +7,12 @@ from typing import Generic, Self, TypeVar
 
 from meridian._core.read import HolderState, LockState, Read
 from meridian._core.session import ClientState
+from meridian._generated import history_pb2
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import MAX_NAME_SIZE, MAX_NAMESPACE_SIZE, check_text
 
 _MAX_PAGE_SIZE = 1000
+_MAX_PAGE_TOKEN_SIZE = 1024
 
 Entry = TypeVar("Entry")
 
@@ -110,12 +112,19 @@ class Listing(Generic[Entry]):
         prefix: str,
         timeout: float | None,
         wait_for_availability: bool,
+        *,
+        history: history_pb2.HistoryQuery | None = None,
+        page_token: str = "",
     ) -> None:
         self._client, self._kind = client, kind
         self._namespace = check_text("namespace", namespace, MAX_NAMESPACE_SIZE)
         self._timeout, self._wait_for_availability = timeout, wait_for_availability
         self._next_query: wire.ListQuery | None = wire.ListQuery(
-            kind=kind.wire_kind, prefix=check_text("prefix", prefix, MAX_NAME_SIZE), page_size=_MAX_PAGE_SIZE
+            kind=kind.wire_kind,
+            prefix=check_text("prefix", prefix, MAX_NAME_SIZE),
+            page_size=_MAX_PAGE_SIZE,
+            page_token=check_text("cursor", page_token, _MAX_PAGE_TOKEN_SIZE),
+            history=history,
         )
 
     async def read_page(self) -> list[Entry]:

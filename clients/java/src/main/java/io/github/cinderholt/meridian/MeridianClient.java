@@ -68,6 +68,15 @@ public interface MeridianClient extends AutoCloseable {
   /** Like {@link #listLocks}, for every holder of those locks. */
   Listing<HolderState> listHolders(String namespace, String prefix, CallOptions options);
 
+  /**
+   * Lists past and present grants, and the gaps, oldest first. Unlike other listings, it outlasts a
+   * change of leader, and {@code FAILED_PRECONDITION} means that the namespace has no history.
+   */
+  Listing<HistoryRecord> listHistory(HistoryQuery query, CallOptions options);
+
+  /** Follows the events after {@code cursor}, which is empty for the start of the history. */
+  HistoryFollower followHistory(HistoryQuery query, String cursor, CallOptions options);
+
   /** Like {@link #listLocks}, for the waiters of those locks. */
   Listing<WaiterState> listWaiters(String namespace, String prefix, CallOptions options);
 

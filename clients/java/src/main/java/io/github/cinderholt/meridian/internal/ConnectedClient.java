@@ -6,6 +6,9 @@ import io.github.cinderholt.meridian.ClientConfig;
 import io.github.cinderholt.meridian.ElectionListener;
 import io.github.cinderholt.meridian.Elector;
 import io.github.cinderholt.meridian.ElectorConfig;
+import io.github.cinderholt.meridian.HistoryFollower;
+import io.github.cinderholt.meridian.HistoryQuery;
+import io.github.cinderholt.meridian.HistoryRecord;
 import io.github.cinderholt.meridian.HolderState;
 import io.github.cinderholt.meridian.Listing;
 import io.github.cinderholt.meridian.LockState;
@@ -23,6 +26,7 @@ import io.github.cinderholt.meridian.internal.core.ClientState;
 import io.github.cinderholt.meridian.internal.core.LagMonitor;
 import io.github.cinderholt.meridian.internal.core.LockWatch;
 import io.github.cinderholt.meridian.internal.core.Outcome;
+import io.github.cinderholt.meridian.internal.core.HistoryReads;
 import io.github.cinderholt.meridian.internal.core.PagedListing;
 import io.github.cinderholt.meridian.internal.core.PrefixWatch;
 import io.github.cinderholt.meridian.internal.core.Read;
@@ -34,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -99,6 +104,16 @@ public final class ConnectedClient implements MeridianClient {
       String path, long token, int permitCount, CallOptions options) throws InterruptedException {
     CallOptions permitOptions = options.withPermits(permitCount);
     return startCall(() -> Read.startPermitValidation(channel, path, token, permitOptions)).await();
+  }
+
+  @Override
+  public Listing<HistoryRecord> listHistory(HistoryQuery query, CallOptions options) {
+    return HistoryReads.listRecords(state, query, options);
+  }
+
+  @Override
+  public HistoryFollower followHistory(HistoryQuery query, String cursor, CallOptions options) {
+    return new HistoryReads(state, query, Objects.requireNonNull(cursor, "cursor"), options);
   }
 
   @Override

@@ -49,6 +49,17 @@ public final class PagedListing<T> implements Listing<T> {
 
   public PagedListing(
       ClientState client, Kind<T> kind, String namespace, String prefix, CallOptions options) {
+    this(client, kind, namespace, prefix, Wire.ListQuery.getDefaultInstance(), options);
+  }
+
+  /** Takes the other fields of the first query from {@code list}. */
+  PagedListing(
+      ClientState client,
+      Kind<T> kind,
+      String namespace,
+      String prefix,
+      Wire.ListQuery list,
+      CallOptions options) {
     this.client = client;
     this.kind = kind;
     this.options = options;
@@ -56,6 +67,7 @@ public final class PagedListing<T> implements Listing<T> {
     request
         .setNamespace(Arguments.checkText("namespace", namespace, LockNames.MAX_NAMESPACE_SIZE))
         .getListBuilder()
+        .mergeFrom(list)
         .setKind(kind.wireKind)
         .setPrefix(Arguments.checkText("prefix", prefix, Arguments.MAX_NAME_SIZE))
         .setPageSize(MAX_PAGE_SIZE);
