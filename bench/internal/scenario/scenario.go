@@ -77,6 +77,7 @@ func ListScenarios() []Scenario {
 		{Name: "peak", Description: "T1: the whole peak load", loadsAllRegions: true, run: runPeak},
 		{Name: "hot-peak", Description: "T1: the hot region's share of the peak load", run: runPeak},
 		{Name: "hot-peak-agents", Description: "T1: the same through host agents, with 40 instances each", run: runPeakThroughAgents},
+		{Name: "hot-peak-history", Description: "T23: the same, with a history of every grant", run: runPeakWithHistory},
 		{Name: "renewals", Description: "T6: steady and synchronized renewals, then a gateway dies", loadsAllRegions: true, run: runRenewals},
 		{Name: "renewals-1000", Description: "T6: in 1,000 namespaces instead of 20", loadsAllRegions: true, run: runRenewalsInManyNamespaces},
 		{Name: "mixed", Description: "T16: a tenth of the peak in 1,000 namespaces, with long names, reads, watches and waits", loadsAllRegions: true, run: runMixed},
