@@ -5,7 +5,7 @@ func init() {
 	const recorder = "regional/lockstate/grant_recorder.go"
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"GRANTS_AWAIT_COMMIT", recorder, "pending.lastIndex <= commitIndex && ", ""},
-		{"GRANTS_AWAIT_LEASE", recorder, " && pending.eventIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy]", ""},
+		{"GRANTS_AWAIT_LEASE", recorder, " && pending.lastIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy]", ""},
 		{"GRANTS_AWAIT_SECONDARY", recorder, "t.tracker != nil && min(pending.dependency, ", "false && min(pending.dependency, "},
 	}...)
 }

@@ -17,9 +17,7 @@ import (
 )
 
 const (
-	// A segment below minSegmentSize is rewritten with the next block, unless it would then last
-	// longer than one part in retentionDivisor of the retention.
-	minSegmentSize   = 8 << 10
+	// No merged segment lasts longer than one part in retentionDivisor of the retention.
 	retentionDivisor = 16
 	// segmentOverhead is about the size of a GrantSegment on disk.
 	segmentOverhead = 128
@@ -108,7 +106,7 @@ func copyBlockHeader(block *peerpb.GrantBlock) *peerpb.GrantBlock {
 // insertSegment requires that h lacks the whole range of block.
 func (b *segmentBuilder) insertSegment(h *history, block *peerpb.GrantBlock, records []grantlog.Record) {
 	previous := h.findSegment(block.After)
-	if previous != nil && previous.RawSize < minSegmentSize &&
+	if previous != nil && previous.RawSize < grantlog.MinSegmentSize &&
 		(block.EndedAtUs-previous.Block.StartedAtUs)/1000 < int64(h.Settings.RetentionMs/retentionDivisor) {
 		records = h.mergeRecords(previous, records)
 		h.deleteSegment(previous)

@@ -12,6 +12,9 @@ import (
 // MaxBlockSize is the size of encoded records from which a block takes no further log entry.
 const MaxBlockSize = 4 << 20
 
+// MinSegmentSize is the size below which an archive merges a block with the next one.
+const MinSegmentSize = 8 << 10
+
 // Archive stores the histories of one replica. Its methods block on the disk.
 type Archive interface {
 	// Write stores what it lacks of writes, and deletes what exceeds a history's limits at the wall time now.

@@ -69,9 +69,7 @@ func (t *Table) listHistory(c *call) {
 }
 
 func (r *grantRecorder) queueRead(read *HistoryRead, revision int64) {
-	if read.revision = revision; revision > r.open.block.After {
-		r.closeBlock()
-	}
+	read.revision = revision
 	r.reads, r.table.shared.grants.hasReads = append(r.reads, read), true
 	r.markBusy()
 }

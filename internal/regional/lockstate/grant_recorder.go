@@ -20,6 +20,8 @@ import (
 const (
 	// blockDuration is how long a block takes further events, unless a read waits for it.
 	blockDuration = time.Second
+	// awaitedBlockDuration keeps frequent reads from dividing a busy history into many segments, which would slow later reads.
+	awaitedBlockDuration = 200 * time.Millisecond
 	// maxPendingGrantSize bounds the memory of a group's closed blocks. Further ones become a gap.
 	maxPendingGrantSize = 64 << 20
 	// heldScanBudget is the number of slots that one tick visits for grants from before the recording.
@@ -72,12 +74,13 @@ type grantRecorder struct {
 	identity, label []byte
 }
 
-// pendingBlock is final once the log has committed lastIndex, a leader has had the lease at eventIndex
-// or later, and the secondary has the changes up to dependency.
+// pendingBlock is final once the log has committed lastIndex, a leader has had the lease at that entry
+// or later, and the secondary has the changes up to dependency. That holds for a block without events too:
+// a log that has lost entries would otherwise deny the grants in them.
 type pendingBlock struct {
-	block                             *peerpb.GrantBlock
-	heldRecords                       []byte
-	lastIndex, eventIndex, dependency uint64
+	block                 *peerpb.GrantBlock
+	heldRecords           []byte
+	lastIndex, dependency uint64
 }
 
 func (b *pendingBlock) getSize() int { return len(b.block.Records) + len(b.heldRecords) }
@@ -228,7 +231,7 @@ func (r *grantRecorder) estimateStart(index lockstore.LockSlot) int64 {
 
 func (r *grantRecorder) appendEvent(record *grantlog.Record) {
 	context, block := r.table.getContext(), r.open.block
-	block.Records, r.open.eventIndex = grantlog.AppendRecord(block.Records, grantlog.GetBase(block), record), context.Index
+	block.Records = grantlog.AppendRecord(block.Records, grantlog.GetBase(block), record)
 	if r.openedAt == 0 {
 		r.openedAt = context.Now
 		r.markBusy()
@@ -275,8 +278,7 @@ func (r *grantRecorder) isServed(pending *pendingBlock) bool {
 	if t.tracker != nil && min(pending.dependency, t.tracker.changedIndex) > t.tracker.releasedIndex { // Guard GRANTS_AWAIT_SECONDARY.
 		return false
 	}
-	return pending.eventIndex == 0 ||
-		t.Namespace.SuspendedGroup == "" && pending.eventIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy] // Guard GRANTS_AWAIT_LEASE.
+	return t.Namespace.SuspendedGroup == "" && pending.lastIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy] // Guard GRANTS_AWAIT_LEASE.
 }
 
 func (r *grantRecorder) releaseBlocks(isFinal func(*pendingBlock) bool) {
@@ -319,6 +321,13 @@ func (s *State) RestartGrantScans() {
 	}
 }
 
+func (r *grantRecorder) isBlockDue(now clock.Instant) bool {
+	if slices.ContainsFunc(r.reads, func(read *HistoryRead) bool { return read.revision > r.open.block.After }) {
+		return len(r.open.block.Records) < grantlog.MinSegmentSize || now.Sub(r.openedAt) >= awaitedBlockDuration
+	}
+	return r.openedAt != 0 && now.Sub(r.openedAt) >= blockDuration
+}
+
 // TickGrantRecorders closes the blocks that are due.
 func (s *State) TickGrantRecorders(context *Context) {
 	s.context = context
@@ -327,7 +336,7 @@ func (s *State) TickGrantRecorders(context *Context) {
 		if r.isScanning && budget > 0 {
 			budget = r.scanHeldGrants(budget)
 		}
-		if r.openedAt != 0 && r.table.recorder == r && context.Now.Sub(r.openedAt) >= blockDuration {
+		if r.table.recorder == r && r.isBlockDue(context.Now) {
 			r.closeBlock()
 		}
 	}

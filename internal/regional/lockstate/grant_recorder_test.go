@@ -117,6 +117,7 @@ func TestHistoryOmitsGrantsAfterTheEndOfTheLease(t *testing.T) {
 	for _, isTakenOver := range []bool{false, true} {
 		f := newHistoryFixture(t, newFixture(t))
 		f.enableHistory()
+		f.archiveGrants(f.context.Index)
 		f.context.Stamp.UnleasedPolicies = 1 << meridianv1.Policy_POLICY_ANY_PEER
 		f.acquire(1, "a")
 		require.Empty(t, f.archiveGrants(f.context.Index))
@@ -131,10 +132,24 @@ func TestHistoryOmitsGrantsAfterTheEndOfTheLease(t *testing.T) {
 	}
 }
 
+func TestGapCoversTheEntriesThatALogHasLost(t *testing.T) {
+	f := newHistoryFixture(t, newFixture(t))
+	f.enableHistory()
+	f.acquire(1, "a")
+	f.archiveGrants(f.context.Index)
+	// The log is restored an hour later. It has no lease, but a session still raises its revision.
+	f.context.Stamp = EntryStamp{testWallTime + time.Hour.Microseconds(), 1 << meridianv1.Policy_POLICY_ANY_PEER}
+	f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_OPEN_SESSION, SessionId: 2})
+	f.applyView(3, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 3, History: newHistorySettings()})
+	require.Equal(t, "GAP_CAUSE_TAKEOVER", f.listHistory()[2])
+	require.EqualValues(t, testWallTime, f.response.Page.History[2].GrantedAtUs)
+}
+
 func TestHistoryEndsTheGrantsOfALostTable(t *testing.T) {
 	f := newHistoryFixture(t, newFixture(t))
 	f.enableHistory()
 	f.acquire(1, "a")
+	f.archiveGrants(f.context.Index)
 	f.applyView(3, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 3, History: newHistorySettings()})
 	f.acquire(2, "a")
 	require.Equal(t, []string{"GAP_CAUSE_NOT_ENABLED", "a session-b END_CAUSE_UNKNOWN", "GAP_CAUSE_TAKEOVER", "a session-c END_CAUSE_UNSPECIFIED"}, f.listHistory())
