@@ -16,6 +16,7 @@ func init() {
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"EARLY_NO_CAPTURE", "consensus/replication/snapshots.go", "if m.HasUncommittedState() {", "if false {"},
+		{"EARLY_SAME_DATA", "consensus/replication/member.go", "m.applyEarly(earlyData)", "m.applyEarly(m.findEarlyData())"},
 		{"EARLY_COMMANDS", "regional/early_apply.go", "return earlyTerms{} // Guard", "// Guard"},
 		{"EARLY_COPIES", "regional/held_replies.go", "o.earlyIndex > o.commitIndex {", "false {"},
 		{"EARLY_TABLES", "regional/early_apply.go", "r.leadership.earlyView.isAllowed && ", ""},

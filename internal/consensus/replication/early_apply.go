@@ -21,7 +21,7 @@ import (
 // EarlyApply is the part of a state machine that can take an entry before its commit. It must reveal
 // nothing of such an entry until CommitEntry, or until a majority has synced it (sync_notices.go).
 type EarlyApply interface {
-	// MayApplyEarly is called for the leader's proposal that follows the state.
+	// MayApplyEarly is called for the leader's proposal that follows the state. Its result may depend on the clock.
 	MayApplyEarly(index uint64) bool
 	// CommitEntry takes the place of StateMachine.Apply for an entry that was applied early.
 	CommitEntry(index uint64)
@@ -79,6 +79,7 @@ func (m *Member) applyEarly(data []byte) {
 }
 
 // findEarlyData returns nil unless the log's entry that follows the state may be applied now.
+// A second call may return nil even if the member has not changed, so the caller must apply the result that it has tested.
 func (m *Member) findEarlyData() []byte {
 	if !m.mayApplyEarly() {
 		return nil

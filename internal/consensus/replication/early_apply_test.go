@@ -14,6 +14,9 @@ import (
 )
 
 func (n *testNode) MayApplyEarly(index uint64) bool {
+	if n.onMayApplyEarly != nil {
+		n.onMayApplyEarly()
+	}
 	return n.appliesEarly && index == uint64(n.member.early.proposedIndex)
 }
 
@@ -53,6 +56,22 @@ func findLeader(t *testing.T, nodes []*testNode) *testNode {
 	}
 	require.FailNow(t, "no node leads")
 	return nil
+}
+
+// A regional leader's answer depends on the clock, so it can change between any two calls.
+func TestEntryIsAppliedOnceIfEarlyApplicationEndsDuringAFlush(t *testing.T) {
+	for allowedCallCount := range 6 {
+		g, leader, _ := startGroup(t)
+		callCount := 0
+		leader.onMayApplyEarly = func() {
+			callCount++
+			leader.appliesEarly = callCount <= allowedCallCount
+		}
+		require.True(t, leader.member.Propose([]byte("x")))
+		leader.member.Flush()
+		g.runFor(exchangeTime)
+		require.Equal(t, "x", leader.state, "allowedCallCount is %d", allowedCallCount)
+	}
 }
 
 func TestDeposedLeaderKeepsAnEarlyEntryThatCommits(t *testing.T) {

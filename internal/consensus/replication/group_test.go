@@ -54,6 +54,8 @@ type testNode struct {
 	// appliesEarly makes a leader apply each entry early, and ask for the notices that their senders keep in notices.
 	appliesEarly bool
 	notices      []*peerpb.LogProgress
+	// onMayApplyEarly, if set, precedes each read of appliesEarly by the member.
+	onMayApplyEarly func()
 	testAttachments
 }
 

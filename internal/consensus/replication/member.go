@@ -217,12 +217,18 @@ func (m *Member) FlushUpTo(maxAppliedSize int) (appliedSize int) {
 		if !m.node.HasReady() {
 			m.startWrite()
 		}
-		if !m.node.HasReady() && m.findEarlyData() == nil {
+		var earlyData []byte
+		hasReady := m.node.HasReady()
+		if !hasReady {
+			earlyData = m.findEarlyData()
+		}
+		if !hasReady && earlyData == nil {
 			m.releaseIncomingSnapshot()
 			if m.IsStoreForeign() {
 				m.refreshHardwareIDs(m.environment.Now()) // A new voter may be named before the next tick.
 			}
-			if m.maintainSnapshots(); m.findEarlyData() == nil {
+			m.maintainSnapshots()
+			if earlyData = m.findEarlyData(); earlyData == nil {
 				return appliedSize
 			}
 		}
@@ -232,10 +238,9 @@ func (m *Member) FlushUpTo(maxAppliedSize int) (appliedSize int) {
 			m.environment.RunInBackground(func() error { return nil }, func(error) {})
 			return appliedSize
 		}
-		if !m.node.HasReady() {
-			data := m.findEarlyData()
-			m.applyEarly(data)
-			appliedSize += len(data)
+		if earlyData != nil && !m.node.HasReady() {
+			m.applyEarly(earlyData) // Guard EARLY_SAME_DATA
+			appliedSize += len(earlyData)
 			continue
 		}
 		size, err := m.node.HandleReady(m.startWrite)
