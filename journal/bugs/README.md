@@ -48,6 +48,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)
 - [The answer to an earlier request finished the standby probe](earlier-answer-finished-the-probe.md)
 - [ABANDON_SESSION could shorten a holder's time to stop](early-abandonment.md)
+- [A leader applied an entry without its data](early-apply-of-no-data.md)
 - [Membership commands succeeded too early](early-membership-success.md)
 - [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
 - [Every member sent its list of elections to each slow new leader](election-list-uploads.md)
