@@ -62,6 +62,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [A lock for client-go's leader election](kubernetes-lock.md)
 - [Machine IDs and keys in a pod](kubernetes-machine-ids.md)
 - [Packaging: Kubernetes, systemd and the test server](kubernetes.md)
+- [Choosing a leader under load](leader-choice.md)
 - [Lease acceptors](lease-acceptors.md)
 - [The cost of an idle cluster and of light traffic](light-load.md)
 - [Known issues that became limits of the fault model](limits-without-a-fix.md)

@@ -28,8 +28,32 @@ The suspected queue was not the main wait. Renewals waited **after** their confi
 3. **Every heartbeat repeated the round,** and followers recorded each copy: 3 to 10 times the needed bytes with two followers, and more for slower confirmations. Larger rounds would have multiplied that. Heartbeats now name a round that was sent before.
 4. **The log's pipeline was bounded in bytes.** An entry took a whole batch of 256 KiB, and 16 were in flight. On a slow machine a heartbeat then waited for half a second, which failed quorum checks too.
    Entries and the pipeline are now bounded in measured apply time, and a pass with a backlog applies one slice.
+5. **A follower applied all that it had received in one pass,** which is up to 4 MiB when it catches up. Further appends now wait while it applies 80 ms at a time. Without that, all 10 seeds of `sessions-outlast-catch-up` failed.
 
-The first three together did not save the sessions at that slowdown. The last was not measured alone on processes. The simulator's `sessions-outlast-*` scenarios model a replica's time for each request.
+The first three together did not save the sessions at that slowdown. The fourth was not measured alone on processes. The simulator's `sessions-outlast-*` scenarios model a replica's time for each request.
+
+## The heal
+
+`region-return` with the same sleep, 60,000 sessions of 4 s and 36,000 operations/s. All 15 servers and five generators shared the five CPUs with other work, so the p99 was 400 to 500 ms before any fault. One run each:
+
+| Build | Unrelated locks lost | New owner's local p99 after the heal, s | Elections |
+|---|---|---|---|
+| Before | 11,900 | 10.5 | 4 |
+| Changes 1 to 4, and [the rule for handovers](leader-choice.md) | 88 | 2.6 | 2 |
+
+Those elections were no handovers. Reading the code for their cause led to the fifth change.
+
+## The price
+
+A shorter pipeline leaves a very slow group idle at times. Goodput is with the sleeping apply at 1.5 times its capacity, one or two runs each. The losses are in the simulator's three scenarios, with a TTL of 1 s.
+
+| Entry; pipeline, ms of apply time | Operations/s | Seeds of 30 that fail |
+|---|---|---|
+| Unbounded | 18,000 to 25,000 | not run |
+| 10; 160 | 20,000 to 24,000 | 3 |
+| **5; 80** | 13,500 to 21,000 | 0 |
+
+We kept the locks, for about a fifth of that goodput. Below 40 ns per byte, 16 entries of 128 KiB fit as before. A healthy server needs 8 to 30.
 
 ## Not kept
 
@@ -44,4 +68,4 @@ The first three together did not save the sessions at that slowdown. The last wa
 
 - A session needs about two rounds, so at most 0.5 s in that run. A TTL of 1 s can still be lost on a machine that slow.
 - Raft hands out committed entries in units of 64 KiB, and a batch is divided only between connections. Those are the shortest passes.
-- Renewals that alone need over half of the leader's thread exceed its capacity. That is about 200,000 per second at the speed of those machines.
+- Renewals that alone exceed the leader's capacity [delay the others of their gateway](../docs/known-issues/session-outlasts-renewals-above-capacity.md). Fairness among identities would need the leader to divide their batches.

@@ -47,3 +47,7 @@ func TestPinnedNamespaceServesAfterALongStopDuringASplit(t *testing.T) {
 func TestLockSurvivesRebootsOfAllOtherRegionsWithAMachineDownInEach(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RebootedPeersWithMachinesDown)
 }
+
+func TestSessionOutlastsRenewalsAboveCapacity(t *testing.T) {
+	expectSeededFailure(t, simulation.RenewalsAboveCapacity, 1)
+}

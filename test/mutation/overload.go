@@ -5,6 +5,7 @@ func init() {
 	livenessMutations = append(livenessMutations, []mutation{
 		{"entry-apply-time", "flowcontrol/applymeter.go", "return max(m.cost, minApplyCost)", "return minApplyCost"},
 		{"follower-flush-size", "regional/apply_slices.go", "r.member.SetMaxFlushSize(r.applyMeter.GetPipelineSize())", ""},
+		{"successor-ranks", "regional/placement.go", "p.rankSuccessors(now)", ""},
 		{"HANDOVER_NEEDS_GAIN", "regional/placement.go", "if !p.speed.isSaturated && (speedup == 0 || speedup >= 1) {", "if true {"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
