@@ -12,6 +12,7 @@ func init() {
 	livenessMutations = append(livenessMutations, []mutation{
 		{"EARLY_STALLED_CAPTURE", "consensus/replication/rollback.go", "return m.captureFromLog()", "return nil"},
 		{"early-renewals-not-held", "regional/held_replies.go", " || lane == peerpb.Lane_LANE_CONTROL", ""},
+		{"early-renewals-not-logged-in-stall", "regional/lockstate/renewals.go", " && !c.IsCommitStalled {", " {"},
 		{"early-reply-confirmation", "regional/leadership.go", "r.outbox.confirmEarlyReplies()", ""},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{

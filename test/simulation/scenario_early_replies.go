@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
 
@@ -15,6 +16,7 @@ func init() {
 		Scenario{"early-reply-without-notices", runEarlyReplyWithoutNotices},
 		Scenario{"early-apply-needs-snapshot", runEarlyApplyNeedsSnapshot},
 		Scenario{"early-apply-with-stalled-disks", runEarlyApplyWithStalledDisks},
+		Scenario{"ended-session-with-stalled-disks", runEndedSessionWithStalledDisks},
 	)
 }
 
@@ -166,5 +168,45 @@ func runEarlyApplyWithStalledDisks(s *simulation) {
 	s.waitForEarlyApply(g)
 	s.runFor(3 * ttl)
 	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runEndedSessionWithStalledDisks stalls the followers' disks under a write, while a gRPC or HTTP caller renews a live
+// session and an ended one in one call.
+//
+// Expected: the live session is renewed at once, and the other is not reported as expired until that write commits.
+func runEndedSessionWithStalledDisks(s *simulation) {
+	const liveID, endedID, stallDuration = 1, 2, time.Second
+	g, _, followers := s.startGroupScript(3)
+	executeCall := func(request *meridianv1.Request) (response *meridianv1.Response) {
+		request.Namespace = scriptNamespace
+		s.listGateways("a")[0].executeCall(request, func(received *meridianv1.Response, _ time.Duration) { response = received })
+		s.runFor(2 * exchangeTime)
+		if response == nil || response.Status != meridianv1.Status_STATUS_OK {
+			s.failCheck(checkLiveness, "{%v} has the response {%v} after %s", request, response, 2*exchangeTime)
+		}
+		return response
+	}
+	opened := executeCall(&meridianv1.Request{
+		Operation: meridianv1.Operation_OPERATION_OPEN_SESSION, SessionId: liveID, Attach: &meridianv1.Attach{Nonce: 1, TtlMs: uint32(scriptDuration.Milliseconds())},
+	})
+	expectRenewal := func(isEndFinal bool) {
+		response := executeCall(&meridianv1.Request{
+			Operation: meridianv1.Operation_OPERATION_RENEW, SingleUse: true,
+			SessionIds: []uint64{endedID, liveID}, Incarnations: []uint64{opened.Incarnation, opened.Incarnation},
+		})
+		s.expectCondition(response.Renewals[0] == 0 && response.Renewals[1] != 0 && response.ValidityMs > 0 && response.Stale != isEndFinal,
+			"{%v} renews only the live session, and has stale=%t", response, !isEndFinal)
+	}
+	stallEndsAt := s.now + stallDuration
+	for _, follower := range followers {
+		follower.stalledUntil = stallEndsAt
+	}
+	s.addWaiter("a")
+	s.waitForEarlyApply(g)
+	s.runFor(stallDuration / 5)
+	expectRenewal(false)
+	s.runFor(stallEndsAt + exchangeTime - s.now)
+	expectRenewal(true)
 	s.finishScript()
 }

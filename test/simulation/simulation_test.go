@@ -61,6 +61,11 @@ func TestRandomRejoins(t *testing.T) {
 	require.Positive(t, totals["rejoin steps of a ROLE_VOTER"])
 }
 
+func TestRandomEarlyReplies(t *testing.T) {
+	t.Parallel()
+	requireEvents(t, runSeeds(t, RandomEarlyReplies, 12), "stranded early entries", "state rollbacks", "durability checks")
+}
+
 func TestRandomMistakes(t *testing.T) {
 	t.Parallel()
 	requireEvents(t, runSeeds(t, RandomMistakes, 10), "restores", "rollbacks of a majority", "grants after a mistake")

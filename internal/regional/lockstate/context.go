@@ -46,6 +46,8 @@ type Context struct {
 	SharedAt clock.Instant
 	// UncommittedSince is when a leader proposed the first uncommitted entry that it has applied, or 0.
 	UncommittedSince clock.Instant
+	// IsCommitStalled is set once that entry has waited for so long that a further one would probably wait too.
+	IsCommitStalled bool
 	// LeaseMilliseconds is how long each lease runs from Now on a client's clock.
 	LeaseMilliseconds [PolicyCount]uint32
 	// NoLeaseStatus answers requests for a namespace whose lease does not run.

@@ -156,10 +156,13 @@ func (r *currentRules) suspendAcquisitions(list *statepb.AcquisitionList) {
 
 func (r *currentRules) sendEvents() {
 	for _, reported := range r.records.TakeEvents() {
+		if context := r.table.getContext(); reported.NotificationCount != 0 && context.Output != nil {
+			r.table.liveness.get(reported.Key.Session).notifiedAt = context.Now
+		}
 		switch {
 		case reported.Kind == locktable.EventRetained:
 			r.recordRetention(reported)
-		case r.table.getContext().Output == nil:
+		case r.table.getContext().Output == nil, reported.Kind == locktable.EventCounted:
 		case reported.Kind == locktable.EventOffered:
 			r.sendOffer(reported)
 		case reported.Kind == locktable.EventBlocking:

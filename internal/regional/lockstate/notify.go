@@ -34,7 +34,6 @@ func (t *Table) sendNotifications(context *Context) {
 
 // sendEvent addresses event to a session, and sends it if this replica leads and route is known.
 func (t *Table) sendEvent(index lockstore.SessionSlot, route Route, event *meridianv1.Response, dependency uint64) {
-	t.liveness.get(index).notifiedAt = t.getContext().Now
 	if context := t.getContext(); context.Output != nil && route.Gateway != 0 {
 		record, sent := t.Sessions.Get(index), &context.event // event stays on its caller's stack.
 		*sent = meridianv1.Response{

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 func TestRenewalCountsNoUncommittedNotification(t *testing.T) {
@@ -34,4 +35,24 @@ func TestCallerLearnsOfASessionsEndOnlyThroughTheLogWhileThatMayBeUncommitted(t 
 	renewal.SingleUse = true
 	require.Equal(t, []uint64{0}, f.read(renewal).Renewals)
 	require.Len(t, f.entries, entryCount+1)
+}
+
+func TestRenewalOmitsAnUncommittedNotificationThatHasNoEvent(t *testing.T) {
+	for name, request := range map[string]*meridianv1.Request{
+		"disconnection": {Operation: meridianv1.Operation_OPERATION_DISCONNECT, SessionId: 2},
+		"cancellation":  {Operation: meridianv1.Operation_OPERATION_CANCEL, SessionId: 2, Name: "b", AcquireId: 99, SingleUse: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.acquire(1, "a")
+			incarnation := f.acquire(2, "a").Incarnation
+			f.advanceClock(time.Millisecond)
+			f.context.UncommittedSince = f.context.Now
+			f.apply(&statepb.Command{Kind: &statepb.Command_Batch{Batch: f.buildBatch(request)}})
+			require.Equal(t, []uint64{1}, f.read(buildRenewal(2, incarnation)).Renewals)
+
+			f.context.UncommittedSince = 0
+			require.Equal(t, []uint64{2}, f.read(buildRenewal(2, incarnation)).Renewals)
+		})
+	}
 }

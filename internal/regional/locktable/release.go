@@ -88,10 +88,9 @@ func (t *Table) Cancel(
 		t.cancelLocks(sessionIndex, command, t.ListGrantedNames(sessionIndex, command.AcquireID))
 	}
 	if command.IsSingleUse {
-		owner := t.Sessions.Edit(sessionIndex)
-		owner.NotificationCount++ // Another sender that awaits the acquisition asks again.
+		t.countNotification(sessionIndex) // Another sender may await the acquisition.
 		if !t.IsUsedID(sessionIndex, command.AcquireID) {
-			failure = t.checkGrowth(owner.Identity, true)
+			failure = t.checkGrowth(t.Sessions.Get(sessionIndex).Identity, true)
 		}
 		if failure == nil {
 			t.RecordUsedID(sessionIndex, command.AcquireID)

@@ -126,9 +126,8 @@ func (t *Table) listAcquisitions(sessionIndex lockstore.SessionSlot) (acquisitio
 // their places in their queues. It counts as a notification, so that a live client sends them again, which clears the
 // mark.
 func (t *Table) Disconnect(sessionIndex lockstore.SessionSlot) {
-	record := t.Sessions.Edit(sessionIndex)
-	record.IsDisconnected = true
-	record.NotificationCount++
+	t.Sessions.Edit(sessionIndex).IsDisconnected = true
+	t.countNotification(sessionIndex)
 	for _, a := range t.listAcquisitions(sessionIndex) {
 		switch first := t.Waiters.Get(a[0]); {
 		case first.IsSingleUse:

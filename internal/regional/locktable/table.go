@@ -40,6 +40,8 @@ const (
 	EventBlocking
 	// EventRetained is a grant that has outlasted its holder.
 	EventRetained
+	// EventCounted is a notification without a message. The client sees the gap at its next renewal.
+	EventCounted
 )
 
 // Grant is what an acquisition gets. Slot is 0 unless it is a permit.
@@ -81,6 +83,11 @@ func (t *Table) notifyClient(kind eventKind, record *lockstore.Waiter, granted G
 	owner := t.Sessions.Edit(record.Session)
 	owner.NotificationCount++
 	t.events = append(t.events, Event{kind, record.WaiterKey, record.Sender, granted, owner.NotificationCount, record.AllNames != 0})
+}
+
+// countNotification makes the senders of a session repeat their waiting acquisitions.
+func (t *Table) countNotification(sessionIndex lockstore.SessionSlot) {
+	t.notifyClient(EventCounted, &lockstore.Waiter{WaiterKey: lockstore.WaiterKey{Session: sessionIndex}}, Grant{})
 }
 
 // checkGrowth returns a rejection if identity may not add records, or the table may issue no token.
