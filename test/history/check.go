@@ -49,13 +49,15 @@ func Check(records []*Record, options Options) *Report {
 	c.indexLocks()
 	for _, path := range slices.Sorted(maps.Keys(c.locks)) {
 		lock := c.locks[path]
-		if c.checkHolders(lock); lock.hasModes {
-			c.checkModes(lock)
-			continue
-		}
-		c.checkReads(lock)
+		c.checkHolders(lock)
 		c.checkStaleness(lock)
-		c.checkLinearizability(lock, c.checkRejections(lock))
+		if lock.hasModes {
+			c.checkModes(lock)
+			c.checkLinearizability(lock, nil)
+		} else {
+			c.checkReads(lock)
+			c.checkLinearizability(lock, c.checkRejections(lock))
+		}
 	}
 	c.checkEpochOrder()
 	c.checkSharedTokens()

@@ -136,14 +136,17 @@ func (c *checker) indexListings() {
 // explainState finds the acquisition behind a state that reader returned. A
 // token that no holder saw is legal only for an uncertain acquisition.
 func (c *checker) explainState(lock *lockHistory, state State, reader *Record) {
-	if state.Token == 0 || lock.hasModes {
+	for _, holder := range state.Holders {
+		c.explainHolder(lock, holder, state.ReceivedAt, reader)
+	}
+	if state.Token == 0 || len(state.Holders) > 0 {
 		return
 	}
 	lock.observedValues[state.Value] = true
 	acquisitionID, _ := parseValue(state.Value)
 	acquire, existing := lock.acquisitions[acquisitionID], lock.grants[state.Token]
 	switch {
-	case acquire == nil, c.isBefore(state.ReceivedAt, acquire.Call),
+	case acquire == nil, !acquire.IsExclusive(), c.isBefore(state.ReceivedAt, acquire.Call),
 		existing == nil && !acquire.isUncertain(),
 		existing != nil && existing.acquire != acquire:
 		c.addViolation(RuleUnexplainedGrant, []*Record{acquire, reader}, "no acquisition explains token %d with value %q on %s", state.Token, state.Value, lock.path)

@@ -1,7 +1,6 @@
 package history
 
-// A lock that has shared acquisitions or permits has no single state to linearize, and its grants have no value
-// that names their acquisition. So each read is compared with the bounds of each grant instead.
+// This file has the checks that differ for a lock with shared acquisitions or permits.
 
 import (
 	"maps"
@@ -31,7 +30,7 @@ func (s State) omitsToken(token int64) bool {
 	return !isBeyondList && !slices.ContainsFunc(holders, func(holder Holder) bool { return holder.Token == token })
 }
 
-// checkModes replaces the checks that presume one holder.
+// checkModes takes the place of checkReads and checkRejections, which presume one holder.
 func (c *checker) checkModes(lock *lockHistory) {
 	grants := lock.listAcknowledgedGrants()
 	for index := 1; index < len(grants); index++ {
@@ -45,20 +44,9 @@ func (c *checker) checkModes(lock *lockHistory) {
 				c.addViolation(RuleVisibility, []*Record{g.acquire, g.hold, r.record}, "a %s of %s omitted token %d while that was valid", r.record.Kind, lock.path, g.token)
 			}
 		}
-		holders := r.listHolders()
-		for index, holder := range holders {
-			if slices.ContainsFunc(holders[:index], func(other Holder) bool { return other.Token >= holder.Token || other.ConflictsWith(holder.Mode) }) {
-				c.addViolation(RuleMutualExclusion, []*Record{r.record}, "a %s of %s returned holders that conflict or are out of order", r.record.Kind, lock.path)
-			}
-			c.checkShownHolder(lock, grants, holder, r.record, r.ReceivedAt)
-		}
 	}
 	for _, record := range lock.tokenQueries {
-		switch g := lock.grants[record.Token]; {
-		case g == nil || g.hold == nil:
-		case record.Outcome == OK:
-			c.checkShownHolder(lock, grants, Holder{g.token, g.acquire.Mode}, record, record.Return)
-		case c.isValidThroughout(g, record.Call, record.Return):
+		if g := lock.grants[record.Token]; g != nil && g.hold != nil && record.Outcome != OK && c.isValidThroughout(g, record.Call, record.Return) {
 			c.addViolation(RuleVisibility, []*Record{g.acquire, g.hold, record}, "a %s of %s rejected token %d while that was valid", record.Kind, lock.path, g.token)
 		}
 	}
@@ -69,25 +57,26 @@ func (c *checker) isValidThroughout(g *grant, start, end Time) bool {
 	return c.isBefore(g.observedAt, start) && c.isBefore(end, g.getEarliestEnd(g.hold.Deadline))
 }
 
-// checkShownHolder requires that holder may have held the lock between the call of reader and receivedAt.
-func (c *checker) checkShownHolder(lock *lockHistory, grants []*grant, holder Holder, reader *Record, receivedAt Time) {
+// explainHolder is explainState for a grant that has no value to name its acquisition. If no holder saw its token,
+// it counts as the grant of the first uncertain acquisition in that mode.
+func (c *checker) explainHolder(lock *lockHistory, holder Holder, receivedAt Time, reader *Record) {
 	g := lock.grants[holder.Token]
-	isExplained := g != nil && g.acquire.Mode == holder.Mode && !c.isBefore(receivedAt, g.acquire.Call)
-	for _, acquire := range lock.acquisitions {
-		isExplained = isExplained || g == nil && acquire.isUncertain() && !c.isBefore(receivedAt, acquire.Call) &&
-			acquire.Shared == holder.Shared && acquire.Permits == holder.Permits
+	if g == nil {
+		for _, acquire := range lock.acquisitions {
+			if acquire.isUncertain() && acquire.Shared == holder.Shared && acquire.Permits == holder.Permits && (g == nil || acquire.Call < g.acquire.Call) {
+				withSlot := *acquire
+				withSlot.Slot, g = holder.Slot, &grant{token: holder.Token, acquire: &withSlot, observedAt: receivedAt}
+			}
+		}
 	}
-	if !isExplained {
+	switch {
+	case g == nil || g.acquire.Mode != holder.Mode || c.isBefore(receivedAt, g.acquire.Call):
 		c.addViolation(RuleUnexplainedGrant, []*Record{reader}, "no acquisition explains the holder %+v of %s", holder, lock.path)
-	}
-	if g != nil && g.release != nil && g.release.Outcome == OK && c.isBefore(g.release.Return, reader.Call) {
-		c.addViolation(RuleLinearizability, []*Record{g.release, reader}, "a %s of %s showed token %d after its release", reader.Kind, lock.path, g.token)
-	}
-	if index := slices.IndexFunc(grants, func(later *grant) bool {
-		return later.token > holder.Token && later.acquire.ConflictsWith(holder.Mode) && c.isBefore(later.observedAt, reader.Call)
-	}); index >= 0 {
-		c.addViolation(RuleLinearizability, []*Record{grants[index].acquire, reader},
-			"a %s of %s showed token %d after the conflicting token %d", reader.Kind, lock.path, holder.Token, grants[index].token)
+	case lock.grants[holder.Token] == nil:
+		lock.grants[holder.Token] = g
+		c.report.Counts[CountUnseenGrants]++
+	case g.hold == nil:
+		g.observedAt = min(g.observedAt, receivedAt)
 	}
 }
 

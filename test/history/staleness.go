@@ -3,8 +3,9 @@ package history
 import (
 	"maps"
 	"slices"
-	"sort"
 	"time"
+
+	"github.com/cinderholt/meridian/test/exclusion"
 )
 
 // maxWatchDelay is how late a watch may be without the stale flag.
@@ -16,26 +17,23 @@ func (c *checker) checkStaleness(lock *lockHistory) {
 	if len(lock.watches) == 0 {
 		return
 	}
-	latestEnds, grants := lock.computeLatestEnds(), lock.listAcknowledgedGrants()
-	isObsolete := func(token int64, shownAt Time) bool {
+	latestEnds := lock.computeLatestEnds()
+	longGrants := slices.DeleteFunc(lock.listAcknowledgedGrants(), func(g *grant) bool {
+		return g.getEarliestEnd(g.hold.Deadline).Sub(g.observedAt) < maxWatchDelay
+	})
+	isObsolete := func(state State, shownAt Time) bool {
 		since := shownAt.Add(-maxWatchDelay)
-		if token != 0 {
-			end, isKnown := latestEnds[token]
+		return slices.ContainsFunc(state.listHolders(), func(holder Holder) bool {
+			end, isKnown := latestEnds[holder.Token]
 			return isKnown && c.isBefore(end, since)
-		}
-		earlierCount := sort.Search(len(grants), func(index int) bool { return !c.isBefore(grants[index].observedAt, since) })
-		if earlierCount == 0 {
-			return false
-		}
-		g := grants[earlierCount-1]
-		return c.isBefore(shownAt, g.getEarliestEnd(g.hold.Deadline))
+		}) || slices.ContainsFunc(longGrants, func(g *grant) bool { return state.omitsToken(g.token) && c.isValidThroughout(g, since, shownAt) })
 	}
 	for _, record := range lock.watches {
 		shownUntil := record.Return
 		for _, state := range slices.Backward(record.States) {
-			if isObsolete(state.Token, state.CurrentUntil) {
+			if isObsolete(state, state.CurrentUntil) {
 				c.addViolation(RuleStaleness, []*Record{record}, "a watch showed %+v without the stale flag more than %s after the lock had changed", state, maxWatchDelay)
-			} else if isObsolete(state.Token, shownUntil) {
+			} else if isObsolete(state, shownUntil) {
 				c.report.Counts[CountStaleStates]++
 			}
 			shownUntil = state.ReceivedAt
@@ -44,15 +42,23 @@ func (c *checker) checkStaleness(lock *lockHistory) {
 }
 
 // computeLatestEnds returns, for each token, a time by which its grant had
-// certainly ended: its release was acknowledged, or a higher token was observed.
+// certainly ended: its release was acknowledged, or a conflicting higher token was observed.
 func (l *lockHistory) computeLatestEnds() map[int64]Time {
-	latestEnds, supersededAt := map[int64]Time{}, never
+	latestEnds, firstObservations := map[int64]Time{}, map[exclusion.Mode]Time{}
 	for _, token := range slices.Backward(slices.Sorted(maps.Keys(l.grants))) {
-		g := l.grants[token]
+		g, end := l.grants[token], never
 		if g.release != nil && g.release.Outcome == OK {
-			supersededAt = min(supersededAt, g.release.Return)
+			end = g.release.Return
 		}
-		latestEnds[token], supersededAt = supersededAt, min(supersededAt, g.observedAt)
+		for mode, observedAt := range firstObservations {
+			if mode.ConflictsWith(g.acquire.Mode) {
+				end = min(end, observedAt)
+			}
+		}
+		if first, exists := firstObservations[g.acquire.Mode]; !exists || g.observedAt < first {
+			firstObservations[g.acquire.Mode] = g.observedAt
+		}
+		latestEnds[token] = end
 	}
 	return latestEnds
 }

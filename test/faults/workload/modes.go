@@ -28,7 +28,7 @@ func listModeOptions(mode exclusion.Mode) []client.CallOption {
 }
 
 func convertHolders(state *client.LockState) (holders []history.Holder) {
-	for _, holder := range state.Holders {
+	for _, holder := range state.GetHolders() {
 		mode := exclusion.Mode{Shared: state.Shared, Permits: int(state.Permits), Slot: int(holder.Slot)}
 		holders = append(holders, history.Holder{Token: holder.Token, Mode: mode})
 	}

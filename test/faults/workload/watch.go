@@ -3,18 +3,22 @@ package workload
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/platform/retry"
+	"github.com/cinderholt/meridian/test/exclusion"
 	"github.com/cinderholt/meridian/test/history"
 )
 
 const (
 	// watchedLockName is a lock that changes its holder throughout the run, and
 	// that every region watches, so each outage makes some watch late.
-	watchedLockName     = "watched"
+	watchedLockName = "watched"
+	// watchedPermitsName is such a lock with several holders.
+	watchedPermitsName  = "permits-watched"
 	watchedLockHoldTime = 300 * time.Millisecond
 )
 
@@ -49,7 +53,8 @@ func (r *reader) recordWatch(ctx context.Context, path string, states stateSeque
 			break
 		}
 		// Only a change of staleness may repeat a state.
-		if next := r.convertState(state); previous == nil || state.Stale == isStale || next.Token != previous.Token || next.Value != previous.Value {
+		next := r.convertState(state)
+		if previous == nil || state.Stale == isStale || next.Token != previous.Token || next.Value != previous.Value || !slices.Equal(next.Holders, previous.Holders) {
 			record.States = append(record.States, next)
 			previous = &record.States[len(record.States)-1]
 		}
@@ -76,8 +81,11 @@ func (r *reader) watchThroughPrefix(ctx context.Context, path string) stateSeque
 			} else if shown == nil {
 				continue
 			}
-			if shown == nil || entry.GetToken() != shown.Token || update.Stale != shown.Stale {
-				shown = &client.LockState{Name: name, Held: entry.GetHeld(), Token: entry.GetToken(), Value: entry.GetValue(), Revision: revision, Stale: update.Stale}
+			if shown == nil || entry.GetToken() != shown.Token || update.Stale != shown.Stale || !slices.Equal(convertHolders(entry), convertHolders(shown)) {
+				shown = &client.LockState{
+					Name: name, Held: entry.GetHeld(), Token: entry.GetToken(), Value: entry.GetValue(), Revision: revision, Stale: update.Stale,
+					Permits: entry.GetPermits(), Holders: entry.GetHolders(), HolderCount: entry.GetHolderCount(),
+				}
 				if !yield(shown, nil) {
 					return
 				}
@@ -86,7 +94,7 @@ func (r *reader) watchThroughPrefix(ctx context.Context, path string) stateSeque
 	}
 }
 
-// runWatchedLocks contends for the watched lock of each namespace, and watches it
+// runWatchedLocks contends for the watched locks of each namespace, and watches them
 // from each region and interface, until ctx ends.
 func (w *Workload) runWatchedLocks(ctx context.Context) {
 	var tasks sync.WaitGroup
@@ -100,10 +108,12 @@ func (w *Workload) runWatchedLocks(ctx context.Context) {
 	for _, region := range w.regions {
 		for _, namespace := range w.config.Namespaces {
 			r := w.newReader(w.clients[region], watchedLockName+"-"+region, namespace)
-			path := r.formatPath(watchedLockName)
-			startWatch(r, path, r.connection.Watch(ctx, path, client.WithWaitForAvailability()))
-			startWatch(w.newReader(r.connection, "prefix-"+region, namespace), path, r.watchThroughPrefix(ctx, path))
-			tasks.Go(func() { r.newSession(min(w.config.MaxTTL, maxScenarioTTL)).cycleLock(ctx, path) })
+			for name, mode := range map[string]exclusion.Mode{watchedLockName: {}, watchedPermitsName: {Permits: 2}} {
+				path := r.formatPath(name)
+				startWatch(r, path, r.connection.Watch(ctx, path, client.WithWaitForAvailability()))
+				startWatch(w.newReader(r.connection, "prefix-"+region, namespace), path, r.watchThroughPrefix(ctx, path))
+				tasks.Go(func() { r.newSession(min(w.config.MaxTTL, maxScenarioTTL)).cycleLock(ctx, path, mode) })
+			}
 		}
 	}
 	for _, worker := range w.callerWorkers {
@@ -115,9 +125,9 @@ func (w *Workload) runWatchedLocks(ctx context.Context) {
 	tasks.Wait()
 }
 
-func (s *session) cycleLock(ctx context.Context, path string) {
+func (s *session) cycleLock(ctx context.Context, path string, mode exclusion.Mode) {
 	for ctx.Err() == nil {
-		held, _ := s.waitForLocks(ctx, path) // The history has the outcome.
+		held, _ := s.acquireInMode(ctx, true, []string{path}, mode) // The history has the outcome.
 		retry.Sleep(ctx, watchedLockHoldTime)
 		held.finish(context.WithoutCancel(ctx))
 	}
