@@ -174,3 +174,29 @@ func TestNewIncarnationEndsAQuorumKey(t *testing.T) {
 	require.Equal(t, index, followers[0].member.writer.durable.Index)
 	require.Empty(t, followers[0].notices)
 }
+
+// A save replaces the snapshot and recycles the segments that the read needs.
+func TestNoSnapshotIsSavedWhileTheLogIsRead(t *testing.T) {
+	g, leader, lagging := startLaggingGroup(t)
+	lagging.isIsolated = true
+	setFollowersStalled := func(isStalled bool) {
+		for _, node := range g.nodes {
+			node.isDiskStalled = isStalled && node != leader
+		}
+	}
+	setFollowersStalled(true)
+	leader.proposeEarly("x")
+	leader.member.RequestSnapshot()
+	g.runUntil(func() bool { return leader.member.snapshots.unsaved != nil && leader.member.IsWriting() })
+
+	setFollowersStalled(false)
+	leader.isDiskStalled, lagging.isIsolated = true, false
+	g.runUntil(func() bool { return !leader.member.HasUncommittedState() && leader.member.node.IsSnapshotRequested() })
+	g.runFor(actor.TickInterval)
+	snapshotCount := leader.member.counters.snapshots
+	leader.RunBackgroundWork()
+	require.Equal(t, snapshotCount, leader.member.counters.snapshots)
+
+	leader.isDiskStalled = false
+	lagging.requireCatchUp(leader)
+}

@@ -36,6 +36,7 @@ func (m *Member) startLogRead() (hasStarted bool) {
 		return false
 	}
 	m.writer.startedAt = m.environment.Now()
+	m.snapshots.isSaving = true // Another save would recycle the segments that are being read. Guard LOG_READ_EXCLUDES_SAVE
 	var snapshot []byte
 	var entries []*peerpb.RaftEntry
 	m.runDiskWork("read the log", func() error {
@@ -46,7 +47,7 @@ func (m *Member) startLogRead() (hasStarted bool) {
 		return err
 	}, func() {
 		replay, replaceState := m.options.EarlyApply.StartReplay()
-		m.writer.startedAt, unsaved.replaceState = 0, replaceState
+		m.writer.startedAt, m.snapshots.isSaving, unsaved.replaceState = 0, false, replaceState
 		unsaved.writeState = func(writer io.Writer) error {
 			return replay(snapshot, entries, writer)
 		}

@@ -52,7 +52,8 @@ type snapshotState struct {
 	// periodEndsAt follows the last save by minSnapshotPeriod and the jitter.
 	periodEndsAt clock.Instant
 	// unsaved waits for the local log to be durable up to its position.
-	unsaved  *capture
+	unsaved *capture
+	// isSaving is also set while the log is read for unsaved (rollback.go).
 	isSaving bool
 	// isRequested is set from RequestSnapshot until the next capture.
 	isRequested bool
