@@ -18,6 +18,7 @@ func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"EARLY_NO_CAPTURE", "consensus/replication/snapshots.go", "if m.HasUncommittedState() {", "if false {"},
 		{"EARLY_SAME_DATA", "consensus/replication/member.go", "m.applyEarly(earlyData)", "m.applyEarly(m.findEarlyData())"},
+		{"LOG_READ_EXCLUDES_SAVE", "consensus/replication/rollback.go", "m.snapshots.isSaving = true", ""},
 		{"EARLY_COMMANDS", "regional/early_apply.go", "return earlyTerms{} // Guard", "// Guard"},
 		{"EARLY_COPIES", "regional/held_replies.go", "o.earlyIndex > o.commitIndex {", "false {"},
 		{"EARLY_TABLES", "regional/early_apply.go", "r.leadership.earlyView.isAllowed && ", ""},
@@ -28,6 +29,7 @@ func init() {
 		{"NOTICE_TERM", notices, " || response.Term != state.term", ""},
 		{"NOTICE_INCARNATIONS", notices, "if !m.isQuorumCurrent(quorum) {", "if false {"},
 		{"EARLY_RENEWAL_END", "regional/lockstate/renewals.go", "request.SingleUse && c.UncommittedSince != 0", "false"},
+		{"early-count-without-event", "regional/lockstate/current_rules.go", "reported.NotificationCount != 0 &&", "reported.Kind != locktable.EventCounted && reported.NotificationCount != 0 &&"},
 		{"EARLY_RENEWAL_COUNT", "regional/lockstate/renewals.go", "t.liveness.get(index).notifiedAt >= c.UncommittedSince", "false"},
 	}...)
 }

@@ -18,8 +18,8 @@ type session struct {
 	isStale, isDisconnected, isRevoked, isEnded bool
 	// missedLock is the lock whose turn the session has just canceled.
 	missedLock string
-	// promoted has taken the session's last missed turn.
-	promoted *acquisition
+	// promotedID is the highest ID that has taken a missed turn.
+	promotedID uint64
 }
 
 type acquisition struct {
@@ -320,7 +320,7 @@ func (m *model) enqueue(a *acquisition) {
 		m.ruleCounts["wait for a predecessor's hold"]++
 	} else {
 		if len(a.names) == 1 && !a.isShared && a.session.missedLock == a.names[0] && !m.isReserved(a.names[0]) {
-			a.promotion, a.session.promoted = a.arrival, a
+			a.promotion, a.session.promotedID = a.arrival, max(a.session.promotedID, a.id)
 			m.ruleCounts["missed turn"]++
 		}
 		a.session.missedLock = ""
@@ -375,7 +375,7 @@ func (m *model) cancel(a *acquisition) meridianv1.Status {
 	for _, g := range m.listHeldGrants(a) {
 		m.endGrant(g, a.isSingleUse)
 	}
-	if hadTurn && !a.isShared && !a.isSingleUse && a.session.promoted != a && len(m.listQueue(a.names[0])) > 0 {
+	if hadTurn && !a.isShared && !a.isSingleUse && a.id > a.session.promotedID && len(m.listQueue(a.names[0])) > 0 {
 		a.session.missedLock = a.names[0]
 	}
 	a.isUsed = a.isSingleUse

@@ -74,3 +74,24 @@ func TestChangeOfOneReaderCopiesNoOther(t *testing.T) {
 	f.synchronize()
 	require.EqualValues(t, manyReaderCount-1, f.takeOver().getLock("a").HolderCount)
 }
+
+// A gRPC or HTTP caller can end each of its grants with a cancellation, which counts as a missed turn.
+func TestRemoteSessionThatCancelsOverlappingPermitsCannotStarveAWriter(t *testing.T) {
+	const callerID, writerID, permitCount = 1, 2, 2
+	f := newFixture(t)
+	acquirePermit := func(acquireID uint64) meridianv1.Status {
+		request := buildAcquire(callerID, true, "a")
+		request.AcquireId, request.Permits, request.SingleUse, f.isRemote = acquireID, permitCount, true, true
+		return f.write(request).Status
+	}
+	acquirePermit(1)
+	acquirePermit(2)
+	f.isRemote = false
+	f.acquire(writerID, "a")
+	for acquireID := uint64(1); acquireID <= 2*permitCount; acquireID++ {
+		f.isRemote = true
+		f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CANCEL, SessionId: callerID, Name: "a", AcquireId: acquireID, SingleUse: true})
+		acquirePermit(acquireID + permitCount)
+	}
+	require.EqualValues(t, writerID, f.getLock("a").SessionId)
+}

@@ -39,7 +39,7 @@ type Session struct {
 	Connection        protocol.ConnectionID
 	LastRequestID     uint64
 	NotificationCount uint64
-	// PromotedAcquireID is the last acquisition that took a missed turn. MissedLockChecksum is
+	// PromotedAcquireID is the highest ID that has taken a missed turn. MissedLockChecksum is
 	// 0, or names the lock on which the session has one.
 	PromotedAcquireID  uint64
 	MissedLockChecksum uint32

@@ -2,8 +2,8 @@ package locktable
 
 // In an oversubscribed queue, a waiter's turn comes just before its timeout. A remote caller has by then given up,
 // and its CANCEL crosses the grant or offer, while a local one succeeds. So a session whose CANCEL gives up its turn
-// for a contended lock is promoted if it next queues for that lock. That acquisition cannot keep its turn again, so
-// a session that always cancels gets at most two turns for each pass through the queue.
+// for a contended lock is promoted if it next queues for that lock. Neither that acquisition nor one with a lower ID
+// can keep its turn, so a session that always cancels gets at most two turns for each of its positions in the queue.
 //
 // A caller may retry in a new session, as each run of a command does. So the lock also counts the turns that
 // remote callers have missed, and the next remote acquisitions take them. The other waiters lose nothing by that,
@@ -18,7 +18,7 @@ import (
 // A reader misses nothing that another has got, and must not pass a writer.
 func (t *Table) keepMissedTurn(key lockstore.WaiterKey, mode protocol.Mode, command *CancelCommand) {
 	owner := t.Sessions.Edit(key.Session)
-	if mode.IsShared() || t.Locks.Get(key.Lock).Waiters == 0 || key.AcquireID == owner.PromotedAcquireID {
+	if mode.IsShared() || t.Locks.Get(key.Lock).Waiters == 0 || key.AcquireID <= owner.PromotedAcquireID {
 		return
 	}
 	if !command.IsSingleUse { // A single-use acquisition stays queued when its call times out.
@@ -44,7 +44,7 @@ func (t *Table) takeMissedTurn(index lockstore.WaiterSlot, command *AcquireComma
 	if takesRemoteTurn {
 		awaited.RemoteTurnCount--
 	}
-	owner.PromotedAcquireID, t.EditWaiter(index).IsPromoted = key.AcquireID, true
+	owner.PromotedAcquireID, t.EditWaiter(index).IsPromoted = max(owner.PromotedAcquireID, key.AcquireID), true
 	t.QueueList.Remove(&awaited.Waiters, index)
 	t.insertInOrder(index)
 }
