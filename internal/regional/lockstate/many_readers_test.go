@@ -79,10 +79,10 @@ func TestChangeOfOneReaderCopiesNoOther(t *testing.T) {
 func TestRemoteSessionThatCancelsOverlappingPermitsCannotStarveAWriter(t *testing.T) {
 	const callerID, writerID, permitCount = 1, 2, 2
 	f := newFixture(t)
-	acquirePermit := func(acquireID uint64) meridianv1.Status {
+	acquirePermit := func(acquireID uint64) {
 		request := buildAcquire(callerID, true, "a")
 		request.AcquireId, request.Permits, request.SingleUse, f.isRemote = acquireID, permitCount, true, true
-		return f.write(request).Status
+		f.write(request)
 	}
 	acquirePermit(1)
 	acquirePermit(2)
