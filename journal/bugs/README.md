@@ -22,6 +22,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Calls hung while a restored group lacked their table](calls-to-a-missing-table.md)
 - [A cancellation that omitted locks left them held](cancel-with-one-name.md)
 - [`CANCELED` meant both an ended acquisition and a reset stream](canceled-has-two-meanings.md)
+- [A session that canceled overlapping permits starved a writer](canceled-permits-starved-a-writer.md)
 - [A restart of the host agent ended its clients' electors](changed-identity-ended-electors.md)
 - [The chart's markers broke restricted namespaces and upgrades](chart-default-and-marker-upgrade.md)
 - [The chart ignored an empty backup file](chart-ignored-an-empty-backup.md)
@@ -55,6 +56,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [After a namespace move, a live election set had "no members"](election-move-rejected-after-a-namespace-move.md)
 - [Dead or abandoned work kept its election](elections-held-by-dead-work.md)
 - [Races in the end-to-end tests](end-to-end-test-races.md)
+- [One ended session made a call's other renewals wait for the disks](ended-session-blocked-other-renewals.md)
 - [A closed or expired session took its lock again](ended-sessions-revive.md)
 - [Copies on machines with the original's hardware ID give two holders](equal-hardware-ids.md)
 - [A session that was reported as expired was alive again](expired-session-revives.md)
@@ -175,6 +177,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)
 - [A released term was the holder again after a move](released-term-reappears-in-upgrade.md)
 - [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
+- [A renewal reported an uncommitted count of notifications](renewal-reported-an-uncommitted-count.md)
 - [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
 - [Reports of abandoned calls multiplied writes](reports-multiplied-writes.md)
 - [Reports of abandoned calls removed live multi-lock waiters](reports-removed-multi-lock-waiters.md)
@@ -230,6 +233,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [New seeds exceeded the simulator's liveness timeout](slow-seeds-of-the-simulator.md)
 - [Three small defects of the clients and of gRPC](small-client-defects.md)
 - [A move after a clock setback gets a small token range](small-range-after-a-clock-setback.md)
+- [A snapshot was saved while the log was being read](snapshot-saved-during-a-log-read.md)
 - [A voter that led a log of its own took the cluster's groups](sole-voter-returns-after-a-restore.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
 - [A watch named a former holder while its group's disks stalled](stall-hides-release-from-watch.md)
