@@ -40,8 +40,9 @@ The first three together did not save the sessions at that slowdown. The fourth 
 |---|---|---|---|
 | Before | 11,900 | 10.5 | 4 |
 | Changes 1 to 4, and [the rule for handovers](leader-choice.md) | 88 | 2.6 | 2 |
+| All changes | 0 | 1.9 | 2 |
 
-Those elections were no handovers. Reading the code for their cause led to the fifth change.
+The elections of the last two rows were no handovers. Reading the code for their cause led to the fifth change, which did not remove them. The machine's load average was up to 260, and they were not traced.
 
 ## The price
 
