@@ -41,6 +41,10 @@ inserted only behind a write of the lock's row, because the trigger could not se
 
 A reader writes no row, so `xmin` cannot show a savepoint. The function counts the backend's locks on transaction IDs instead.
 
+The function disables sequential scans. After `ANALYZE` the planner chose one for a small table, and its predicate lock failed one of two overlapping
+`SERIALIZABLE` permits in 20 of 20 pairs; with the index, in none. The trigger compares in the collation `C`, because in a table
+that was recreated with a linguistic one it found no slot, and a writer overlapped a stale permit.
+
 ## Costs
 
 - The table's owner must run `CreateTable` once. It takes the table's exclusive lock.

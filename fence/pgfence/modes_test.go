@@ -168,3 +168,39 @@ func TestOwnerAddsModesToATableWithMarks(t *testing.T) {
 	require.NoError(t, pgfence.AdvanceClaim(t.Context(), f.first, "lock", fence.Claim{Token: 6, Shared: true}))
 	require.NoError(t, pgfence.Advance(t.Context(), f.first, "lock", 7))
 }
+
+// A schema migration tool may recreate the table with the database's collation, which ignores control characters.
+func TestWriterWaitsForAPermitInAnyCollation(t *testing.T) {
+	f := startModeFixture(t)
+	_, err := f.first.Exec(t.Context(), `CREATE COLLATION linguistic (provider = icu, locale = 'en');
+		ALTER TABLE meridian.meridian_fence ALTER lock_name TYPE text COLLATE linguistic`)
+	require.NoError(t, err)
+	permit := fence.Claim{Token: 1, Permits: 2}
+	require.NoError(t, pgfence.AdvanceClaim(t.Context(), f.first, "lock", permit))
+	tx := f.beginChecked(f.first, "lock", permit)
+	result, isBlocked := f.startSecond("lock", fence.Claim{Token: 2})
+	require.True(t, isBlocked)
+	require.NoError(t, tx.Commit(t.Context()))
+	require.NoError(t, <-result)
+}
+
+// After ANALYZE the planner prefers a sequential scan of a small table, whose predicate lock covers every slot.
+func TestSerializablePermitsOfDifferentSlotsBothCommit(t *testing.T) {
+	f := startModeFixture(t)
+	permits := map[*pgx.Conn]fence.Claim{f.first: {Token: 1, Permits: 2}, f.second: {Token: 2, Permits: 2, Slot: 1}}
+	for connection, permit := range permits {
+		require.NoError(t, pgfence.AdvanceClaim(t.Context(), connection, "lock", permit))
+	}
+	_, err := f.observer.Exec(t.Context(), "ANALYZE meridian.meridian_fence")
+	require.NoError(t, err)
+	var transactions []pgx.Tx
+	for connection, permit := range permits {
+		tx, err := connection.BeginTx(t.Context(), pgx.TxOptions{IsoLevel: pgx.Serializable})
+		require.NoError(t, err)
+		require.NoError(t, f.checkClaim(tx, "lock", permit))
+		transactions = append(transactions, tx)
+	}
+	for _, tx := range transactions {
+		require.NoError(t, tx.Commit(t.Context()))
+	}
+}

@@ -90,7 +90,7 @@ BEGIN
 		LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $function$
 		BEGIN
 			UPDATE meridian.meridian_fence SET token = token
-			WHERE lock_name >= OLD.lock_name || chr(31) AND lock_name < OLD.lock_name || chr(32);
+			WHERE lock_name >= OLD.lock_name COLLATE "C" || chr(31) AND lock_name < OLD.lock_name COLLATE "C" || chr(32);
 			RETURN NULL;
 		END $function$;
 		DROP TRIGGER IF EXISTS end_mode ON meridian.meridian_fence;
@@ -99,9 +99,10 @@ BEGIN
 		EXECUTE FUNCTION meridian.end_mode();
 
 		-- The caller must roll back if claim_token is below mark, or if another result is true.
+		-- Under SERIALIZABLE, a sequential scan would conflict with the write of every other slot.
 		CREATE OR REPLACE FUNCTION meridian.raise_mode_marks(claim_lock text, claim_token bigint, permits integer, slot integer,
 			OUT mark bigint, OUT is_in_savepoint boolean, OUT is_unlogged boolean)
-		LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $function$
+		LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $function$
 		DECLARE
 			slot_name constant text := claim_lock || chr(31) || CASE WHEN permits > 0 THEN slot::text ELSE '' END;
 		BEGIN
