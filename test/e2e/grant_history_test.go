@@ -158,6 +158,23 @@ func TestHistorySurvivesRandomFaults(t *testing.T) {
 	require.NotZero(t, load.checkHistory()[0].GrantedAtUs, "the grants before the takeover are listed again")
 }
 
+// Every disk of the group returns to a copy, with its archive.
+func TestHistoryStatesTheGapOfARecovery(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, Timing: shortTiming})
+	c.newCLI(usEast).runCommand("namespace", "create", auditedNamespace, "--history", "1h")
+	load, replicas, copyDirectory := c.startAuditedLoad(usEast), c.Config().ListReplicas(usEast), t.TempDir()
+	for gapCount, copyDisk := range []func(target, backupDirectory string) error{c.SaveDisk, c.RestoreDisk} {
+		load.waitForGrants()
+		require.NoError(t, c.Kill(replicas...))
+		for _, replica := range replicas {
+			require.NoError(t, copyDisk(replica, copyDirectory))
+		}
+		c.recoverNodes(replicas...)
+		load.waitForHistory(gapCount)
+	}
+	require.Equal(t, meridianv1.GapCause_GAP_CAUSE_TAKEOVER, load.checkHistory()[0].GapCause)
+}
+
 func TestHistoryCommand(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Regions: oneRegion})
 	cli, path := c.newCLI(usEast), usEast+"/ledger"

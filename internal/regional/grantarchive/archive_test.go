@@ -253,6 +253,15 @@ func TestRandomBlocksGiveTheModelsAnswers(t *testing.T) {
 	}
 }
 
+func TestLargeSegmentIsListedInPages(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 3))
+	m, archive := newModel(random, 20_000), newTestArchive(t)
+	require.NoError(t, archive.Write([]grantlog.Write{m.buildWrite(0, m.revision-9000), m.buildWrite(m.revision-9000, m.revision)}, getTime(0)))
+	for range 3 {
+		m.requireComplete(t, random, archive)
+	}
+}
+
 func TestSizeLimitBoundsTheFile(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	m, archive := newModel(random, 300_000), newTestArchive(t)
@@ -366,6 +375,9 @@ func BenchmarkBusySecond(b *testing.B) {
 	records := listRecords(b, archive, second*180_000, &meridianv1.ListQuery{History: &meridianv1.HistoryQuery{Name: "account/4711"}})
 	b.ReportMetric(float64(time.Since(startedAt).Milliseconds()), "read-ms")
 	b.ReportMetric(float64(len(records)), "read-grants")
+	startedAt = time.Now()
+	records = listRecords(b, archive, 180_000, &meridianv1.ListQuery{})
+	b.ReportMetric(float64(len(records))/time.Since(startedAt).Seconds(), "scanned-grants/s")
 	info, err := os.Stat(archive.path)
 	require.NoError(b, err)
 	b.ReportMetric(float64(info.Size())/float64(second*90_000), "bytes/grant")

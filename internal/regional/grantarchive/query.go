@@ -180,9 +180,16 @@ func (r *pageReader) maySelect(segment *peerpb.GrantSegment) bool {
 
 func (r *pageReader) listSegment(segment *peerpb.GrantSegment) bool {
 	var events []event
+	// A page takes few of a large segment's events, so only those up to lastRevision are kept.
+	lastRevision := min(segment.Block.Last, r.cursor.LastRevision)
 	collect := func(record *grantlog.Record) {
-		if r.cost++; r.matchesName(record) {
-			events = r.appendEvents(events, record)
+		if r.cost++; record.Token > lastRevision || !r.matchesName(record) {
+			return
+		}
+		if events = r.appendEvents(events, record, lastRevision); len(events) >= 2*protocol.MaxPageSize {
+			sortEvents(events)
+			lastRevision = events[protocol.MaxPageSize].revision
+			events = slices.DeleteFunc(events, func(kept event) bool { return kept.revision > lastRevision })
 		}
 	}
 	switch {
@@ -192,24 +199,28 @@ func (r *pageReader) listSegment(segment *peerpb.GrantSegment) bool {
 	default:
 		r.readSegment(segment, collect)
 	}
-	slices.SortFunc(events, func(a, b event) int {
-		if a.revision != b.revision {
-			return cmp.Compare(a.revision, b.revision)
-		}
-		return bytes.Compare(a.record.Name, b.record.Name)
-	})
+	sortEvents(events)
 	for i := range events {
 		if !r.listEvent(&events[i].record) {
 			return false
 		}
 		r.cursor = grantlog.Cursor{Revision: events[i].revision, Name: string(events[i].record.Name), LastRevision: r.cursor.LastRevision}
 	}
-	return r.advanceCursor(segment.Block.Last)
+	return r.advanceCursor(lastRevision) && lastRevision == min(segment.Block.Last, r.cursor.LastRevision)
 }
 
-func (r *pageReader) appendEvents(events []event, record *grantlog.Record) []event {
+func sortEvents(events []event) {
+	slices.SortFunc(events, func(a, b event) int {
+		if a.revision != b.revision {
+			return cmp.Compare(a.revision, b.revision)
+		}
+		return bytes.Compare(a.record.Name, b.record.Name)
+	})
+}
+
+func (r *pageReader) appendEvents(events []event, record *grantlog.Record, lastRevision int64) []event {
 	isSelected := func(revision, startedAt, endedAt int64) bool {
-		return revision <= r.cursor.LastRevision && r.cursor.Precedes(revision, record.Name) && startedAt <= r.until && endedAt >= r.since
+		return revision <= lastRevision && r.cursor.Precedes(revision, record.Name) && startedAt <= r.until && endedAt >= r.since
 	}
 	if !r.isFollowing {
 		if record.HasStart && isSelected(record.Token, record.GrantedAt, cmp.Or(record.EndedAt, math.MaxInt64)) {
