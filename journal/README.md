@@ -49,6 +49,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Client sockets at the gateway](gateway-sockets.md)
 - [Recovering the global log without the operator's memory](global-log-recovery.md)
 - [The global state machine](global-state-machine.md)
+- [A history of grants that costs the loop one append](grant-history.md)
 - [Growing to ten times the peak under load](growth-under-load.md)
 - [The history checker](history-checker.md)
 - [The host agent](host-agent.md)
