@@ -34,6 +34,7 @@ var safetyMutations = []mutation{
 	{"session-drift-stretch", "regional/lockstate/liveness.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index)"},
 	{"new-leader-full-ttl", "regional/lockstate/renewals.go", "known.recordRenewal(now)", ""},
 	{"RENEWAL_SHARED", "regional/renewals.go", "return id, r.leadership.renewals.attachments", "return id, nil"},
+	{"ATTACHMENT_RECEIVED", "consensus/replication/attachments.go", "message.Context = nil", ""},
 	{"RECORD_ALL", "regional/ages.go", "r.state.RecordAllSessions(now)", ""},
 	{"AGE_MAJORITY", "regional/lockstate/ages.go", "records[voterCount/2]", "records[0]"},
 	{"no-renewal-while-expiring", "regional/lockstate/liveness.go", "return !known.isExpiring", "return true"},

@@ -9,7 +9,6 @@ func init() {
 		{"HANDOVER_NEEDS_GAIN", "regional/placement.go", "if !p.speed.isSaturated && (speedup == 0 || speedup >= 1) {", "if true {"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"ATTACHMENT_RECEIVED", "consensus/replication/attachments.go", "message.Context = nil", ""},
 		{"attachment-repeated", "consensus/replication/attachments.go", "sender.sent = attachmentKey{}", ""},
 		{"ATTACHMENT_ID_VERSION", "regional/renewals.go", "r.state.Version() >= lockstate.AttachmentIDVersion", "lockstate.AttachmentIDVersion > 0"},
 		{"successor-order", "consensus/raftadapter/election.go", "position = n.election.position", ""},

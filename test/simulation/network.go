@@ -68,6 +68,8 @@ type network struct {
 	rules []*rule
 	// observeMessage, if set, sees each message as it is sent.
 	observeMessage func(from, to *node, kind kindSet)
+	// shouldDrop, if set, selects messages to drop by their content.
+	shouldDrop func(envelope *peerpb.Envelope) bool
 }
 
 func (s *simulation) connectNodes() {
@@ -135,6 +137,9 @@ func (s *simulation) sendEnvelope(from *node, envelope *peerpb.Envelope) {
 	}
 	if s.network.observeMessage != nil {
 		s.network.observeMessage(from, to, kind)
+	}
+	if s.network.shouldDrop != nil && s.network.shouldDrop(envelope) {
+		return
 	}
 	s.sendPacket(from, from.selectRelay(to), to, kind, envelope.Lane, func() { to.receiveEnvelope(envelope) })
 }

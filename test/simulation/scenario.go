@@ -60,6 +60,7 @@ var Directed = []Scenario{
 	{"dead-holder-under-elections", runDeadHolderUnderElections},
 	{"dead-holder-under-restarts", runDeadHolderUnderRestarts},
 	{"renewals-missed-by-successor", runRenewalsMissedBySuccessor},
+	{"renewals-in-lost-heartbeats", runRenewalsInLostHeartbeats},
 	{"renewals-of-removed-voters", runRenewalsOfRemovedVoters},
 	{"frozen-waiters", runFrozenWaiters},
 	{"frozen-waiters-after-move", runFrozenWaitersAfterMove},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
 // runDeadHolderUnderRestarts restarts each leader in turn while a holder is dead.
@@ -48,6 +49,36 @@ func runRenewalsMissedBySuccessor(s *simulation) {
 		other.kill(s.now + exchangeTime)
 	}
 	s.waitForCondition("the successor leads", func() bool { return g.findLeader() != nil && g.findLeader().node == successor })
+	s.holdLock("a", scriptDuration)
+	s.finishScript()
+}
+
+// runRenewalsInLostHeartbeats drops heartbeats that carry renewals, and delivers those that only name them.
+// It drops the first copy of each round for two TTLs, and then every copy. The leader fails after that.
+//
+// Expected: the holder keeps its lock while second copies arrive, and the new leader
+// does not expire the session before the holder's deadline.
+func runRenewalsInLostHeartbeats(s *simulation) {
+	_, leader, _ := s.startGroupScript(drawItem(s.random, 3, 5))
+	held, droppedIDs, dropsEveryCopy := s.holdLock("a", scriptDuration), map[string]uint64{}, false
+	s.network.shouldDrop = func(envelope *peerpb.Envelope) bool {
+		message := envelope.GetReplication().GetRaft()
+		if len(message.GetAttachments()) == 0 {
+			return false
+		}
+		isFirstCopy := droppedIDs[envelope.To] != message.AttachmentId
+		droppedIDs[envelope.To] = message.AttachmentId
+		return isFirstCopy || dropsEveryCopy
+	}
+	s.runFor(2 * scriptDuration)
+	s.expectCondition(len(droppedIDs) > 0, "no heartbeat carried renewals")
+	s.requireHeld(held)
+
+	dropsEveryCopy = true
+	s.runFor(s.random.drawDuration(scriptDuration/2, 2*scriptDuration))
+	held.client.isStopped = true
+	leader.kill(time.Hour)
+	s.network.shouldDrop = nil
 	s.holdLock("a", scriptDuration)
 	s.finishScript()
 }
