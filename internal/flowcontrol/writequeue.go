@@ -1,6 +1,7 @@
 package flowcontrol
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -107,7 +108,7 @@ func (q *WriteQueue) logRuns(runs []Run, now clock.Instant, logPart func(*peerpb
 			part.Segments = protocol.AppendSegment(part.Segments, runs[i].Segment)
 		}
 		if source.runCount -= count; source.runCount == 0 {
-			part.Id, q.size = source.Id, q.size-len(source.Segments)
+			part.Id, part.DividedBatchId, q.size = source.Id, 0, q.size-len(source.Segments)
 		}
 		// The gateway has failed an older batch. After a longer wait, a run could outlast the tombstone of its session.
 		if now.Sub(runs[0].ArrivedAt) < RequestTimeout {
@@ -118,12 +119,16 @@ func (q *WriteQueue) logRuns(runs []Run, now clock.Instant, logPart func(*peerpb
 	}
 }
 
-// NewBatchPart returns a batch with some segments of source, which are applied as if they were in that.
+// NewBatchPart returns a batch with some segments of source, which are applied as if they were in that. id is 0 unless it is the last part.
 func NewBatchPart(source *peerpb.Batch, id uint64, segments []byte) *peerpb.Batch {
-	return &peerpb.Batch{
+	part := &peerpb.Batch{
 		Id: id, Segments: segments, Kind: source.Kind, Gateway: source.Gateway,
 		IsRemote: source.IsRemote, RegionId: source.RegionId, HasBulk: source.HasBulk,
 	}
+	if id == 0 {
+		part.DividedBatchId = cmp.Or(source.Id, source.DividedBatchId)
+	}
+	return part
 }
 
 // RecordProposal takes a new entry, whose parts have bulkSize bytes by GetBulkSize.

@@ -260,3 +260,29 @@ func TestLatencyThatBulkWritesDoNotCauseLeavesAMillisecondOfWork(t *testing.T) {
 		require.Greater(t, appliedSize/entryCount, expectedSize/logWindowEntryCount*2/3)
 	}
 }
+
+// A session that is created without its gateway's region counts as local, so a takeover would end it.
+func TestEveryPartKeepsTheRegionAndNamesItsBatch(t *testing.T) {
+	f := newQueueFixture()
+	batch := &peerpb.Batch{Id: 7, HasBulk: true, IsRemote: true, RegionId: 99}
+	for connection := range protocol.ConnectionID(3000) {
+		item := protocol.AppendItem(nil, &meridianv1.Request{Id: 1, Name: string(make([]byte, requestNameSize))})
+		batch.Segments = protocol.AppendSegment(batch.Segments, protocol.Segment{Connection: connection + 1, Items: item})
+	}
+	f.AddBatch(batch, f.now, f.now, f.logPart)
+	var parts []*peerpb.Batch
+	for f.Size() > 0 {
+		logged, entry := f.proposeEntry()
+		f.RecordApply(entry, time.Millisecond)
+		parts = append(parts, logged...)
+	}
+	require.Greater(t, len(parts), 1)
+	for index, part := range parts {
+		expected := &peerpb.Batch{DividedBatchId: batch.Id, HasBulk: true, IsRemote: true, RegionId: batch.RegionId}
+		if index == len(parts)-1 {
+			expected.Id, expected.DividedBatchId = batch.Id, 0
+		}
+		part.Segments = nil
+		require.True(t, expected.EqualVT(part), "part %d is {%v}", index, part)
+	}
+}

@@ -1221,9 +1221,11 @@ type Batch struct {
 	// The gateway counts sync notices, so it may get an EarlyReply. This does not affect the state.
 	AcceptsEarlyReply bool `protobuf:"varint,15,opt,name=accepts_early_reply,json=acceptsEarlyReply,proto3" json:"accepts_early_reply,omitempty"`
 	// The protocol.RegionID of the gateway, in a batch of writes with is_remote. Never from release 0.6.0.
-	RegionId      uint32 `protobuf:"fixed32,210,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RegionId uint32 `protobuf:"fixed32,210,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	// The id of a batch that the leader has divided, in each part but the last. Their own id is 0. This does not affect the state.
+	DividedBatchId uint64 `protobuf:"varint,211,opt,name=divided_batch_id,json=dividedBatchId,proto3" json:"divided_batch_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -1329,6 +1331,13 @@ func (x *Batch) GetAcceptsEarlyReply() bool {
 func (x *Batch) GetRegionId() uint32 {
 	if x != nil {
 		return x.RegionId
+	}
+	return 0
+}
+
+func (x *Batch) GetDividedBatchId() uint64 {
+	if x != nil {
+		return x.DividedBatchId
 	}
 	return 0
 }
@@ -3279,7 +3288,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0eRevocationList\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\"6\n" +
 	"\rVersionReport\x12%\n" +
-	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xf5\x02\n" +
+	"\x0elatest_version\x18\x01 \x01(\rR\rlatestVersion\"\xa0\x03\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.meridian.peer.BatchKindR\x04kind\x12\x18\n" +
@@ -3292,7 +3301,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tis_remote\x18e \x01(\bR\bisRemote\x12.\n" +
 	"\x13has_marked_renewals\x18f \x01(\bR\x11hasMarkedRenewals\x12.\n" +
 	"\x13accepts_early_reply\x18\x0f \x01(\bR\x11acceptsEarlyReply\x12\x1c\n" +
-	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\"\xfb\x02\n" +
+	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\x12)\n" +
+	"\x10divided_batch_id\x18\xd3\x01 \x01(\x04R\x0edividedBatchId\"\xfb\x02\n" +
 	"\n" +
 	"BatchReply\x12\x1b\n" +
 	"\tbatch_ids\x18\x01 \x03(\x04R\bbatchIds\x125\n" +

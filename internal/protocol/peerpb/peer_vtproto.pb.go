@@ -502,6 +502,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.HasMarkedRenewals = m.HasMarkedRenewals
 	r.AcceptsEarlyReply = m.AcceptsEarlyReply
 	r.RegionId = m.RegionId
+	r.DividedBatchId = m.DividedBatchId
 	if rhs := m.Segments; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2281,6 +2282,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.RegionId != that.RegionId {
+		return false
+	}
+	if this.DividedBatchId != that.DividedBatchId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4548,6 +4552,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DividedBatchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DividedBatchId))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.RegionId != 0 {
 		i -= 4
@@ -7164,6 +7175,9 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.RegionId != 0 {
 		n += 6
+	}
+	if m.DividedBatchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DividedBatchId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10300,6 +10314,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RegionId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DividedBatchId", wireType)
+			}
+			m.DividedBatchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DividedBatchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16868,6 +16901,25 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RegionId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DividedBatchId", wireType)
+			}
+			m.DividedBatchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DividedBatchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

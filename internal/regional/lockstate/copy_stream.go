@@ -117,7 +117,7 @@ func (s *State) StopCopies() {
 			table.tracker.stream = nil
 		}
 	}
-	s.delayedSize, s.hasCopyWork = 0, true
+	s.delayedSize, s.dividedBatches, s.hasCopyWork = 0, nil, true
 }
 
 // encodeChanges queues what has changed since the last call, and returns its size.

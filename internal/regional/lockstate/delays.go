@@ -41,9 +41,17 @@ type delayedOutput struct {
 
 // delayedBatch is complete once its last delayed response is sent.
 type delayedBatch struct {
-	// id is 0 while the batch is being executed, and if a later log entry completes it.
-	id            uint64
+	batchKey
 	responseCount int
+	// isExecuted is set after the last request of the batch's last part.
+	isExecuted bool
+	// dividedBatches is the map that has had the batch between two parts, or nil.
+	dividedBatches map[batchKey]*delayedBatch
+}
+
+type batchKey struct {
+	gateway GatewayID
+	id      uint64
 }
 
 // getReleasedIndex returns the highest dependency that does not delay an output.
@@ -233,20 +241,42 @@ func (t *Table) sendOutput(output *delayedOutput) {
 
 // finishResponse follows each delayed response of the batch.
 func (b *delayedBatch) finishResponse(recipient Output, gateway GatewayID) {
-	if b.responseCount--; b.responseCount == 0 && b.id != 0 {
+	if b.responseCount--; b.responseCount == 0 && b.isExecuted {
 		recipient.CompleteBatch(gateway, b.id)
+	} else if b.responseCount == 0 && b.dividedBatches[b.batchKey] == b {
+		delete(b.dividedBatches, b.batchKey)
 	}
 }
 
-// finishBatch follows the last request of a batch.
-func (c *call) finishBatch(id uint64) {
-	switch {
-	case c.Output == nil || c.deferredSegments != nil:
-	case c.delayedBatch != nil && c.delayedBatch.responseCount > 0:
-		c.delayedBatch.id = id
-		c.Output.DelayBatch(c.route.Gateway, id)
-	default:
-		c.Output.CompleteBatch(c.route.Gateway, id)
+// startBatch precedes the first request of batch. It continues the count of the delayed responses to earlier parts.
+func (s *State) startBatch(batch *peerpb.Batch) {
+	if s.call.delayedBatch = nil; len(s.dividedBatches) > 0 { // Guard DELAY_PARTS.
+		key := s.call.getBatchKey(batch)
+		s.call.delayedBatch = s.dividedBatches[key]
+		delete(s.dividedBatches, key)
 	}
-	c.delayedBatch = nil
+}
+
+func (c *call) getBatchKey(batch *peerpb.Batch) batchKey {
+	return batchKey{c.route.Gateway, cmp.Or(batch.Id, batch.DividedBatchId)}
+}
+
+// finishBatch follows the last request of batch. The reads that are deferred to the log are a later part of it.
+func (s *State) finishBatch(batch *peerpb.Batch) {
+	c := &s.call
+	delayed, isLastPart := c.delayedBatch, batch.Id != 0 && c.deferredSegments == nil
+	if delayed == nil || delayed.responseCount == 0 {
+		if c.Output != nil && isLastPart {
+			c.Output.CompleteBatch(c.route.Gateway, batch.Id)
+		}
+		return
+	}
+	if delayed.batchKey, delayed.isExecuted = c.getBatchKey(batch), isLastPart; isLastPart {
+		c.Output.DelayBatch(c.route.Gateway, batch.Id)
+		return
+	}
+	if s.dividedBatches == nil {
+		s.dividedBatches = map[batchKey]*delayedBatch{}
+	}
+	s.dividedBatches[delayed.batchKey], delayed.dividedBatches = delayed, s.dividedBatches
 }

@@ -8,6 +8,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 const (
@@ -141,5 +142,35 @@ func TestNewLeaderDelaysOnlyWhatItCannotRuleOut(t *testing.T) {
 		f.synchronize()
 		require.NotNil(t, f.outputs[id])
 		require.Zero(t, f.takeOver().getTable().LockCount())
+	}
+}
+
+// A gateway sends only incomplete batches to the next leader.
+func TestDividedBatchIsCompleteAfterTheDelayedResponsesOfEveryPart(t *testing.T) {
+	const batchID = 1000
+	for _, isAcknowledgedEarly := range []bool{false, true} {
+		f := newCopyFixture(t)
+		applyPart := func(isRemote bool, request *meridianv1.Request, id, dividedBatchID uint64) {
+			f.isRemote = isRemote
+			part := f.buildBatch(request)
+			part.Id, part.DividedBatchId = id, dividedBatchID
+			f.apply(&statepb.Command{Kind: &statepb.Command_Batch{Batch: part}})
+		}
+		delayed := buildAcquire(1, false, "a")
+		applyPart(fromRemote, delayed, 0, batchID)
+		applyPart(fromLocal, buildAcquire(2, false, "b"), 0, batchID)
+		require.True(t, f.completedBatches[f.send(fromLocal, buildAcquire(2, false, "c"))], "another batch overtakes it")
+		if isAcknowledgedEarly {
+			f.synchronize()
+			require.Empty(t, f.state.dividedBatches, "the last part may never be logged")
+		}
+		require.False(t, f.completedBatches[batchID])
+
+		applyPart(fromLocal, buildAcquire(2, false, "d"), batchID, 0)
+		require.Equal(t, isAcknowledgedEarly, f.completedBatches[batchID])
+		f.synchronize()
+		require.Contains(t, f.outputs, delayed.Id)
+		require.True(t, f.completedBatches[batchID])
+		require.Empty(t, f.state.dividedBatches)
 	}
 }

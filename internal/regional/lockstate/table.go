@@ -83,6 +83,8 @@ type sharedState struct {
 	// delayedSize sums the sizes of the delayed outputs.
 	delayedSize int
 	grants      grantRecording
+	// dividedBatches has the batches with delayed responses whose last part is not yet executed.
+	dividedBatches map[batchKey]*delayedBatch
 }
 
 // newTable requires records that are completely loaded. It gives every session a full TTL.
