@@ -91,6 +91,7 @@ var scenarios = map[string]func(*fixture){
 	"OneRejectedGatewayEndsNoWait":     checkOneRejectedGatewayEndsNoWait,
 	"OtherAuthorityEndsCalls":          checkOtherAuthorityEndsCalls,
 	"IdleNamespaceSessionIsNotRenewed": checkIdleNamespaceSessionIsNotRenewed,
+	"LateFirstResponseIsRenewedAtOnce": checkLateFirstResponseIsRenewedAtOnce,
 	"OutageIsReported":                 checkOutageIsReported,
 	"UnansweredRequestIsSentAgain":     checkUnansweredRequestIsSentAgain,
 	"RepeatedExpiryIsReported":         checkRepeatedExpiryIsReported,

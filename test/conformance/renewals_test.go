@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
@@ -23,4 +25,24 @@ func checkIdleNamespaceSessionIsNotRenewed(f *fixture) {
 	grant := session.callMethod(command.Acquire, f.path).requireSuccess()
 	renewal.waitForArrival()
 	f.requireRenewals(grant, longTTL)
+}
+
+// A first response can wait 3 s for a stalled secondary. The periodic renewal would follow it by up to a fifth of
+// the TTL, so a session with a random phase would pass one time in four.
+func checkLateFirstResponseIsRenewedAtOnce(f *fixture) {
+	const ttl = 15 * time.Second
+	const interval = ttl / protocol.RenewalsPerTTL
+	gateway := f.startInterceptor()
+	session := f.createSession(ttl, "")
+	acquire := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_ACQUIRE)
+	renewal := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_RENEW)
+	grant := session.callMethod(command.Acquire, f.path)
+	acquire.waitForArrival()
+	time.Sleep(interval)
+	acquire.sendResponse(&meridianv1.Response{Token: 1, Incarnation: 1, ValidityMs: clock.ToMilliseconds(ttl)})
+	grant.requireSuccess()
+	f.completeRoundTrip()
+	time.Sleep(interval / 4)
+	f.completeRoundTrip()
+	require.True(f.t, renewal.hasArrived.Load())
 }

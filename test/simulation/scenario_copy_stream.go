@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/client/clientcore"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // copyTime suffices for a remote request, its chunk and both answers.
@@ -132,7 +131,6 @@ func runStalledSecondary(s *simulation) {
 	s.expectGranted(request)
 	held := s.waitForGrant(request)
 	s.waitForCompleteCopy()
-	s.runFor(fastScriptTTL/protocol.RenewalsPerTTL + copyTime) // The wait has used up a third of the first validity.
 	s.loseOwner()
 	s.runFor(fastScriptTTL)
 	s.requireHeld(held)

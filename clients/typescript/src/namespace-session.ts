@@ -216,7 +216,10 @@ export class NamespaceSession {
     }
     if (!this.#checkIncarnation(response) || !hasValidity) return;
     this.#extendDeadline(sentAt, response.validityMs);
-    if (isConfirmation) this.scheduleRenewal(this.#getRenewalDelay(readClock()));
+    if (!isConfirmation) return;
+    // The validity has run since the request, whose response may have waited for a secondary.
+    const now = readClock();
+    this.scheduleRenewal(Math.min(this.#getRenewalDelay(now), sentAt + this.options.ttlMs / RENEWALS_PER_TTL - now));
   }
 
   /** Commands that were sent with attach can create several incarnations in turn. */

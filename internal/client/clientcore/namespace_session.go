@@ -128,7 +128,8 @@ func (c *Core) updateNamespaceSession(call *call, response *meridianv1.Response)
 		// The provisional deadline ignored the delegation lease, so it is dropped.
 		a.incarnation, a.attach, a.deadline, a.lastUnconfirmedID = response.Incarnation, nil, 0, c.lastRequestID
 		c.extendDeadline(a, call.sentAt, response.ValidityMs)
-		c.scheduleRenewal(a, c.getNextRenewalTime(a))
+		// The validity has run since the request, whose response may have waited for a secondary. Guard FIRST_RENEWAL.
+		c.scheduleRenewal(a, min(c.getNextRenewalTime(a), max(call.sentAt.Add(a.getRenewalInterval()), c.now)))
 	}
 	return !a.isEnded
 }

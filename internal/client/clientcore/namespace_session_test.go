@@ -43,6 +43,20 @@ func TestDeadlineCountsFromSendTimeAndNeverDecreases(t *testing.T) {
 	h.Equal(h.core.Now().Add(testTTL), grant.Deadline())
 }
 
+func TestFirstRenewalIsTimedFromTheRequest(t *testing.T) {
+	const interval = testTTL / protocol.RenewalsPerTTL
+	for delay := interval / 10; delay < 2*interval; delay += interval / 10 {
+		h := newHarness(t)
+		grant, sentAt := h.requestLock(), h.core.Now()
+		h.advanceTime(delay)
+		h.answerRequest(grant.request, statusOK)
+		h.core.Advance(h.core.Now())
+		h.advanceTime(max(interval-delay, 0))
+		h.NotEmpty(h.renewals, "the response took %s", delay)
+		h.LessOrEqual(h.sendTimes[h.renewals[0].Id].Sub(sentAt), max(delay, interval))
+	}
+}
+
 func TestGrantPastItsDeadlineIsNotReported(t *testing.T) {
 	h := newHarness(t)
 	waiter := h.requestLock()

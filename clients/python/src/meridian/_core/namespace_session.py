@@ -182,7 +182,9 @@ class NamespaceSession:
         if self._check_incarnation(response) and has_validity:
             self._extend_deadline(sent_at, response.validity_ms)
             if is_confirmation:
-                self.schedule_renewal(self._schedule.get_delay(self.ttl, self.deadline.get_remaining()))
+                # The validity has run since the request, whose response may have waited for a secondary.
+                max_delay = max(sent_at + self.ttl / RENEWALS_PER_TTL - read_clock(), 0)
+                self.schedule_renewal(min(self._schedule.get_delay(self.ttl, self.deadline.get_remaining()), max_delay))
 
     def handle_renewal(self, renewal: int, sent_at: float, validity_ms: int) -> None:
         """Applies this namespace session's element of Response.renewals."""

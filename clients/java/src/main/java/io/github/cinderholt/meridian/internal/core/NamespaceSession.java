@@ -254,7 +254,9 @@ final class NamespaceSession {
     if (checkIncarnation(response) && hasValidity) {
       extendDeadline(sentAt, response);
       if (isConfirmation) {
-        scheduleRenewal(renewer.getRenewalDelayMs(this));
+        // The validity has run since the request, whose response may have waited for a secondary.
+        long maxDelayMs = Math.max(sentAt + ttlMs / Renewer.RENEWALS_PER_TTL - BootClock.now(), 0);
+        scheduleRenewal(Math.min(renewer.getRenewalDelayMs(this), maxDelayMs));
       }
     }
   }
