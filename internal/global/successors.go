@@ -37,13 +37,17 @@ type recordCheck struct {
 	startedAt, checkedAt clock.Instant
 }
 
-// hasEndedRecordedHistories records report, and reports whether the log may accept it.
-func (l *leader) hasEndedRecordedHistories(report *peerpb.RecoveryReport) bool {
-	state, name := &l.voterRecord.successors, report.Group.GetName()
+func (l *leader) recordRecoveryReport(report *peerpb.RecoveryReport) {
+	state := &l.voterRecord.successors
 	if state.reports == nil {
 		state.reports, state.checks = map[string]*peerpb.RecoveryReport{}, map[recordKey]*recordCheck{}
 	}
-	state.reports[name] = report.CloneVT()
+	state.reports[report.Group.GetName()] = report.CloneVT()
+}
+
+// hasEndedRecordedHistories follows recordRecoveryReport, and reports whether the log may accept report.
+func (l *leader) hasEndedRecordedHistories(report *peerpb.RecoveryReport) bool {
+	name := report.Group.GetName()
 	if report.Contradicted != nil {
 		return l.mayReplaceLog()
 	}

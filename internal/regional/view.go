@@ -89,9 +89,18 @@ func (r *Replica) isAwaitedByRecovery() bool {
 	return awaited != nil && !awaited.Reported
 }
 
+// mustRepeatReport is true of a group that has reported as not intact, until the verifying round ends. Another group's
+// contradiction may bring a later record of its machines, and only the leader that got the report knows which are fenced.
+func (r *Replica) mustRepeatReport() bool {
+	view := r.state.View()
+	group := directory.FindRecoveryGroup(view.Recovery, r.group)
+	return view.Recovery.GetVerifying() && group.GetReported() && !group.Intact && // Guard REPEAT_REPORT.
+		directory.GetPosition(r.directory.Current()) == directory.GetPosition(view)
+}
+
 // reportRecovery tells the global leader that the group has applied a round of recovery.
 func (r *Replica) reportRecovery() {
-	if r.isAwaitedByRecovery() && len(r.listBlockingVoters()) == 0 {
+	if (r.isAwaitedByRecovery() || r.mustRepeatReport()) && len(r.listBlockingVoters()) == 0 {
 		recovery := r.state.View().Recovery.CloneVT()
 		recovery.TokenFloor = max(recovery.TokenFloor, r.member.TokenLimit()) // The store that knew of those tokens may be gone.
 		r.sendRecoveryReport(&peerpb.RecoveryReport{Recovery: recovery})

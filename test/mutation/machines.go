@@ -10,6 +10,7 @@ func init() {
 		{"GROUP_APPLIES", "global/machines.go", "l.reports.IsAppliedByAGroup(current, state.directoryIndex)", "true"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
+		{"REPEAT_REPORT", "regional/view.go", " || r.mustRepeatReport())", ")"},
 		// A scenario expects the wait that each of these three causes, and reports its absence as a liveness violation.
 		{"ONE_VOTER_CHANGE", "global/machines.go", "return !machines.HasUniqueMachine(record) ||", "return true ||"},
 		{"INTACT_GROUPS", "regional/machines.go", "confirmed && r.isRegistered() && r.mayReportRecovery()", "confirmed"},

@@ -6,6 +6,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
 )
 
 var directedRollbacks = []Scenario{
@@ -18,6 +19,7 @@ var directedRollbacks = []Scenario{
 	{"restored-removed-members", runRestoredRemovedMembers},
 	{"group-from-earlier-global-log", runGroupFromEarlierGlobalLog},
 	{"majority-from-abandoned-timeline", runMajorityFromAbandonedTimeline},
+	{"contradiction-after-leader-change", runContradictionAfterLeaderChange},
 	{"single-attestation", runSingleAttestation},
 	{"reboot-during-maintenance", runRebootDuringMaintenance},
 	{"copied-disk", runCopiedDisk},
@@ -256,6 +258,32 @@ func runGroupFromEarlierGlobalLog(s *simulation) {
 	s.waitForOwner("c")
 	s.runFor(scriptDuration)
 	s.requireHeld(held)
+}
+
+// runContradictionAfterLeaderChange restores the voters and group b to before b has registered a new history, which
+// group a has applied. The global leader changes between b's report and a's contradiction, which has b's later record.
+//
+// Expected: the cluster grants again without an attestation.
+func runContradictionAfterLeaderChange(s *simulation) {
+	s.configureScript(1, 1)
+	s.needsWallClocks = true
+	s.startScript()
+	first, second, image := s.groups[0], s.groups[1], s.saveClusterImage()
+	s.rebootNodes(second.nodes...)
+	s.waitForCondition("group b has a new history", func() bool { return directory.FindGroup(s.directory, second.name).HistoryId != 0 })
+	s.runFor(time.Second)
+	firstNodes := newNodeSet(first.nodes...)
+	cuts := s.separateNodes(firstNodes, allNodes.without(firstNodes), allKinds)
+	s.rollBackDisks(slices.Concat(s.global.nodes, second.nodes), image, false)
+	s.waitForCondition("group b has reported", func() bool {
+		leader := s.global.findLeader()
+		return leader != nil && directory.FindRecoveryGroup(leader.voter.Directory().GetRecovery(), second.name).GetReported()
+	})
+	s.runFor(time.Second)
+	s.global.findLeader().node.kill(s.now + time.Second)
+	s.runFor(2 * time.Second)
+	s.removeRules(cuts...)
+	s.holdLock("a", scriptDuration)
 }
 
 // runMajorityFromAbandonedTimeline restores two replicas to a timeline that an earlier
