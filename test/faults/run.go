@@ -44,6 +44,7 @@ type localRun struct {
 	binary             string
 	previousBinary     string
 	jumpsWallClock     bool
+	prefersFastPolicy  bool
 	directory          string
 	output             io.Writer
 }
@@ -65,13 +66,14 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&run.isRedirectRun, "redirects", false, "replace the faults with an outage of each gateway, which must lose no lock or queue position; uses the default timing")
 	flags.BoolVar(&run.isPowerFailureRun, "power-failures", false, "replace the faults with reboots of the cluster, after which a majority must grant within 30 s; uses the default timing")
 	flags.BoolVar(&run.isOfflineUpgrade, "offline-upgrade", false, "with --upgrade-from, restart all nodes at once")
+	flags.BoolVar(&run.prefersFastPolicy, "mostly-fast", false, "give four of five namespaces and changes of policy the fast policy, so that most takeovers involve a secondary")
 	flags.StringVar(&run.binary, "binary", "", "meridian executable (default: build it)")
 	flags.StringVar(&run.previousBinary, "upgrade-from", "", "meridian executable that the cluster starts with, and that a rolling restart replaces")
 	flags.BoolVar(&run.jumpsWallClock, "wall-clock-jumps", false, "build servers whose wall clock jumps; this recompiles the standard library")
 	command.MarkFlagsMutuallyExclusive("binary", "wall-clock-jumps")
 	command.MarkFlagsMutuallyExclusive("cluster-rollback", "power-failures", "wall-clock-jumps") // Tokens then come from the wall clocks.
 	command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "duration")
-	for _, name := range []string{"delegation-duration", "reboots", "reboots-first", "cluster-rollback", "offline-upgrade"} {
+	for _, name := range []string{"delegation-duration", "reboots", "reboots-first", "cluster-rollback", "offline-upgrade", "mostly-fast"} {
 		command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "power-failures", "tolerated-faults", name)
 	}
 	keepsFiles := flags.Bool("keep-files", false, "keep the history, logs and disks of a run that passes")
@@ -115,6 +117,7 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "" && !r.isOfflineUpgrade,
 			HasFullRestart: r.isOfflineUpgrade, HasReboots: r.hasReboots, StartsWithReboots: r.startsWithReboots, HasClusterRollback: r.hasClusterRollback,
 			NeedsExtension: func() bool { return needsExtension(writer) }, HasEnoughGrants: func() bool { return hasEnoughGrants(writer) },
+			PrefersFastPolicy: r.prefersFastPolicy,
 		})
 	})
 	if err == nil {
@@ -178,6 +181,8 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 	// A directed run requires that locks survive outages of more than the fast duration. The previous release has no fast policy.
 	if r.isDirected() || r.previousBinary != "" {
 		policies = schedule.LongPolicies
+	} else if r.prefersFastPolicy {
+		policies = schedule.MostlyFastPolicies
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
 		Binary:           linkPath,

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"context"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/devcluster"
@@ -17,6 +18,8 @@ var (
 	LongPolicies = []meridianv1.Policy{meridianv1.Policy_POLICY_ANY_PEER, meridianv1.Policy_POLICY_MAJORITY, meridianv1.Policy_POLICY_PINNED}
 	// Policies lists every lease policy.
 	Policies = append([]meridianv1.Policy{meridianv1.Policy_POLICY_FAST}, LongPolicies...)
+	// MostlyFastPolicies has fast four times as often as majority.
+	MostlyFastPolicies = append(slices.Repeat(Policies[:1], 4), meridianv1.Policy_POLICY_MAJORITY)
 )
 
 func (i *injection) drawNamespace() string {
@@ -30,7 +33,11 @@ func (i *injection) moveNamespace(ctx context.Context) error {
 }
 
 func (i *injection) changePolicy(ctx context.Context) error {
-	move := &meridianv1.MoveNamespace{Name: i.drawNamespace(), Policy: workload.DrawElement(i.random, Policies)}
+	policies := Policies
+	if i.PrefersFastPolicy {
+		policies = MostlyFastPolicies
+	}
+	move := &meridianv1.MoveNamespace{Name: i.drawNamespace(), Policy: workload.DrawElement(i.random, policies)}
 	i.logFault("set the policy of namespace %s to %s", move.Name, protocol.FormatPolicy(move.Policy))
 	return i.startMove(ctx, move)
 }

@@ -67,6 +67,8 @@ type Config struct {
 	StartsWithReboots bool
 	// HasClusterRollback ends the schedule with a rollback of every disk.
 	HasClusterRollback bool
+	// PrefersFastPolicy draws each change of policy from MostlyFastPolicies.
+	PrefersFastPolicy bool
 	// Log receives a line for each fault, from several goroutines.
 	Log io.Writer
 	// fixedOutage replaces the random duration of each outage, unless it is 0.
