@@ -58,3 +58,21 @@ func BenchmarkLeaderWithSecondary(b *testing.B) {
 		})
 	}
 }
+
+// A gateway sends a delayed batch again each second. Those responses have earlier dependencies than most that wait.
+func BenchmarkRepeatedRequestsDuringAStall(b *testing.B) {
+	for _, sessionCount := range []uint64{1000, 50_000} {
+		b.Run(fmt.Sprint(sessionCount), func(b *testing.B) {
+			f := newCopyFixture(b)
+			requests := make([]*meridianv1.Request, sessionCount)
+			for id := range sessionCount {
+				requests[id] = buildAcquire(id+1, false, fmt.Sprint(id))
+				f.send(fromRemote, requests[id])
+			}
+			f.context.Output = discardedOutput{f}
+			for count := uint64(0); b.Loop(); count++ {
+				f.send(fromRemote, requests[count%sessionCount])
+			}
+		})
+	}
+}

@@ -6,6 +6,7 @@ package lockstate
 
 import (
 	"cmp"
+	"container/heap"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ import (
 const (
 	// maxDelay outlasts the replacement of a secondary, and ends before a gateway's own timeout.
 	maxDelay = 5 * time.Second
+	// overdueScanInterval is how early an output may be rejected, so that a long stall causes few scans of all of them.
+	overdueScanInterval = 100 * time.Millisecond
 	// maxDelayedSize bounds the memory of a group's delayed outputs, each with delayedOutputOverhead.
 	maxDelayedSize        = 256 << 20
 	delayedOutputOverhead = 512
@@ -29,6 +32,7 @@ const (
 // delayedOutput has a response, an event or a change.
 type delayedOutput struct {
 	dependency uint64
+	sequence   uint64
 	delayedAt  clock.Instant
 	size       int
 	route      Route
@@ -37,6 +41,25 @@ type delayedOutput struct {
 	change   *peerpb.LockChange
 	// batch is nil unless response answers a request.
 	batch *delayedBatch
+}
+
+// delayedOutputHeap implements heap.Interface, in the order of dependencies and then of arrival. The response to a
+// repeated request has an early dependency, so a sorted slice would move most of its elements for each.
+type delayedOutputHeap []*delayedOutput
+
+func (h delayedOutputHeap) Len() int         { return len(h) }
+func (h delayedOutputHeap) Swap(i, j int)    { h[i], h[j] = h[j], h[i] }
+func (h *delayedOutputHeap) Push(output any) { *h = append(*h, output.(*delayedOutput)) }
+
+func (h delayedOutputHeap) Less(i, j int) bool {
+	return h[i].dependency < h[j].dependency || h[i].dependency == h[j].dependency && h[i].sequence < h[j].sequence
+}
+
+func (h *delayedOutputHeap) Pop() any {
+	last := len(*h) - 1
+	output := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return output
 }
 
 // delayedBatch is complete once its last delayed response is sent.
@@ -166,25 +189,22 @@ func (t *Table) sendChange(source *feed, change *peerpb.LockChange) {
 	}
 }
 
-// delayOutput keeps t.delayed in the order of dependencies, and then of arrival.
 func (t *Table) delayOutput(output delayedOutput) {
 	output.delayedAt, output.size = t.getContext().Now, delayedOutputOverhead+len(output.response)+output.change.SizeVT()
 	if t.shared.delayedSize += output.size; t.shared.delayedSize > maxDelayedSize {
 		t.rejectOutput(&output, meridianv1.Status_STATUS_UNAVAILABLE, "too many responses wait for secondaries")
 		return
 	}
-	position, _ := slices.BinarySearchFunc(t.delayed, output.dependency+1, func(other delayedOutput, next uint64) int {
-		return cmp.Compare(other.dependency, next)
-	})
-	t.delayed = slices.Insert(t.delayed, position, output)
+	t.shared.delayedCount++
+	output.sequence = t.shared.delayedCount
+	heap.Push(&t.delayed, &output)
 	t.markCopying()
 }
 
 // releaseOutputs sends the outputs that no longer wait, and rejects those that are overdue.
 func (s *State) releaseOutputs(t *Table) {
-	count, now := 0, s.context.Now
-	for ; count < len(t.delayed); count++ {
-		if output := &t.delayed[count]; !s.ownsTable(t) {
+	for len(t.delayed) > 0 {
+		if output := t.delayed[0]; !s.ownsTable(t) {
 			// The end of the secondary ID may be the takeover that has activated the copy. Guard DELAY_DISCARDED.
 			t.rejectOutput(output, meridianv1.Status_STATUS_RETRY, "the namespace has changed owner")
 		} else if output.dependency <= t.getReleasedIndex() && t.isServing() { // Guard DELAY_LEASE.
@@ -192,19 +212,21 @@ func (s *State) releaseOutputs(t *Table) {
 		} else {
 			break
 		}
+		heap.Pop(&t.delayed)
 	}
-	clear(t.delayed[:count])
-	if t.delayed = t.delayed[count:]; len(t.delayed) == 0 || now.Sub(t.delayed[0].delayedAt) <= maxDelay {
+	now := s.context.Now
+	if len(t.delayed) == 0 || now.Sub(t.delayed[0].delayedAt) <= maxDelay {
 		return
 	}
-	t.delayed = slices.DeleteFunc(t.delayed, func(output delayedOutput) bool {
-		isOverdue := now.Sub(output.delayedAt) > maxDelay
+	t.delayed = slices.DeleteFunc(t.delayed, func(output *delayedOutput) bool {
+		isOverdue := now.Sub(output.delayedAt) > maxDelay-overdueScanInterval
 		if isOverdue {
-			t.rejectOutput(&output, meridianv1.Status_STATUS_UNAVAILABLE,
+			t.rejectOutput(output, meridianv1.Status_STATUS_UNAVAILABLE,
 				"the secondary of namespace "+t.Namespace.Name+" has not acknowledged a change within "+maxDelay.String())
 		}
 		return isOverdue
 	})
+	heap.Init(&t.delayed)
 }
 
 // rejectOutput drops an event or a change. Its recipient sees a gap in their numbers, and asks again.
@@ -264,7 +286,7 @@ func (c *call) getBatchKey(batch *peerpb.Batch) batchKey {
 // finishBatch follows the last request of batch. The reads that are deferred to the log are a later part of it.
 func (s *State) finishBatch(batch *peerpb.Batch) {
 	c := &s.call
-	delayed, isLastPart := c.delayedBatch, batch.Id != 0 && c.deferredSegments == nil
+	delayed, isLastPart := c.delayedBatch, batch.DividedBatchId == 0 && c.deferredSegments == nil
 	if delayed == nil || delayed.responseCount == 0 {
 		if c.Output != nil && isLastPart {
 			c.Output.CompleteBatch(c.route.Gateway, batch.Id)

@@ -56,7 +56,7 @@ type Table struct {
 	// tracker is nil unless the table has a secondary.
 	tracker *changeTracker
 	// delayed has a leader's outputs that wait for a secondary.
-	delayed []delayedOutput
+	delayed delayedOutputHeap
 	// isCopying is set while sharedState.copyingTables has the table.
 	isCopying bool
 
@@ -82,9 +82,11 @@ type sharedState struct {
 	hasCopyWork   bool
 	// delayedSize sums the sizes of the delayed outputs.
 	delayedSize int
-	grants      grantRecording
+	// delayedCount numbers them in the order of their arrival.
+	delayedCount uint64
 	// dividedBatches has the batches with delayed responses whose last part is not yet executed.
 	dividedBatches map[batchKey]*delayedBatch
+	grants         grantRecording
 }
 
 // newTable requires records that are completely loaded. It gives every session a full TTL.
