@@ -196,7 +196,10 @@ func (f *electionFleet) measureNextTerms(cutAt, observation time.Duration, lostR
 		}
 		isReachable := !slices.Contains(lostRegions, last.region)
 		if isReachable && last.End > cutAt && (!last.isLost || last.End > cutAt+observation) {
-			next.keptCount++
+			// A leader that resigns needs a successor as soon as a lost one does.
+			if next.keptCount++; nextStart-last.End > maxFastTakeoverTime {
+				next.leaderlessCount++
+			}
 			continue
 		} else if isReachable && last.isLost {
 			next.lostCount++
