@@ -48,10 +48,9 @@ The first scenario for the event of a grant passed without its guard. Its waiter
 The second passed too, because the event overtook the session's first response, and a client ignores a token without a validity.
 
 The scenario of a stalled secondary lost the owner 1.7 s after the delayed grant, and its holder then lost the lock in 20 of 100 seeds. The wait had used 3.1 s of the session's first validity,
-and a client times its first renewal from the response. The scenario now waits for one renewal. Timing it from the request would close that gap, in four clients.
+and a client times its first renewal from the response. The scenario was first changed to wait for one renewal, which hid the failure. The clients now [time it from the request](bugs/secondary-under-load.md).
 
 ## Not built
 
 A watch of a local lock waits behind the delayed changes of the same gateway and namespace, because a feed is ordered. Sending a lock only once it has no unacknowledged change would starve the watch of a busy one.
-A leader under load divides a batch, and only the last part has its ID. The gateway does not learn of delayed responses in earlier parts, so after a change of leader their clients repeat them only at their own timeout.
 An activated session that never renews could expire after the overrun instead of its TTL, which would free the locks of a second lost region 4 s sooner.

@@ -1,8 +1,13 @@
 package simulation
 
 import (
+	"slices"
+	"time"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
 
 // recordDirectory runs in the instant in which the first voter applies next.
@@ -14,7 +19,7 @@ func (s *simulation) recordDirectory(next *meridianv1.Directory) {
 	for _, before := range previous.GetNamespaces() {
 		switch after := directory.FindNamespace(next, before.Name); {
 		case after.GetActivatedSecondaryId() != 0 && after.TableId != before.TableId:
-			s.countEvent("activated copies") // The checks of each grant show whether the copy lacks a holder.
+			s.checkActivatedCopy(after)
 		case before.SuspendedGroup != "" && after.GetGroup() == before.SuspendedGroup && after.TableId == before.TableId:
 			s.countEvent("resumed tables")
 		case after.GetGroup() == "" && after.GetResidualValidity() != nil:
@@ -59,6 +64,36 @@ func (s *simulation) checkDroppedTable(namespace *meridianv1.Namespace) {
 	_, limit := directory.GetTokenRange(namespace)
 	history.tokenFloor = max(history.tokenFloor, int64(limit))
 	s.checkNoHolder(namespace)
+}
+
+// checkActivatedCopy requires that the first table of the next owner has each grant that is still protected. So the
+// local holders of the lost owner must have passed their deadlines, even if nobody asks for their locks.
+func (s *simulation) checkActivatedCopy(namespace *meridianv1.Namespace) {
+	s.countEvent("activated copies")
+	grants := slices.Clone(s.getHistory(namespace.Name).listProtectedGrants())
+	s.pollUntil(time.Millisecond, func() bool {
+		grants = slices.DeleteFunc(grants, func(g *grant) bool { return !g.isProtected() })
+		if len(grants) == 0 || s.global.hasDiscardedHistory || directory.FindNamespace(s.directory, namespace.Name).GetEpoch() != namespace.Epoch {
+			return true
+		}
+		if s.findTableStatus(namespace) == nil {
+			return false
+		}
+		var decoder lockstate.SnapshotDecoder
+		s.requireNoError(s.findGroup(namespace.Group).findLeader().replica.CaptureSnapshot()(&decoder))
+		state, err := decoder.FinishState(0)
+		s.requireNoError(err)
+		for _, table := range state.Tables() {
+			for _, g := range grants {
+				isMissing := func(name string) bool { return table.FindHeldLock(name, protocol.Token(g.token)) == 0 }
+				if table.GetName() == namespace.Name && slices.ContainsFunc(g.names, isMissing) {
+					s.failCheck(checkHandover, "group %s has activated a copy without %s", namespace.Group, g)
+				}
+			}
+		}
+		s.countEvent("activated copies with holders")
+		return true
+	})
 }
 
 func (s *simulation) checkNoHolder(namespace *meridianv1.Namespace) {

@@ -211,11 +211,12 @@ func (o *availabilityOracle) checkProbe(b *obligation, p *probe, owner *siteMode
 		timeout += 6 * s.wanDelay // It finds the leader, attaches and acquires.
 	}
 	start := max(p.mustBeServed.since, o.getSettledTime(p.site, owner.nodes))
-	if p.site != owner {
-		start = max(start, o.getCopySettledTime(b, owner))
-	}
 	if b.renewsThroughRelay && s.now-owner.majorityRestartedAt < reroutingTime {
 		return // A restarted group has no lease left, and must find a relay before it can renew.
+	}
+	if p.site != owner {
+		o.checkRemoteGrants(b, p, owner, start, timeout)
+		start = max(start, o.getCopySettledTime(b, owner))
 	}
 	if s.now-start < timeout {
 		return

@@ -6,7 +6,10 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-const obligationNewSecondary = "obligation: replacement of a lost secondary"
+const (
+	obligationNewSecondary = "obligation: replacement of a lost secondary"
+	replacementTimeout     = fastDuration + takeoverMargin
+)
 
 // copyObligation is the oracle's state for the secondary of one namespace. A remote command needs that group too.
 type copyObligation struct {
@@ -16,6 +19,8 @@ type copyObligation struct {
 	// canCopy holds unless the namespace has a secondary of which the owner reaches no majority.
 	canCopy     condition
 	mustReplace condition
+	// canReplace holds while the owner serves and reaches a global majority, whichever secondary it has.
+	canReplace condition
 }
 
 // checkSecondary requires that an owner which reaches a global majority stops waiting for a lost secondary.
@@ -29,11 +34,12 @@ func (o *availabilityOracle) checkSecondary(b *obligation, namespace *meridianv1
 		c.site = o.findSite(getGroupRegion(secondary.Group))
 	}
 	c.canCopy.update(c.site == nil || o.hasQuorum(c.site.group, owner), s.now)
-	c.mustReplace.update(!c.canCopy.holds && b.isLeaseCertain && b.canServe.holds && o.hasQuorum(s.global, owner), s.now)
+	c.canReplace.update(b.isLeaseCertain && b.canServe.holds && o.hasQuorum(s.global, owner), s.now)
+	c.mustReplace.update(!c.canCopy.holds && c.canReplace.holds, s.now)
 	if !c.mustReplace.holds {
 		return
 	}
-	if start := max(c.mustReplace.since, o.globalLeaderLostAt, o.getSettledTime(owner, owner.reachable)); s.now > start+fastDuration+takeoverMargin {
+	if start := max(c.mustReplace.since, o.globalLeaderLostAt, o.getSettledTime(owner, owner.reachable)); s.now > start+replacementTimeout {
 		s.failCheck(checkAvailability, "namespace {%v} still has its secondary, which its owner has had to replace since %s", namespace, start)
 	}
 }
@@ -44,4 +50,18 @@ func (o *availabilityOracle) getCopySettledTime(b *obligation, owner *siteModel)
 		return b.copy.canCopy.since
 	}
 	return max(b.copy.canCopy.getStart(), o.getSettledTime(owner, b.copy.site.nodes))
+}
+
+// checkRemoteGrants bounds the wait of a remote probe across replacements, each of which restarts the other bounds.
+// Without the secondary, the probe would have needed a grant in each timeout since start.
+func (o *availabilityOracle) checkRemoteGrants(b *obligation, p *probe, owner *siteModel, start, timeout time.Duration) {
+	s := o.simulation
+	if !b.copy.canReplace.holds {
+		return
+	}
+	start = max(start, p.lastGrantAt, b.copy.canReplace.since, o.globalLeaderLostAt, o.getSettledTime(owner, owner.reachable))
+	if s.now-start > replacementTimeout+timeout {
+		s.failCheck(checkAvailability, "%s in region %s has had no grant in namespace %s since %s, although its owner, %s, has been able to replace any secondary since %s",
+			p.name, p.site.name, b.name, p.lastGrantAt, owner.name, start)
+	}
 }
