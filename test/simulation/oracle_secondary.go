@@ -35,13 +35,20 @@ func (o *availabilityOracle) checkSecondary(b *obligation, namespace *meridianv1
 	}
 	c.canCopy.update(c.site == nil || o.hasQuorum(c.site.group, owner), s.now)
 	c.canReplace.update(b.isLeaseCertain && b.canServe.holds && o.hasQuorum(s.global, owner), s.now)
-	c.mustReplace.update(!c.canCopy.holds && c.canReplace.holds, s.now)
+	c.mustReplace.update(c.canReplace.holds && c.site != nil && o.isLost(c.site.group, owner), s.now)
 	if !c.mustReplace.holds {
 		return
 	}
 	if start := max(c.mustReplace.since, o.globalLeaderLostAt, o.getSettledTime(owner, owner.reachable)); s.now > start+replacementTimeout {
 		s.failCheck(checkAvailability, "namespace {%v} still has its secondary, which its owner has had to replace since %s", namespace, start)
 	}
+}
+
+// isLost reports whether owner reaches no running majority of g. Without a quorum, g may still have
+// recovered from a reboot sooner than it must. checkRemoteGrants covers a secondary that has not.
+func (o *availabilityOracle) isLost(g *group, owner *siteModel) bool {
+	isReachable := func(n *node) bool { return (owner.reachable & o.upNodes).contains(n) }
+	return selectMajorityTime(g, isReachable, func(*node) time.Duration { return 0 }) == never
 }
 
 // getCopySettledTime returns when the last fault ended that may delay a chunk from owner.
