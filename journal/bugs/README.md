@@ -167,6 +167,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A rebuilt group blocked another takeover, and `status` hid that](rebuilt-group-blocks-takeover.md)
 - [A reconnected old voter makes the restored voters exit](reconnected-voter-stops-restored-voters.md)
 - [Which assumptions of recovery remain](recovery-assumptions.md)
+- [A verifying round waited forever after a change of leader](recovery-report-after-leader-change.md)
 - [A recovery never ended with only a group's replacements](recovery-with-only-replacements.md)
 - [A recreated namespace reported the crashed set of the deleted one](recreated-namespace-inherits-crashed-set.md)
 - [`certs --reissue` replaced a certificate that it could not revoke](reissue-without-revocation.md)
@@ -212,6 +213,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A pod that stayed in Terminating blocked the rollout without an error](rollout-waited-for-a-terminating-pod.md)
 - [Two procedures of the runbook could not be completed](runbook-rebuild-and-region-removal.md)
 - [Two consecutive moves during an upgrade gave two holders](second-move-during-an-upgrade.md)
+- [Four faults of the secondary under load or a stall](secondary-under-load.md)
 - [One group's load expired the markers of the others](serial-store-loads.md)
 - [A session that was skipped on two locks lost both turns](session-skipped-on-several-locks.md)
 - [A restore lost a drain and a home region](settings-lost-in-a-restore.md)
