@@ -70,7 +70,7 @@ func (c *checker) explainHolder(lock *lockHistory, holder Holder, receivedAt Tim
 		}
 	}
 	switch {
-	case g == nil || g.acquire.Mode != holder.Mode || c.isBefore(receivedAt, g.acquire.Call):
+	case g == nil || holder.IsExclusive() || g.acquire.Mode != holder.Mode || c.isBefore(receivedAt, g.acquire.Call):
 		c.addViolation(RuleUnexplainedGrant, []*Record{reader}, "no acquisition explains the holder %+v of %s", holder, lock.path)
 	case lock.grants[holder.Token] == nil:
 		lock.grants[holder.Token] = g

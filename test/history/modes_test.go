@@ -59,6 +59,7 @@ func TestCheckCoversEveryMode(t *testing.T) {
 		"holders out of order":        {RuleLinearizability, []records{newReader(1, 10, 40), newReader(2, 10, 40), newHoldersRead(20, second, first)}},
 		"unknown reader":              {RuleUnexplainedGrant, []records{newReader(1, 10, 40), newHoldersRead(20, first, second)}},
 		"reader shown as a writer":    {RuleUnexplainedGrant, []records{newReader(1, 10, 40), newGet(1, 0, 20)}},
+		"writer in a holder list":     {RuleUnexplainedGrant, []records{newReleasedGrant(1, 10, 40), editRecords(newHoldersRead(20, Holder{Token: 1}), func(r *Record) { r.Kind = Watch })}},
 		"reader among readers":        {RuleRejection, []records{newReader(1, 10, 40), setMode(newAttempt(Locked, 2, 20), sharedMode)}},
 		"free permit":                 {RuleRejection, []records{newPermit(1, 0), setMode(newAttempt(Locked, 2, 20), newPermitMode(0))}},
 	} {
