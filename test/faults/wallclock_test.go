@@ -10,12 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// permittedUses removes the two inputs that set no deadline: the phase of renewals,
-// and token ranges. The simulator gives both of them wall clocks that jump.
+// permittedUses removes the inputs that set no deadline: the phase of renewals and token ranges, to
+// which the simulator gives wall clocks that jump, and the timestamps in the history of grants.
 var permittedUses = strings.NewReplacer(
 	"func (c *Core) SetWallTime(wallTime time.Time)", "",
 	"\tWallTime() time.Time\n", "",
 	"func (v *Voter) readWallClock() int64 { return int64(v.environment.WallTime()", "",
+	"readWallClock func() time.Time", "",
+	"stamp.WallTime = r.grants.readWallClock()", "",
+	"entry.WallTimeUs, entry.UnleasedPolicies = context.Stamp.WallTime,", "",
 )
 
 // The packages that decide when a lease ends must take all times from package
