@@ -180,6 +180,23 @@ func TestNotificationGapResendsWaiters(t *testing.T) {
 	}
 }
 
+func TestOffersAreAnsweredOnceAndBeforeTheWaitersOfAGap(t *testing.T) {
+	h := newHarness(t)
+	waiters := []attempt{h.queueWaiter(), h.queueWaiter(), h.queueWaiter(), h.queueWaiter()}
+	var frame []byte
+	for i, offered := range []attempt{waiters[3], waiters[1]} {
+		offer := newGrantEvent(offered.request, 1<<32+uint64(i))
+		offer.Event, offer.Token = meridianv1.Event_EVENT_RESYNC, 0
+		frame = protocol.AppendItem(frame, offer)
+	}
+	h.NoError(h.core.Receive(h.core.Now(), frame))
+	var acquireIDs []uint64
+	for _, request := range h.takeRequests() {
+		acquireIDs = append(acquireIDs, request.AcquireId)
+	}
+	h.Equal([]uint64{waiters[3].acquireID, waiters[1].acquireID, waiters[0].acquireID, waiters[2].acquireID}, acquireIDs)
+}
+
 func TestInvalidInputIsRejectedLocally(t *testing.T) {
 	h := newHarness(t)
 	for _, acquisition := range []*Acquisition{

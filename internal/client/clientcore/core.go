@@ -72,7 +72,9 @@ type Core struct {
 	suspended map[string]*callList
 	// waiters has the unfinished acquisitions that may be queued, by acquire ID.
 	waiters map[uint64]*Acquisition
-	watches watchMonitor
+	// notificationGaps has those of the frame that is being received.
+	notificationGaps []notificationGap
+	watches          watchMonitor
 
 	shards                []*namespaceSessionShard
 	namespaceSessionsByID map[uint64]*namespaceSession
@@ -205,6 +207,7 @@ func (c *Core) Receive(now clock.Instant, items []byte) error {
 		c.dispatchResponse(&c.response)
 		items = rest
 	}
+	c.resendWaitersAfterGaps()
 	c.Advance(now) // Sends the renewals that the responses made due.
 	return nil
 }

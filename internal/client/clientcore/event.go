@@ -71,12 +71,12 @@ func (c *Core) handleWaiterEvent(event *meridianv1.Response) {
 	case event.Incarnation > a.incarnation:
 		c.endNamespaceSession(a, errIncarnationChanged)
 	default:
+		c.recordNotifications(a, event.NotificationCount, 1)
 		if isWaiting && event.Event == meridianv1.Event_EVENT_GRANTED {
 			acquisition.acceptGrant(event)
 		} else if isWaiting {
 			c.transmit(&acquisition.call)
 		}
-		c.recordNotifications(a, event.NotificationCount, 1)
 	}
 }
 
@@ -85,14 +85,27 @@ func (c *Core) handleWaiterEvent(event *meridianv1.Response) {
 // waiter is sent again. That includes those in flight, whose QUEUED response may
 // predate the missing notification.
 func (c *Core) recordNotifications(a *namespaceSession, notificationCount, deliveredCount uint64) {
-	hasGap := notificationCount > a.notificationCount+deliveredCount
-	a.notificationCount = max(a.notificationCount, notificationCount)
-	if !hasGap {
-		return
+	if notificationCount > a.notificationCount+deliveredCount {
+		c.notificationGaps = append(c.notificationGaps, notificationGap{a, c.lastRequestID})
 	}
-	for _, call := range a.commands.collect() {
-		if acquisition, ok := call.operation.(*Acquisition); ok && acquisition.Wait && acquisition.phase == phaseAcquiring {
-			c.transmit(call)
+	a.notificationCount = max(a.notificationCount, notificationCount)
+}
+
+// notificationGap was found after the request with lastRequestID was sent.
+type notificationGap struct {
+	namespaceSession *namespaceSession
+	lastRequestID    uint64
+}
+
+// resendWaitersAfterGaps runs at the end of a frame, so that the answers to that frame's offers are sent first.
+// After a takeover, flow control can delay a client's other waiters by several round trips.
+func (c *Core) resendWaitersAfterGaps() {
+	for _, gap := range c.notificationGaps {
+		for _, call := range gap.namespaceSession.commands.collect() {
+			if acquisition, ok := call.operation.(*Acquisition); ok && acquisition.Wait && acquisition.phase == phaseAcquiring && call.id <= gap.lastRequestID {
+				c.transmit(call)
+			}
 		}
 	}
+	c.notificationGaps = nil
 }
