@@ -133,6 +133,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Host affinity, steering and leader placement](steering.md)
 - [Snapshots and moves in bounded memory](streamed-snapshots.md)
 - [The tail at high rates](tail-latency.md)
+- [`fast-takeover` at full size](takeover-at-full-size.md)
 - [Takeovers during maintenance](takeover-during-maintenance.md)
 - [Test tiers, and suites in lanes](test-lanes.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)
