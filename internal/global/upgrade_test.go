@@ -27,6 +27,20 @@ func TestUpgradeWaitsForEveryVoterAndGroup(t *testing.T) {
 	require.EqualValues(t, directory.RecoveryVersion, c.getVersionAfterReports("a", "b", "c", "d", "e"))
 }
 
+func TestLatestFormatRegistersNoOutdatedGroup(t *testing.T) {
+	c := startCluster(t)
+	getLogIDAfterRegistration := func(formatVersion uint32) uint64 {
+		leader := c.findLeader()
+		registration := &peerpb.LogRegistration{Group: "a", LogId: 7, HistoryId: 7, FormatVersion: formatVersion}
+		c.nodes["a"].Send(&peerpb.Envelope{To: leader.Node().Name, Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration}})
+		c.runFor(time.Second)
+		return directory.FindGroup(leader.voter.Directory(), "a").LogId
+	}
+	require.Zero(t, getLogIDAfterRegistration(0))
+	require.Zero(t, getLogIDAfterRegistration(minGroupFormatVersion-1))
+	require.EqualValues(t, 7, getLogIDAfterRegistration(minGroupFormatVersion))
+}
+
 func (c *testCluster) getVersionAfterReports(groups ...string) uint32 {
 	for range 40 {
 		for _, group := range groups {

@@ -39,7 +39,7 @@ func (r *Replica) registerLog(now clock.Instant) {
 	registration := &peerpb.LogRegistration{
 		Group: r.group, LogId: r.state.LogID(), ReplacedLogId: group.LogId,
 		HistoryId: r.state.HistoryID(), ReplacedHistoryId: group.HistoryId, HistoryAgeMs: r.getHistoryAge(now),
-		ExpiredTransfersIndex: r.getExpiredTransfersIndex(now),
+		ExpiredTransfersIndex: r.getExpiredTransfersIndex(now), FormatVersion: r.state.Version(),
 	}
 	r.addMachineQuorum(registration, now)
 	r.sendToVoters(&peerpb.Envelope{Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration}})

@@ -1,6 +1,8 @@
 package regional
 
 import (
+	"slices"
+
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -32,12 +34,19 @@ func (r *Replica) defersUpgrade() bool {
 	return r.isUpgradeManual && r.state.Version() == lockstate.LatestVersion-1 && r.directory.Current().GetVersion() < directory.LatestVersion
 }
 
-// isEveryMemberUpgraded needs no reports under the latest global format, which follows the upgrade of every replica.
-// So a group that returns to disks from before the upgrade has the capabilities that gateways announce,
-// even while a member is down.
+// isEveryMemberUpgraded waits for no member that is down under the latest global format, because the group cannot
+// serve without the capabilities that gateways announce. If that format registers this log, every member has been
+// upgraded, and the group has returned to earlier disks. Otherwise a member that answers may run release 0.6.0.
+// It would stop at the upgrade entry, and a recovery of the global log would then wait for it.
 func (r *Replica) isEveryMemberUpgraded(now clock.Instant) bool {
-	return r.directory.Current().GetVersion() == directory.LatestVersion ||
-		r.leadership.versionReports.IncludesAll(r.member.ListOtherNodes(), now)
+	awaited := r.member.ListOtherNodes()
+	if r.directory.Current().GetVersion() == directory.LatestVersion {
+		if r.mayBeRegisteredLog() {
+			return true
+		}
+		awaited = slices.DeleteFunc(awaited, func(node string) bool { return r.member.IsUnresponsive(node, r.leadership.startedAt, now) })
+	}
+	return r.leadership.versionReports.IncludesAll(awaited, now)
 }
 
 // supportsFastLease reports whether the group's format version has stopped every replica that does not know POLICY_FAST.

@@ -30,8 +30,8 @@ type upgradingGroup struct {
 	replicas     map[string]*Replica
 	environments map[string]*actortest.Environment
 	events       []func()
-	// oldNode sends no VersionReport.
-	oldNode string
+	// oldNode sends no VersionReport, and mutedNode sends nothing.
+	oldNode, mutedNode string
 }
 
 func newUpgradingGroup(t *testing.T, nodes ...config.Node) *upgradingGroup {
@@ -50,7 +50,7 @@ type upgradingNode struct {
 func (g *upgradingGroup) addNode(name string) upgradingNode {
 	environment := actortest.NewEnvironment(name, &g.config, &g.now, g.random)
 	environment.OnSend = func(envelope *peerpb.Envelope) {
-		if name != g.oldNode || envelope.GetVersionReport() == nil {
+		if name != g.mutedNode && (name != g.oldNode || envelope.GetVersionReport() == nil) {
 			g.postEvent(envelope.To, func(r *Replica) { r.Receive(envelope) })
 		}
 	}
@@ -105,10 +105,26 @@ func startOutdatedGroup(t *testing.T) *upgradingGroup {
 // A group that is restored from disks of before the upgrade may have a member down.
 func TestVersionRisesWithoutReportsUnderTheLatestGlobalFormat(t *testing.T) {
 	g := startOutdatedGroup(t)
-	for _, replica := range g.replicas {
-		require.True(t, replica.directory.Accept(&meridianv1.Directory{Index: 100, Version: directory.LatestVersion}))
-	}
+	g.publishLatestFormat(g.replicas["a"].state.LogID())
 	g.requireSettledVersion(lockstate.LatestVersion)
+}
+
+func TestNewGlobalLogStopsNoMemberOfThePreviousRelease(t *testing.T) {
+	g := startOutdatedGroup(t)
+	g.publishLatestFormat(0)
+	leader := g.requireSettledVersion(1)
+	require.True(t, g.replicas[leader].member.TransferLeadership(func(node string) bool { return node != g.oldNode }))
+	require.NotEqual(t, leader, g.requireSettledVersion(1))
+
+	g.mutedNode = g.oldNode
+	g.requireSettledVersion(lockstate.LatestVersion)
+}
+
+func (g *upgradingGroup) publishLatestFormat(registeredLogID uint64) {
+	published := &meridianv1.Directory{Index: 100, Version: directory.LatestVersion, Groups: []*meridianv1.Group{{Name: "east", LogId: registeredLogID}}}
+	for _, replica := range g.replicas {
+		require.True(g.t, replica.directory.Accept(published))
+	}
 }
 
 func TestVersionRisesOnceEveryReplicaIsUpgraded(t *testing.T) {

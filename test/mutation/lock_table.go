@@ -48,6 +48,8 @@ func init() {
 		{"rollback-needs-no-version-report", "regional/upgrade.go", "GetVersion() == directory.LatestVersion", "GetVersion() > directory.LatestVersion"},
 		{"upgrade-may-replace-cluster", "global/delegation/upgrade.go", "MayReplaceCluster = true", "MayReplaceCluster = false"},
 		{"earlier-format-may-replace-cluster", "regional/lockstate/ownership.go", " || lacksFlag", " || lacksFlag && false"},
+		{"REGISTERED_FORMAT", "global/leader.go", "if lacksCapabilities(registration, state) {", "if false {"},
+		{"new-log-stops-no-member", "regional/upgrade.go", "if r.mayBeRegisteredLog() {", "if true {"},
 		{"rollback-may-replace-cluster", "global/delegation/recovery.go", "MayReplaceCluster = true", "MayReplaceCluster = false"},
 		// Delayed and repeated commands.
 		{"table-request-id-order", "regional/locktable/sessions.go", "sender.RequestID <= record.LastRequestID", "false"},

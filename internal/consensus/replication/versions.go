@@ -35,6 +35,13 @@ func (m *Member) ListOtherNodes() []string {
 	return slices.DeleteFunc(slices.Clone(m.Membership().Nodes), func(node string) bool { return node == m.environment.Node().Name })
 }
 
+// IsUnresponsive reports whether this member, which has led since leadingSince, has had no message from node for an election timeout of its term.
+func (m *Member) IsUnresponsive(node string, leadingSince, now clock.Instant) bool {
+	return now.Sub(leadingSince) >= m.options.ElectionTimeout && !slices.ContainsFunc(m.Membership().Members, func(member *peerpb.Member) bool {
+		return member.Node == node && m.isResponsive(member.Id, now)
+	})
+}
+
 // SendVersionReport tells the leader that this member reads latestVersion.
 func (m *Member) SendVersionReport(latestVersion uint32) {
 	m.environment.Send(&peerpb.Envelope{

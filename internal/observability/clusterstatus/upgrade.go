@@ -102,11 +102,14 @@ func (p upgradeProgress) describeBlocker() string {
 }
 
 func (b *builder) checkUpgrade() {
+	const restartAdvice = "restart those nodes with the new release, one at a time"
 	switch progress := b.getUpgradeProgress(); {
 	case b.directory == nil || len(progress.outdatedNodes) == 0 && b.directory.GetVersion() >= progress.latestVersion:
+	case b.directory.GetVersion() >= progress.latestVersion:
+		b.addWarning(SeverityWarning, "upgrade_incomplete", "cluster",
+			"the upgrade is incomplete: "+progress.describeBlocker()+"; the global log has the new format, so a group with such a replica cannot serve", restartAdvice)
 	case progress.describeBlocker() != "":
-		b.addWarning(SeverityWarning, "upgrade_incomplete", "cluster", "the upgrade is incomplete: "+progress.describeBlocker(),
-			"restart those nodes with the new release, one at a time")
+		b.addWarning(SeverityWarning, "upgrade_incomplete", "cluster", "the upgrade is incomplete: "+progress.describeBlocker(), restartAdvice)
 	case len(progress.deferringGroups) > 0:
 		b.addWarning(SeverityWarning, "upgrade_incomplete", "cluster",
 			"every node runs the new release, whose features are off while these groups keep the previous format: "+strings.Join(progress.deferringGroups, ", "),

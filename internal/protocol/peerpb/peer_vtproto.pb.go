@@ -974,6 +974,7 @@ func (m *LogRegistration) CloneVT() *LogRegistration {
 	r.ExpiredTransfersIndex = m.ExpiredTransfersIndex
 	r.MembersIndex = m.MembersIndex
 	r.HasMachineQuorum = m.HasMachineQuorum
+	r.FormatVersion = m.FormatVersion
 	if rhs := m.UnfencedNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3029,6 +3030,9 @@ func (this *LogRegistration) EqualVT(that *LogRegistration) bool {
 		return false
 	}
 	if this.ExpiredTransfersIndex != that.ExpiredTransfersIndex {
+		return false
+	}
+	if this.FormatVersion != that.FormatVersion {
 		return false
 	}
 	if this.MembersIndex != that.MembersIndex {
@@ -6064,6 +6068,11 @@ func (m *LogRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.FormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ExpiredTransfersIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiredTransfersIndex))
 		i--
@@ -7720,6 +7729,9 @@ func (m *LogRegistration) SizeVT() (n int) {
 	}
 	if m.ExpiredTransfersIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiredTransfersIndex))
+	}
+	if m.FormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
 	}
 	if m.MembersIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MembersIndex))
@@ -13497,6 +13509,25 @@ func (m *LogRegistration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiredTransfersIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+			}
+			m.FormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20121,6 +20152,25 @@ func (m *LogRegistration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiredTransfersIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+			}
+			m.FormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
