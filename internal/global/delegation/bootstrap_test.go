@@ -1,12 +1,14 @@
 package delegation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func TestRestoreKeepsADrainUnlessNoOtherRegionRemains(t *testing.T) {
@@ -38,4 +40,14 @@ func TestRestoreAssignsANamespaceThatCannotLeaveItsDrainedRegion(t *testing.T) {
 	f.runFor(recoveryWait + 5*time.Second)
 	require.Equal(t, "c", f.findNamespace("c").Group)
 	require.True(t, f.findGroup("c").Draining)
+}
+
+// A backup has such a list if a namespace is deleted and another is created between two of its pages.
+func TestRestoreKeepsNamespacesAboveTheLimit(t *testing.T) {
+	old := newStartingFixture(t, "a", "b", "c")
+	saved := old.state.Directory.CloneVT()
+	for index := range protocol.MaxNamespaceCount {
+		saved.Namespaces = append(saved.Namespaces, &meridianv1.Namespace{Name: fmt.Sprintf("n%05d", index), HomeGroup: "a", Policy: policyAnyPeer})
+	}
+	require.Len(t, old.initializeAgain(saved, "a", "b", "c").state.Directory.Namespaces, len(saved.Namespaces))
 }

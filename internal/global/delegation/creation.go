@@ -13,12 +13,13 @@ const (
 	earlierMaxNamespaceCount = 4096
 )
 
+// checkNamespaceLimit does not apply to a restore. The pages of a backup may have both a deleted namespace and its replacement.
 func (s *State) checkNamespaceLimit(name string) *Rejection {
 	maxCount, remedy := protocol.MaxNamespaceCount, ""
 	if s.Version < manyNamespacesVersion {
 		maxCount, remedy = earlierMaxNamespaceCount, ", which rises once every node is upgraded"
 	}
-	if count := len(s.Directory.Namespaces); count >= maxCount && count-len(s.listTombstones()) >= maxCount {
+	if count := len(s.Directory.Namespaces); count >= maxCount && directory.FindNamespace(s.Directory, name) == nil && count-len(s.listTombstones()) >= maxCount {
 		return newRejection(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "namespace %q exceeds the limit of %d namespaces%s", name, maxCount, remedy)
 	}
 	return nil

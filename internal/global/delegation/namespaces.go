@@ -100,9 +100,6 @@ func (t *transition) insertNamespace(name string, policy meridianv1.Policy, fail
 	if directory.FindNamespace(t.Directory, name) != nil {
 		return nil, newRejection(meridianv1.Status_STATUS_ALREADY_EXISTS, "namespace %q already exists", name)
 	}
-	if rejection := t.checkNamespaceLimit(name); rejection != nil {
-		return nil, rejection
-	}
 	namespace := &meridianv1.Namespace{
 		Name: name, Policy: cmp.Or(policy, t.getDefaultPolicy()), Epoch: t.NamespaceEpochFloor, FailoverRegions: slices.Clone(failoverRegions),
 		UsesDefaultPolicy: policy == meridianv1.Policy_POLICY_UNSPECIFIED && t.Version >= defaultPolicyVersion,
@@ -119,7 +116,7 @@ func (t *transition) insertNamespace(name string, policy meridianv1.Policy, fail
 
 // placeNamespace adds a namespace with a home group and no owner.
 func (t *transition) placeNamespace(name string, request *meridianv1.CreateNamespace, p *placement) (*meridianv1.Namespace, *Rejection) {
-	if rejection := t.checkRegionsExist(request.FailoverRegions); rejection != nil {
+	if rejection := cmp.Or(t.checkRegionsExist(request.FailoverRegions), t.checkNamespaceLimit(name)); rejection != nil {
 		return nil, rejection
 	}
 	namespace, rejection := t.insertNamespace(name, request.Policy, request.FailoverRegions)
