@@ -94,7 +94,12 @@ func readNames(path string, input io.Reader) ([]string, error) {
 		input = file
 	}
 	data, err := io.ReadAll(io.LimitReader(input, maxNameFileSize+1))
-	names := strings.Fields(strings.TrimPrefix(string(data), "\uFEFF"))
+	var names []string
+	for line := range strings.Lines(strings.TrimPrefix(string(data), "\uFEFF")) {
+		if name := strings.TrimSpace(line); name != "" {
+			names = append(names, name)
+		}
+	}
 	switch {
 	case err != nil:
 		return nil, err
