@@ -57,4 +57,3 @@ so that run cannot show whether a server with its own cores is disturbed. Direct
 - `renewals-1000` overloaded three cores even at `--scale 0.15`, so there is no profile of it, and the cost of a renewal itself is unchanged.
 - A backup reads its pages one after another from the global leader, and pays a WAN round trip for each.
 - A replica builds the status of all its tables for each scrape and readiness probe.
-- Helm's release Secret cannot hold a backup of 65,536 namespaces.

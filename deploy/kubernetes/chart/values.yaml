@@ -19,7 +19,8 @@ certificateSecret: ""
 #   group:         the nodes are a new regional group of a running cluster.
 initialize: ""
 # For a restore, with initialize=cluster: --set-file backup=directory.backup
-# The value has no default, so that an empty file is rejected.
+# For a larger backup than a release can hold, the number of your ConfigMaps RELEASE-backup-000, -001 and so on: --set backupPartCount=N
+# These values have no default, so that an empty file and a count of 0 are rejected.
 # The values of init's --destroyed and --token-floor: --set 'destroyedNodes={a,b}' --set-string tokenFloor=TOKEN
 destroyedNodes: []
 tokenFloor: ""

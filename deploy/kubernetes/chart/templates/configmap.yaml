@@ -1,6 +1,7 @@
-{{- if and .Values.backup (eq .Values.initialize "group") }}{{ fail "backup needs initialize=cluster" }}{{ end -}}
-{{- if and (eq .Values.initialize "first-cluster") (or (hasKey .Values "backup") .Values.destroyedNodes .Values.tokenFloor) -}}
-{{- fail "backup, destroyedNodes and tokenFloor describe an earlier cluster, so they need initialize=cluster" -}}
+{{- if and .Values.backup .Values.backupPartCount }}{{ fail "backup and backupPartCount exclude each other" }}{{ end -}}
+{{- if and (or .Values.backup .Values.backupPartCount) (eq .Values.initialize "group") }}{{ fail "backup needs initialize=cluster" }}{{ end -}}
+{{- if and (eq .Values.initialize "first-cluster") (or (hasKey .Values "backup") .Values.backupPartCount .Values.destroyedNodes .Values.tokenFloor) -}}
+{{- fail "backup, backupPartCount, destroyedNodes and tokenFloor describe an earlier cluster, so they need initialize=cluster" -}}
 {{- end -}}
 {{- if and (eq .Values.initialize "cluster") (hasKey .Values "backup") (not .Values.backup) }}{{ fail "backup is empty: pass a complete backup file, or omit the value" }}{{ end -}}
 apiVersion: v1

@@ -7,7 +7,7 @@ runs init. A release either initializes or serves, and it initializes only volum
 {{- if or .Release.IsUpgrade (lookup "apps/v1" "ReplicaSet" .Release.Namespace (print .Release.Name "-1")) }}
 {{- fail (printf "initialize (%q) is only for the first installation of %s. %s" .Values.initialize .Release.Name $advice) }}
 {{- end }}
-{{- /* A ConfigMap holds at most 1 MiB, so the backup is split. */}}
+{{- /* A ConfigMap holds at most 1 MiB, so the backup is split. With backupPartCount, the operator has created the parts. */}}
 {{- $partSize := 1000000 }}
 {{- $partOffsets := untilStep 0 (.Values.backup | default "" | len) $partSize }}
 {{- range $index, $offset := $partOffsets }}
@@ -15,10 +15,11 @@ runs init. A release either initializes or serves, and it initializes only volum
 apiVersion: v1
 kind: ConfigMap
 metadata:
-  name: {{ $.Release.Name }}-backup-{{ $index }}
+  name: {{ printf "%s-backup-%03d" $.Release.Name $index }}
 data:
   part: {{ substr $offset (add $offset $partSize | int) $.Values.backup | toJson }}
 {{- end }}
+{{- $partCount := .Values.backupPartCount | default (len $partOffsets) | int }}
 {{- range include "meridian.nodes" . | fromJsonArray }}
 {{- if lookup "v1" "PersistentVolumeClaim" $.Release.Namespace (print "data-" .name) }}
 {{- fail (printf "initialize (%q) is rejected, because the volume claim data-%s exists. %s" $.Values.initialize .name $advice) }}
@@ -55,7 +56,7 @@ spec:
             - --replica-only
             {{- else if eq $.Values.initialize "first-cluster" }}
             - --first-cluster
-            {{- else if $.Values.backup }}
+            {{- else if $partCount }}
             - --from-backup=/etc/meridian/backup
             {{- end }}
             {{- range $.Values.destroyedNodes }}
@@ -73,9 +74,9 @@ spec:
           projected:
             sources:
               - configMap: {name: {{ $.Release.Name }}-init}
-              {{- range $index, $_ := $partOffsets }}
+              {{- range $index := until $partCount }}
               - configMap:
-                  name: {{ $.Release.Name }}-backup-{{ $index }}
+                  name: {{ printf "%s-backup-%03d" $.Release.Name $index }}
                   items: [{key: part, path: {{ printf "backup/%03d" $index }}}]
               {{- end }}
         - {{ include "meridian.certificateVolume" $context | indent 10 | trim }}
