@@ -135,6 +135,8 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
 - [The order book example failed over in 3.2 s instead of 12 ms](orderbook-example-waited-for-expiry.md)
+- [An outdated group beside a new global log](outdated-group-beside-a-new-global-log.md)
+- [A paged backup above the namespace limit](paged-backup-above-the-limit.md)
 - [A pager after `meridian lock` stops the job](pager-stops-the-lock-holder.md)
 - [A surviving leader delayed a recovery](partial-power-failure.md)
 - [A reload that was applied, but logged as ignored](partly-failed-reload.md)
