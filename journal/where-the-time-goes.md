@@ -5,6 +5,9 @@
 At the peak load, on separate machines in five regions, which stages make up the median and the slowest 1% of an acquire, and how far is that from the hardware's limit?
 Are the machines busy or waiting, and what breaks first above the peak? One machine cannot answer this: there a hop costs microseconds, a region has three gateways, and all clients share a scheduler.
 
+After client datagrams, early replies and the secondary, the run is repeated with three more questions: do early replies and datagrams gain where a hop costs milliseconds,
+do remote leaders keep their terms through a takeover at the peak, and do unrelated sessions now survive the heal?
+
 ## Answer (cce4c38d)
 
 - **The hot region's acquire took 40 ms at the median and 112 ms at p99, about four times the idle hardware's limit.** With quieter hosts it took 26 and 67 ms.
