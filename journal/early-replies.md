@@ -79,3 +79,4 @@ A replica zeroes about 20 more segments in its first busy half minute after a st
 The slow requests are slow in every stage. In the two quieter runs, a sync of over 2 ms met 13 to 20% of the requests and three quarters of the slowest hundredth, and bursts met 10% and a third.
 Those syncs probably wait for the one disk that all fifteen replicas share. In one short run on a busy machine, a sync's p99 was 5.4 ms in the kernel and 0.04 ms in Go's scheduler, and two thirds of the
 slow ones overlapped another replica's. No quorum hides that, so only separate machines can show what the removed hop is worth in the tail.
+[On 255 machines](where-the-time-goes.md#what-each-change-gains), early replies lowered the median by 23%, and showed no gain in the p99.

@@ -8,7 +8,17 @@ Are the machines busy or waiting, and what breaks first above the peak? One mach
 After client datagrams, early replies and the secondary, the run is repeated with three more questions: do early replies and datagrams gain where a hop costs milliseconds,
 do remote leaders keep their terms through a takeover at the peak, and do unrelated sessions now survive the heal?
 
-## Answer (cce4c38d)
+## Answer of the second run (9e57c9891)
+
+[Its table and details](#the-second-run) follow those of the first run.
+
+- **The hot region's acquire took 20 ms at the median and 50 ms at p99: 2.6 and 1.8 times the idle hardware's limit.** With equally quiet hosts, both figures were about 0.7 of 0.6.0's.
+- **Early replies lower the median by about a quarter, and so do datagrams.** No gain in the p99 was shown for early replies.
+- **The leader's loop is now 93% busy at the peak,** and is the largest stage in half of the slowest requests.
+- **Remote leaders keep their terms through a takeover, the heal loses no unrelated session, and a killed leader costs at most 0.7 s.**
+- **Open: after the heal, an election set rebalances on the overloaded owner, and leaves elections without a leader for up to 25 s.**
+
+## Answer of the first run (cce4c38d)
 
 - **The hot region's acquire took 40 ms at the median and 112 ms at p99, about four times the idle hardware's limit.** With quieter hosts it took 26 and 67 ms.
 - **The median mostly waits for three round trips** (62%), which the load's own packets and bytes make twice as long as on the idle network.
@@ -17,6 +27,8 @@ do remote leaders keep their terms through a takeover at the peak, and do unrela
 - **Two faults cost much more than their detection.** A killed leader slows its region for 6 to 8 s. After a takeover, the lost region's traffic overloaded the new owner, and live sessions there expired.
 
 ## Method
+
+The sections from here to [the second run](#the-second-run) have the first run's figures.
 
 255 virtual machines (AMD EPYC, 403 cores), with the dev cluster's round trips of 80 to 250 ms, mutual TLS, fsync, default settings and four identities.
 
@@ -206,3 +218,128 @@ writes do not. The leader's one queue of renewals is the suspect, but it was not
 | Overload causes handovers, and reaches local clients and renewals | Waiting | Bound remote work, renewals included, by what the group completes, and hand over only if the successor would be faster under the same load |
 
 What stands in the way of twice the limit, on these machines: the three loaded round trips and a sync alone were 1.6 to 2.5 times the idle limit at the median, and 1.4 to 2.4 times at p99.
+
+## The second run
+
+The layout and the load are the same, on other machines. None of its 14 runs had a violation or an unplanned exit of a server, at clock tolerances of 4 to 9 ms.
+**Its hosts were quieter than the first run's,** so only the alternating runs below show gains.
+
+| Run | Build | Seconds | Hot region: p50; p99, ms | All regions: p50; p99 | Steal, cores |
+|---|---|---|---|---|---|
+| D | untraced | 35 | 20; 50 | 18; 48 | 3.3 |
+| E | traced, on a new cluster | 35 | 24; 63 | 21; 60 | 3.9 |
+
+### The second table
+
+Times are from run D, except for the faults.
+
+| Phase | Limit | Half of the machines | 90% | Last | Why the last were last |
+|---|---|---|---|---|---|
+| Connections open, hot region | 0.01 s | 0.29 s | 0.52 | 0.61 | 3 TCP retransmissions a second, against 0.1 under the steady load |
+| The same, other regions | 0.13 s | 1.7 s | 2.5 | 3.4 | More work (1,333 connections), and 100 retransmissions a second |
+| Sessions open, hot region | 0.45 s | 0.82 s | 1.13 | 1.40 | 13% steal, and 4 retransmissions a second |
+| The same, other regions | 0.6 s | 3.0 s | 4.3 | 4.8 | The machine that connected last |
+| Standing locks held, hot region | 1.3 s | 1.4 s | 1.7 | 1.8 | 10 retransmissions a second |
+| The same, other regions | 1.4 s | 6.6 s | 7.9 | 9.7 | More work (67,000 locks), with 2.2 of 3 cores busy and 0.35 withheld |
+| Steady load: each hot machine's p50 | 7.8 ms | 20 ms | 22 | 24 | No long tail |
+| Steady load: each hot machine's p99 | 27 ms | 38 ms | 77 | 259 | Not their own hosts: the last four had under 10% steal. Probably their gateway; two gateways lacked 0.9 and 1.3 cores |
+| Steady load: last answer after the end | up to 0.5 s | 0.32 s | 0.46 | 0.49 | Waiting for remote acquires and their releases |
+| Takeover: the 2,407 `fast` elections that lost their leader, by election | 4.3 s | 4.9 s | 5.0 | 5.2 | Waiting for the old lease, until 4.5 s. Then the distance from the new owner: its region was done at 4.6 s |
+| Takeover under the default policy | 18.3 s | | | 19.0 | Waiting for the old lease. This is the global leader's log line |
+
+| Single requests | Limit | Typical | Slowest 1% |
+|---|---|---|---|
+| Local acquire, hot region | 7.8 ms; p99 27 | 20 ms | from 50 ms |
+| Local acquire, other regions | about the same | 14 to 16 ms | from 34 to 60 ms |
+| Remote acquire, all regions | that, plus 80 to 250 ms | 169 ms | from 274 ms |
+| Slowest acquire after the leader is killed | about 0.03 s | | 0.7, 0.3 and 0.4 s |
+
+An acquire's limit now has five hops: the round trip to the gateway, the way to the leader, and the second fastest of four followers' append, sync and notice to the gateway.
+The idle round trip was 2.5 ms (p99 20 to 28), and a sync 0.57 ms (p99 8.6). With the round trips measured under load, the same sum is 12 and 33 ms in run D. The other limits are the first run's.
+
+| Stage in run E, mean ms of 34,700 samples | Median (45 to 55%) | Up to 90% | Slowest 1% | Largest stage in the slowest |
+|---|---|---|---|---|
+| Client, until sent, and its callback | 0.3 | 0.3 | 6.6 | 7% |
+| Network, client and gateway | **4.9** | 4.8 | **19.8** | 20% |
+| Gateway, until the batch is sent | 2.1 | 2.1 | 6.4 | |
+| Network, gateway and leader | **6.6** | 6.4 | **16.1** | 22% |
+| Leader's mailbox, and until proposed | 2.7 | 2.8 | 10.5 | 3% |
+| Leader's appends, apply and sync, until the reply is sent | **6.2** | 6.3 | **19.9** | 48% |
+| Gateway, awaiting the followers' syncs, until written | 3.1 | 3.0 | 2.8 | |
+| **Total** | 25.8 | 25.7 | 82.0 | |
+
+| Machine in run E | Computing | Sending | Tunnel and kernel | Disk calls and waits | Withheld by the host | Idle | Packets/s | Waiting for |
+|---|---|---|---|---|---|---|---|---|
+| Leader | 21% | 7% | 37% | 3% | 2% | 29% | 25,000 | Its own loop, which is busy 93% of the time |
+| Follower, with a gateway | 15% | 7% | 36% | 3% | 5% | 32% | 37,000 | Appends; its own loop (47 to 63%) |
+| Separate gateway, of the seven with clients | 7% | 8% | 37% | 0% | 4% | 42% | 41,000 | Requests, replies and notices. Its loop is busy 16 to 19% of the time |
+| Client | 6% | 5% | 17% | 0% | 4% | 68% | 2,000 | Its next scheduled request, and answers |
+
+Up to the 90%, a request spent 44% on its two round trips, 35% at the leader, 12% waiting for the followers' notices, and 8% waiting for its batch.
+
+**The tail has moved to the leader,** which had almost no steal. In the first run its loop was 69% busy. Now the loop takes 0.6 cores of CPU time, of which the apply is 55% and sending 17%, but 0.93 of the wall time.
+The difference is probably its wait for a core beside the tunnel: the process's threads spent 1.3 s of each second in the run queue.
+A bulk write on the leader met 46% of the slowest requests and 12% of all. There was nearly one a second, so most were probably a new cluster's zeroing of segments, which run D was past.
+The slowest gateway with clients had 23% of the slowest requests and 4.5% of all.
+
+### What each change gains
+
+The hot region's share, for 15 s a run, in this order. `OnlyTCP` was set by a one-line change to the generator, which does not read `MERIDIAN_ONLY_TCP`. Leadership did not move during any measurement.
+
+| | 0.6.0 | New | New, only TCP | New | 0.6.0 | 0.6.0 | New | New, only TCP |
+|---|---|---|---|---|---|---|---|---|
+| p50, ms | 50.4 | **16.8** | 22.9 | **16.4** | 39.9 | 24.6 | **17.3** | 23.9 |
+| p99, ms | 147 | **38** | 48 | **38** | 111 | 56 | **41** | 63 |
+| Steal on the 13 servers, cores | 4.6 | 2.0 | 1.8 | 1.9 | 4.7 | 1.5 | 3.0 | 3.0 |
+| Their processes, cores | 8.7 | 8.4 | 9.1 | 8.5 | 8.5 | 8.7 | 8.3 | 9.2 |
+| Their packets/s, thousands | 508 | 459 | 533 | 460 | 496 | 496 | 458 | 533 |
+
+**Only the third run of 0.6.0 is a fair comparison,** because the other two had the noisiest hosts. The two builds also had different machines as leaders.
+At equal steal, datagrams lowered the median by 28% and the p99 by 21 to 35%. At most 0.002% of them were lost, at three gateways. Without them, the new build is about as fast as that run of 0.6.0.
+
+[Early replies](early-replies.md) were measured in one run of 135 s, on 7e7b9cdee with a switch that changed the variant every 5 s. Each interval's first second is omitted, and steal was 3.9 cores.
+"After the commit" is that build with the early apply switched off.
+
+| Nine intervals each | p50, ms | p99, ms | p50 against the row above, in each cycle | The same for p99 |
+|---|---|---|---|---|
+| Apply after the commit | 28.7 | 63.5 | | |
+| **Early replies** | 20.5 | 59.4 | 0.77 (0.50 to 1.00); lower in 8 | 1.03 (0.55 to 1.45); lower in 3 |
+| Those, with compressed entries | 20.0 | 50.2 | 1.00 (0.78 to 1.19); lower in 4 | 0.95 (0.54 to 1.31); lower in 6 |
+
+The latencies are medians over the seconds, and the ratios are medians over the cycles. Early replies gain about three times as much as on one machine. Compression's lower p99 is within the noise.
+
+At an offered 600,000 operations/s, the traced build completed 279,000, with a median of 4.1 s and 546,000 rejections. It kept its leader and every session. The first run completed 177,000.
+
+### Faults in the second run
+
+**A killed leader.** A successor led after 0.08, 0.07 and 0.08 s, and none handed over again. No request failed. The second of each kill had a p99 of 156 to 197 ms, and the median was back after 1 to 3 s.
+
+**The loss of the hot region,** for 30 s, with the secondary in eu-central:
+
+| Sessions or terms | Outcome |
+|---|---|
+| 9,593 leaders outside the hot region | All kept their terms and tokens through the takeover. The planner handed 26 of them over 6 to 7 s after the cut, each in under 0.5 s |
+| 2,407 leaders in the hot region | Replaced after 4.6 to 5.2 s, at least 1.3 s after they had stopped |
+| The 2,000 remote sessions of the load in the hot region | 999 were lost, 10 s after the cut. By the counts in `meridian status`, those were in its three namespaces of the default policy, and the `fast` one kept its 1,000 |
+| All other sessions outside the hot region | None was lost, during the cut or in the 30 s after the heal |
+
+In the 15 s before the cut, the hot region's median was 25 to 70 ms. That run had the `fast` policy, the electors, and a leader that lacked 0.9 cores, so it does not isolate the secondary's cost.
+
+**The heal no longer loses sessions, but still overloads the new owner:**
+
+- eu-central's own clients had a median of 0.24 to 1.3 s until the run ended, against 12 ms before. Their worst second's p99 was over 2 s.
+- Its leader changed four times in 8.4 s, with at most 0.3 cores of steal on any replica. Two changes were handovers from a "slow" machine, and two logged no handover.
+- The hot region's clients fell to 7,000 operations/s while they opened new sessions, and were back at their rate 23 s after the heal.
+- **The election set began to rebalance to the returned instances within 3 s.** Its 2,230 handovers left the election without a running leader for 0.9 s at the median, but 322 of them for 5 to 25 s, and 28 of those were unfinished at the end.
+  From then on, 151 to 393 elections had no running leader at each sample. `meridian status` counted 2 as leaderless when the instances' records had 151, so the locks were held: either the release or the grant was late. This was not traced.
+
+### What stands in the way now
+
+| Finding | Kind | Change |
+|---|---|---|
+| An election set hands over healthy leaders while its group is overloaded | Waiting | Start no balancing handover while recent ones are slow, and find where the release or the grant waits |
+| Remote load delays the owner's own clients twentyfold, and still moves its leader | Waiting | Fail back sooner, or admit less remote work |
+| The leader's loop is 93% busy, and holds 35% of a request's time | Busy | Take the sends off that loop, or divide the hot namespaces among groups |
+| The tunnel takes more CPU than Meridian on every machine | Busy | Fewer packets per operation |
+
+In run D the p99 is within twice the idle limit. The median is not: five loaded hops and a sync alone take 12.4 ms, or 1.6 times the limit, and the waits for a batch and for the leader's loop add the rest.
