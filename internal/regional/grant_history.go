@@ -38,6 +38,7 @@ type grantHistory struct {
 	// peerFetches has envelopes with a GrantFetch.
 	peerFetches []*peerpb.Envelope
 	fetches     grantFetches
+	retention   retentionClock
 
 	isJobRunning           bool
 	jobStartedAt, warnedAt clock.Instant
@@ -136,6 +137,7 @@ func (g *grantHistory) fetchLostWrite(write *grantlog.Write, now clock.Instant) 
 
 func (r *Replica) startArchiveJob(now clock.Instant) {
 	g := &r.grants
+	g.retention.observeLog(r.state.GetLogWallTime(), r.member.Leader() != "", now)
 	var reads []*lockstate.HistoryRead
 	g.reads = slices.DeleteFunc(g.reads, func(read *lockstate.HistoryRead) bool {
 		isTaken := len(reads) < maxQueriesPerJob && !g.fetches.delaysReads(read.Query.History, now)
@@ -154,7 +156,7 @@ func (r *Replica) startArchiveJob(now clock.Instant) {
 	fetchCount := min(len(g.peerFetches), maxQueriesPerJob)
 	job := &archiveJob{writes: g.writes, reads: reads, checks: checks, peerFetches: g.peerFetches[:fetchCount:fetchCount]}
 	g.writes, g.queuedSize, g.peerFetches, g.isJobRunning, g.jobStartedAt = nil, 0, g.peerFetches[fetchCount:], true, now
-	wallTime := g.readWallClock().UnixMicro()
+	wallTime := g.retention.getTime(g.readWallClock().UnixMicro(), now)
 	r.environment.RunInBackground(func() error { return job.run(g.archive, wallTime) }, func(err error) { r.finishArchiveJob(job, err) })
 }
 

@@ -279,8 +279,11 @@ type StoredHistory struct {
 	TrimmedRevision int64       `protobuf:"varint,3,opt,name=trimmed_revision,json=trimmedRevision,proto3" json:"trimmed_revision,omitempty"`
 	TrimmedAtUs     int64       `protobuf:"varint,4,opt,name=trimmed_at_us,json=trimmedAtUs,proto3" json:"trimmed_at_us,omitempty"`
 	TrimCause       v1.GapCause `protobuf:"varint,5,opt,name=trim_cause,json=trimCause,proto3,enum=meridian.v1.GapCause" json:"trim_cause,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last revision and the end of the block that settings came with.
+	SettingsRevision int64 `protobuf:"varint,6,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	SettingsAtUs     int64 `protobuf:"varint,7,opt,name=settings_at_us,json=settingsAtUs,proto3" json:"settings_at_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoredHistory) Reset() {
@@ -346,6 +349,20 @@ func (x *StoredHistory) GetTrimCause() v1.GapCause {
 		return x.TrimCause
 	}
 	return v1.GapCause(0)
+}
+
+func (x *StoredHistory) GetSettingsRevision() int64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
+func (x *StoredHistory) GetSettingsAtUs() int64 {
+	if x != nil {
+		return x.SettingsAtUs
+	}
+	return 0
 }
 
 // GrantFetch asks a replica for the latest records that it has in ranges.
@@ -515,14 +532,16 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"open_count\x18\x05 \x01(\x04R\topenCount\x12\x1e\n" +
 	"\vlast_end_us\x18\x06 \x01(\x03R\tlastEndUs\x12$\n" +
 	"\x0efirst_event_us\x18\a \x01(\x03R\ffirstEventUs\x12\"\n" +
-	"\rlast_event_us\x18\b \x01(\x03R\vlastEventUs\"\xe2\x01\n" +
+	"\rlast_event_us\x18\b \x01(\x03R\vlastEventUs\"\xb5\x02\n" +
 	"\rStoredHistory\x128\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1c.meridian.v1.HistorySettingsR\bsettings\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12)\n" +
 	"\x10trimmed_revision\x18\x03 \x01(\x03R\x0ftrimmedRevision\x12\"\n" +
 	"\rtrimmed_at_us\x18\x04 \x01(\x03R\vtrimmedAtUs\x124\n" +
 	"\n" +
-	"trim_cause\x18\x05 \x01(\x0e2\x15.meridian.v1.GapCauseR\ttrimCause\"\x9c\x01\n" +
+	"trim_cause\x18\x05 \x01(\x0e2\x15.meridian.v1.GapCauseR\ttrimCause\x12+\n" +
+	"\x11settings_revision\x18\x06 \x01(\x03R\x10settingsRevision\x12$\n" +
+	"\x0esettings_at_us\x18\a \x01(\x03R\fsettingsAtUs\"\x9c\x01\n" +
 	"\n" +
 	"GrantFetch\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +

@@ -98,6 +98,8 @@ func (m *StoredHistory) CloneVT() *StoredHistory {
 	r.TrimmedRevision = m.TrimmedRevision
 	r.TrimmedAtUs = m.TrimmedAtUs
 	r.TrimCause = m.TrimCause
+	r.SettingsRevision = m.SettingsRevision
+	r.SettingsAtUs = m.SettingsAtUs
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.HistorySettings }); ok {
 			r.Settings = vtpb.CloneVT()
@@ -289,6 +291,12 @@ func (this *StoredHistory) EqualVT(that *StoredHistory) bool {
 		return false
 	}
 	if this.TrimCause != that.TrimCause {
+		return false
+	}
+	if this.SettingsRevision != that.SettingsRevision {
+		return false
+	}
+	if this.SettingsAtUs != that.SettingsAtUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -601,6 +609,16 @@ func (m *StoredHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SettingsAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsAtUs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SettingsRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsRevision))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.TrimCause != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimCause))
 		i--
@@ -887,6 +905,12 @@ func (m *StoredHistory) SizeVT() (n int) {
 	}
 	if m.TrimCause != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimCause))
+	}
+	if m.SettingsRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsRevision))
+	}
+	if m.SettingsAtUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsAtUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1578,6 +1602,44 @@ func (m *StoredHistory) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TrimCause |= v1.GapCause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsRevision", wireType)
+			}
+			m.SettingsRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsAtUs", wireType)
+			}
+			m.SettingsAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsAtUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2547,6 +2609,44 @@ func (m *StoredHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TrimCause |= v1.GapCause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsRevision", wireType)
+			}
+			m.SettingsRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsAtUs", wireType)
+			}
+			m.SettingsAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsAtUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

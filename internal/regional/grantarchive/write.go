@@ -33,8 +33,9 @@ func (a *Archive) Write(writes []grantlog.Write, now int64) error {
 	}
 	limits := trimLimits{now: now, isDiskLow: a.isDiskLow(a.path)}
 	return a.runTransaction((*bbolt.DB).Update, func(transaction *bbolt.Tx) error {
+		latestWrites := findLatestWrites(writes)
 		for i := range writes {
-			if err := a.applyWrite(transaction, &writes[i], limits); err != nil {
+			if err := a.applyWrite(transaction, &writes[i], latestWrites[writes[i].GetHistoryID()], limits); err != nil {
 				return err
 			}
 		}
@@ -46,7 +47,7 @@ func (a *Archive) Write(writes []grantlog.Write, now int64) error {
 	})
 }
 
-func (a *Archive) applyWrite(transaction *bbolt.Tx, write *grantlog.Write, limits trimLimits) error {
+func (a *Archive) applyWrite(transaction *bbolt.Tx, write, latest *grantlog.Write, limits trimLimits) error {
 	bucket, err := transaction.CreateBucketIfNotExists(encodeHistoryID(write.GetHistoryID()))
 	if err != nil {
 		return err
@@ -56,7 +57,8 @@ func (a *Archive) applyWrite(transaction *bbolt.Tx, write *grantlog.Write, limit
 	if err != nil {
 		return err
 	}
-	h.Settings = write.Settings
+	h.Settings = cmp.Or(h.Settings, write.Settings)
+	h.updateSettings(latest)
 	previousSize := h.Size
 	a.builder.insertBlock(h, write)
 	h.insertHeldRecords(write.HeldRecords)

@@ -88,6 +88,9 @@ func (b *pendingBlock) getSize() int { return len(b.block.Records) + len(b.heldR
 // RecordsGrants reports whether any table has a history.
 func (s *State) RecordsGrants() bool { return s.grants.recorderCount > 0 }
 
+// GetLogWallTime returns the wall time of the last applied entry, in microseconds.
+func (s *State) GetLogWallTime() int64 { return s.grants.wallTime }
+
 // EntryStamp is what a leader adds to an entry for the history, as in statepb.Entry.
 type EntryStamp struct {
 	WallTime         int64
