@@ -182,6 +182,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
 - [A renewal reported an uncommitted count of notifications](renewal-reported-an-uncommitted-count.md)
 - [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
+- [A restart deleted a history by its former retention](replayed-history-retention.md)
 - [Reports of abandoned calls multiplied writes](reports-multiplied-writes.md)
 - [Reports of abandoned calls removed live multi-lock waiters](reports-removed-multi-lock-waiters.md)
 - [Reports of abandoned calls skip a live caller whose repetition is delayed (open)](reports-skip-delayed-repetitions.md)
