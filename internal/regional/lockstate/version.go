@@ -21,7 +21,7 @@ const (
 	FastPolicyVersion = 6
 	// SyncNoticeVersion is the first version whose replicas send sync notices.
 	SyncNoticeVersion = 6
-	// From AttachmentIDVersion on, a follower confirms no heartbeat that names renewals which it lacks.
+	// AttachmentIDVersion is the first version whose followers confirm no heartbeat that names renewals which they lack.
 	AttachmentIDVersion = 6
 	// HistoryIDVersion adds Command.start_history.
 	HistoryIDVersion = 3
