@@ -67,3 +67,18 @@ The leader's thread is always busy. Applying takes 1.0 µs per operation in the 
 the entries' system calls on another thread than the apply.
 
 The greatest RSS in those sweeps was 2.3 to 2.6 times that before, above the target of 2. They lasted a minute and included the rarer collection. `catch-up` gave 1.28, and `move` 1.3.
+
+## On 32 cores
+
+Three alternating pairs on an otherwise idle machine. The later build also has early replies and datagrams, so this does not isolate the slices.
+
+| | Before | After |
+|---|---|---|
+| Withheld by the host, s | 286, 233, 57 | 248, 33, 64 |
+| Goodput in `overload` | 66, 48, 50% | 51, 50, 63% |
+| Rejection p99, ms | 1,312; 1,264; 182 | 861, 83, 293 |
+| Other traffic's p50; p99, ms | 25, 51, 18; 102, 119, 70 | 15, 8, 9; 61, 35, 47 |
+| Its p99 in `noisy-neighbor`, ms | 32, 32, 26 | 45, 17, 28 |
+
+The neighbor's latency in `overload` halves, and `noisy-neighbor` shows no gain. One namespace is now about a tenth slower than in 0.6.0. A series across the later bounds on entries and
+the history's hooks had 1,239 to 1,410 thousand operations/s before them and 1,089 to 1,380 after, on a noisier host, so the cause is not isolated.
