@@ -51,3 +51,11 @@ func TestLockSurvivesRebootsOfAllOtherRegionsWithAMachineDownInEach(t *testing.T
 func TestSessionOutlastsRenewalsAboveCapacity(t *testing.T) {
 	expectSeededFailure(t, simulation.RenewalsAboveCapacity, 1)
 }
+
+func TestTakeoverIsOnTimeAfterALongStopOfTheVoters(t *testing.T) {
+	expectSimulatedFailure(t, simulation.TakeoverAfterLongStopOfVoters)
+}
+
+func TestGlobalRecoveryEndsWithWrongWallClocks(t *testing.T) {
+	expectSimulatedFailure(t, simulation.RecoveryWithWrongWallClocks)
+}

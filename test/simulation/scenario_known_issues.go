@@ -19,6 +19,7 @@ var (
 		PowerFailureWithoutIDs, TakeoverAfterGroupRebuild,
 		TakeoverBesideStalledGroup,
 		FalseAttestationInRecovery,
+		TakeoverAfterLongStopOfVoters, RecoveryWithWrongWallClocks,
 	}
 )
 

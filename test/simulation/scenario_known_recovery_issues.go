@@ -83,3 +83,55 @@ func runLateAttestationOfRestoredReplica(s *simulation) {
 		s.failCheck(CheckKnownIssue, "there was no grant within %s of the attestation", s.getRecoveryTime())
 	}
 }
+
+// These scenarios are elements of KnownIssues in which a long stop starts a global recovery.
+var (
+	TakeoverAfterLongStopOfVoters = Scenario{"takeover-after-long-stop-of-voters", runTakeoverAfterLongStopOfVoters}
+	RecoveryWithWrongWallClocks   = Scenario{"recovery-with-wrong-wall-clocks", runRecoveryWithWrongWallClocks}
+)
+
+// stopOwnerAndVoterMajority stops region a and one machine of each other site until their markers have expired.
+func (s *simulation) stopOwnerAndVoterMajority() {
+	const stopDuration = protocol.MaxValidity + 5*time.Second
+	s.startDefaultTimingScript(3)
+	s.releaseLock(s.holdLock("a", probeTTL))
+	witness := s.global.nodes[len(s.global.nodes)-1]
+	for _, n := range append([]*node{s.groups[1].nodes[0], s.groups[2].nodes[0], witness}, s.groups[0].nodes...) {
+		n.kill(s.now + stopDuration)
+	}
+	s.runFor(stopDuration)
+}
+
+// runTakeoverAfterLongStopOfVoters has no fault after stopOwnerAndVoterMajority.
+//
+// Expected: the namespace grants within the availability oracle's bound for a takeover.
+func runTakeoverAfterLongStopOfVoters(s *simulation) {
+	s.stopOwnerAndVoterMajority()
+	waiter, timeout := s.addWaiter("b"), s.getPromiseTime()+takeoverMargin
+	s.runFor(timeout)
+	isGranted := waiter.grant != nil
+	s.waitForGrant(waiter)
+	s.finishKnownIssue(isGranted, "there was no grant within %s of the restart", timeout)
+}
+
+// runRecoveryWithWrongWallClocks stops one voter during the recovery, and sets the voters' wall clocks 1 h apart.
+//
+// Expected: the namespace grants before that voter starts again.
+func runRecoveryWithWrongWallClocks(s *simulation) {
+	s.stopOwnerAndVoterMajority()
+	s.runFor(10 * time.Second)
+	for index, n := range s.global.nodes {
+		n.wallClockError = -time.Duration(index) * time.Hour
+	}
+	stopped := s.groups[2].nodes[0]
+	stopped.kill(never)
+	waiter := s.addWaiter("b")
+	s.runFor(40 * time.Second)
+	isGranted := waiter.grant != nil
+	for _, n := range s.global.nodes {
+		n.wallClockError = 0
+	}
+	s.waitForGrant(waiter)
+	stopped.start()
+	s.finishKnownIssue(isGranted, "there was no grant until the voters' wall clocks were corrected")
+}
