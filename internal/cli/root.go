@@ -79,6 +79,7 @@ func newRootCommand() *cobra.Command {
 		newValidateCommand(),
 		newListCommand(),
 		newHistoryCommand(),
+		newTopCommand(),
 		newForceReleaseCommand(),
 		newElectionSetCommand(),
 		newStatusCommand(),

@@ -55,6 +55,9 @@ var capabilities = []capability{
 	}},
 	{name: "lock-modes", minClusterVersion: 5, isUsedBy: UsesLockModes},
 	{name: "history", minClusterVersion: 5, isUsedBy: UsesHistory},
+	{name: ContentionCapability, minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool {
+		return request.List.GetKind() == meridianv1.ListKind_LIST_KIND_CONTENTION
+	}},
 	{name: "fast-policy", minClusterVersion: 5, isUsedBy: func(request *meridianv1.Request) bool { return UsesFastPolicy(request.Admin) }},
 }
 

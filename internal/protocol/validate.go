@@ -226,8 +226,8 @@ func validateRenewal(sessionCount, incarnationCount int) error {
 }
 
 func validateListQuery(query *meridianv1.ListQuery) error {
-	if kind := query.GetKind(); kind < meridianv1.ListKind_LIST_KIND_LOCKS || kind > meridianv1.ListKind_LIST_KIND_HISTORY {
-		return fmt.Errorf("list.kind (%s) must select locks, holders, waiters, sessions or the history", kind)
+	if kind := query.GetKind(); kind < meridianv1.ListKind_LIST_KIND_LOCKS || kind > meridianv1.ListKind_LIST_KIND_CONTENTION {
+		return fmt.Errorf("list.kind (%s) must select locks, holders, waiters, sessions, the history or contention", kind)
 	}
 	if query.PageSize > MaxPageSize {
 		return fmt.Errorf("list.page_size (%d) must not exceed %d", query.PageSize, MaxPageSize)
@@ -239,7 +239,7 @@ func validateListQuery(query *meridianv1.ListQuery) error {
 		return fmt.Errorf("list.candidate_label must not be set with list.kind %s", query.Kind)
 	}
 	return cmp.Or(validateText("list.prefix", query.Prefix, MaxNameLength), validateText("list.candidate_label", query.CandidateLabel, MaxLabelLength),
-		validateHistoryQuery(query))
+		validateHistoryQuery(query), validateContentionQuery(query))
 }
 
 // validateAdminRequest checks syntax and sizes. The recipient checks that the

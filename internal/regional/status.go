@@ -67,6 +67,7 @@ func (r *Replica) getStatusPage(page *meridianv1.NamespacePage) *meridianv1.Node
 			"refused_batches":     r.rejectedBatchCount,
 		},
 	}
+	status.WaitDurations, status.HoldDurations = r.state.DescribeDurations()
 	r.addUnfencedMachines(status, context.Now)
 	r.member.AddCounters(status.Counters)
 	r.acceptor.AddCounters(status.Counters)

@@ -75,7 +75,7 @@ func testRights(t *testing.T, c *testCluster) {
 	identities := []string{"unlisted", "reader", "worker", "owner"}
 	commands := []string{
 		"get us-east/rights", "lock us-east/rights -- true", "namespace create us-owned",
-		"get private/rights", "watch private/rights", "list locks private", "namespace delete private",
+		"get private/rights", "watch private/rights", "list locks private", "top private", "namespace delete private",
 		"region drain us-east", "member remove us-east-2 --group us-east", "backup " + filepath.Join(t.TempDir(), "backup"),
 	}
 	for allowedCount, identity := range identities {

@@ -20,7 +20,7 @@ const modulePrefix = "github.com/cinderholt/meridian/"
 var layers = [][]string{
 	{"api/...", "fence/...", "internal/platform/asyncwriter", "internal/platform/buildinfo", "internal/platform/clock", "internal/platform/cpucache", "internal/platform/invariant", "internal/platform/retry", "internal/platform/vfs", "internal/transport/datagram", "internal/consensus/raftlog"},
 	{"internal/cli/backup", "internal/consensus/machines", "internal/cli/supervisor", "internal/platform/hostprocess", "internal/platform/netio", "internal/platform/pki", "internal/protocol", "internal/protocol/peerpb"},
-	{"internal/client/clientcore", "internal/agent/multiplexer", "internal/config", "internal/consensus/storage", "internal/protocol/multipath", "internal/protocol/prefixlog", "internal/regional/grantlog", "internal/regional/lockstate/statepb"},
+	{"internal/client/clientcore", "internal/agent/multiplexer", "internal/config", "internal/consensus/storage", "internal/protocol/multipath", "internal/protocol/prefixlog", "internal/regional/contention", "internal/regional/grantlog", "internal/regional/lockstate/statepb"},
 	{"internal/client/adminpages", "internal/client/gatewaylink", "internal/regional/grantarchive", "internal/transport/redundancy"},
 	{"client", "internal/actor", "internal/agent", "internal/gateway/access", "internal/transport"},
 	{"internal/actor/actortest", "internal/consensus/raftadapter", "internal/consensus/recovery", "internal/peerdelay"},
@@ -50,7 +50,7 @@ var (
 		"internal/directory", "internal/flowcontrol", "internal/gateway/routing", "internal/protocol/prefixlog", "internal/transport/redundancy",
 		"internal/gateway/steering", "internal/peerdelay",
 		"internal/global", "internal/global/delegation", "internal/lease/acceptor", "internal/lease/quorum",
-		"internal/regional", "internal/regional/electionset", "internal/regional/grantlog", "internal/regional/lockstate",
+		"internal/regional", "internal/regional/contention", "internal/regional/electionset", "internal/regional/grantlog", "internal/regional/lockstate",
 		"internal/regional/legacytable", "internal/regional/lockstore", "internal/regional/locktable",
 	}
 	operatingSystemPackages = []string{

@@ -1717,6 +1717,9 @@ type NodeStatus struct {
 	LatestClusterVersion uint32 `protobuf:"varint,301,opt,name=latest_cluster_version,json=latestClusterVersion,proto3" json:"latest_cluster_version,omitempty"`
 	// Set by a replica that keeps its group at the previous release's format until FinishUpgrade.
 	DefersUpgrade bool `protobuf:"varint,302,opt,name=defers_upgrade,json=defersUpgrade,proto3" json:"defers_upgrade,omitempty"`
+	// Set by a replica: the waits and the grants that have ended in its group.
+	WaitDurations *DurationHistogram `protobuf:"bytes,320,opt,name=wait_durations,json=waitDurations,proto3" json:"wait_durations,omitempty"`
+	HoldDurations *DurationHistogram `protobuf:"bytes,321,opt,name=hold_durations,json=holdDurations,proto3" json:"hold_durations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1940,6 +1943,82 @@ func (x *NodeStatus) GetDefersUpgrade() bool {
 	return false
 }
 
+func (x *NodeStatus) GetWaitDurations() *DurationHistogram {
+	if x != nil {
+		return x.WaitDurations
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetHoldDurations() *DurationHistogram {
+	if x != nil {
+		return x.HoldDurations
+	}
+	return nil
+}
+
+// DurationHistogram has buckets whose upper bounds double, starting at first_bound_ms. The last has no bound.
+type DurationHistogram struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FirstBoundMs uint32                 `protobuf:"varint,1,opt,name=first_bound_ms,json=firstBoundMs,proto3" json:"first_bound_ms,omitempty"`
+	// Not cumulative.
+	Counts        []uint64 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	SumSeconds    float64  `protobuf:"fixed64,3,opt,name=sum_seconds,json=sumSeconds,proto3" json:"sum_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DurationHistogram) Reset() {
+	*x = DurationHistogram{}
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DurationHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DurationHistogram) ProtoMessage() {}
+
+func (x *DurationHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DurationHistogram.ProtoReflect.Descriptor instead.
+func (*DurationHistogram) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *DurationHistogram) GetFirstBoundMs() uint32 {
+	if x != nil {
+		return x.FirstBoundMs
+	}
+	return 0
+}
+
+func (x *DurationHistogram) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *DurationHistogram) GetSumSeconds() float64 {
+	if x != nil {
+		return x.SumSeconds
+	}
+	return 0
+}
+
 // SteeringStatus is what a gateway knows about its own speed.
 type SteeringStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1955,7 +2034,7 @@ type SteeringStatus struct {
 
 func (x *SteeringStatus) Reset() {
 	*x = SteeringStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2046,7 @@ func (x *SteeringStatus) String() string {
 func (*SteeringStatus) ProtoMessage() {}
 
 func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2059,7 @@ func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteeringStatus.ProtoReflect.Descriptor instead.
 func (*SteeringStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SteeringStatus) GetDegradation() string {
@@ -2021,7 +2100,7 @@ type StateSize struct {
 
 func (x *StateSize) Reset() {
 	*x = StateSize{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2112,7 @@ func (x *StateSize) String() string {
 func (*StateSize) ProtoMessage() {}
 
 func (x *StateSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2125,7 @@ func (x *StateSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
 func (*StateSize) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StateSize) GetBytes() uint64 {
@@ -2098,7 +2177,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2189,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2202,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeDescription) GetNode() string {
@@ -2185,7 +2264,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2276,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2289,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConsensusStatus) GetState() string {
@@ -2302,7 +2381,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2393,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2406,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaseStatus) GetGroup() string {
@@ -2382,7 +2461,7 @@ type NamespaceStatus struct {
 
 func (x *NamespaceStatus) Reset() {
 	*x = NamespaceStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2473,7 @@ func (x *NamespaceStatus) String() string {
 func (*NamespaceStatus) ProtoMessage() {}
 
 func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2486,7 @@ func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceStatus.ProtoReflect.Descriptor instead.
 func (*NamespaceStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NamespaceStatus) GetName() string {
@@ -2495,7 +2574,7 @@ type RouteStatus struct {
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[29]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2586,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[29]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2599,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RouteStatus) GetGroup() string {
@@ -2677,7 +2756,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18F \x03(\v2\x18.meridian.v1.PeerAddressR\rpeerAddresses\";\n" +
 	"\vPeerAddress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xeb\t\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xfb\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2710,10 +2790,17 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\raudit_failure\x18\xbe\x01 \x01(\tR\fauditFailure\x12\x19\n" +
 	"\arelease\x18\xac\x02 \x01(\tR\arelease\x125\n" +
 	"\x16latest_cluster_version\x18\xad\x02 \x01(\rR\x14latestClusterVersion\x12&\n" +
-	"\x0edefers_upgrade\x18\xae\x02 \x01(\bR\rdefersUpgrade\x1a;\n" +
+	"\x0edefers_upgrade\x18\xae\x02 \x01(\bR\rdefersUpgrade\x12F\n" +
+	"\x0ewait_durations\x18\xc0\x02 \x01(\v2\x1e.meridian.v1.DurationHistogramR\rwaitDurations\x12F\n" +
+	"\x0ehold_durations\x18\xc1\x02 \x01(\v2\x1e.meridian.v1.DurationHistogramR\rholdDurations\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"r\n" +
+	"\x11DurationHistogram\x12$\n" +
+	"\x0efirst_bound_ms\x18\x01 \x01(\rR\ffirstBoundMs\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1f\n" +
+	"\vsum_seconds\x18\x03 \x01(\x01R\n" +
+	"sumSeconds\"j\n" +
 	"\x0eSteeringStatus\x12 \n" +
 	"\vdegradation\x18\x01 \x01(\tR\vdegradation\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\x12\x12\n" +
@@ -2788,7 +2875,7 @@ func file_api_meridian_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(Role)(0),                  // 0: meridian.v1.Role
 	(*AdminRequest)(nil),       // 1: meridian.v1.AdminRequest
@@ -2814,18 +2901,19 @@ var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(*AdminResponse)(nil),      // 21: meridian.v1.AdminResponse
 	(*PeerAddress)(nil),        // 22: meridian.v1.PeerAddress
 	(*NodeStatus)(nil),         // 23: meridian.v1.NodeStatus
-	(*SteeringStatus)(nil),     // 24: meridian.v1.SteeringStatus
-	(*StateSize)(nil),          // 25: meridian.v1.StateSize
-	(*NodeDescription)(nil),    // 26: meridian.v1.NodeDescription
-	(*ConsensusStatus)(nil),    // 27: meridian.v1.ConsensusStatus
-	(*LeaseStatus)(nil),        // 28: meridian.v1.LeaseStatus
-	(*NamespaceStatus)(nil),    // 29: meridian.v1.NamespaceStatus
-	(*RouteStatus)(nil),        // 30: meridian.v1.RouteStatus
-	nil,                        // 31: meridian.v1.NodeStatus.CountersEntry
-	(Policy)(0),                // 32: meridian.v1.Policy
-	(*HistorySettings)(nil),    // 33: meridian.v1.HistorySettings
-	(*Directory)(nil),          // 34: meridian.v1.Directory
-	(*ElectionSetStatus)(nil),  // 35: meridian.v1.ElectionSetStatus
+	(*DurationHistogram)(nil),  // 24: meridian.v1.DurationHistogram
+	(*SteeringStatus)(nil),     // 25: meridian.v1.SteeringStatus
+	(*StateSize)(nil),          // 26: meridian.v1.StateSize
+	(*NodeDescription)(nil),    // 27: meridian.v1.NodeDescription
+	(*ConsensusStatus)(nil),    // 28: meridian.v1.ConsensusStatus
+	(*LeaseStatus)(nil),        // 29: meridian.v1.LeaseStatus
+	(*NamespaceStatus)(nil),    // 30: meridian.v1.NamespaceStatus
+	(*RouteStatus)(nil),        // 31: meridian.v1.RouteStatus
+	nil,                        // 32: meridian.v1.NodeStatus.CountersEntry
+	(Policy)(0),                // 33: meridian.v1.Policy
+	(*HistorySettings)(nil),    // 34: meridian.v1.HistorySettings
+	(*Directory)(nil),          // 35: meridian.v1.Directory
+	(*ElectionSetStatus)(nil),  // 36: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
@@ -2848,32 +2936,34 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	18, // 17: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
 	19, // 18: meridian.v1.AdminRequest.attest_stopped:type_name -> meridian.v1.AttestStopped
 	20, // 19: meridian.v1.AdminRequest.finish_upgrade:type_name -> meridian.v1.FinishUpgrade
-	32, // 20: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
-	33, // 21: meridian.v1.CreateNamespace.history:type_name -> meridian.v1.HistorySettings
-	32, // 22: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	33, // 23: meridian.v1.SetHistory.history:type_name -> meridian.v1.HistorySettings
-	32, // 24: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
-	34, // 25: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	33, // 20: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
+	34, // 21: meridian.v1.CreateNamespace.history:type_name -> meridian.v1.HistorySettings
+	33, // 22: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
+	34, // 23: meridian.v1.SetHistory.history:type_name -> meridian.v1.HistorySettings
+	33, // 24: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
+	35, // 25: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
 	23, // 26: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
 	22, // 27: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
 	0,  // 28: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	27, // 29: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	28, // 30: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	29, // 31: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	30, // 32: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	31, // 33: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	26, // 34: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	25, // 35: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	28, // 36: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
-	24, // 37: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
-	0,  // 38: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	32, // 39: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	35, // 40: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	28, // 29: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	29, // 30: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	30, // 31: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	31, // 32: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	32, // 33: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	27, // 34: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	26, // 35: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	29, // 36: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
+	25, // 37: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
+	24, // 38: meridian.v1.NodeStatus.wait_durations:type_name -> meridian.v1.DurationHistogram
+	24, // 39: meridian.v1.NodeStatus.hold_durations:type_name -> meridian.v1.DurationHistogram
+	0,  // 40: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	33, // 41: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	36, // 42: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -2911,7 +3001,7 @@ func file_api_meridian_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_admin_proto_rawDesc), len(file_api_meridian_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

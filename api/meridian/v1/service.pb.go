@@ -1083,11 +1083,12 @@ type ListRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// Unspecified selects locks.
-	Kind          ListKind      `protobuf:"varint,2,opt,name=kind,proto3,enum=meridian.v1.ListKind" json:"kind,omitempty"`
-	Prefix        string        `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	PageSize      uint32        `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string        `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	History       *HistoryQuery `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"`
+	Kind          ListKind         `protobuf:"varint,2,opt,name=kind,proto3,enum=meridian.v1.ListKind" json:"kind,omitempty"`
+	Prefix        string           `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	PageSize      uint32           `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string           `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	History       *HistoryQuery    `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"`
+	Contention    *ContentionQuery `protobuf:"bytes,7,opt,name=contention,proto3" json:"contention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1160,6 +1161,13 @@ func (x *ListRequest) GetPageToken() string {
 func (x *ListRequest) GetHistory() *HistoryQuery {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *ListRequest) GetContention() *ContentionQuery {
+	if x != nil {
+		return x.Contention
 	}
 	return nil
 }
@@ -1338,7 +1346,7 @@ var File_api_meridian_v1_service_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/meridian/v1/service.proto\x12\vmeridian.v1\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1dapi/meridian/v1/history.proto\x1a\x1aapi/meridian/v1/wire.proto\"_\n" +
+	"\x1dapi/meridian/v1/service.proto\x12\vmeridian.v1\x1a\x1bapi/meridian/v1/admin.proto\x1a api/meridian/v1/contention.proto\x1a\x1dapi/meridian/v1/history.proto\x1a\x1aapi/meridian/v1/wire.proto\"_\n" +
 	"\x12OpenSessionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x14\n" +
@@ -1411,7 +1419,7 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\x15ValidateTokenResponse\x12\x1f\n" +
 	"\vvalidity_ms\x18\x01 \x01(\rR\n" +
 	"validityMs\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xdf\x01\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\x9d\x02\n" +
 	"\vListRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.meridian.v1.ListKindR\x04kind\x12\x16\n" +
@@ -1419,7 +1427,10 @@ const file_api_meridian_v1_service_proto_rawDesc = "" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x123\n" +
-	"\ahistory\x18\x06 \x01(\v2\x19.meridian.v1.HistoryQueryR\ahistory\"?\n" +
+	"\ahistory\x18\x06 \x01(\v2\x19.meridian.v1.HistoryQueryR\ahistory\x12<\n" +
+	"\n" +
+	"contention\x18\a \x01(\v2\x1c.meridian.v1.ContentionQueryR\n" +
+	"contention\"?\n" +
 	"\x13ForceReleaseRequest\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\"B\n" +
@@ -1488,49 +1499,51 @@ var file_api_meridian_v1_service_proto_goTypes = []any{
 	(*WatchPrefixRequest)(nil),    // 21: meridian.v1.WatchPrefixRequest
 	(ListKind)(0),                 // 22: meridian.v1.ListKind
 	(*HistoryQuery)(nil),          // 23: meridian.v1.HistoryQuery
-	(*AdminRequest)(nil),          // 24: meridian.v1.AdminRequest
-	(*LockState)(nil),             // 25: meridian.v1.LockState
-	(*ListPage)(nil),              // 26: meridian.v1.ListPage
-	(*PrefixUpdate)(nil),          // 27: meridian.v1.PrefixUpdate
-	(*AdminResponse)(nil),         // 28: meridian.v1.AdminResponse
+	(*ContentionQuery)(nil),       // 24: meridian.v1.ContentionQuery
+	(*AdminRequest)(nil),          // 25: meridian.v1.AdminRequest
+	(*LockState)(nil),             // 26: meridian.v1.LockState
+	(*ListPage)(nil),              // 27: meridian.v1.ListPage
+	(*PrefixUpdate)(nil),          // 28: meridian.v1.PrefixUpdate
+	(*AdminResponse)(nil),         // 29: meridian.v1.AdminResponse
 }
 var file_api_meridian_v1_service_proto_depIdxs = []int32{
 	4,  // 0: meridian.v1.RenewSessionsResponse.renewals:type_name -> meridian.v1.SessionRenewal
 	22, // 1: meridian.v1.ListRequest.kind:type_name -> meridian.v1.ListKind
 	23, // 2: meridian.v1.ListRequest.history:type_name -> meridian.v1.HistoryQuery
-	0,  // 3: meridian.v1.LockService.OpenSession:input_type -> meridian.v1.OpenSessionRequest
-	2,  // 4: meridian.v1.LockService.RenewSessions:input_type -> meridian.v1.RenewSessionsRequest
-	5,  // 5: meridian.v1.LockService.CloseSession:input_type -> meridian.v1.CloseSessionRequest
-	7,  // 6: meridian.v1.LockService.Acquire:input_type -> meridian.v1.AcquireRequest
-	9,  // 7: meridian.v1.LockService.Cancel:input_type -> meridian.v1.CancelRequest
-	11, // 8: meridian.v1.LockService.Release:input_type -> meridian.v1.ReleaseRequest
-	13, // 9: meridian.v1.LockService.Proclaim:input_type -> meridian.v1.ProclaimRequest
-	15, // 10: meridian.v1.LockService.Get:input_type -> meridian.v1.GetRequest
-	16, // 11: meridian.v1.LockService.ValidateToken:input_type -> meridian.v1.ValidateTokenRequest
-	18, // 12: meridian.v1.LockService.List:input_type -> meridian.v1.ListRequest
-	19, // 13: meridian.v1.LockService.ForceRelease:input_type -> meridian.v1.ForceReleaseRequest
-	20, // 14: meridian.v1.LockService.Watch:input_type -> meridian.v1.WatchRequest
-	21, // 15: meridian.v1.LockService.WatchPrefix:input_type -> meridian.v1.WatchPrefixRequest
-	24, // 16: meridian.v1.LockService.Admin:input_type -> meridian.v1.AdminRequest
-	1,  // 17: meridian.v1.LockService.OpenSession:output_type -> meridian.v1.OpenSessionResponse
-	3,  // 18: meridian.v1.LockService.RenewSessions:output_type -> meridian.v1.RenewSessionsResponse
-	6,  // 19: meridian.v1.LockService.CloseSession:output_type -> meridian.v1.CloseSessionResponse
-	8,  // 20: meridian.v1.LockService.Acquire:output_type -> meridian.v1.AcquireResponse
-	10, // 21: meridian.v1.LockService.Cancel:output_type -> meridian.v1.CancelResponse
-	12, // 22: meridian.v1.LockService.Release:output_type -> meridian.v1.ReleaseResponse
-	14, // 23: meridian.v1.LockService.Proclaim:output_type -> meridian.v1.ProclaimResponse
-	25, // 24: meridian.v1.LockService.Get:output_type -> meridian.v1.LockState
-	17, // 25: meridian.v1.LockService.ValidateToken:output_type -> meridian.v1.ValidateTokenResponse
-	26, // 26: meridian.v1.LockService.List:output_type -> meridian.v1.ListPage
-	25, // 27: meridian.v1.LockService.ForceRelease:output_type -> meridian.v1.LockState
-	25, // 28: meridian.v1.LockService.Watch:output_type -> meridian.v1.LockState
-	27, // 29: meridian.v1.LockService.WatchPrefix:output_type -> meridian.v1.PrefixUpdate
-	28, // 30: meridian.v1.LockService.Admin:output_type -> meridian.v1.AdminResponse
-	17, // [17:31] is the sub-list for method output_type
-	3,  // [3:17] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	24, // 3: meridian.v1.ListRequest.contention:type_name -> meridian.v1.ContentionQuery
+	0,  // 4: meridian.v1.LockService.OpenSession:input_type -> meridian.v1.OpenSessionRequest
+	2,  // 5: meridian.v1.LockService.RenewSessions:input_type -> meridian.v1.RenewSessionsRequest
+	5,  // 6: meridian.v1.LockService.CloseSession:input_type -> meridian.v1.CloseSessionRequest
+	7,  // 7: meridian.v1.LockService.Acquire:input_type -> meridian.v1.AcquireRequest
+	9,  // 8: meridian.v1.LockService.Cancel:input_type -> meridian.v1.CancelRequest
+	11, // 9: meridian.v1.LockService.Release:input_type -> meridian.v1.ReleaseRequest
+	13, // 10: meridian.v1.LockService.Proclaim:input_type -> meridian.v1.ProclaimRequest
+	15, // 11: meridian.v1.LockService.Get:input_type -> meridian.v1.GetRequest
+	16, // 12: meridian.v1.LockService.ValidateToken:input_type -> meridian.v1.ValidateTokenRequest
+	18, // 13: meridian.v1.LockService.List:input_type -> meridian.v1.ListRequest
+	19, // 14: meridian.v1.LockService.ForceRelease:input_type -> meridian.v1.ForceReleaseRequest
+	20, // 15: meridian.v1.LockService.Watch:input_type -> meridian.v1.WatchRequest
+	21, // 16: meridian.v1.LockService.WatchPrefix:input_type -> meridian.v1.WatchPrefixRequest
+	25, // 17: meridian.v1.LockService.Admin:input_type -> meridian.v1.AdminRequest
+	1,  // 18: meridian.v1.LockService.OpenSession:output_type -> meridian.v1.OpenSessionResponse
+	3,  // 19: meridian.v1.LockService.RenewSessions:output_type -> meridian.v1.RenewSessionsResponse
+	6,  // 20: meridian.v1.LockService.CloseSession:output_type -> meridian.v1.CloseSessionResponse
+	8,  // 21: meridian.v1.LockService.Acquire:output_type -> meridian.v1.AcquireResponse
+	10, // 22: meridian.v1.LockService.Cancel:output_type -> meridian.v1.CancelResponse
+	12, // 23: meridian.v1.LockService.Release:output_type -> meridian.v1.ReleaseResponse
+	14, // 24: meridian.v1.LockService.Proclaim:output_type -> meridian.v1.ProclaimResponse
+	26, // 25: meridian.v1.LockService.Get:output_type -> meridian.v1.LockState
+	17, // 26: meridian.v1.LockService.ValidateToken:output_type -> meridian.v1.ValidateTokenResponse
+	27, // 27: meridian.v1.LockService.List:output_type -> meridian.v1.ListPage
+	26, // 28: meridian.v1.LockService.ForceRelease:output_type -> meridian.v1.LockState
+	26, // 29: meridian.v1.LockService.Watch:output_type -> meridian.v1.LockState
+	28, // 30: meridian.v1.LockService.WatchPrefix:output_type -> meridian.v1.PrefixUpdate
+	29, // 31: meridian.v1.LockService.Admin:output_type -> meridian.v1.AdminResponse
+	18, // [18:32] is the sub-list for method output_type
+	4,  // [4:18] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_service_proto_init() }
@@ -1539,6 +1552,7 @@ func file_api_meridian_v1_service_proto_init() {
 		return
 	}
 	file_api_meridian_v1_admin_proto_init()
+	file_api_meridian_v1_contention_proto_init()
 	file_api_meridian_v1_history_proto_init()
 	file_api_meridian_v1_wire_proto_init()
 	type x struct{}

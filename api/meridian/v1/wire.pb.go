@@ -451,6 +451,8 @@ const (
 	ListKind_LIST_KIND_HOLDERS ListKind = 4
 	// The past and present grants of a namespace that has a history. Needs the capability "history".
 	ListKind_LIST_KIND_HISTORY ListKind = 5
+	// The busiest and most contended locks. It takes no prefix, and ignores page_size. Needs the capability "contention".
+	ListKind_LIST_KIND_CONTENTION ListKind = 6
 )
 
 // Enum value maps for ListKind.
@@ -462,6 +464,7 @@ var (
 		3: "LIST_KIND_SESSIONS",
 		4: "LIST_KIND_HOLDERS",
 		5: "LIST_KIND_HISTORY",
+		6: "LIST_KIND_CONTENTION",
 	}
 	ListKind_value = map[string]int32{
 		"LIST_KIND_UNSPECIFIED": 0,
@@ -470,6 +473,7 @@ var (
 		"LIST_KIND_SESSIONS":    3,
 		"LIST_KIND_HOLDERS":     4,
 		"LIST_KIND_HISTORY":     5,
+		"LIST_KIND_CONTENTION":  6,
 	}
 )
 
@@ -2028,7 +2032,9 @@ type ListQuery struct {
 	// whole name is prefix. That takes no scan. An earlier release ignores this field.
 	CandidateLabel string `protobuf:"bytes,5,opt,name=candidate_label,json=candidateLabel,proto3" json:"candidate_label,omitempty"`
 	// Only for LIST_KIND_HISTORY.
-	History       *HistoryQuery `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"`
+	History *HistoryQuery `protobuf:"bytes,6,opt,name=history,proto3" json:"history,omitempty"`
+	// Only for LIST_KIND_CONTENTION.
+	Contention    *ContentionQuery `protobuf:"bytes,7,opt,name=contention,proto3" json:"contention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2105,6 +2111,13 @@ func (x *ListQuery) GetHistory() *HistoryQuery {
 	return nil
 }
 
+func (x *ListQuery) GetContention() *ContentionQuery {
+	if x != nil {
+		return x.Contention
+	}
+	return nil
+}
+
 // ListPage is unordered, and may be empty without being the last. An item that
 // exists throughout a listing appears in it exactly once. A page token is
 // rejected with FAILED_PRECONDITION after a change of leader or owner.
@@ -2117,7 +2130,8 @@ type ListPage struct {
 	// Unlike the other items, these are ordered, oldest first, and their page tokens outlast leaders and owners.
 	History []*HistoryRecord `protobuf:"bytes,6,rep,name=history,proto3" json:"history,omitempty"`
 	// With HistoryQuery.follow: the page ends with the latest event, so the next request should wait.
-	IsCurrent bool `protobuf:"varint,7,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	IsCurrent  bool              `protobuf:"varint,7,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	Contention *ContentionReport `protobuf:"bytes,8,opt,name=contention,proto3" json:"contention,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2194,6 +2208,13 @@ func (x *ListPage) GetIsCurrent() bool {
 		return x.IsCurrent
 	}
 	return false
+}
+
+func (x *ListPage) GetContention() *ContentionReport {
+	if x != nil {
+		return x.Contention
+	}
+	return nil
 }
 
 func (x *ListPage) GetNextPageToken() string {
@@ -2439,7 +2460,7 @@ var File_api_meridian_v1_wire_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/meridian/v1/wire.proto\x12\vmeridian.v1\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1eapi/meridian/v1/election.proto\x1a\x1dapi/meridian/v1/history.proto\"@\n" +
+	"\x1aapi/meridian/v1/wire.proto\x12\vmeridian.v1\x1a\x1bapi/meridian/v1/admin.proto\x1a api/meridian/v1/contention.proto\x1a\x1eapi/meridian/v1/election.proto\x1a\x1dapi/meridian/v1/history.proto\"@\n" +
 	"\fRequestFrame\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.meridian.v1.RequestR\brequests\"D\n" +
 	"\rResponseFrame\x123\n" +
@@ -2593,7 +2614,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05stale\x18d \x01(\bR\x05stale\x12'\n" +
 	"\rsent_after_ms\x18n \x01(\x04H\x00R\vsentAfterMs\x88\x01\x01B\x10\n" +
-	"\x0e_sent_after_ms\"\xe8\x01\n" +
+	"\x0e_sent_after_ms\"\xa6\x02\n" +
 	"\tListQuery\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.meridian.v1.ListKindR\x04kind\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1b\n" +
@@ -2601,7 +2622,10 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12'\n" +
 	"\x0fcandidate_label\x18\x05 \x01(\tR\x0ecandidateLabel\x123\n" +
-	"\ahistory\x18\x06 \x01(\v2\x19.meridian.v1.HistoryQueryR\ahistory\"\xd4\x02\n" +
+	"\ahistory\x18\x06 \x01(\v2\x19.meridian.v1.HistoryQueryR\ahistory\x12<\n" +
+	"\n" +
+	"contention\x18\a \x01(\v2\x1c.meridian.v1.ContentionQueryR\n" +
+	"contention\"\x93\x03\n" +
 	"\bListPage\x12,\n" +
 	"\x05locks\x18\x01 \x03(\v2\x16.meridian.v1.LockStateR\x05locks\x122\n" +
 	"\awaiters\x18\x02 \x03(\v2\x18.meridian.v1.WaiterStateR\awaiters\x125\n" +
@@ -2609,7 +2633,10 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\aholders\x18\x05 \x03(\v2\x18.meridian.v1.HolderStateR\aholders\x124\n" +
 	"\ahistory\x18\x06 \x03(\v2\x1a.meridian.v1.HistoryRecordR\ahistory\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\a \x01(\bR\tisCurrent\x12&\n" +
+	"is_current\x18\a \x01(\bR\tisCurrent\x12=\n" +
+	"\n" +
+	"contention\x18\b \x01(\v2\x1d.meridian.v1.ContentionReportR\n" +
+	"contention\x12&\n" +
 	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"\xfb\x01\n" +
 	"\vWaiterState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -2695,14 +2722,15 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\fEVENT_RESYNC\x10\x02\x12\x13\n" +
 	"\x0fEVENT_AVAILABLE\x10\x1e\x12\x1c\n" +
 	"\x18EVENT_ASSIGNMENT_CHANGED\x10\b\x12\x12\n" +
-	"\x0eEVENT_REDIRECT\x10P*\x97\x01\n" +
+	"\x0eEVENT_REDIRECT\x10P*\xb1\x01\n" +
 	"\bListKind\x12\x19\n" +
 	"\x15LIST_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fLIST_KIND_LOCKS\x10\x01\x12\x15\n" +
 	"\x11LIST_KIND_WAITERS\x10\x02\x12\x16\n" +
 	"\x12LIST_KIND_SESSIONS\x10\x03\x12\x15\n" +
 	"\x11LIST_KIND_HOLDERS\x10\x04\x12\x15\n" +
-	"\x11LIST_KIND_HISTORY\x10\x05B;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
+	"\x11LIST_KIND_HISTORY\x10\x05\x12\x18\n" +
+	"\x14LIST_KIND_CONTENTION\x10\x06B;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3"
 
 var (
 	file_api_meridian_v1_wire_proto_rawDescOnce sync.Once
@@ -2747,7 +2775,9 @@ var file_api_meridian_v1_wire_proto_goTypes = []any{
 	(*ElectionSetReply)(nil),  // 25: meridian.v1.ElectionSetReply
 	(*ElectionSetStatus)(nil), // 26: meridian.v1.ElectionSetStatus
 	(*HistoryQuery)(nil),      // 27: meridian.v1.HistoryQuery
-	(*HistoryRecord)(nil),     // 28: meridian.v1.HistoryRecord
+	(*ContentionQuery)(nil),   // 28: meridian.v1.ContentionQuery
+	(*HistoryRecord)(nil),     // 29: meridian.v1.HistoryRecord
+	(*ContentionReport)(nil),  // 30: meridian.v1.ContentionReport
 }
 var file_api_meridian_v1_wire_proto_depIdxs = []int32{
 	10, // 0: meridian.v1.RequestFrame.requests:type_name -> meridian.v1.Request
@@ -2775,16 +2805,18 @@ var file_api_meridian_v1_wire_proto_depIdxs = []int32{
 	13, // 22: meridian.v1.PrefixUpdate.locks:type_name -> meridian.v1.LockState
 	5,  // 23: meridian.v1.ListQuery.kind:type_name -> meridian.v1.ListKind
 	27, // 24: meridian.v1.ListQuery.history:type_name -> meridian.v1.HistoryQuery
-	13, // 25: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
-	19, // 26: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
-	20, // 27: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
-	14, // 28: meridian.v1.ListPage.holders:type_name -> meridian.v1.HolderState
-	28, // 29: meridian.v1.ListPage.history:type_name -> meridian.v1.HistoryRecord
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	28, // 25: meridian.v1.ListQuery.contention:type_name -> meridian.v1.ContentionQuery
+	13, // 26: meridian.v1.ListPage.locks:type_name -> meridian.v1.LockState
+	19, // 27: meridian.v1.ListPage.waiters:type_name -> meridian.v1.WaiterState
+	20, // 28: meridian.v1.ListPage.sessions:type_name -> meridian.v1.SessionState
+	14, // 29: meridian.v1.ListPage.holders:type_name -> meridian.v1.HolderState
+	29, // 30: meridian.v1.ListPage.history:type_name -> meridian.v1.HistoryRecord
+	30, // 31: meridian.v1.ListPage.contention:type_name -> meridian.v1.ContentionReport
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_wire_proto_init() }
@@ -2793,6 +2825,7 @@ func file_api_meridian_v1_wire_proto_init() {
 		return
 	}
 	file_api_meridian_v1_admin_proto_init()
+	file_api_meridian_v1_contention_proto_init()
 	file_api_meridian_v1_election_proto_init()
 	file_api_meridian_v1_history_proto_init()
 	file_api_meridian_v1_wire_proto_msgTypes[7].OneofWrappers = []any{}

@@ -41,7 +41,7 @@ func (*Service) List(ctx context.Context, call *meridianv1.ListRequest) (*meridi
 		Namespace: call.Namespace,
 		List: &meridianv1.ListQuery{
 			Kind: cmp.Or(call.Kind, meridianv1.ListKind_LIST_KIND_LOCKS), Prefix: call.Prefix, PageSize: call.PageSize, PageToken: call.PageToken,
-			History: call.History,
+			History: call.History, Contention: call.Contention,
 		},
 	})
 	return cmp.Or(response.GetPage(), &meridianv1.ListPage{}), err

@@ -52,6 +52,8 @@ func (o output) addSample(sample *Sample) {
 		if status.StateSize != nil {
 			o.addStateSize(status.StateSize, prometheus.Labels{"group": status.Group})
 		}
+		o.addDurations("lock_wait_seconds", "Time from an acquisition's arrival in a queue to its grant or cancellation.", status.Group, status.WaitDurations)
+		o.addDurations("lock_hold_seconds", "Time from the start of a grant to its end.", status.Group, status.HoldDurations)
 		o.addLeases(status)
 		o.addLoad(status)
 		o.addNamespaces(status)
@@ -135,6 +137,21 @@ func (o output) addLatencies(histograms []routing.LatencyHistogram, gatewayRegio
 		description := prometheus.NewDesc(namePrefix+"request_duration_seconds", "Time from the gateway to the group's leader and back.", nil, labels)
 		o <- prometheus.MustNewConstHistogram(description, total, histogram.SumSeconds, buckets)
 	}
+}
+
+func (o output) addDurations(name, help, group string, histogram *meridianv1.DurationHistogram) {
+	if histogram == nil {
+		return
+	}
+	var total uint64
+	buckets := map[float64]uint64{}
+	for i, count := range histogram.Counts {
+		if total += count; i < len(histogram.Counts)-1 {
+			buckets[float64(histogram.FirstBoundMs<<i)/1000] = total
+		}
+	}
+	description := prometheus.NewDesc(namePrefix+name, help, nil, prometheus.Labels{"group": group})
+	o <- prometheus.MustNewConstHistogram(description, total, histogram.SumSeconds, buckets)
 }
 
 func (o output) addCounter(name string, labels prometheus.Labels, total uint64) {

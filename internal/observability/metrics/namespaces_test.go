@@ -37,3 +37,10 @@ func TestVoterWithoutALeaderListsTheNamespaces(t *testing.T) {
 	consensus.Leader = ""
 	require.Contains(t, scrapeSample(t, sample), `meridian_namespace_info{group="a",namespace="orders",policy="pinned"} 1`)
 }
+
+func TestReplicaExportsCumulativeHoldDurations(t *testing.T) {
+	holds := &meridianv1.DurationHistogram{FirstBoundMs: 200, Counts: []uint64{5, 2, 1}, SumSeconds: 1.5}
+	scraped := scrapeSample(t, &Sample{Roles: []*meridianv1.NodeStatus{{Role: meridianv1.Role_ROLE_REPLICA, Group: "a", HoldDurations: holds}}})
+	require.Contains(t, scraped, `meridian_lock_hold_seconds_bucket{group="a",le="0.4"} 7`)
+	require.Contains(t, scraped, `meridian_lock_hold_seconds_bucket{group="a",le="+Inf"} 8`)
+}

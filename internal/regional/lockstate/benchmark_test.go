@@ -15,8 +15,12 @@ import (
 
 // BenchmarkApply releases random locks of a table and acquires new ones.
 func BenchmarkApply(b *testing.B) {
-	for _, lockCount := range []int{1000, 400_000} {
-		b.Run(fmt.Sprint("locks=", lockCount), func(b *testing.B) {
+	for _, variant := range []struct {
+		lockCount int
+		suffix    string
+	}{{1000, ""}, {1000, ",sampled"}, {400_000, ""}, {400_000, ",sampled"}} {
+		lockCount := variant.lockCount
+		b.Run(fmt.Sprint("locks=", lockCount, variant.suffix), func(b *testing.B) {
 			f, random := newFixture(b), rand.New(rand.NewPCG(1, 4))
 			sessionCount := lockCount / 10
 			incarnations, releases := make([]uint64, sessionCount), make([]*meridianv1.Request, lockCount)
@@ -43,6 +47,9 @@ func BenchmarkApply(b *testing.B) {
 				entries = append(entries, EncodeEntry(nil, LatestVersion, []*statepb.Command{{Kind: &statepb.Command_Batch{Batch: batch}}}))
 			}
 
+			if variant.suffix != "" {
+				require.Equal(b, statusOK, f.queryContention("", "").Status)
+			}
 			f.context.Output = nil
 			b.ResetTimer()
 			for _, entry := range entries {

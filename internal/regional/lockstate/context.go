@@ -53,6 +53,8 @@ type Context struct {
 	// NoLeaseStatus answers requests for a namespace whose lease does not run.
 	NoLeaseStatus meridianv1.Status
 	GetGatewayID  func(node string) GatewayID
+	// GetRegionName returns "" for an unknown region.
+	GetRegionName func(protocol.RegionID) string
 	// GetLeaseAnswerTime returns the send time of the last lease request that a quorum has answered.
 	GetLeaseAnswerTime func(meridianv1.Policy) clock.Instant
 	// Stamp is for the next entry that the leader encodes.

@@ -22,7 +22,9 @@ type currentRules struct {
 }
 
 func newCurrentRules(table *Table) *currentRules {
-	return &currentRules{table: table, records: locktable.New(table.Store)}
+	records := locktable.New(table.Store)
+	records.Durations = &table.shared.durations
+	return &currentRules{table: table, records: records}
 }
 
 func (r *currentRules) admitCommand(c *call) (index lockstore.SessionSlot, isNew bool) {

@@ -59,7 +59,8 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, state: New(), gateway: "gateway", connection: 1}
 	f.context = &Context{
 		Now: clock.Instant(time.Hour), Drift: 0.1, Output: f, NoLeaseStatus: meridianv1.Status_STATUS_UNAVAILABLE,
-		GetGatewayID: func(string) GatewayID { return 1 },
+		GetGatewayID:  func(string) GatewayID { return 1 },
+		GetRegionName: func(id protocol.RegionID) string { return fmt.Sprint("region-", id) },
 	}
 	f.setLease(12_000)
 	f.state.StartLeading(f.context.Now)

@@ -24,6 +24,10 @@ func (t *Table) listRecords(c *call) {
 		t.listHistory(c)
 		return
 	}
+	if query.GetKind() == meridianv1.ListKind_LIST_KIND_CONTENTION {
+		t.listContention(c)
+		return
+	}
 	if query.GetCandidateLabel() != "" {
 		c.response.Page = &meridianv1.ListPage{Waiters: t.listCandidate(query.Prefix, query.CandidateLabel)}
 		return

@@ -8,6 +8,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
+	"github.com/cinderholt/meridian/internal/regional/locktable"
 )
 
 // Table is one namespace at one replica: its replicated state, and this replica's
@@ -87,6 +88,9 @@ type sharedState struct {
 	// dividedBatches has the batches with delayed responses whose last part is not yet executed.
 	dividedBatches map[batchKey]*delayedBatch
 	grants         grantRecording
+	// samplers has the sampling windows of the group's tables.
+	samplers  []*contentionSampler
+	durations locktable.Durations
 }
 
 // newTable requires records that are completely loaded. It gives every session a full TTL.

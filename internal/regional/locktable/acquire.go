@@ -175,6 +175,7 @@ func (t *Table) startAcquisition(
 		}
 	}
 	if !isGrantable && !command.Wait {
+		t.reportRejection(sessionIndex, command.Mode)
 		return Grant{}, t.rejectFinally(sessionIndex, command, t.findObstacle(command))
 	}
 	if failure := t.checkLimits(t.Sessions.Get(sessionIndex), len(command.Names), isGrantable); failure != nil {
@@ -190,6 +191,9 @@ func (t *Table) startAcquisition(
 	}
 	revision := t.AdvanceRevision()
 	if !isGrantable {
+		if t.ContentionObserver != nil {
+			t.ContentionObserver.ObserveWaitStart()
+		}
 		return t.claimLocks(t.enqueue(sessionIndex, command, revision)), nil
 	}
 	var granted Grant

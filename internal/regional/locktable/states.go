@@ -121,6 +121,7 @@ func (t *Table) resume(a Acquisition) {
 
 // remove ends a waiting acquisition.
 func (t *Table) remove(a Acquisition) {
+	t.reportWaitEnd(a)
 	for _, index := range a {
 		record := t.Waiters.Get(index)
 		t.assertTransition(record.Lock, record.State, lockstore.StateNone)
@@ -135,6 +136,7 @@ func (t *Table) grant(a Acquisition) {
 	t.AdvanceRevision()
 	t.assertTransition(first.Lock, first.State, lockstore.StateHeld)
 	t.recordRemainingRoom(a)
+	t.reportWaitEnd(a)
 	var granted Grant
 	for _, index := range a {
 		key := t.Waiters.Get(index).WaiterKey
@@ -181,6 +183,9 @@ func (t *Table) startGrant(
 	if t.GrantObserver != nil {
 		t.GrantObserver.ObserveStart(key.Lock)
 	}
+	if t.ContentionObserver != nil {
+		t.ContentionObserver.ObserveHoldStart(key.Lock)
+	}
 	return Grant{t.Revision, slot}
 }
 
@@ -225,6 +230,7 @@ func (t *Table) endGrant(index lockstore.LockSlot, cause endCause) {
 	if t.AdvanceRevision(); t.GrantObserver != nil {
 		t.GrantObserver.ObserveEnd(index, t.describeEnd(index, cause))
 	}
+	t.reportHoldEnd(index)
 	t.ClearHolder(index)
 	if terms.EndAge == 0 && terms.ValidityMilliseconds == 0 {
 		t.removeGrant(index, token)

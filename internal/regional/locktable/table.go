@@ -10,6 +10,10 @@ type Table struct {
 	*lockstore.Store
 	// GrantObserver is nil unless the namespace has a history.
 	GrantObserver GrantObserver
+	// ContentionObserver is nil unless this replica has a sampling window for the namespace.
+	ContentionObserver ContentionObserver
+	// Durations may be nil. The tables of a replica share it.
+	Durations *Durations
 	// events has the effects that the caller has yet to take.
 	events []Event
 	// changedLocks has the locks whose first waiter may be able to advance. It is empty between commands.

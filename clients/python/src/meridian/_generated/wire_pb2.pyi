@@ -1,4 +1,5 @@
 from meridian._generated import admin_pb2 as _admin_pb2
+from meridian._generated import contention_pb2 as _contention_pb2
 from meridian._generated import election_pb2 as _election_pb2
 from meridian._generated import history_pb2 as _history_pb2
 from google.protobuf.internal import containers as _containers
@@ -85,6 +86,7 @@ class ListKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     LIST_KIND_SESSIONS: _ClassVar[ListKind]
     LIST_KIND_HOLDERS: _ClassVar[ListKind]
     LIST_KIND_HISTORY: _ClassVar[ListKind]
+    LIST_KIND_CONTENTION: _ClassVar[ListKind]
 OPERATION_UNSPECIFIED: Operation
 OPERATION_ACQUIRE: Operation
 OPERATION_RELEASE: Operation
@@ -144,6 +146,7 @@ LIST_KIND_WAITERS: ListKind
 LIST_KIND_SESSIONS: ListKind
 LIST_KIND_HOLDERS: ListKind
 LIST_KIND_HISTORY: ListKind
+LIST_KIND_CONTENTION: ListKind
 
 class RequestFrame(_message.Message):
     __slots__ = ("requests",)
@@ -440,29 +443,32 @@ class PrefixUpdate(_message.Message):
     def __init__(self, restart: bool = ..., locks: _Optional[_Iterable[_Union[LockState, _Mapping]]] = ..., complete: bool = ..., revision: _Optional[int] = ..., cursor: _Optional[str] = ..., stale: bool = ..., sent_after_ms: _Optional[int] = ...) -> None: ...
 
 class ListQuery(_message.Message):
-    __slots__ = ("kind", "prefix", "page_size", "page_token", "candidate_label", "history")
+    __slots__ = ("kind", "prefix", "page_size", "page_token", "candidate_label", "history", "contention")
     KIND_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     PAGE_SIZE_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     CANDIDATE_LABEL_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
+    CONTENTION_FIELD_NUMBER: _ClassVar[int]
     kind: ListKind
     prefix: str
     page_size: int
     page_token: str
     candidate_label: str
     history: _history_pb2.HistoryQuery
-    def __init__(self, kind: _Optional[_Union[ListKind, str]] = ..., prefix: _Optional[str] = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ..., candidate_label: _Optional[str] = ..., history: _Optional[_Union[_history_pb2.HistoryQuery, _Mapping]] = ...) -> None: ...
+    contention: _contention_pb2.ContentionQuery
+    def __init__(self, kind: _Optional[_Union[ListKind, str]] = ..., prefix: _Optional[str] = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ..., candidate_label: _Optional[str] = ..., history: _Optional[_Union[_history_pb2.HistoryQuery, _Mapping]] = ..., contention: _Optional[_Union[_contention_pb2.ContentionQuery, _Mapping]] = ...) -> None: ...
 
 class ListPage(_message.Message):
-    __slots__ = ("locks", "waiters", "sessions", "holders", "history", "is_current", "next_page_token")
+    __slots__ = ("locks", "waiters", "sessions", "holders", "history", "is_current", "contention", "next_page_token")
     LOCKS_FIELD_NUMBER: _ClassVar[int]
     WAITERS_FIELD_NUMBER: _ClassVar[int]
     SESSIONS_FIELD_NUMBER: _ClassVar[int]
     HOLDERS_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
     IS_CURRENT_FIELD_NUMBER: _ClassVar[int]
+    CONTENTION_FIELD_NUMBER: _ClassVar[int]
     NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     locks: _containers.RepeatedCompositeFieldContainer[LockState]
     waiters: _containers.RepeatedCompositeFieldContainer[WaiterState]
@@ -470,8 +476,9 @@ class ListPage(_message.Message):
     holders: _containers.RepeatedCompositeFieldContainer[HolderState]
     history: _containers.RepeatedCompositeFieldContainer[_history_pb2.HistoryRecord]
     is_current: bool
+    contention: _contention_pb2.ContentionReport
     next_page_token: str
-    def __init__(self, locks: _Optional[_Iterable[_Union[LockState, _Mapping]]] = ..., waiters: _Optional[_Iterable[_Union[WaiterState, _Mapping]]] = ..., sessions: _Optional[_Iterable[_Union[SessionState, _Mapping]]] = ..., holders: _Optional[_Iterable[_Union[HolderState, _Mapping]]] = ..., history: _Optional[_Iterable[_Union[_history_pb2.HistoryRecord, _Mapping]]] = ..., is_current: bool = ..., next_page_token: _Optional[str] = ...) -> None: ...
+    def __init__(self, locks: _Optional[_Iterable[_Union[LockState, _Mapping]]] = ..., waiters: _Optional[_Iterable[_Union[WaiterState, _Mapping]]] = ..., sessions: _Optional[_Iterable[_Union[SessionState, _Mapping]]] = ..., holders: _Optional[_Iterable[_Union[HolderState, _Mapping]]] = ..., history: _Optional[_Iterable[_Union[_history_pb2.HistoryRecord, _Mapping]]] = ..., is_current: bool = ..., contention: _Optional[_Union[_contention_pb2.ContentionReport, _Mapping]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
 class WaiterState(_message.Message):
     __slots__ = ("name", "session_id", "label", "revision", "suspended", "identity", "waited_ms", "shared", "permits")
