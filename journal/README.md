@@ -23,6 +23,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [What the client does when an outcome is unknown](client-uncertain-outcomes.md)
 - [Ending a command before its lock's deadline](command-supervision.md)
 - [Shortening the commit cycle](commit-cycle.md)
+- [Finding the most contended lock](contended-locks.md)
 - [A request that only queues starts no log write](deferred-waiters.md)
 - [Delayed calls and floods](delayed-calls-and-floods.md)
 - [Checking the delegation rules](delegation-checks.md)

@@ -78,7 +78,9 @@ func newTopCommand() *cobra.Command {
 }
 
 func buildTopReport(namespace string, measured *client.ContentionReport, ranking protocol.LockRanking) topReport {
-	getRate := func(count uint64) float64 { return math.Round(float64(count)*1e8/float64(max(measured.IntervalUs, 1))) / 100 }
+	getRate := func(count uint64) float64 {
+		return math.Round(float64(count)*1e8/float64(max(measured.IntervalUs, 1))) / 100
+	}
 	toMilliseconds := func(microseconds uint64) float64 { return float64(microseconds) / 1000 }
 	report := topReport{Namespace: namespace, IntervalMs: toMilliseconds(measured.IntervalUs), Locks: []topLock{}, Sources: []topSource{}}
 	for _, lock := range protocol.SelectTopLocks(measured.Locks, ranking, protocol.RankedLockCount) {

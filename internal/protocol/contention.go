@@ -13,9 +13,10 @@ import (
 const (
 	// ContentionCapability is what LIST_KIND_CONTENTION needs.
 	ContentionCapability = "contention"
-	// DefaultSamplingWindow and MaxSamplingWindow apply to ContentionQuery.window_ms.
+	// DefaultSamplingWindow is the default of ContentionQuery.window_ms.
 	DefaultSamplingWindow = 5 * time.Second
-	MaxSamplingWindow     = 2 * time.Minute
+	// MaxSamplingWindow is its limit.
+	MaxSamplingWindow = 2 * time.Minute
 	// RankedLockCount is the number of locks that a ContentionReport has for each ranking.
 	RankedLockCount = 20
 )
