@@ -31,3 +31,8 @@ Without a window, the histogram takes 0.6% of `Apply` (one sample of 10 ms), abo
 
 At 180,000 operations per second, a window therefore takes an estimated 1.6 to 2.3% of the leader's thread, and 0.3% of the 44 µs of server CPU for an operation.
 Followers pay nothing for it. The effect on the latency at the peak has not been measured.
+
+## On 32 cores
+
+Three alternating pairs without a sampling window, so they show only what the histograms and the hooks cost. `hot-peak` had a p99 of 9.4, 11.7 and 6.9 ms before and 6.6, 7.9 and 7.2 after,
+with 7.8 to 7.9 server cores in the quiet runs of both. One namespace reached 1,204 to 1,443 thousand operations/s before and 1,182 to 1,468 after. A window's cost was not measured there.
