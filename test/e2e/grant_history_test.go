@@ -234,4 +234,16 @@ func TestHistoryCommand(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrFailedPrecondition)
 		}
 	})
+
+	// The cursor has no meaning in a later history of the namespace, nor in that of another.
+	cli.runCommand("namespace", "set-history", usEast, "1h")
+	cli.runCommand("namespace", "create", auditedNamespace, "--history", "1h")
+	for _, namespace := range []string{usEast, auditedNamespace} {
+		waitUntil(t, func(t *assert.CollectT) {
+			for _, err := range reader.FollowHistory(c.ctx, client.HistoryQuery{Path: namespace + "/ledger"}, first.Cursor) {
+				require.ErrorIs(t, err, client.ErrInvalidArgument)
+				break
+			}
+		})
+	}
 }

@@ -106,7 +106,7 @@ func listRecords(t testing.TB, archive *Archive, lastRevision int64, list *merid
 		if records = append(records, page.History...); page.NextPageToken == "" || page.IsCurrent {
 			return records
 		}
-		query.Cursor, err = grantlog.DecodeCursor(page.NextPageToken)
+		query.Cursor, err = grantlog.DecodeCursor(page.NextPageToken, testHistory)
 		require.NoError(t, err)
 	}
 }

@@ -72,7 +72,7 @@ func (a *Archive) ReadPage(query *grantlog.Query) (*meridianv1.ListPage, error) 
 			r.cursor.LastRevision = 0
 		}
 		if !isComplete || r.isFollowing {
-			r.page.NextPageToken = r.cursor.Encode()
+			r.page.NextPageToken = r.cursor.Encode(query.History)
 		}
 		return h.err
 	})

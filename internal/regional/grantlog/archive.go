@@ -73,27 +73,35 @@ type Cursor struct {
 	LastRevision int64
 }
 
-// cursorFormat starts with its version. A zero byte and the name follow it.
-const cursorFormat = "1 %d %t %d"
+// cursorFormat starts with its version and the HistoryID. A zero byte and the name follow it.
+const cursorFormat = "1 %s %d %d %t %d"
 
-// Encode returns a page token.
-func (c Cursor) Encode() string {
-	return base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, cursorFormat+"\x00%s", c.Revision, c.IsInGap, c.LastRevision, c.Name))
+// Encode returns a page token that only history accepts.
+func (c Cursor) Encode(history HistoryID) string {
+	return base64.RawURLEncoding.EncodeToString(
+		fmt.Appendf(nil, cursorFormat+"\x00%s", history.Namespace, history.StartIndex, c.Revision, c.IsInGap, c.LastRevision, c.Name))
 }
 
-// DecodeCursor returns the start of the history for an empty token.
-func DecodeCursor(token string) (c Cursor, err error) {
+// DecodeCursor returns the position of token in history, which is its start for an empty token.
+// A position in one history means nothing in another, so a token from any other is an error.
+func DecodeCursor(token string, history HistoryID) (c Cursor, err error) {
 	if token == "" {
 		return c, nil
 	}
+	var source HistoryID
 	text, err := base64.RawURLEncoding.DecodeString(token)
 	if err == nil {
-		var numbers string
-		numbers, c.Name, _ = strings.Cut(string(text), "\x00")
-		_, err = fmt.Sscanf(numbers, cursorFormat, &c.Revision, &c.IsInGap, &c.LastRevision)
+		var fields string
+		fields, c.Name, _ = strings.Cut(string(text), "\x00")
+		_, err = fmt.Sscanf(fields, cursorFormat, &source.Namespace, &source.StartIndex, &c.Revision, &c.IsInGap, &c.LastRevision)
 	}
-	if err != nil || c.Revision < 0 || c.LastRevision < 0 {
+	switch {
+	case err != nil || c.Revision < 0 || c.LastRevision < 0:
 		return Cursor{}, fmt.Errorf("page_token (%.80q) is not from a history", token)
+	case source.Namespace != history.Namespace:
+		return Cursor{}, fmt.Errorf("page_token is from the history of namespace %.80q, not of %s", source.Namespace, history.Namespace)
+	case source != history:
+		return Cursor{}, fmt.Errorf("page_token is from another history of namespace %s, which was deleted or disabled; start without a cursor", history.Namespace)
 	}
 	return c, nil
 }

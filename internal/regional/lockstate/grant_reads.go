@@ -41,14 +41,20 @@ type grantKey struct {
 func (s *State) HasHistoryReads() bool { return s.grants.hasReads }
 
 func (t *Table) listHistory(c *call) {
-	cursor, err := grantlog.DecodeCursor(c.request.List.PageToken)
 	r := t.recorder
+	if r == nil {
+		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION,
+			"namespace %s has no history; enable it with: meridian namespace set-history %[1]s RETENTION", t.Namespace.Name)
+		return
+	}
+	history := grantlog.HistoryID{Namespace: t.Namespace.Name, StartIndex: r.settings.StartIndex}
+	cursor, err := grantlog.DecodeCursor(c.request.List.PageToken, history)
 	switch {
 	case err != nil:
 		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT, "%v", err)
-	case r == nil:
-		c.reject(meridianv1.Status_STATUS_FAILED_PRECONDITION,
-			"namespace %s has no history; enable it with: meridian namespace set-history %[1]s RETENTION", t.Namespace.Name)
+	case c.leaseMilliseconds > 0 && cursor.Revision > int64(t.Revision):
+		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT,
+			"page_token is from another cluster: its revision (%d) exceeds that of namespace %s (%d)", cursor.Revision, t.Namespace.Name, t.Revision)
 	case r.readCount >= maxHistoryReadCount:
 		c.reject(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "%d reads of the history of namespace %s are in progress", r.readCount, t.Namespace.Name)
 	case c.leaseMilliseconds > 0 && c.Output != nil:
@@ -62,7 +68,7 @@ func (t *Table) listHistory(c *call) {
 		c.delayedBatch.responseCount++
 		r.readCount++
 		r.queueRead(&HistoryRead{
-			Query:     grantlog.Query{History: grantlog.HistoryID{Namespace: t.Namespace.Name, StartIndex: r.settings.StartIndex}, List: list, Cursor: cursor},
+			Query:     grantlog.Query{History: history, List: list, Cursor: cursor},
 			ArrivedAt: c.Now, recorder: r, requestID: c.request.Id, term: c.Term, route: c.route, batch: c.delayedBatch,
 		}, cursor.LastRevision)
 	}

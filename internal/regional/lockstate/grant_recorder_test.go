@@ -177,3 +177,28 @@ func TestTableWithoutAHistoryRecordsNothing(t *testing.T) {
 	f.apply(&statepb.Command{Kind: &statepb.Command_Reclaim{}})
 	require.False(t, f.state.RecordsGrants() || f.state.HasGrantWork())
 }
+
+func TestHistoryAcceptsOnlyItsOwnCursors(t *testing.T) {
+	f := newHistoryFixture(t, newFixture(t))
+	f.enableHistory()
+	f.acquireWithID(1, "ledger")
+	own := grantlog.HistoryID{Namespace: testNamespace, StartIndex: newHistorySettings().StartIndex}
+	readFrom := func(token string) *meridianv1.Response {
+		request := buildHistoryRead()
+		request.List.PageToken, f.response = token, nil
+		for f.read(request); f.response == nil; {
+			f.archiveGrants(f.context.Index)
+		}
+		return f.response
+	}
+	require.Equal(t, statusOK, readFrom(grantlog.Cursor{Revision: 1}.Encode(own)).Status)
+	for expectedMessage, token := range map[string]string{
+		`of namespace "quotes"`: grantlog.Cursor{Revision: 1}.Encode(grantlog.HistoryID{Namespace: "quotes", StartIndex: own.StartIndex}),
+		"deleted or disabled":   grantlog.Cursor{Revision: 1}.Encode(grantlog.HistoryID{Namespace: own.Namespace, StartIndex: own.StartIndex - 1}),
+		"from another cluster":  grantlog.Cursor{Revision: 1 << 62}.Encode(own),
+	} {
+		response := readFrom(token)
+		require.Equal(t, meridianv1.Status_STATUS_INVALID_ARGUMENT, response.Status, expectedMessage)
+		require.Contains(t, response.Message, expectedMessage)
+	}
+}
