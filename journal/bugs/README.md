@@ -67,6 +67,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The fences failed on ordinary PostgreSQL set-ups](fences-on-ordinary-postgres-setups.md)
 - [Floods outside flow control ended other identities' locks](floods-outside-flow-control.md)
 - [A forced release after a move reported "not held"](forced-release-reported-not-held.md)
+- [A history accepted the cursor of another](foreign-history-cursor.md)
 - [A recovery forgot an unlisted node](forgotten-unlisted-nodes.md)
 - [Gateways follow a replaced replica](gateways-follow-a-replaced-replica.md)
 - [A global recovery ignored the recorded machines](global-recovery-ignored-recorded-machines.md)
