@@ -1,4 +1,4 @@
-// Package reference_test compares the lock table with a model of the rules in docs/using/queues.md and shared-locks.md.
+// Package reference_test compares the lock table with a model of the rules in docs/concepts/queues.md and shared-locks.md.
 //
 // The model shares no code or data structure with the table. It has no queues and tracks no changes: it keeps
 // one list of acquisitions, and after each command applies the rules to all of them until none applies.
