@@ -51,3 +51,7 @@ func (c Claim) Validate(lock string) error {
 func (c Claim) sharesModeWith(other Claim) bool {
 	return !c.IsExclusive() && c.Shared == other.Shared && c.Permits == other.Permits
 }
+
+func (c Claim) conflictsWith(other Claim) bool {
+	return !c.sharesModeWith(other) || c.Permits > 0 && c.Slot == other.Slot
+}

@@ -1,8 +1,10 @@
 package fence_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +43,53 @@ func TestGuardSerializesOnlyConflictingClaims(t *testing.T) {
 			require.NoError(t, <-results)
 		})
 	}
+}
+
+// startBlockedOperation returns the context of an operation that ignores it, and returns when t ends.
+func startBlockedOperation(t *testing.T, guard *fence.Guard, claim fence.Claim) context.Context {
+	started := make(chan context.Context)
+	go func() {
+		_ = guard.DoContext(context.WithoutCancel(t.Context()), "lock", claim, func(ctx context.Context) error {
+			started <- ctx
+			<-t.Context().Done()
+			return nil
+		})
+	}()
+	return <-started
+}
+
+// advanceWithTimeout returns context.DeadlineExceeded if claim has to wait.
+func advanceWithTimeout(t *testing.T, guard *fence.Guard, claim fence.Claim) error {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	return guard.DoContext(ctx, "lock", claim, func(context.Context) error { return nil })
+}
+
+func TestSuccessorCancelsAndAwaitsOnlyConflictingOperations(t *testing.T) {
+	for _, pair := range fencetest.ListPairs() {
+		synctest.Test(t, func(t *testing.T) {
+			var guard fence.Guard
+			running := startBlockedOperation(t, &guard, pair.Earlier)
+			_ = advanceWithTimeout(t, &guard, pair.Earlier)
+			require.NoError(t, running.Err(), "a holder must not cancel its own operation")
+			if err := advanceWithTimeout(t, &guard, pair.Later); pair.IsConflict {
+				require.ErrorIs(t, err, context.DeadlineExceeded, pair)
+				require.ErrorIs(t, context.Cause(running), fence.ErrStaleToken, pair)
+			} else {
+				require.NoError(t, err, pair)
+				require.NoError(t, running.Err(), pair)
+			}
+		})
+	}
+}
+
+func TestSuccessorOfOneSlotCancelsNoOtherSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var guard fence.Guard
+		valid := startBlockedOperation(t, &guard, fence.Claim{Token: 1, Permits: 2})
+		stale := startBlockedOperation(t, &guard, fence.Claim{Token: 2, Permits: 2, Slot: 1})
+		require.ErrorIs(t, advanceWithTimeout(t, &guard, fence.Claim{Token: 3, Permits: 2, Slot: 1}), context.DeadlineExceeded)
+		require.NoError(t, valid.Err())
+		require.Error(t, stale.Err())
+	})
 }

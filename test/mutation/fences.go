@@ -18,7 +18,7 @@ func init() {
 		{"fence-mode-floor", "../fence/pgfence/table.go", "THEN mode_floor ELSE token END\n", "THEN mode_floor ELSE 1 END\n"},
 		{"fence-slot-mark", "../fence/pgfence/table.go", "GREATEST(token, claim_token)", "claim_token"},
 		{"fence-mode-savepoint", "../fence/pgfence/table.go", "count(*) > 1 INTO", "false INTO"},
-		{"guard-mode-floor", "../fence/guard.go", "floor, slotMarks = l.newest.Token, nil", "slotMarks = nil"},
+		{"guard-mode-floor", "../fence/marks.go", "floor, slots = m.Newest.Token, nil", "slots = nil"},
 		{"guard-running-slot", "../fence/guard.go", " && !l.runningSlots[claim.Slot]", ""},
 		{"fence-search-path", "../fence/pgfence/table.go", "SET LOCAL search_path = pg_catalog, pg_temp;", ""},
 	}...)
@@ -35,5 +35,17 @@ func init() {
 		{"redis-slot-mark", script, "if is_permit then", "if false then"},
 		{"redis-newest-reader", script, "is_below(token, lock.newest) and lock.newest or token", "token"},
 		{"redis-pipeline", "../fence/redisfence/redisfence.go", "; isPipeline {", "; isPipeline && false {"},
+	}...)
+
+	// Without these, a service would run a stale holder's request, or its successor would wait for it forever.
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"guard-cancels-stale", "../fence/guard.go", "l.cancelStaleOperations(lock, claim)", ""},
+		{"guard-cancels-only-conflicts", "../fence/guard.go", " && running.conflictsWith(successor)", ""},
+		{"header-lock", "../fence/header.go", "if lock != r.Lock {", "if lock == \"\" {"},
+		{"header-mode", "../fence/header.go", "return found, r.checkMode(found)", "return found, nil"},
+		{"service-validation", "../fence/servicefence/servicefence.go", "if !g.isValidated(key) {", "if false {"},
+		{"service-slot", "../fence/servicefence/servicefence.go", "case slot != claim.Slot:", "case slot < 0:"},
+		{"http-read-deadline", "../fence/httpfence/httpfence.go", "_ = controller.SetReadDeadline(expiredDeadline)", ""},
+		{"http-write-deadline", "../fence/httpfence/httpfence.go", "_ = controller.SetWriteDeadline(expiredDeadline)", ""},
 	}...)
 }

@@ -18,13 +18,13 @@ const modulePrefix = "github.com/cinderholt/meridian/"
 // layers lists packages from the lowest layer to the highest. A pattern that ends in "/..."
 // is a directory tree. Outside its tests, a package imports only from its own tree and from lower layers.
 var layers = [][]string{
-	{"api/...", "fence/...", "internal/platform/asyncwriter", "internal/platform/buildinfo", "internal/platform/clock", "internal/platform/cpucache", "internal/platform/invariant", "internal/platform/retry", "internal/platform/vfs", "internal/transport/datagram", "internal/consensus/raftlog"},
-	{"internal/cli/backup", "internal/consensus/machines", "internal/cli/supervisor", "internal/platform/hostprocess", "internal/platform/netio", "internal/platform/pki", "internal/protocol", "internal/protocol/peerpb"},
+	{"api/...", "fence", "internal/platform/asyncwriter", "internal/platform/buildinfo", "internal/platform/clock", "internal/platform/cpucache", "internal/platform/invariant", "internal/platform/retry", "internal/platform/vfs", "internal/transport/datagram", "internal/consensus/raftlog"},
+	{"fence/logfence", "fence/mysqlfence", "fence/pgfence", "fence/redisfence", "fence/s3fence", "internal/cli/backup", "internal/consensus/machines", "internal/cli/supervisor", "internal/platform/hostprocess", "internal/platform/netio", "internal/platform/pki", "internal/protocol", "internal/protocol/peerpb"},
 	{"internal/client/clientcore", "internal/agent/multiplexer", "internal/config", "internal/consensus/storage", "internal/protocol/multipath", "internal/protocol/prefixlog", "internal/regional/contention", "internal/regional/grantlog", "internal/regional/lockstate/statepb"},
 	{"internal/client/adminpages", "internal/client/gatewaylink", "internal/regional/grantarchive", "internal/transport/redundancy"},
 	{"client", "internal/actor", "internal/agent", "internal/gateway/access", "internal/transport"},
-	{"internal/actor/actortest", "internal/consensus/raftadapter", "internal/consensus/recovery", "internal/peerdelay"},
-	{"internal/consensus/replication", "internal/directory", "internal/flowcontrol", "internal/lease/quorum"},
+	{"fence/servicefence", "internal/fenceexample", "internal/actor/actortest", "internal/consensus/raftadapter", "internal/consensus/recovery", "internal/peerdelay"},
+	{"fence/grpcfence", "fence/httpfence", "internal/consensus/replication", "internal/directory", "internal/flowcontrol", "internal/lease/quorum"},
 	{"internal/gateway/steering", "internal/lease/acceptor", "internal/regional/electionset", "internal/regional/lockstore"},
 	{"internal/regional/legacytable", "internal/regional/locktable"},
 	{"internal/global/delegation", "internal/observability/clusterstatus", "internal/regional/lockstate"},
@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"internal/cli"},
 	{"cmd/...", "internal/testutil/..."},
 	{"clients/kubelock"},
-	{"clients/benchmark", "clients/kubelock/example", "clients/kubelock/managerlock", "examples/...", "scripts/...", "test/..."},
+	{"clients/benchmark", "clients/kubelock/example", "clients/kubelock/managerlock", "examples/...", "fence/s3fence/example", "scripts/...", "test/..."},
 	{"bench/..."},
 }
 
