@@ -120,6 +120,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Copying remote sessions to a secondary](secondary-copy.md)
 - [The segment log](segment-log.md)
 - [Runs on separate machines](separate-machines.md)
+- [Fencing HTTP and gRPC services](service-fence.md)
 - [Sessions attach to a namespace, and request IDs only rise](sessions-per-namespace.md)
 - [Several groups per server, and placement by load](several-groups-per-server.md)
 - [One connection for both directions](shared-connections.md)
