@@ -15,7 +15,7 @@ import (
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
-// startJob runs the cron recipe of docs/using/cli.md. The job prints "ran", and then runs script.
+// startJob runs the cron recipe of docs/using/minimum-holds.md. The job prints "ran", and then runs script.
 func (r commandRunner) startJob(path, minHold, script string) *process {
 	return r.startCommand("lock", "--try", "--ttl", "2s", "--min-hold", minHold, path, "--", "sh", "-c", "echo ran; "+script)
 }
