@@ -1,22 +1,54 @@
 package lockstore
 
-import "github.com/cinderholt/meridian/internal/platform/cpucache"
+import (
+	"math/bits"
 
-// A hash selects one of 64 shards, which grow separately, so that no command
-// waits for a rehash of millions of entries.
-const (
-	shardBits        = 6
-	minShardCapacity = 8
+	"github.com/cinderholt/meridian/internal/platform/cpucache"
+	"github.com/cinderholt/meridian/internal/platform/invariant"
 )
 
-type indexEntry[T any] struct {
-	hash   uint32
-	record Slot[T]
+const (
+	// A hash selects one of 64 shards, which grow separately, so that no command
+	// waits for a rehash of millions of entries.
+	shardBits = 6
+
+	bucketCapacity = 7
+	// A shard doubles when its buckets average more than maxBucketLoad entries.
+	maxBucketLoad = 5
+
+	// These have the lowest and the highest bit of each tag.
+	tagLowBits, tagHighBits = 0x01010101010101, 0x80808080808080
+	overflowShift           = 8 * bucketCapacity
+	// An overflow count that reaches maxOverflowCount keeps it until the shard doubles.
+	maxOverflowCount = 0xff
+)
+
+// indexBucket is one cache line. A lookup compares all of its tags at once, and a removal
+// moves no other entry, so neither has a branch that depends on an entry's position.
+type indexBucket[T any] struct {
+	// The low bytes of control are the entries' tags, or 0 where there is no entry. The highest
+	// is the overflow count: the entries that are in later buckets because this one was full.
+	control uint64
+	hashes  [bucketCapacity]uint32
+	records [bucketCapacity]Slot[T]
 }
 
-// indexShard uses linear probing. Its capacity is a power of two.
+// getTag returns the bits of hash that follow those of the shard, with the highest bit set.
+func getTag(hash uint32) uint64 { return uint64(uint8(hash>>(32-shardBits-7)) | 0x80) }
+
+// matchTag returns the highest bit of each tag that equals that of hash. It may include other entries, but no vacancy.
+func (b *indexBucket[T]) matchTag(hash uint32) uint64 {
+	difference := b.control ^ getTag(hash)*tagLowBits
+	return (difference - tagLowBits) &^ difference & tagHighBits
+}
+
+func getFirstPosition(tagBits uint64) int { return bits.TrailingZeros64(tagBits) / 8 }
+
+func (b *indexBucket[T]) getOverflowCount() uint64 { return b.control >> overflowShift }
+
+// indexShard probes its buckets linearly. Their number is a power of two.
 type indexShard[T any] struct {
-	entries []indexEntry[T]
+	buckets []indexBucket[T]
 	count   int
 }
 
@@ -29,34 +61,37 @@ type hashIndex[T any] struct {
 
 func (h *hashIndex[T]) getShard(hash uint32) *indexShard[T] { return &h.shards[hash>>(32-shardBits)] }
 
-func (h *hashIndex[T]) getEntries(hash uint32) []indexEntry[T] {
+func (h *hashIndex[T]) getBuckets(hash uint32) []indexBucket[T] {
 	if h.shards == nil {
 		return nil
 	}
-	return h.getShard(hash).entries
+	return h.getShard(hash).buckets
 }
 
 // find takes nil for matches to accept any record with hash.
 func (h *hashIndex[T]) find(hash uint32, matches func(Slot[T]) bool) Slot[T] {
-	entries := h.getEntries(hash)
-	if len(entries) == 0 {
-		return 0
-	}
-	mask := uint32(len(entries) - 1)
-	for i := hash & mask; ; i = (i + 1) & mask {
-		if entry := entries[i]; entry.record == 0 || entry.hash == hash && (matches == nil || matches(entry.record)) {
-			return entry.record
+	buckets := h.getBuckets(hash)
+	for distance := range buckets { // Every bucket may have overflowed.
+		bucket := &buckets[(int(hash)+distance)&(len(buckets)-1)]
+		for tagBits := bucket.matchTag(hash); tagBits != 0; tagBits &= tagBits - 1 {
+			if i := getFirstPosition(tagBits); bucket.hashes[i] == hash && (matches == nil || matches(bucket.records[i])) {
+				return bucket.records[i]
+			}
+		}
+		if bucket.getOverflowCount() == 0 {
+			break
 		}
 	}
+	return 0
 }
 
 // FindHash returns the first record with hash, whatever its key.
 func (h *hashIndex[T]) FindHash(hash uint32) Slot[T] { return h.find(hash, nil) }
 
-// Prefetch loads the entry where the search for hash starts.
+// Prefetch loads the bucket where the search for hash starts.
 func (h *hashIndex[T]) Prefetch(hash uint32) {
-	if entries := h.getEntries(hash); len(entries) > 0 {
-		cpucache.Prefetch(&entries[hash&uint32(len(entries)-1)])
+	if buckets := h.getBuckets(hash); len(buckets) > 0 {
+		cpucache.Prefetch(&buckets[int(hash)&(len(buckets)-1)])
 	}
 }
 
@@ -65,41 +100,52 @@ func (h *hashIndex[T]) insert(hash uint32, record Slot[T]) {
 		h.shards = new([1 << shardBits]indexShard[T])
 	}
 	shard := h.getShard(hash)
-	if shard.count++; shard.count*3 > len(shard.entries)*2 {
-		previous := shard.entries
-		shard.entries = make([]indexEntry[T], max(2*len(previous), minShardCapacity))
-		for _, entry := range previous {
-			if entry.record != 0 {
-				shard.storeEntry(entry)
-			}
+	if shard.count++; shard.count > len(shard.buckets)*maxBucketLoad {
+		shard.doubleBuckets()
+	}
+	shard.storeEntry(hash, record)
+}
+
+func (s *indexShard[T]) doubleBuckets() {
+	previous := s.buckets
+	s.buckets = make([]indexBucket[T], max(2*len(previous), 1))
+	for index := range previous {
+		bucket := &previous[index]
+		for tagBits := bucket.control & tagHighBits; tagBits != 0; tagBits &= tagBits - 1 {
+			s.storeEntry(bucket.hashes[getFirstPosition(tagBits)], bucket.records[getFirstPosition(tagBits)])
 		}
 	}
-	shard.storeEntry(indexEntry[T]{hash, record})
 }
 
-func (s *indexShard[T]) storeEntry(entry indexEntry[T]) {
-	mask := uint32(len(s.entries) - 1)
-	i := entry.hash & mask
-	for s.entries[i].record != 0 {
-		i = (i + 1) & mask
+func (s *indexShard[T]) storeEntry(hash uint32, record Slot[T]) {
+	for index := int(hash); ; index++ {
+		bucket := &s.buckets[index&(len(s.buckets)-1)]
+		if vacancies := ^bucket.control & tagHighBits; vacancies != 0 {
+			i := getFirstPosition(vacancies)
+			bucket.control, bucket.hashes[i], bucket.records[i] = bucket.control|getTag(hash)<<(8*i), hash, record
+			return
+		}
+		if bucket.getOverflowCount() < maxOverflowCount {
+			bucket.control += 1 << overflowShift
+		}
 	}
-	s.entries[i] = entry
 }
 
-// Remove deletes record, which must be present under hash.
+// remove deletes record, which must be present under hash.
 func (h *hashIndex[T]) remove(hash uint32, record Slot[T]) {
 	shard := h.getShard(hash)
-	entries, mask := shard.entries, uint32(len(shard.entries)-1)
-	vacant := hash & mask
-	for entries[vacant].record != record {
-		vacant = (vacant + 1) & mask
-	}
-	// Moves back each later entry whose probe sequence crosses the vacancy.
-	for i := (vacant + 1) & mask; entries[i].record != 0; i = (i + 1) & mask {
-		if (i-entries[i].hash)&mask >= (i-vacant)&mask {
-			entries[vacant], vacant = entries[i], i
+	shard.count--
+	for distance := range shard.buckets {
+		bucket := &shard.buckets[(int(hash)+distance)&(len(shard.buckets)-1)]
+		for tagBits := bucket.matchTag(hash); tagBits != 0; tagBits &= tagBits - 1 {
+			if i := getFirstPosition(tagBits); bucket.records[i] == record {
+				bucket.control &^= 0xff << (8 * i)
+				return
+			}
+		}
+		if bucket.getOverflowCount() < maxOverflowCount {
+			bucket.control -= 1 << overflowShift
 		}
 	}
-	entries[vacant] = indexEntry[T]{}
-	shard.count--
+	invariant.Failf("record %d is not in its index under hash %08x", record, hash)
 }
