@@ -100,7 +100,7 @@ func DecodeRequest(items []byte, request *meridianv1.Request) (item []byte, err 
 		SessionIds:      request.SessionIds[:0],
 		Incarnations:    request.Incarnations[:0],
 	}
-	return items[:len(items)-len(rest)], request.UnmarshalVTUnsafe(message)
+	return items[:len(items)-len(rest)], MergeRequest(request, message)
 }
 
 // ConnectionID identifies a client connection. A gateway counts from a random

@@ -78,7 +78,7 @@ func (o *outbox) SendResponse(route lockstate.Route, response *meridianv1.Respon
 	}
 	reply.hasLeaseRejections = reply.hasLeaseRejections || response.Namespace != ""
 	previousSize := len(reply.segments)
-	reply.segments = protocol.AppendItem(reply.segments, response)
+	reply.segments = protocol.AppendResponse(reply.segments, response)
 	o.responseSize += len(reply.segments) - previousSize
 	protocol.ExtendSegment(reply.segments[reply.lastSegmentOffset:])
 }

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -34,7 +35,7 @@ var lastRequestFields = [knownFieldsVersion]protowire.Number{1: 20, 2: 21}
 // forward a later field with any wire type, and its replicas ignore that field.
 func DecodeRequest(request *meridianv1.Request, item []byte, version uint32) (isValid bool) {
 	if version >= knownFieldsVersion {
-		return request.UnmarshalVTUnsafe(item) == nil
+		return protocol.MergeRequest(request, item) == nil
 	}
 	for len(item) > 0 {
 		size, err := protohelpers.Skip(item)
