@@ -29,27 +29,61 @@ func prefetchRequests(window []decodedRequest) {
 	for i := range window {
 		window[i].hashKeys()
 	}
+	// Consecutive requests of a pipelining client have the same session, which is looked up once.
 	for i := range window {
 		if d := &window[i]; d.table != nil {
-			d.table.LockIndex.Prefetch(d.nameHash)
-			d.table.SessionIndex.Prefetch(d.sessionHash)
+			if d.table.LockIndex.Prefetch(d.nameHash); !hasPreviousSession(window, i) {
+				d.table.SessionIndex.Prefetch(d.sessionHash)
+			}
 		}
 	}
 	for i := range window {
 		if d := &window[i]; d.table != nil {
-			d.lock, d.session = d.table.LockIndex.FindHash(d.nameHash), d.table.SessionIndex.FindHash(d.sessionHash)
+			if d.lock = d.table.LockIndex.FindHash(d.nameHash); hasPreviousSession(window, i) {
+				d.session = window[i-1].session
+			} else {
+				d.session = d.table.SessionIndex.FindHash(d.sessionHash)
+			}
 		}
 	}
+	// Acquires and releases alternate at random, so the later loops would mispredict a test of the operation.
+	var updates, creations requestList
 	for i := range window {
-		window[i].prefetchRecords()
+		d := &window[i]
+		if d.session != 0 && !hasPreviousSession(window, i) {
+			d.table.prefetchSession(d.session)
+		}
+		if d.lock != 0 {
+			d.table.Locks.Prefetch(d.lock)
+			updates.add(i)
+		} else if d.session != 0 && d.request.Operation == meridianv1.Operation_OPERATION_ACQUIRE {
+			creations.add(i)
+		}
 	}
-	for i := range window {
+	for _, i := range updates.listIndexes() {
 		window[i].prefetchNeighbors()
 	}
-	for i := range window {
-		window[i].prefetchInsertion()
+	for count, i := range creations.listIndexes() {
+		window[i].prefetchCreation(count)
+	}
+	for _, i := range creations.listIndexes() {
+		window[i].prefetchListTail()
 	}
 }
+
+func hasPreviousSession(window []decodedRequest, index int) bool {
+	return index > 0 && window[index].sessionHash == window[index-1].sessionHash && window[index].table == window[index-1].table
+}
+
+// requestList has indexes into a window.
+type requestList struct {
+	indexes [lockstore.PrefetchWindow]uint8
+	count   int
+}
+
+func (l *requestList) add(index int) { l.indexes[l.count], l.count = uint8(index), l.count+1 }
+
+func (l *requestList) listIndexes() []uint8 { return l.indexes[:l.count] }
 
 func (d *decodedRequest) hashKeys() {
 	sessionID := d.request.SessionId
@@ -59,53 +93,31 @@ func (d *decodedRequest) hashKeys() {
 	d.nameHash, d.sessionHash = lockstore.HashName(d.request.Name), lockstore.HashSessionID(sessionID)
 }
 
-func (d *decodedRequest) prefetchRecords() {
-	if d.lock != 0 {
-		cpucache.Prefetch(d.table.Locks.Get(d.lock))
-	}
-	if d.session != 0 {
-		d.table.prefetchSession(d.session)
-	}
-}
-
 func (t *Table) prefetchSession(index lockstore.SessionSlot) {
-	cpucache.Prefetch(t.Sessions.Get(index))
+	t.Sessions.Prefetch(index)
 	cpucache.Prefetch(t.liveness.get(index))
 }
 
 func (d *decodedRequest) prefetchNeighbors() {
-	if d.session == 0 {
-		return
+	neighbors := d.table.Locks.Get(d.lock).HolderLinks
+	d.table.PrefetchHolderLinks(neighbors.Previous)
+	d.table.PrefetchHolderLinks(neighbors.Next)
+}
+
+// prefetchCreation loads the session's first lock, and the slot that a new lock takes after earlierCount others.
+func (d *decodedRequest) prefetchCreation(earlierCount int) {
+	if first := d.table.Sessions.Get(d.session).OtherLocks; first != 0 {
+		d.table.PrefetchHolderLinks(first)
 	}
-	locks := &d.table.Locks
-	if d.lock != 0 {
-		neighbors := locks.Get(d.lock).HolderLinks
-		cpucache.Prefetch(&locks.Get(neighbors.Previous).HolderLinks.Next)
-		cpucache.Prefetch(&locks.Get(neighbors.Next).HolderLinks.Previous)
-	} else if first := d.findListHead(); first != nil {
-		cpucache.Prefetch(first)
+	if free := d.table.Locks.FreeSlots; len(free) > 0 {
+		d.table.Locks.Prefetch(free[max(len(free)-1-earlierCount, 0)])
 	}
 }
 
-// prefetchInsertion loads the last lock of the session, and a slot that a new lock will soon take.
-func (d *decodedRequest) prefetchInsertion() {
-	if first := d.findListHead(); first != nil {
-		locks := &d.table.Locks
-		cpucache.Prefetch(&locks.Get(first.Previous).HolderLinks)
-		if free := locks.FreeSlots; len(free) > 0 {
-			cpucache.Prefetch(locks.Get(free[max(len(free)-2, 0)]))
-		}
+func (d *decodedRequest) prefetchListTail() {
+	if first := d.table.Sessions.Get(d.session).OtherLocks; first != 0 {
+		d.table.PrefetchHolderLinks(d.table.Locks.Get(first).HolderLinks.Previous)
 	}
-}
-
-// findListHead returns the links of the session's first lock if the request probably creates a lock, and otherwise nil.
-func (d *decodedRequest) findListHead() *lockstore.Links[lockstore.Lock] {
-	if d.session != 0 && d.lock == 0 && d.request.Operation == meridianv1.Operation_OPERATION_ACQUIRE {
-		if first := d.table.Sessions.Get(d.session).OtherLocks; first != 0 {
-			return &d.table.Locks.Get(first).HolderLinks
-		}
-	}
-	return nil
 }
 
 // prefetchItems loads the requests that will be decoded soon. Another core has usually received them.

@@ -4,7 +4,9 @@ import (
 	"hash/crc32"
 	"iter"
 	"slices"
+	"unsafe"
 
+	"github.com/cinderholt/meridian/internal/platform/cpucache"
 	"github.com/cinderholt/meridian/internal/platform/invariant"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -20,6 +22,12 @@ func (s *Session) GetLockList(isUrgent bool) *LockSlot {
 // IterateHeldLocks yields one list of a session's locks.
 func (t *Store) IterateHeldLocks(first LockSlot) iter.Seq[LockSlot] {
 	return IterateList(first, func(index LockSlot) LockSlot { return t.Locks.Get(index).HolderLinks.Next })
+}
+
+// PrefetchHolderLinks starts loading what an insertion or a removal next to a lock changes.
+func (t *Store) PrefetchHolderLinks(index LockSlot) {
+	// Selecting the field would check the record for nil by loading from it.
+	cpucache.Prefetch((*Links[Lock])(unsafe.Add(unsafe.Pointer(t.Locks.Get(index)), unsafe.Offsetof(Lock{}.HolderLinks))))
 }
 
 // SetHolder records a new or restored grant in the record key.Lock, which takes ownership of value.

@@ -2,37 +2,53 @@ package lockstore
 
 import "github.com/cinderholt/meridian/internal/protocol"
 
-// IdentitySizes has the bytes of each identity's records. Consecutive requests mostly have one
-// identity, so its changes reach the map together. The zero value is empty.
+// pendingIdentityCount is more than the identities that send most requests to one group.
+const pendingIdentityCount = 8
+
+// IdentitySizes has the bytes of each identity's records. Most requests are from a few
+// identities, whose changes reach the map together. The zero value is empty.
 type IdentitySizes struct {
-	// sizes has no zeros, and lacks pendingSize for pendingIdentity.
-	sizes           map[protocol.IdentityID]int
-	pendingIdentity protocol.IdentityID
-	pendingSize     int
+	// sizes has no zeros, and lacks pendingSizes.
+	sizes             map[protocol.IdentityID]int
+	pendingIdentities [pendingIdentityCount]protocol.IdentityID
+	pendingSizes      [pendingIdentityCount]int
+	// nextEviction is the index of the pending identity that was added first.
+	nextEviction int
 }
 
 // AddSize charges size, which may be negative, to identity.
 func (s *IdentitySizes) AddSize(identity protocol.IdentityID, size int) {
-	if identity != s.pendingIdentity {
-		s.Flush()
-		s.pendingIdentity = identity
+	for i := range s.pendingIdentities {
+		if s.pendingIdentities[i] == identity {
+			s.pendingSizes[i] += size
+			return
+		}
 	}
-	s.pendingSize += size
+	i := s.nextEviction
+	s.flushIdentity(i)
+	s.pendingIdentities[i], s.pendingSizes[i], s.nextEviction = identity, size, (i+1)%pendingIdentityCount
 }
 
 // Flush returns the complete map, which the caller must not modify.
 func (s *IdentitySizes) Flush() map[protocol.IdentityID]int {
-	if s.pendingSize == 0 {
-		return s.sizes
+	for i := range pendingIdentityCount {
+		s.flushIdentity(i)
+	}
+	return s.sizes
+}
+
+func (s *IdentitySizes) flushIdentity(index int) {
+	if s.pendingSizes[index] == 0 {
+		return
 	}
 	if s.sizes == nil {
 		s.sizes = map[protocol.IdentityID]int{}
 	}
-	if size := s.sizes[s.pendingIdentity] + s.pendingSize; size != 0 {
-		s.sizes[s.pendingIdentity] = size
+	identity := s.pendingIdentities[index]
+	if size := s.sizes[identity] + s.pendingSizes[index]; size != 0 {
+		s.sizes[identity] = size
 	} else {
-		delete(s.sizes, s.pendingIdentity)
+		delete(s.sizes, identity)
 	}
-	s.pendingSize = 0
-	return s.sizes
+	s.pendingSizes[index] = 0
 }

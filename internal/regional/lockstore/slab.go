@@ -3,7 +3,9 @@ package lockstore
 import (
 	"iter"
 	"slices"
+	"unsafe"
 
+	"github.com/cinderholt/meridian/internal/platform/cpucache"
 	"github.com/cinderholt/meridian/internal/platform/invariant"
 )
 
@@ -27,12 +29,18 @@ type (
 const RecordsPerPage = 128
 
 // Pages is a read-only view of a slab. A free record is the zero value.
-// A page is a slice, because the nil check of a pointer to an array would load its first cache line.
-type Pages[T comparable] [][]T
+type Pages[T comparable] []*[RecordsPerPage]T
 
 // Get returns a record for reading. The pointer is stale after the next edit,
 // allocate or free in the same slab.
-func (p Pages[T]) Get(index Slot[T]) *T { return &p[index/RecordsPerPage][index%RecordsPerPage] }
+func (p Pages[T]) Get(index Slot[T]) *T {
+	// Indexing the page would check it for nil by loading its first cache line.
+	page := p[index/RecordsPerPage]
+	return (*T)(unsafe.Add(unsafe.Pointer(page), uintptr(index%RecordsPerPage)*unsafe.Sizeof(page[0])))
+}
+
+// Prefetch starts loading a record.
+func (p Pages[T]) Prefetch(index Slot[T]) { cpucache.Prefetch(p.Get(index)) }
 
 // GetCapacity returns a slot above every record.
 func (p Pages[T]) GetCapacity() Slot[T] { return Slot[T](len(p) * RecordsPerPage) }
@@ -72,7 +80,7 @@ func (s *slab[T]) GetCount() int { return int(s.lastSlot) - len(s.FreeSlots) }
 // Edit returns a record for writing. The pointer is valid until capture.
 func (s *slab[T]) Edit(index Slot[T]) *T {
 	if pageIndex := index / RecordsPerPage; s.isShared[pageIndex] {
-		s.Pages[pageIndex], s.isShared[pageIndex] = slices.Clone(s.Pages[pageIndex]), false
+		s.Pages[pageIndex], s.isShared[pageIndex] = new(*s.Pages[pageIndex]), false
 	}
 	return s.Get(index)
 }
@@ -84,7 +92,7 @@ func (s *slab[T]) Allocate() (Slot[T], *T) {
 		return index, s.Edit(index)
 	}
 	if s.lastSlot++; s.lastSlot >= s.GetCapacity() {
-		s.Pages, s.isShared = append(s.Pages, make([]T, RecordsPerPage)), append(s.isShared, false)
+		s.Pages, s.isShared = append(s.Pages, new([RecordsPerPage]T)), append(s.isShared, false)
 	}
 	return s.lastSlot, s.Edit(s.lastSlot)
 }

@@ -34,7 +34,7 @@ func (h *DurationHistogram) addAge(age time.Duration, drift clock.Drift) {
 	}
 	duration := drift.Stretch(age)
 	h.counts[min(bits.Len64(uint64(duration/firstDurationBound)), durationBucketCount-1)]++
-	h.sumSeconds += duration.Seconds()
+	h.sumSeconds += float64(duration) / float64(time.Second)
 }
 
 // Describe returns a copy of the histogram.
