@@ -16,6 +16,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Pacing batches, and the distance to the null pipeline](batch-pacing.md)
 - [Requests that need a newer server](capabilities.md)
 - [Rotating certificates without a restart](certificate-rotation.md)
+- [A cheaper apply](cheaper-apply.md)
 - [One set of conformance scenarios for every client](client-conformance.md)
 - [The client is a state machine plus a thin driver](client-core-and-driver.md)
 - [The cost of renewals and sparse requests, and the tail at peak](client-cost-and-tail.md)
