@@ -72,6 +72,21 @@ The servers used 1.81 and 1.84 cores against 1.93 and 1.92, so their `PING`s are
 A connection has 12.5 KB of live heap, which the collector doubles. About 9 KB are private to `crypto/tls`: its two input buffers, the ciphers and the parsed certificate. **That cost remains.** Freeing it needs a record layer
 of our own, or standbys that hold a session ticket instead of a connection.
 
+## Slow paths and repeats
+
+Two faults remained. A path whose datagrams were slow but never lost stayed in use, because any datagram confirmed it. And under 3% loss the p99.9 was 206 ms, against 119 on TCP: a lost datagram cost
+100 ms, and in about 6% of those cases TCP's repair lost a packet too, which is 0.36% of the requests.
+
+| Fault | Options | Choice |
+|---|---|---|
+| A slow path | Compare the mean latencies of requests on both paths; race a probe against the write to TCP that it accompanies | The race. It needs no history, and load delays both answers alike. The reply names its probe, or a late one would pass for the next probe's. A wrong verdict costs 100 ms on TCP |
+| Two losses | Repair on both paths after 100 ms; repeat in a datagram after 45 ms | The repeat. With the first, the response still depends on TCP alone, which is 0.18% of the requests. One repeat without a loss suppresses the next, so overload and remote namespaces get no more traffic |
+
+In the simulated network at 3% loss, fewer than a tenth of the lost datagrams now reach the timeout, so about 0.02% of the requests should need two repairs. **That was not measured on a real lossy link.**
+A delay of 10, 30, 80 or 300 ms affects no request after the first 5 s.
+
+The gateway's idle timeout now counts datagrams. Before, a quiet client sent every second renewal on TCP, and a busy one wrote there every 4 s. Those intervals are now 20 s, and 256 datagrams.
+
 ## What remains
 
 With early replies, two quiet runs had a p50 of 2.73 and 2.76 ms, a p99 of 6.0 and 6.5 ms, and 7.8 cores. The goal of three quarters of 0.6.0's CPU is missed, and fewer wake-ups of the reader do not reach it.

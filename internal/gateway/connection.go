@@ -42,8 +42,8 @@ type connection struct {
 	// stallDuration is the time since the last input of such a frame, in nanoseconds.
 	stallDuration    atomic.Int64
 	stopStallMonitor context.CancelFunc
-	// lastFrameAt is the time since Gateway.startedAt, in nanoseconds.
-	lastFrameAt atomic.Int64
+	// lastRequestAt is the time since Gateway.startedAt, in nanoseconds.
+	lastRequestAt atomic.Int64
 	// nextInTask belongs to the writer of the output queue.
 	nextInTask *connection
 	// datagramFootprints is constant once hasDatagramFootprints is set.
@@ -153,7 +153,7 @@ func (c *connection) readFrames(requests *requestBuffer, now time.Time) (resumed
 			if c.unreadItems, err = c.receiveFrame(frame); err != nil {
 				return nil, false, err
 			}
-			c.lastFrameAt.Store(int64(now.Sub(c.gateway.startedAt)))
+			c.lastRequestAt.Store(int64(now.Sub(c.gateway.startedAt)))
 		}
 		slice, rest, err := protocol.CutItems(c.unreadItems, readSliceSize)
 		if err != nil {

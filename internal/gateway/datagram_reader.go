@@ -24,9 +24,9 @@ type datagramReader struct {
 	// hasWildcardAddress is set if each reply must name its source address.
 	hasWildcardAddress bool
 
-	batch, probeReplies *netio.DatagramBatch
-	senders             [datagramsPerRead]*connection
-	requestBuffer       requestBuffer
+	batch, replies *netio.DatagramBatch
+	senders        [datagramsPerRead]*connection
+	requestBuffer  requestBuffer
 
 	mutex sync.Mutex
 	// connections is keyed by the ID of their secrets.
@@ -49,8 +49,8 @@ func (g *Gateway) startDatagramReader() {
 	}
 	g.datagrams = &datagramReader{
 		gateway: g, listener: listener, hasWildcardAddress: address.IP.IsUnspecified(), connections: map[uint64]*connection{},
-		batch:        netio.NewDatagramBatch(datagramsPerRead, multipath.MaxDatagramSize),
-		probeReplies: netio.NewDatagramBatch(datagramsPerRead, multipath.MaxDatagramSize),
+		batch:   netio.NewDatagramBatch(datagramsPerRead, multipath.MaxDatagramSize),
+		replies: netio.NewDatagramBatch(datagramsPerRead, multipath.MaxDatagramSize),
 	}
 	context.AfterFunc(g.lifetime, listener.Poller.Interrupt)
 	g.goroutines.Go(g.datagrams.readRequests)
@@ -111,7 +111,7 @@ func (r *datagramReader) readSocket(descriptor int) {
 		}
 	}
 	clear(senders)
-	r.listener.Send(r.probeReplies)
+	r.listener.Send(r.replies)
 	counters := &r.gateway.counters.datagrams
 	counters.receivedCount.Add(uint64(acceptedCount))
 	if acceptedCount < len(senders) {

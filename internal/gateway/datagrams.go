@@ -11,15 +11,15 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/multipath"
 )
 
-// minProbeInterval bounds the replies to probes, which no rate limit counts. A client leaves ten times as long between them.
-const minProbeInterval = multipath.RetransmissionTimeout / 10
+// minReplyInterval bounds the replies to probes and repeats, which no rate limit counts. A client leaves longer between them.
+const minReplyInterval = multipath.RetransmissionTimeout / 10
 
 // datagramPath is a connection's second path, beside its socket (docs/design/datagrams.md).
 type datagramPath struct {
-	// isOffered and probedAt are guarded by the connection's input lock.
+	// isOffered and repliedAt are guarded by the connection's input lock.
 	isOffered bool
-	// probedAt is the time from Gateway.startedAt to the last answered probe, or 0.
-	probedAt time.Duration
+	// repliedAt is the time from Gateway.startedAt to the last reply to a probe or a repeat, or 0.
+	repliedAt time.Duration
 	// remoteAddress is that of the socket. TCP's handshake has shown that the client receives there.
 	remoteAddress netip.Addr
 	// source is nil unless a reply must name its source address.
@@ -92,6 +92,7 @@ func (c *connection) readDatagram(reader *datagramReader, datagram []byte, route
 			runWriteTask(c)
 		}
 		c.input.pause = c.getReadPause(now)
+		c.lastRequestAt.Store(int64(now.Sub(c.gateway.startedAt)))
 	}
 	if err != nil {
 		c.abort()
@@ -112,9 +113,13 @@ func (c *connection) openDatagram(reader *datagramReader, datagram []byte, route
 	if increase := p.end.CountLostDatagrams() - lostCount; increase > 0 {
 		c.gateway.counters.datagrams.lostCount.Add(uint64(increase))
 	}
-	if uptime := now.Sub(c.gateway.startedAt); input.IsProbe && (p.probedAt == 0 || uptime-p.probedAt >= minProbeInterval) {
-		p.probedAt = uptime
-		reader.probeReplies.Add(len(p.end.EncodeProbeReply(reader.probeReplies.NextBuffer())), route, p.source)
+	if uptime := now.Sub(c.gateway.startedAt); (input.IsProbe || input.NeedsRepeat) && (p.repliedAt == 0 || uptime-p.repliedAt >= minReplyInterval) {
+		p.repliedAt = uptime
+		encodeReply := p.end.EncodeProbeReply
+		if input.NeedsRepeat {
+			encodeReply = p.end.EncodeRepeat
+		}
+		reader.replies.Add(len(encodeReply(reader.replies.NextBuffer())), route, p.source)
 		c.gateway.counters.datagrams.sentCount.Add(1)
 		c.recordDatagramFootprints()
 	}

@@ -128,6 +128,27 @@ func TestResponseTakesThePathOfItsRequestIfItFits(t *testing.T) {
 	require.Empty(t, client.readStream()[0].DatagramSecret, "only the first PING gets the secret")
 }
 
+func TestGatewayRepeatsALostResponse(t *testing.T) {
+	f := startFixture(t, 0)
+	client := f.connectWithDatagrams("worker")
+	client.sendDatagram(client.encodeDatagram(newGet(100)))
+	_, err := client.socket.Read(make([]byte, multipath.MaxDatagramSize))
+	require.NoError(t, err)
+	time.Sleep(minReplyInterval)
+	client.sendDatagram(client.end.TakeRepeat(client.end.NextDeadline()))
+	require.Len(t, client.readDatagram()[0].State.Value, 100)
+}
+
+func TestRequestsInDatagramsPostponeTheIdleTimeout(t *testing.T) {
+	f := startFixture(t, 0)
+	client := f.connectWithDatagrams("worker")
+	connection := f.findConnection(client)
+	previous := connection.lastRequestAt.Load()
+	client.sendDatagram(client.encodeDatagram(newGet(0)))
+	client.readDatagram()
+	require.Greater(t, connection.lastRequestAt.Load(), previous)
+}
+
 func TestRightsAndRateLimitsApplyToDatagrams(t *testing.T) {
 	f := startFixture(t, 0)
 	limited := *f.config
@@ -214,7 +235,7 @@ func TestFloodOfProbesGetsFewReplies(t *testing.T) {
 		client.sendDatagram(client.end.TakeProbe(testTime.Add(time.Duration(index) * time.Hour)))
 	}
 	polltest.WaitUntil(t, testTimeout, func() bool { return f.getCounter("gateway_datagrams_received") == 1+probeCount })
-	require.LessOrEqual(t, f.getCounter("gateway_datagrams_sent"), uint64(2+time.Since(start)/minProbeInterval))
+	require.LessOrEqual(t, f.getCounter("gateway_datagrams_sent"), uint64(2+time.Since(start)/minReplyInterval))
 }
 
 // The test holds the input lock as a socket's reader does whose requests are not yet submitted.

@@ -26,6 +26,7 @@ func (c *connection) addSharedState(footprints *netio.Footprints) {
 	footprints.AddShared(&c.client)
 	footprints.AddShared(&c.path)
 	footprints.Read.AddObject(&c.input)
+	footprints.Read.AddObject(&c.lastRequestAt)
 	footprints.Read.AddObject(c.route)
 	footprints.Read.AddObject(c.route, "options", "Admit")
 }

@@ -46,7 +46,7 @@ func (g *Gateway) startReader() error {
 
 // addConnection starts or resumes reading c, or else closes it.
 func (r *reader) addConnection(c *connection) {
-	c.lastFrameAt.Store(int64(time.Since(r.gateway.startedAt)))
+	c.lastRequestAt.Store(int64(time.Since(r.gateway.startedAt)))
 	r.mutex.Lock()
 	isAdded := r.connections != nil && r.poller.Add(c.socket.detached.Descriptor()) == nil
 	if isAdded {
@@ -137,7 +137,7 @@ func (r *reader) abortIdleConnections() {
 		}
 		r.mutex.Lock()
 		for _, c := range r.connections {
-			if checkedAt-time.Duration(c.lastFrameAt.Load()) > timeout {
+			if checkedAt-time.Duration(c.lastRequestAt.Load()) > timeout {
 				c.abort()
 			}
 		}

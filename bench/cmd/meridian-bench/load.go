@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -75,6 +77,9 @@ func (f *loadFlags) configureDriver() (err error) {
 		return errors.New("--endpoints REGION=HOST:PORT is required")
 	}
 	var config client.Config
+	if config.OnlyTCP, err = strconv.ParseBool(cmp.Or(os.Getenv("MERIDIAN_ONLY_TCP"), "false")); err != nil {
+		return fmt.Errorf("MERIDIAN_ONLY_TCP must be true or false: %w", err)
+	}
 	if f.cohorts.SynchronizesRenewals { // A wrapped socket disables the client's raw system calls.
 		f.cohorts.PopulationSockets = new(cohort.Sockets)
 		config.DialContext = f.cohorts.PopulationSockets.DialContext

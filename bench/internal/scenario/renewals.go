@@ -10,12 +10,39 @@ import (
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
+const fewNamespacesFlag = "--namespaces=4"
+
 func runRenewals(ctx context.Context, t *trial) error {
-	return t.measureRenewals(ctx, "--namespaces=4")
+	return t.measureRenewals(ctx, fewNamespacesFlag)
 }
 
 func runRenewalsInManyNamespaces(ctx context.Context, t *trial) error {
 	return t.measureRenewals(ctx, manyNamespacesFlag)
+}
+
+// runSteadyRenewals leaves the clients' sockets alone, so that they use datagrams. measureRenewals
+// wraps them to delay their writes, which limits them to TCP.
+func runSteadyRenewals(namespacesFlag string) func(context.Context, *trial) error {
+	return func(ctx context.Context, t *trial) error {
+		// Standbys are open by start. The phase includes each client's periodic write to TCP.
+		const start, end = 10 * time.Second, 30 * time.Second
+		_, err := t.runLoad(ctx, end+2*time.Second, []string{namespacesFlag, "--rate=0", "--elections=0"}, func() error {
+			t.sleepUntil(ctx, start)
+			usage, err := t.measureServers(ctx, end, nil)
+			if err == nil {
+				t.outcome.ExpectZero("logged requests", usage.sumCounter("writes"))
+				t.recordCoresPerRegion("steady", usage)
+			}
+			return err
+		})
+		return err
+	}
+}
+
+func (t *trial) recordCoresPerRegion(phase string, usage serverUsage) {
+	regions := t.cluster.ListRegions()
+	t.outcome.ExpectAtMost(phase+": server cores per region", usage.sumCores(regions...)/float64(len(regions)), 0.25)
+	t.outcome.RecordValue(phase+": with the global voters", usage.allServerCores/float64(len(regions)))
 }
 
 func (t *trial) measureRenewals(ctx context.Context, namespacesFlag string) error {
@@ -40,9 +67,8 @@ func (t *trial) measureRenewals(ctx context.Context, namespacesFlag string) erro
 		t.outcome.ExpectZero(name+": log entries besides directory changes", max(usage.sumCounter("log_entries")-usage.countDirectoryChanges(), 0))
 		t.outcome.ExpectZero(name+": logged requests", usage.sumCounter("writes"))
 		t.outcome.RecordValue(name+": log bytes", float64(usage.sumCounter("log_bytes")))
-		if regions := t.cluster.ListRegions(); action == nil {
-			t.outcome.ExpectAtMost(name+": server cores per region", usage.sumCores(regions...)/float64(len(regions)), 0.25)
-			t.outcome.RecordValue(name+": with the global voters", usage.allServerCores/float64(len(regions)))
+		if action == nil {
+			t.recordCoresPerRegion(name, usage)
 		} else {
 			t.outcome.RecordValue(name+": server cores of its region", usage.sumCores(hotRegion))
 		}

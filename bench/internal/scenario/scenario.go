@@ -80,6 +80,8 @@ func ListScenarios() []Scenario {
 		{Name: "hot-peak-history", Description: "T23: the same, with a history of every grant", run: runPeakWithHistory},
 		{Name: "renewals", Description: "T6: steady and synchronized renewals, then a gateway dies", loadsAllRegions: true, run: runRenewals},
 		{Name: "renewals-1000", Description: "T6: in 1,000 namespaces instead of 20", loadsAllRegions: true, run: runRenewalsInManyNamespaces},
+		{Name: "renewals-steady", Description: "T6: only steady renewals, of clients that use datagrams", loadsAllRegions: true, run: runSteadyRenewals(fewNamespacesFlag)},
+		{Name: "renewals-steady-1000", Description: "T6: in 1,000 namespaces instead of 20", loadsAllRegions: true, run: runSteadyRenewals(manyNamespacesFlag)},
 		{Name: "mixed", Description: "T16: a tenth of the peak in 1,000 namespaces, with long names, reads, watches and waits", loadsAllRegions: true, run: runMixed},
 		{
 			Name: "many-namespaces", Description: "T25: 20,000 namespaces are created beside a tenth of the peak; then status, a backup, a drain and a failback",

@@ -33,6 +33,13 @@ func (l *Link) probeDatagramPath(c *connection) {
 	}
 }
 
+// sendDueRepeat requires the mutex. The repeat counts as lost while the writer goroutine has the socket.
+func (c *connection) sendDueRepeat(now clock.Instant) {
+	if repeat := c.sequence.TakeRepeat(now); repeat != nil && c.datagrams != nil && !c.isWriting {
+		c.datagrams.send(repeat)
+	}
+}
+
 func (l *Link) openDatagramPath(c *connection) error {
 	p := &datagramPath{link: l, connection: c, id: c.sequence.ID()}
 	for _, state := range l.listState(c) {

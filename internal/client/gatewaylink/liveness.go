@@ -119,6 +119,7 @@ func (l *Link) CheckLiveness() {
 		l.core.SendPing()
 	}
 	needsPing := l.connection.sequence.CheckTimeout(now)
+	l.connection.sendDueRepeat(now)
 	if health.state == livenessAwaiting && now >= health.deadline {
 		health.startPing(now)
 		needsPing = true

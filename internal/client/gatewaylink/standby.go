@@ -20,6 +20,8 @@ import (
 const (
 	// standbyPingInterval is half of the gateway's idle timeout. It is also the timeout of a PING.
 	standbyPingInterval = 5 * time.Second
+	// standbyPingStep separates the instants at which quiet clients with the default TTL renew.
+	standbyPingStep = 100 * time.Millisecond
 	// minStandbyDelay leaves the processors to a failover, and lets a replaced connection become
 	// the standby first. It doubles with each dial that gives no standby, up to maxStandbyDelay.
 	minStandbyDelay = overlapDuration + 100*time.Millisecond
@@ -152,13 +154,22 @@ func (l *Link) offerStandby(c *connection) (isAccepted bool) {
 func (l *Link) pingStandby() {
 	l.standby.isReady = false
 	go l.writePing(l.standby.connection, true)
-	l.scheduleStandbyStep(standbyPingInterval, func() {
+	l.scheduleStandbyStep(l.getStandbyPingDelay(), func() {
 		if l.standby.isReady && l.standby.degradedPongCount < maxDegradedPongCount {
 			l.pingStandby()
 		} else {
 			l.replaceStandby()
 		}
 	})
+}
+
+// getStandbyPingDelay puts the next PING a whole number of steps after the last request. If that was a
+// quiet client's renewal, the PING shares a gateway's wake-up with other clients' (journal/renewal-cost.md).
+func (l *Link) getStandbyPingDelay() time.Duration {
+	if l.connection == nil {
+		return standbyPingInterval
+	}
+	return standbyPingInterval - clock.Now().Sub(l.connection.liveness.lastSentAt)%standbyPingStep
 }
 
 // writePing leaves the report of a failure to the reader.

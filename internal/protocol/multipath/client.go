@@ -9,9 +9,10 @@ import (
 const (
 	// RetransmissionTimeout is half of TCP's least on Linux. A shorter one would add traffic to an overload.
 	RetransmissionTimeout = 100 * time.Millisecond
-	// streamInterval keeps the stream within the idle timeouts of the gateway and of proxies.
-	streamInterval = 4 * time.Second
-	// The delay between unanswered probes doubles from RetransmissionTimeout, and a suspension from minSuspension.
+	// repeatDelay is the part of that timeout after which both ends repeat their retained bytes in a datagram.
+	// It exceeds the two ticks for which a renewal may wait.
+	repeatDelay = 45 * time.Millisecond
+	// The delay between failed probes doubles from RetransmissionTimeout, and a suspension from minSuspension.
 	minSuspension = time.Second
 	maxBackoff    = time.Minute
 	// A loss is isolated, and causes no suspension, if isolationCount datagrams have arrived since the previous one.
@@ -23,15 +24,16 @@ const (
 type ClientEnd struct {
 	// deadline is 0 unless a datagram of either end may be lost. So it runs from a datagram of this end
 	// until a segment acknowledges all requests and announces no response.
-	deadline        clock.Instant
-	streamWrittenAt clock.Instant
-	// isConfirmed is set while a datagram has arrived since the last timeout or suspension.
+	deadline clock.Instant
+	// isConfirmed is set if the last answered probe was in time, and no timeout or suspension has followed it.
 	isConfirmed, needsStream bool
-	suspendedUntil           clock.Instant
+	// isRepeatSuppressed lasts from a repeat until a loss or a prompt segment, so a path that is only slow gets no more traffic.
+	isRepeatSuppressed bool
+	probe              probe
 	sequence
 
-	nextProbeAt            clock.Instant
-	probeDelay, suspension time.Duration
+	suspendedUntil, nextProbeAt clock.Instant
+	probeDelay, suspension      time.Duration
 	// isolationNumber is the receivedNumber from which a loss is isolated.
 	isolationNumber uint64
 }
@@ -44,14 +46,14 @@ func (c *ClientEnd) SetSecret(secret Secret) {
 // EncodeOutput takes the connection's next items, and overwrites buffer with the result. That is either
 // a datagram that has them, or the bytes that must precede their frames on the stream.
 func (c *ClientEnd) EncodeOutput(buffer, items []byte, now clock.Instant) (encoded []byte, isDatagram bool) {
-	if c.isConfirmed && !c.needsStream && now.Sub(c.streamWrittenAt) < streamInterval && c.fitsInDatagram(items) {
+	if c.isConfirmed && !c.needsStream && !c.probe.isOutdated(c.sentNumber, now) && c.fitsInDatagram(items) {
 		if c.deadline == 0 {
 			c.deadline = now.Add(RetransmissionTimeout)
 		}
-		return c.encodeDatagram(buffer, items, false), true
+		return c.encodeDatagram(buffer, items, 0), true
 	}
-	c.needsStream, c.streamWrittenAt = false, now
-	return c.appendStreamPrefix(buffer[:0], len(items), false), false
+	c.needsStream = false
+	return c.appendStreamPrefix(buffer[:0], len(items), 0), false
 }
 
 // RequireStream keeps the next output out of datagrams.
@@ -62,26 +64,46 @@ func (c *ClientEnd) ResetConfirmation() { c.isConfirmed = false }
 
 // TakeProbe returns the datagram to send beside a write to the stream, or nil if none is due.
 func (c *ClientEnd) TakeProbe(now clock.Instant) []byte {
-	if c.isConfirmed || c.ownName == "" || now < max(c.nextProbeAt, c.suspendedUntil) {
+	if c.isConfirmed && !c.probe.isOutdated(c.sentNumber, now) || c.ownName == "" || now < max(c.nextProbeAt, c.suspendedUntil) {
 		return nil
 	}
 	c.probeDelay = min(max(2*c.probeDelay, RetransmissionTimeout), maxBackoff)
 	c.nextProbeAt = now.Add(c.probeDelay)
-	return c.encodeProbe(make([]byte, overheadSize))
+	c.probe = probe{number: c.sentNumber + 1, sentAt: now, streamSize: c.sentSize}
+	return c.encodeProbe(make([]byte, overheadSize), 0)
 }
 
-// NextDeadline returns when CheckTimeout is due.
+// NextDeadline returns when TakeRepeat or CheckTimeout is due.
 func (c *ClientEnd) NextDeadline() clock.Instant {
-	if c.deadline == 0 {
+	switch {
+	case c.deadline == 0:
 		return clock.Never
+	case c.isRepeatSuppressed:
+		return c.deadline
+	default:
+		return c.getRepeatTime()
 	}
-	return c.deadline
+}
+
+func (c *ClientEnd) getRepeatTime() clock.Instant {
+	return c.deadline.Add(repeatDelay - RetransmissionTimeout)
+}
+
+// TakeRepeat returns a datagram that repairs a loss in either direction, or nil if none is due.
+func (c *ClientEnd) TakeRepeat(now clock.Instant) []byte {
+	if c.isRepeatSuppressed || now < c.NextDeadline() {
+		return nil
+	}
+	if c.isRepeatSuppressed = true; !c.fitsInDatagram(nil) {
+		return nil
+	}
+	return c.encodeDatagram(make([]byte, overheadSize+len(c.retained)), nil, flagRepeat)
 }
 
 // CheckTimeout reports whether the caller must send a PING. That and its answer take the
 // stream, and so carry whatever has been lost.
 func (c *ClientEnd) CheckTimeout(now clock.Instant) (needsPing bool) {
-	if now < c.NextDeadline() {
+	if c.deadline == 0 || now < c.deadline {
 		return false
 	}
 	c.deadline, c.isConfirmed, c.needsStream = 0, false, true
@@ -90,7 +112,12 @@ func (c *ClientEnd) CheckTimeout(now clock.Instant) (needsPing bool) {
 
 // ReceiveFrame takes the payload of a frame from the stream, and returns its new items.
 func (c *ClientEnd) ReceiveFrame(payload []byte, now clock.Instant) (items []byte, err error) {
-	return c.receiveSegment(c.decodeFrame(payload), now)
+	received := c.decodeFrame(payload)
+	// A gateway that has had no datagram acknowledges nothing.
+	if c.probe.streamAnsweredAt == 0 && (received.acknowledgedSize >= c.probe.streamSize || !c.isActive()) {
+		c.probe.streamAnsweredAt = now
+	}
+	return c.receiveSegment(received, now)
 }
 
 // ReceiveDatagram decrypts in place, and returns the new items. After an error the connection must be closed.
@@ -103,13 +130,15 @@ func (c *ClientEnd) ReceiveDatagram(datagram []byte, now clock.Instant) (items [
 	if c.CountLostDatagrams() != lostCount {
 		c.recordLoss(now)
 	}
-	if !c.isConfirmed {
-		c.isConfirmed, c.nextProbeAt, c.probeDelay = now >= c.suspendedUntil, 0, 0
+	if len(received.items) > 0 {
+		return c.receiveSegment(received, now)
 	}
-	if len(received.items) == 0 {
-		return nil, nil
+	if received.offset == c.probe.number {
+		if c.isConfirmed = now >= c.suspendedUntil && !c.probe.isReplyLate(now); c.isConfirmed {
+			c.nextProbeAt, c.probeDelay = 0, 0
+		}
 	}
-	return c.receiveSegment(received, now)
+	return nil, nil
 }
 
 // recordLoss leaves a lossy path to TCP, which has congestion control.
@@ -120,15 +149,16 @@ func (c *ClientEnd) recordLoss(now clock.Instant) {
 		c.suspension = min(max(2*c.suspension, minSuspension), maxBackoff)
 		c.suspendedUntil, c.isConfirmed = now.Add(c.suspension), false
 	}
-	c.isolationNumber = c.receivedNumber + isolationCount
+	c.isolationNumber, c.isRepeatSuppressed = c.receivedNumber+isolationCount, false
 }
 
 func (c *ClientEnd) receiveSegment(received segment, now clock.Instant) (items []byte, err error) {
 	acknowledgedSize := c.acknowledgedSize
 	items, err = c.acceptSegment(received)
+	c.isRepeatSuppressed = c.isRepeatSuppressed && now >= c.getRepeatTime() // Without a timer, that time is negative.
 	switch {
 	case c.deadline == 0:
-	case received.acknowledgedSize == c.sentSize && !received.areResponsesDue:
+	case received.acknowledgedSize == c.sentSize && received.flags&flagResponsesAreDue == 0:
 		c.deadline = 0
 	case c.acknowledgedSize > acknowledgedSize || len(items) > 0 && received.acknowledgedSize == c.sentSize:
 		c.deadline = now.Add(RetransmissionTimeout)

@@ -28,8 +28,8 @@ func (g *GatewayEnd) ReceiveFrame(payload []byte) (items []byte, err error) {
 // Input is the result of receiving a datagram. The zero value stands for one that is forged, repeated or late.
 type Input struct {
 	IsValid bool
-	// IsProbe asks a gateway for EncodeProbeReply.
-	IsProbe bool
+	// IsProbe asks a gateway for EncodeProbeReply, and NeedsRepeat for EncodeRepeat.
+	IsProbe, NeedsRepeat bool
 	// Items are the new ones. They alias the datagram.
 	Items []byte
 }
@@ -37,16 +37,31 @@ type Input struct {
 // ReceiveDatagram decrypts in place. After an error the connection must be closed.
 func (g *GatewayEnd) ReceiveDatagram(datagram []byte) (Input, error) {
 	received, isValid := g.decodeDatagram(datagram)
-	if !isValid || len(received.items) == 0 {
+	isRepeat := received.flags&flagRepeat != 0
+	if !isValid || len(received.items) == 0 && !isRepeat {
 		return Input{IsValid: isValid, IsProbe: isValid}, nil
 	}
 	items, err := g.acceptSegment(received)
 	g.dueCount += countItems(items, MaxItemsSize)
-	return Input{IsValid: true, Items: items}, err
+	return Input{IsValid: true, NeedsRepeat: isRepeat && len(g.retained) > 0, Items: items}, err
 }
 
-// EncodeProbeReply overwrites buffer with a datagram of the probe's size.
-func (g *GatewayEnd) EncodeProbeReply(buffer []byte) []byte { return g.encodeProbe(buffer) }
+// EncodeProbeReply overwrites buffer with the reply to the latest datagram, which has the same size.
+func (g *GatewayEnd) EncodeProbeReply(buffer []byte) []byte {
+	return g.encodeProbe(buffer, g.receivedNumber)
+}
+
+// EncodeRepeat overwrites buffer with a datagram that has the retained bytes.
+func (g *GatewayEnd) EncodeRepeat(buffer []byte) []byte {
+	return g.encodeDatagram(buffer, nil, g.getFlags())
+}
+
+func (g *GatewayEnd) getFlags() segmentFlags {
+	if g.dueCount > 0 {
+		return flagResponsesAreDue
+	}
+	return 0
+}
 
 // EncodeOutput takes the connection's next frames, and overwrites buffer with the result. That is either
 // a datagram that replaces frames, or the bytes that must precede them on the stream.
@@ -54,9 +69,9 @@ func (g *GatewayEnd) EncodeOutput(buffer, frames []byte) (encoded []byte, isData
 	items, wasDue := frames[protocol.FrameHeaderSize:], g.dueCount > 0
 	g.dueCount -= countItems(items, g.dueCount)
 	if wasDue && g.fitsInDatagram(items) { // Output of that size has one frame.
-		return g.encodeDatagram(buffer, items, g.dueCount > 0), true
+		return g.encodeDatagram(buffer, items, g.getFlags()), true
 	}
-	return g.appendStreamPrefix(buffer[:0], sumPayloadSizes(frames), g.dueCount > 0), false
+	return g.appendStreamPrefix(buffer[:0], sumPayloadSizes(frames), g.getFlags()), false
 }
 
 // countItems stops at maxCount, or at bytes that are not an item.

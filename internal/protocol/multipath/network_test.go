@@ -22,8 +22,11 @@ const (
 	maxDeliveryDelay = RetransmissionTimeout + 5*maxDelay
 )
 
-// faults are the probabilities for each datagram.
-type faults struct{ loss, duplication, corruption, lateness float64 }
+// faults has the probabilities for each datagram, and a delay of all.
+type faults struct {
+	loss, duplication, corruption, lateness float64
+	delay                                   time.Duration
+}
 
 // direction records what one end has sent and the other has received.
 type direction struct {
@@ -34,6 +37,8 @@ type direction struct {
 	// streamIdleAt is when the last write to the stream arrives.
 	streamIdleAt               clock.Instant
 	datagramCount, streamCount int
+	// delays has the time until the delivery of each write.
+	delays []time.Duration
 }
 
 type pendingWrite struct {
@@ -80,6 +85,8 @@ func (n *network) runFor(duration time.Duration) {
 			next.run()
 		} else if n.client.CheckTimeout(n.now) {
 			n.sendRequest(meridianv1.Operation_OPERATION_PING, 0)
+		} else if repeat := n.client.TakeRepeat(n.now); repeat != nil {
+			n.sendDatagram(&n.requests, repeat, n.receiveAtGateway)
 		}
 		for _, d := range []*direction{&n.requests, &n.responses} {
 			if len(d.pending) > 0 && n.now.Sub(max(d.pending[0].sentAt, n.lateArrivalAt)) > maxDeliveryDelay {
@@ -93,7 +100,7 @@ func (n *network) sendDatagram(d *direction, datagram []byte, receive func(datag
 	require.LessOrEqual(n.t, len(datagram), MaxDatagramSize)
 	d.datagramCount++
 	for isSent := n.random.Float64() >= d.faults.loss; isSent; isSent = n.random.Float64() < d.faults.duplication {
-		copied, at := slices.Clone(datagram), n.drawTime(maxDelay)
+		copied, at := slices.Clone(datagram), n.drawTime(maxDelay).Add(d.faults.delay)
 		if n.random.Float64() < d.faults.corruption {
 			copied[n.random.IntN(len(copied))] ^= 1 << n.random.IntN(8)
 		}
@@ -128,10 +135,12 @@ func (d *direction) recordSend(items []byte, now clock.Instant) {
 	d.pending = append(d.pending, pendingWrite{len(d.sent), now})
 }
 
-func (d *direction) recordReceive(t *testing.T, items []byte) {
+func (d *direction) recordReceive(t *testing.T, items []byte, now clock.Instant) {
 	require.True(t, bytes.HasPrefix(d.sent[len(d.received):], items), "unexpected bytes at offset %d", len(d.received))
 	d.received = append(d.received, items...)
-	d.pending = slices.DeleteFunc(d.pending, func(write pendingWrite) bool { return write.endOffset <= len(d.received) })
+	for ; len(d.pending) > 0 && d.pending[0].endOffset <= len(d.received); d.pending = d.pending[1:] {
+		d.delays = append(d.delays, now.Sub(d.pending[0].sentAt))
+	}
 }
 
 func (n *network) sendRequest(operation meridianv1.Operation, valueSize int) {
@@ -153,13 +162,15 @@ func (n *network) receiveAtGateway(datagram []byte) {
 	require.NoError(n.t, err)
 	if input.IsProbe {
 		n.sendDatagram(&n.responses, n.gateway.EncodeProbeReply(nil), n.receiveAtClient)
+	} else if input.NeedsRepeat {
+		n.sendDatagram(&n.responses, n.gateway.EncodeRepeat(nil), n.receiveAtClient)
 	}
 	n.answerRequests(input.Items)
 }
 
 // answerRequests answers a PING at once, an ACQUIRE soon, a GET late and perhaps at length, and an UNWATCH never.
 func (n *network) answerRequests(items []byte) {
-	n.requests.recordReceive(n.t, items)
+	n.requests.recordReceive(n.t, items, n.now)
 	var frame meridianv1.RequestFrame
 	require.NoError(n.t, frame.UnmarshalVT(items))
 	for _, request := range frame.Requests {
@@ -183,14 +194,14 @@ func (n *network) sendResponse(messageSize int) {
 		n.sendDatagram(&n.responses, encoded, n.receiveAtClient)
 	} else {
 		receive := func(payload []byte) ([]byte, error) { return n.client.ReceiveFrame(payload, n.now) }
-		n.writeStream(&n.responses, append(encoded, frames...), receive, func(items []byte) { n.responses.recordReceive(n.t, items) })
+		n.writeStream(&n.responses, append(encoded, frames...), receive, func(items []byte) { n.responses.recordReceive(n.t, items, n.now) })
 	}
 }
 
 func (n *network) receiveAtClient(datagram []byte) {
 	items, err := n.client.ReceiveDatagram(datagram, n.now)
 	require.NoError(n.t, err)
-	n.responses.recordReceive(n.t, items)
+	n.responses.recordReceive(n.t, items, n.now)
 }
 
 // runAcquires sends one ACQUIRE every 10 ms, and returns the number of the client's datagrams and of its writes to the stream.
@@ -242,10 +253,78 @@ func TestRandomNetworkDeliversEverythingOnceInOrderAndInTime(t *testing.T) {
 	require.Greater(t, datagramCount, 10_000)
 }
 
-func TestHealthyPathUsesTheStreamOnlyToKeepItAlive(t *testing.T) {
+// countDelaysAbove covers the writes of both directions since the previous call.
+func (n *network) countDelaysAbove(limit time.Duration) int {
+	delays := slices.Concat(n.requests.delays, n.responses.delays)
+	n.requests.delays, n.responses.delays = nil, nil
+	return len(slices.DeleteFunc(delays, func(delay time.Duration) bool { return delay <= limit }))
+}
+
+func TestSlowPathWithoutLossIsLeftAndUsedAgain(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 30 * time.Millisecond, 80 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			n := newNetwork(t, 1)
+			n.runAcquires(time.Second)
+			n.responses.faults.delay = delay
+			n.runAcquires(minProbeInterval + time.Second)
+			n.countDelaysAbove(0)
+			n.runAcquires(3 * maxBackoff)
+			require.Zero(t, n.countDelaysAbove(2*maxDelay))
+
+			n.responses.faults.delay = 0
+			n.runAcquires(maxBackoff + time.Second)
+			datagramCount, streamCount := n.runAcquires(time.Minute)
+			require.Less(t, streamCount, datagramCount/20)
+		})
+	}
+}
+
+// Each of these clients is too sparse for a later datagram to repair a loss.
+func TestLossIsRepairedBeforeTheTimeout(t *testing.T) {
+	repairedCount, timeoutCount := 0, 0
+	for seed := range uint64(200) {
+		n := newNetwork(t, seed)
+		n.requests.faults.loss, n.responses.faults.loss = 0.03, 0.03
+		for range 100 {
+			n.sendRequest(meridianv1.Operation_OPERATION_ACQUIRE, 0)
+			n.runFor(3 * RetransmissionTimeout)
+			isRepaired := slices.Max(slices.Concat(n.requests.delays, n.responses.delays)) >= repeatDelay/2
+			if n.countDelaysAbove(repeatDelay+2*maxDelay) > 0 {
+				timeoutCount++
+			} else if isRepaired {
+				repairedCount++
+			}
+		}
+	}
+	require.Less(t, timeoutCount, repairedCount/10)
+}
+
+func TestSlowResponsesCauseOneRepeat(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.runAcquires(time.Second)
+	n.requests.faults.delay, n.requests.datagramCount = (repeatDelay+RetransmissionTimeout)/2, 0
+	const requestCount = 10
+	for range requestCount {
+		n.sendRequest(meridianv1.Operation_OPERATION_ACQUIRE, 0)
+		n.runFor(2 * RetransmissionTimeout)
+	}
+	require.Equal(t, requestCount+1, n.requests.datagramCount)
+}
+
+func TestQuietClientKeepsTheStreamAlive(t *testing.T) {
+	n := newNetwork(t, 1)
+	const interval, duration = 2 * time.Second, 10 * maxProbeInterval
+	for range duration / interval {
+		n.sendRequest(meridianv1.Operation_OPERATION_PING, 0)
+		n.runFor(interval)
+	}
+	require.InDelta(t, int(duration/maxProbeInterval), n.requests.streamCount, 3)
+}
+
+func TestHealthyPathUsesTheStreamOnlyForComparisons(t *testing.T) {
 	n := newNetwork(t, 1)
 	_, streamCount := n.runAcquires(time.Minute)
-	require.EqualValues(t, time.Minute/streamInterval, streamCount)
+	require.EqualValues(t, time.Minute/minProbeInterval, streamCount)
 	require.Equal(t, streamCount, n.responses.streamCount)
 	require.Zero(t, n.gateway.CountLostDatagrams())
 }
@@ -293,4 +372,15 @@ func TestPipelinedRequestsExceedTheWindowAndTakeTheStream(t *testing.T) {
 	}
 	require.InDelta(t, MaxItemsSize*1000/(len(n.requests.sent)-size), n.requests.datagramCount-datagramCount, 2)
 	n.runFor(time.Second)
+}
+
+func TestRepeatDoesNotOvertakeTheStream(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.runAcquires(time.Second)
+	n.requests.faults.loss, n.requests.streamIdleAt = 1, n.now.Add((repeatDelay+RetransmissionTimeout)/2)
+	n.sendRequest(meridianv1.Operation_OPERATION_ACQUIRE, 0)
+	n.sendRequest(meridianv1.Operation_OPERATION_ACQUIRE, MaxItemsSize)
+	n.requests.faults.loss = 0
+	n.runFor(time.Second)
+	require.Equal(t, n.requests.sent, n.requests.received)
 }

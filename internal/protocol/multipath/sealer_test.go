@@ -24,7 +24,7 @@ func canOpen(receiver *sealer, datagram []byte) bool {
 
 func TestReplayedReflectedAndModifiedDatagramsAreRejected(t *testing.T) {
 	client, gateway := newEnds()
-	first, second := client.encodeProbe(nil), client.encodeProbe(nil)
+	first, second := client.encodeProbe(nil, 0), client.encodeProbe(nil, 0)
 	require.False(t, canOpen(&client.sealer, second), "reflected")
 	for index := range second {
 		modified := slices.Clone(second)
@@ -42,11 +42,11 @@ func TestEachEpochHasItsOwnKey(t *testing.T) {
 	client, gateway := newEnds()
 	for epoch := range uint64(3) {
 		client.sentNumber = (epoch+1)<<epochShift - 2
-		require.True(t, canOpen(&gateway.sealer, client.encodeProbe(nil)))
+		require.True(t, canOpen(&gateway.sealer, client.encodeProbe(nil, 0)))
 		staleSender := client.sealer
-		withStaleKey := staleSender.sealDatagram(client.appendSegment(binary.BigEndian.AppendUint64(testSecret[:idSize:idSize], client.sentNumber+1), nil, false))
+		withStaleKey := staleSender.sealDatagram(client.appendSegment(binary.BigEndian.AppendUint64(testSecret[:idSize:idSize], client.sentNumber+1), nil, 0))
 		require.False(t, canOpen(&gateway.sealer, withStaleKey))
-		require.True(t, canOpen(&gateway.sealer, client.encodeProbe(nil)))
+		require.True(t, canOpen(&gateway.sealer, client.encodeProbe(nil, 0)))
 	}
 }
 
@@ -54,11 +54,11 @@ func TestEachEpochHasItsOwnKey(t *testing.T) {
 func TestDatagramMatchesTheSpecification(t *testing.T) {
 	client, _ := newEnds()
 	client.sentSize, client.acknowledgedSize, client.receivedSize, client.skippedCount = 5, 5, 6, 7
-	require.Equal(t, "706174682d69643a000000000000000153a237dc13a30dbb5487d2dbf8355b4c1840c71c58658f139cc79f3f1c1b32818a46ef7bd0abf98a3899", hex.EncodeToString(client.encodeDatagram(nil, []byte("\x0a\x02\x08\x09"), false)))
+	require.Equal(t, "706174682d69643a000000000000000153a237dc13a30dbb5487d2dbf8355b4c1840c71c58658f139cc79f3f1c1b32818a46ef7bd0abf98a3899", hex.EncodeToString(client.encodeDatagram(nil, []byte("\x0a\x02\x08\x09"), 0)))
 
 	client, _ = newEnds()
 	client.sentNumber = 1<<epochShift - 1
-	require.Equal(t, "706174682d69643a0000000000400000e8e58025f8c2b24d71163d4aaaf02a0fcd9275f31bc6f86e9077ef76369cd31b4bb23a9081cf", hex.EncodeToString(client.encodeProbe(nil)))
+	require.Equal(t, "706174682d69643a0000000000400000e8e58025f8c2b24d71163d4aaaf02a0fcd9275f31bc6f86e9077ef76369cd31b4bb23a9081cf", hex.EncodeToString(client.encodeProbe(nil, 0)))
 }
 
 func TestSegmentWithAGapOrAFalseAcknowledgementIsAnError(t *testing.T) {
@@ -68,7 +68,7 @@ func TestSegmentWithAGapOrAFalseAcknowledgementIsAnError(t *testing.T) {
 	} {
 		client, gateway := newEnds()
 		modify(client)
-		input, err := gateway.ReceiveDatagram(client.encodeDatagram(nil, []byte("\x0a\x00"), false))
+		input, err := gateway.ReceiveDatagram(client.encodeDatagram(nil, []byte("\x0a\x00"), 0))
 		require.ErrorContains(t, err, "must not exceed")
 		require.Empty(t, input.Items)
 	}

@@ -23,17 +23,24 @@ const (
 	// A segment's header is segmentMarker, the flags, lostCount, offset and acknowledgedSize.
 	segmentHeaderSize = 1 + 1 + 4 + 8 + 8
 	// segmentMarker cannot start a protobuf message.
-	segmentMarker       = 0
-	flagResponsesAreDue = 1
+	segmentMarker = 0
+)
+
+type segmentFlags byte
+
+const (
+	// flagResponsesAreDue tells a client that more datagrams may follow without a further request.
+	flagResponsesAreDue segmentFlags = 1 << iota
+	// flagRepeat asks a gateway to send its retained bytes again.
+	flagRepeat
 )
 
 // segment is the plaintext of a datagram, or the payload of a frame that precedes a write to the stream.
 type segment struct {
-	// areResponsesDue tells a client that more datagrams may follow without a further request.
-	areResponsesDue bool
+	flags segmentFlags
 	// lostCount is the sender's sealer.skippedCount.
 	lostCount uint32
-	// offset is the position of items in the sender's sequence.
+	// offset is the position of items in the sender's sequence. A probe's reply has the probe's number instead.
 	offset uint64
 	// acknowledgedSize is the length of the other sequence that the sender has received.
 	acknowledgedSize uint64
@@ -46,7 +53,7 @@ func isSegment(payload []byte) bool {
 
 func parseSegment(payload []byte) segment {
 	return segment{
-		areResponsesDue:  payload[1]&flagResponsesAreDue != 0,
+		flags:            segmentFlags(payload[1]),
 		lostCount:        binary.BigEndian.Uint32(payload[2:]),
 		offset:           binary.BigEndian.Uint64(payload[6:]),
 		acknowledgedSize: binary.BigEndian.Uint64(payload[14:]),
@@ -72,33 +79,32 @@ func (s *sequence) fitsInDatagram(items []byte) bool {
 }
 
 // appendSegment appends a segment with items, which must end at sentSize.
-func (s *sequence) appendSegment(buffer, items []byte, areResponsesDue bool) []byte {
-	var flags byte
-	if areResponsesDue {
-		flags = flagResponsesAreDue
-	}
-	buffer = binary.BigEndian.AppendUint32(append(buffer, segmentMarker, flags), s.skippedCount)
-	buffer = binary.BigEndian.AppendUint64(buffer, s.sentSize-uint64(len(items)))
-	return append(binary.BigEndian.AppendUint64(buffer, s.receivedSize), items...)
+func (s *sequence) appendSegment(buffer, items []byte, flags segmentFlags) []byte {
+	return append(s.appendSegmentHeader(buffer, s.sentSize-uint64(len(items)), flags), items...)
+}
+
+func (s *sequence) appendSegmentHeader(buffer []byte, offset uint64, flags segmentFlags) []byte {
+	buffer = binary.BigEndian.AppendUint32(append(buffer, segmentMarker, byte(flags)), s.skippedCount)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, offset), s.receivedSize)
 }
 
 // encodeDatagram overwrites buffer. It requires fitsInDatagram.
-func (s *sequence) encodeDatagram(buffer, items []byte, areResponsesDue bool) []byte {
+func (s *sequence) encodeDatagram(buffer, items []byte, flags segmentFlags) []byte {
 	s.retained = append(s.retained, items...)
 	s.sentSize += uint64(len(items))
-	return s.sealDatagram(s.appendSegment(s.beginDatagram(buffer), s.retained, areResponsesDue))
+	return s.sealDatagram(s.appendSegment(s.beginDatagram(buffer), s.retained, flags))
 }
 
-// encodeProbe overwrites buffer with a datagram that has only a lostCount.
-func (s *sequence) encodeProbe(buffer []byte) []byte {
-	return s.sealDatagram(s.appendSegment(s.beginDatagram(buffer), nil, false))
+// encodeProbe overwrites buffer with a datagram that has no items. answeredNumber is 0 except in a reply.
+func (s *sequence) encodeProbe(buffer []byte, answeredNumber uint64) []byte {
+	return s.sealDatagram(s.appendSegmentHeader(s.beginDatagram(buffer), answeredNumber, 0))
 }
 
 // appendStreamPrefix appends what must precede frames with itemsSize bytes of payload on the stream.
-func (s *sequence) appendStreamPrefix(buffer []byte, itemsSize int, areResponsesDue bool) []byte {
+func (s *sequence) appendStreamPrefix(buffer []byte, itemsSize int, flags segmentFlags) []byte {
 	if s.isActive() {
 		start := len(buffer)
-		buffer = s.appendSegment(protocol.BeginFrame(buffer), s.retained, areResponsesDue)
+		buffer = s.appendSegment(protocol.BeginFrame(buffer), s.retained, flags)
 		protocol.FinishFrame(buffer[start:])
 	}
 	s.retained = s.retained[:0]

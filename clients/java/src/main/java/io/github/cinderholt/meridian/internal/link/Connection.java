@@ -119,7 +119,11 @@ final class Connection {
 
   /** Returns whether the caller must send a PING, because a datagram may be lost. */
   boolean checkDatagramTimeout() {
-    return sequence.checkTimeout(BootClock.now());
+    boolean needsPing = sequence.checkTimeout(BootClock.now());
+    if (datagrams != null) {
+      datagrams.sendDueRepeat();
+    }
+    return needsPing;
   }
 
   boolean needsTimeoutCheck() {

@@ -36,7 +36,6 @@ final class DatagramPath {
     } catch (GeneralSecurityException error) {
       return; // The security providers lack an algorithm, so the connection uses only TCP.
     }
-    sendDueProbe();
     byte[] buffer = new byte[Sequence.MAX_DATAGRAM_SIZE];
     while (!socket.isClosed()) {
       DatagramPacket packet = new DatagramPacket(buffer, buffer.length);
@@ -56,6 +55,10 @@ final class DatagramPath {
 
   void sendDueProbe() {
     sendDatagram(sequence.takeProbe(BootClock.now()));
+  }
+
+  void sendDueRepeat() {
+    sendDatagram(sequence.takeRepeat(BootClock.now()));
   }
 
   void close() {

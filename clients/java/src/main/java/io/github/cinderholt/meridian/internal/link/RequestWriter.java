@@ -1,6 +1,5 @@
 package io.github.cinderholt.meridian.internal.link;
 
-import io.github.cinderholt.meridian.internal.core.BootClock;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.BlockingQueue;
@@ -68,7 +67,7 @@ final class RequestWriter {
     byte[] items = frame.build().toByteArray();
     DatagramPath path = datagrams;
     if (path == null || hasPing || !path.trySend(items)) {
-      Framing.writeFrames(output, sequence.beginStreamWrite(items.length, BootClock.now()), items);
+      Framing.writeFrames(output, sequence.beginStreamWrite(items.length), items);
       if (path != null) {
         path.sendDueProbe();
       }

@@ -18,8 +18,8 @@ final class Sequence {
           - Segment.HEADER_SIZE
           - DatagramSealer.TAG_SIZE;
 
-  /** Keeps the stream within the idle timeouts of the gateway and of proxies. */
-  private static final long STREAM_INTERVAL_MS = 4000;
+  /** The part of the timeout after which both ends repeat their retained bytes in a datagram. */
+  static final long REPEAT_DELAY_MS = 45;
 
   private static final long MIN_SUSPENSION_MS = 1000;
   private static final long MAX_BACKOFF_MS = 60_000;
@@ -43,10 +43,13 @@ final class Sequence {
   /** It is NEVER unless a datagram of either end may be lost. */
   private long deadline = NEVER;
 
-  private long streamWrittenAt;
-
-  /** Set while a datagram has arrived since the last timeout or suspension. */
+  /** Set if the last answered probe was in time, and no timeout or suspension has followed it. */
   private boolean isConfirmed;
+
+  /** Lasts from a repeat until a loss or a prompt segment, so a slow path gets no more traffic. */
+  private boolean isRepeatSuppressed;
+
+  private Probe probe = new Probe(0, 0, 0);
 
   private long nextProbeAt = Long.MIN_VALUE;
   private long probeDelayMs;
@@ -70,7 +73,7 @@ final class Sequence {
   /** Returns the datagram that carries {@code items}, or null if they need the stream. */
   synchronized byte[] encodeDatagram(byte[] items, long now) {
     if (!isConfirmed
-        || now - streamWrittenAt >= STREAM_INTERVAL_MS
+        || probe.isOutdated(sealer.sentNumber, now)
         || sentSize - acknowledgedSize != retained.length
         || retained.length + items.length > MAX_ITEMS_SIZE) {
       return null;
@@ -79,30 +82,43 @@ final class Sequence {
     System.arraycopy(items, 0, retained, retained.length - items.length, items.length);
     sentSize += items.length;
     deadline = Math.min(deadline, now + RETRANSMISSION_TIMEOUT_MS);
-    return sealer.seal(encodeSegment(retained));
+    return sealer.seal(encodeSegment(retained, 0));
+  }
+
+  /** Returns a datagram that repairs a loss in either direction, or null if none is due. */
+  synchronized byte[] takeRepeat(long now) {
+    if (isRepeatSuppressed || now < getRepeatTime()) {
+      return null;
+    }
+    isRepeatSuppressed = true;
+    return sentSize - acknowledgedSize == retained.length
+        ? sealer.seal(encodeSegment(retained, Segment.REPEAT))
+        : null;
   }
 
   /**
    * Records a frame with {@code itemsSize} bytes on the stream. Returns the payload of the frame
    * that must precede it, or null.
    */
-  synchronized byte[] beginStreamWrite(int itemsSize, long now) {
+  synchronized byte[] beginStreamWrite(int itemsSize) {
     final byte[] segment =
-        sealer != null && sealer.receivedNumber > 0 ? encodeSegment(retained) : null;
+        sealer != null && sealer.receivedNumber > 0 ? encodeSegment(retained, 0) : null;
     retained = NO_ITEMS;
     sentSize += itemsSize;
-    streamWrittenAt = now;
     return segment;
   }
 
   /** Returns the datagram to send beside a write to the stream, or null if none is due. */
   synchronized byte[] takeProbe(long now) {
-    if (isConfirmed || sealer == null || now < Math.max(nextProbeAt, suspendedUntil)) {
+    if (sealer == null
+        || isConfirmed && !probe.isOutdated(sealer.sentNumber, now)
+        || now < Math.max(nextProbeAt, suspendedUntil)) {
       return null;
     }
     probeDelayMs = Math.min(Math.max(2 * probeDelayMs, RETRANSMISSION_TIMEOUT_MS), MAX_BACKOFF_MS);
     nextProbeAt = now + probeDelayMs;
-    return sealer.seal(encodeSegment(NO_ITEMS));
+    probe = new Probe(sealer.sentNumber + 1, now, sentSize);
+    return sealer.seal(encodeSegment(NO_ITEMS, 0));
   }
 
   synchronized boolean isTimerRunning() {
@@ -122,8 +138,12 @@ final class Sequence {
   /** Takes the payload of a frame from the stream, and returns its new items. */
   synchronized byte[] receiveFrame(byte[] payload, long now) throws IOException {
     boolean isSegment = sealer != null && Segment.isSegment(payload);
-    return acceptSegment(
-        isSegment ? Segment.parse(payload) : new Segment(false, 0, receivedSize, 0, payload), now);
+    Segment segment =
+        isSegment ? Segment.parse(payload) : new Segment(0, 0, receivedSize, 0, payload);
+    // A gateway that has had no datagram acknowledges nothing.
+    boolean isActive = sealer != null && sealer.receivedNumber > 0;
+    probe.recordFrame(isActive ? segment.acknowledgedSize() : sentSize, now);
+    return acceptSegment(segment, now);
   }
 
   /** Returns the new items of the first {@code size} bytes, which may be forged or repeated. */
@@ -138,16 +158,25 @@ final class Sequence {
     if (sealer.skippedCount + peerLostCount != lostCount) {
       recordLoss(now);
     }
-    if (!isConfirmed) {
-      isConfirmed = now >= suspendedUntil;
-      nextProbeAt = now;
-      probeDelayMs = 0;
+    if (segment.items().length > 0) {
+      return acceptSegment(segment, now);
     }
-    return segment.items().length == 0 ? NO_ITEMS : acceptSegment(segment, now);
+    if (segment.offset() == probe.number) {
+      isConfirmed = now >= suspendedUntil && !probe.isReplyLate(now);
+      if (isConfirmed) {
+        nextProbeAt = now;
+        probeDelayMs = 0;
+      }
+    }
+    return NO_ITEMS;
   }
 
-  private byte[] encodeSegment(byte[] items) {
-    return new Segment(false, sealer.skippedCount, sentSize - items.length, receivedSize, items)
+  private long getRepeatTime() {
+    return deadline - RETRANSMISSION_TIMEOUT_MS + REPEAT_DELAY_MS;
+  }
+
+  private byte[] encodeSegment(byte[] items, int flags) {
+    return new Segment(flags, sealer.skippedCount, sentSize - items.length, receivedSize, items)
         .encode();
   }
 
@@ -161,6 +190,7 @@ final class Sequence {
       isConfirmed = false;
     }
     isolationNumber = sealer.receivedNumber + ISOLATION_COUNT;
+    isRepeatSuppressed = false;
   }
 
   private byte[] acceptSegment(Segment segment, long now) throws IOException {
@@ -175,9 +205,10 @@ final class Sequence {
     retained = dropPrefix(retained, retained.length - (sentSize - acknowledgedSize));
     byte[] items = dropPrefix(segment.items(), receivedSize - segment.offset());
     receivedSize += items.length;
+    isRepeatSuppressed &= !isTimerRunning() || now >= getRepeatTime();
 
     boolean acknowledgesAll = segment.acknowledgedSize() == sentSize;
-    if (acknowledgesAll && !segment.areResponsesDue()) {
+    if (acknowledgesAll && (segment.flags() & Segment.RESPONSES_ARE_DUE) == 0) {
       deadline = NEVER;
     } else if (isTimerRunning() && (acknowledgesMore || acknowledgesAll && items.length > 0)) {
       deadline = now + RETRANSMISSION_TIMEOUT_MS;

@@ -28,7 +28,8 @@ class SequenceTest {
   }
 
   private byte[] sealResponses(boolean isDue, long offset, long acknowledgedSize, String items) {
-    return gateway.seal(new Segment(isDue, 0, offset, acknowledgedSize, encode(items)).encode());
+    int flags = isDue ? Segment.RESPONSES_ARE_DUE : 0;
+    return gateway.seal(new Segment(flags, 0, offset, acknowledgedSize, encode(items)).encode());
   }
 
   private String receive(byte[] datagram, long now) throws IOException {
@@ -44,13 +45,13 @@ class SequenceTest {
     assertNull(sequence.encodeDatagram(encode("a"), 0));
     assertNotNull(sequence.takeProbe(0));
     assertNull(sequence.takeProbe(TIMEOUT_MS - 1));
-    receive(sealResponses(false, 0, 0, ""), 0);
+    receive(sealResponses(false, client.sentNumber, 0, ""), 0);
   }
 
   /** The Go package multipath has the same vector. */
   @Test
   void datagramMatchesTheSpecification() throws GeneralSecurityException {
-    byte[] segment = new Segment(false, 7, 5, 6, new byte[] {10, 2, 8, 9}).encode();
+    byte[] segment = new Segment(0, 7, 5, 6, new byte[] {10, 2, 8, 9}).encode();
     assertEquals(
         "706174682d69643a000000000000000153a237dc13a30dbb5487d2dbf8355b4c"
             + "1840c71c58658f139cc79f3f1c1b32818a46ef7bd0abf98a3899",
@@ -92,7 +93,7 @@ class SequenceTest {
     assertArrayEquals(encode("bc"), Segment.parse(gateway.open(datagram, datagram.length)).items());
     assertNull(sequence.encodeDatagram(new byte[Sequence.MAX_ITEMS_SIZE - 1], 3));
 
-    Segment repeated = Segment.parse(sequence.beginStreamWrite(1, 3));
+    Segment repeated = Segment.parse(sequence.beginStreamWrite(1));
     assertEquals(1, repeated.offset());
     assertArrayEquals(encode("bc"), repeated.items());
     assertNull(sequence.encodeDatagram(encode("e"), 4), "it could overtake the stream");
@@ -111,6 +112,41 @@ class SequenceTest {
     assertFalse(sequence.checkTimeout(2 + TIMEOUT_MS));
     assertTrue(sequence.checkTimeout(3 + TIMEOUT_MS));
     assertNull(sequence.encodeDatagram(encode("d"), 3 + TIMEOUT_MS));
+  }
+
+  @Test
+  void retainedBytesAreRepeatedOnceUntilALossIsSeen() throws IOException {
+    final long delayMs = Sequence.REPEAT_DELAY_MS;
+    sequence.encodeDatagram(encode("a"), 0);
+    assertNull(sequence.takeRepeat(delayMs - 1));
+    byte[] datagram = sequence.takeRepeat(delayMs);
+    Segment repeated = Segment.parse(gateway.open(datagram, datagram.length));
+    assertEquals(Segment.REPEAT, repeated.flags());
+    assertArrayEquals(encode("a"), repeated.items());
+    receive(sealResponses(false, 0, 1, "A"), delayMs + 1);
+
+    sequence.encodeDatagram(encode("b"), 100);
+    assertNull(sequence.takeRepeat(100 + delayMs));
+    gateway.sentNumber++;
+    receive(sealResponses(false, 1, 2, "B"), 100 + delayMs);
+    sequence.encodeDatagram(encode("c"), 200);
+    assertNotNull(sequence.takeRepeat(200 + delayMs));
+  }
+
+  @Test
+  void pathIsLeftWhileItsRepliesAreLaterThanTheStream() throws IOException {
+    long now = Probe.MAX_INTERVAL_MS;
+    long sentSize = 0;
+    for (long delayMs : new long[] {30, 30, 2}) {
+      assertNull(sequence.encodeDatagram(encode("a"), now));
+      sequence.beginStreamWrite(1);
+      assertNotNull(sequence.takeProbe(now));
+      receive(sealResponses(false, client.sentNumber - 1, 0, ""), now); // An earlier probe's reply.
+      sequence.receiveFrame(new Segment(0, 0, 0, ++sentSize, new byte[0]).encode(), now + 1);
+      receive(sealResponses(false, client.sentNumber, 0, ""), now + delayMs);
+      now += 1000;
+    }
+    assertNotNull(sequence.encodeDatagram(encode("a"), now));
   }
 
   @Test
