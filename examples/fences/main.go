@@ -12,7 +12,7 @@ import (
 	"github.com/cinderholt/meridian/internal/fenceexample"
 )
 
-const usage = "usage: fences http | grpc"
+const usage = "usage: fences http | grpc | mysql DATA_SOURCE_NAME | log REDIS_URL"
 
 func main() {
 	if err := runExample(context.Background(), os.Args[1:]); err != nil {
@@ -28,6 +28,14 @@ func runExample(ctx context.Context, arguments []string) error {
 		example = runHTTPExample
 	case len(arguments) == 1 && arguments[0] == "grpc":
 		example = runGRPCExample
+	case len(arguments) == 2 && arguments[0] == "mysql":
+		example = func(ctx context.Context, meridian *client.Client) error {
+			return runMySQLExample(ctx, meridian, arguments[1])
+		}
+	case len(arguments) == 2 && arguments[0] == "log":
+		example = func(ctx context.Context, meridian *client.Client) error {
+			return runLogExample(ctx, meridian, arguments[1])
+		}
 	default:
 		return errors.New(usage)
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/testutil/mysqltest"
+	"github.com/cinderholt/meridian/internal/testutil/valkeytest"
 )
 
 func TestFencesRejectAHolderThatIsCutOff(t *testing.T) {
@@ -26,6 +28,16 @@ func TestFencesRejectAHolderThatIsCutOff(t *testing.T) {
 		c.checkFenceExample(example, "grpc")
 	})
 	c.runParallelTest("ServiceModes", checkServiceFenceValidatesModes)
+	c.runParallelTest("MySQL", func(t *testing.T, c *testCluster) {
+		dataSourceName := mysqltest.StartForTest(t)
+		checkMySQLFence(t, c, dataSourceName)
+		c.checkFenceExample(example, "mysql", dataSourceName)
+	})
+	c.runParallelTest("Log", func(t *testing.T, c *testCluster) {
+		store := valkeytest.StartForTest(t)
+		checkLogFence(t, c, store)
+		c.checkFenceExample(example, "log", "unix://"+store.Options().Addr)
+	})
 }
 
 func (c *testCluster) getClientConfig() client.Config {

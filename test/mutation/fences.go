@@ -48,4 +48,23 @@ func init() {
 		{"http-read-deadline", "../fence/httpfence/httpfence.go", "_ = controller.SetReadDeadline(expiredDeadline)", ""},
 		{"http-write-deadline", "../fence/httpfence/httpfence.go", "_ = controller.SetWriteDeadline(expiredDeadline)", ""},
 	}...)
+
+	// Without these, a stale holder's transaction would commit in MySQL, or valid holders would block each other.
+	const mysqlCheck, mysqlRows = "../fence/mysqlfence/mysqlfence.go", "../fence/mysqlfence/rows.go"
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"mysql-rollback", mysqlCheck, "_ = tx.Rollback() // tx", "// tx"},
+		{"mysql-shared-read", mysqlRows, `" LOCK IN SHARE MODE"`, `""`},
+		{"mysql-exclusive-read", mysqlRows, `" FOR UPDATE"`, `""`},
+		{"mysql-late-snapshot", mysqlCheck, "lock}, claim, false)", "lock}, claim, true)"},
+		{"mysql-mode-start", mysqlCheck, "lock}, claim, true)", "lock}, claim, false)"},
+		{"mysql-newest-token", mysqlCheck, "isNewest || raisedMode != mode", "isNewest && raisedMode != mode"},
+		{"mysql-engine", "../fence/mysqlfence/table.go", "engine != expectedEngine || ", ""},
+	}...)
+
+	// Without these, two readers of one log would apply different records.
+	const logFilter = "../fence/logfence/logfence.go"
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"log-repeated-record", logFilter, "case offset < f.state.NextOffset:", "case false:"},
+		{"log-missing-record", logFilter, "case offset > f.state.NextOffset:", "case false:"},
+	}...)
 }

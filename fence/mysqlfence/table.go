@@ -1,0 +1,60 @@
+package mysqlfence
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+)
+
+const (
+	tableName = "meridian.meridian_fence"
+	// maxLockLength is the size of the column lock_name. It exceeds the length of every lock's path.
+	maxLockLength = 1024
+)
+
+// These statements create the table of marks. A migration can run them instead of CreateTable.
+// The name is binary, because a collation would equate names that are different locks.
+const (
+	CreateDatabaseStatement = "CREATE DATABASE IF NOT EXISTS meridian"
+	CreateTableStatement    = `CREATE TABLE IF NOT EXISTS meridian.meridian_fence (
+	lock_name VARBINARY(1024) NOT NULL,
+	slot INT NOT NULL,
+	token BIGINT NOT NULL DEFAULT 0,
+	permits INT NOT NULL DEFAULT -1,
+	PRIMARY KEY (lock_name, slot)
+) ENGINE = InnoDB ROW_FORMAT = DYNAMIC`
+)
+
+const selectLayout = `SELECT COALESCE(MIN(ENGINE), 'none'),
+	GROUP_CONCAT(COLUMN_NAME, ' ', DATA_TYPE, IF(COLUMN_KEY = 'PRI', ' key', '') ORDER BY ORDINAL_POSITION SEPARATOR ', ')
+FROM information_schema.TABLES JOIN information_schema.COLUMNS USING (TABLE_SCHEMA, TABLE_NAME)
+WHERE TABLE_SCHEMA = 'meridian' AND TABLE_NAME = 'meridian_fence' GROUP BY TABLE_NAME`
+
+const expectedEngine, expectedColumns = "InnoDB", "lock_name varbinary key, slot int key, token bigint, permits int"
+
+// CreateTable creates the table of marks if it is missing, and fails if it cannot fence: without InnoDB, it
+// would have neither row locks nor rollback. If the table exists, the call needs no privilege beyond a holder's.
+func CreateTable(ctx context.Context, database *sql.DB) error {
+	if err := checkLayout(ctx, database); !errors.Is(err, sql.ErrNoRows) {
+		return err
+	}
+	for _, statement := range []string{CreateDatabaseStatement, CreateTableStatement} {
+		if _, err := database.ExecContext(ctx, statement); err != nil {
+			return fmt.Errorf("create table %s: %w", tableName, err)
+		}
+	}
+	return checkLayout(ctx, database)
+}
+
+func checkLayout(ctx context.Context, database *sql.DB) error {
+	var engine, columns string
+	if err := database.QueryRowContext(ctx, selectLayout).Scan(&engine, &columns); err != nil {
+		return fmt.Errorf("inspect table %s: %w", tableName, err)
+	}
+	if engine != expectedEngine || columns != expectedColumns {
+		return fmt.Errorf("table %s has the engine %s and the columns (%s), but needs %s and (%s)",
+			tableName, engine, columns, expectedEngine, expectedColumns)
+	}
+	return nil
+}
