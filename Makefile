@@ -16,7 +16,7 @@ SMOKE_TESTS := Tutorial LockFeatures ElectionSets PrefixWatch Agent Security Bad
 	RollingRestartLosesNoLock ReplicaRecoversFromDiskFaults VoterRecoversFromDiskFaults \
 	RestoredClusterExceedsEveryIssuedToken UnresponsiveClientsBlockNoLock
 # These packages share memory between goroutines.
-RACE_PACKAGES := ./client ./fence/... $(addprefix ./internal/,actor cli consensus/storage devcluster/wanproxy gateway gateway/access platform/pki platform/vfs server/httpapi transport)
+RACE_PACKAGES := ./client ./fence $(addprefix ./fence/,grpcfence httpfence pgfence redisfence servicefence) $(addprefix ./internal/,actor cli consensus/storage devcluster/wanproxy gateway gateway/access platform/pki platform/vfs server/httpapi transport)
 
 .NOTPARALLEL:
 .PHONY: build lint generate indexes pgo-profile release bench-build bench-compare bench-scenarios check-faults simulate mutation
