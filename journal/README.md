@@ -86,6 +86,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Nodes with different max_clock_drift](mixed-clock-drift.md)
 - [Monitoring that reports outages](monitoring.md)
 - [Moves: unfreezing, and many at once](move-unfreeze-and-batches.md)
+- [Fencing MySQL and logs](mysql-and-log-fences.md)
 - [The gRPC and HTTP adapter only answers offers](offers-in-the-adapter.md)
 - [Peers before 0.6.0 are rejected](oldest-peer-release.md)
 - [One way to start a cluster](one-bootstrap.md)
