@@ -17,10 +17,12 @@ const maxRegrantDelay = 250 * time.Millisecond
 type expiryVariant struct{ isUnresponsive, killsLeader, hasOneHolder bool }
 
 func (v expiryVariant) run(ctx context.Context, t *trial) error {
-	sessionCount, lockCount, spread := t.scaleCount(30_000), t.scaleCount(300_000), 10*time.Second
+	// The counts are for each worker. With their standbys, the clients would exceed the 20,000 file descriptors of one.
+	workerCount, sessionCount, lockCount, spread := 2, t.scaleCount(15_000), t.scaleCount(150_000), 10*time.Second
 	if v.hasOneHolder {
-		sessionCount, lockCount, spread = 1, t.scaleCount(100_000), 0
+		workerCount, sessionCount, lockCount, spread = 1, 1, t.scaleCount(100_000), 0
 	}
+	t.extraWorkerCount = workerCount - 1
 	// A session dies up to one renewal interval after its last renewal.
 	expiryWait := t.cluster.Config().Timing.MaxClockDrift.Stretch(client.DefaultTTL)
 	firstExpiry, lastExpiry := baseline+expiryWait-client.DefaultTTL/5, baseline+spread+expiryWait
@@ -63,7 +65,7 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 		o.ExpectAtMost("longest gap, ms", float64(measured.SummarizeRun(hotRegion).LocalGap.Length), toMilliseconds(failoverTargets.maxGap))
 		return nil
 	}
-	o.ExpectZero("notifications beyond one per freed lock", usage.sumCounter("grant_notifications")-int64(lockCount))
+	o.ExpectZero("notifications beyond one per freed lock", usage.sumCounter("grant_notifications")-int64(workerCount*lockCount))
 	o.ExpectAtMost("other traffic's p99, ms", otherP99, 2*getLocalP99(measured, 0, baseline, hotRegion))
 	t.recordHealthyUsage(usage)
 	return nil

@@ -115,6 +115,9 @@ func (t *trial) killGateway(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A client that has just changed gateways counts twice.
+	population := load.NewPeakWorkload(nil).Scale(t.Scale).Population
+	expectedCount = min(expectedCount, int64(population.ConnectionCount/len(t.cluster.ListRegions())))
 	movedCount, err := t.countConnections(ctx, follower)
 	if err != nil {
 		return err
@@ -123,7 +126,7 @@ func (t *trial) killGateway(ctx context.Context) error {
 	if err := t.cluster.Kill(follower.Name); err != nil {
 		return err
 	}
-	err = harness.WaitUntil(ctx, fmt.Sprintf("%d clients have reconnected", movedCount), func(ctx context.Context) (bool, error) {
+	err = harness.WaitUntil(ctx, fmt.Sprintf("%d clients have reconnected, and %d are connected", movedCount, expectedCount), func(ctx context.Context) (bool, error) {
 		count, err := t.countConnections(ctx, t.cluster.ListRunningReplicas(hotRegion)...)
 		return count >= expectedCount, err
 	})

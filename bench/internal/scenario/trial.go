@@ -38,6 +38,8 @@ type trial struct {
 	// floodFlags, if set, are those of a further worker in the hot region, which has floodIdentity. floodReport is its result.
 	floodFlags  []string
 	floodReport *result.Report
+	// extraWorkerCount further processes share the load of each region. Each has cohorts of its own.
+	extraWorkerCount int
 	// startTime is when the measurement of the current load run starts.
 	startTime time.Time
 }

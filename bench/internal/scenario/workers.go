@@ -51,12 +51,16 @@ func (t *trial) runLoad(ctx context.Context, duration time.Duration, flags []str
 		}
 	}()
 	for _, region := range regions {
-		started, err := t.startWorker(workerContext, region, region, t.cluster.Credentials.CertFiles, t.cluster.Credentials.KeyFiles, flags)
-		if err != nil {
-			return nil, err
+		for index := range 1 + t.extraWorkerCount {
+			workerFlags := slices.Concat(flags, []string{fmt.Sprint("--worker-index=", index), fmt.Sprint("--worker-count=", 1+t.extraWorkerCount)})
+			started, err := t.startWorker(workerContext, fmt.Sprint(region, "-", index), region, t.cluster.Credentials.CertFiles, t.cluster.Credentials.KeyFiles, workerFlags)
+			if err != nil {
+				return nil, err
+			}
+			workers = append(workers, started)
 		}
-		workers = append(workers, started)
 	}
+	regionWorkerCount := len(workers)
 	if t.floodFlags != nil {
 		started, err := t.startFloodWorker(workerContext, slices.Concat(commonFlags, t.floodFlags))
 		if err != nil {
@@ -75,9 +79,9 @@ func (t *trial) runLoad(ctx context.Context, duration time.Duration, flags []str
 	if err := t.cluster.ToggleProfiles(hotRegion); err != nil {
 		return nil, err
 	}
-	measured, report, err := t.collectResults(workers[:len(regions)])
+	measured, report, err := t.collectResults(workers[:regionWorkerCount])
 	if t.outcome.Load = report; err == nil && t.floodFlags != nil {
-		_, t.floodReport, err = t.collectResults(workers[len(regions):])
+		_, t.floodReport, err = t.collectResults(workers[regionWorkerCount:])
 	}
 	return measured, err
 }
