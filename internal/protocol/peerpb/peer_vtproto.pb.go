@@ -677,6 +677,7 @@ func (m *LeaderInfo) CloneVT() *LeaderInfo {
 	r.LinkEpoch = m.LinkEpoch
 	r.LeaderTime = m.LeaderTime
 	r.IsUncontended = m.IsUncontended
+	r.IsOverloaded = m.IsOverloaded
 	r.IsUnregistered = m.IsUnregistered
 	r.LapsedPolicies = m.LapsedPolicies
 	r.ReportChallenge = m.ReportChallenge
@@ -2552,6 +2553,9 @@ func (this *LeaderInfo) EqualVT(that *LeaderInfo) bool {
 		return false
 	}
 	if this.LapsedPolicies != that.LapsedPolicies {
+		return false
+	}
+	if this.IsOverloaded != that.IsOverloaded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5101,6 +5105,18 @@ func (m *LeaderInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOverloaded {
+		i--
+		if m.IsOverloaded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LapsedPolicies != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LapsedPolicies))
 		i--
@@ -7392,6 +7408,9 @@ func (m *LeaderInfo) SizeVT() (n int) {
 	}
 	if m.LapsedPolicies != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LapsedPolicies))
+	}
+	if m.IsOverloaded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11574,6 +11593,26 @@ func (m *LeaderInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverloaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18189,6 +18228,26 @@ func (m *LeaderInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOverloaded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOverloaded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
