@@ -96,7 +96,7 @@ func (p *pass) addHandover(e *election, isDelayed bool) {
 			p.requestPoll(e.target)
 		}
 	}
-	if e.holder == nil || isDelayed || len(e.holder.nextAssignment.Handovers) == maxHandovers {
+	if e.holder == nil || isDelayed || len(e.holder.nextAssignment.Handovers) == maxHandovers || p.isHandoverPaused(e) {
 		return
 	}
 	e.holder.isInHandover = true
@@ -107,6 +107,7 @@ func (p *pass) addHandover(e *election, isDelayed bool) {
 		return
 	}
 	index, _ := e.findIndex(e.holder)
+	e.stoppingToken = e.token
 	e.holder.nextAssignment.Handovers = append(e.holder.nextAssignment.Handovers, &meridianv1.ElectionHandover{Index: index, Successor: successor})
 }
 

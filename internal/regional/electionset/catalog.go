@@ -50,6 +50,8 @@ type election struct {
 	// token is that of the last term that a pass has seen, first at termSeenAt.
 	token      int64
 	termSeenAt clock.Instant
+	// stoppingToken is that of the last term whose holder was asked to hand over.
+	stoppingToken int64
 	// waiters has the members that are queued, and therefore prepared.
 	waiters []*member
 

@@ -58,6 +58,9 @@ type instance struct {
 	// A frozen instance does nothing. A stuck one polls, but its work never stops.
 	isFrozen, isStuck, isNeverReady bool
 	isRemote, isInSecondaryRegion   bool
+	// With hasLateReleases, a stuck instance's work does stop. With hasLateGrants, no further work starts.
+	hasLateReleases, hasLateGrants bool
+	leaderCount                    int
 	// failsTerm may be nil.
 	failsTerm func(election string) bool
 }
@@ -176,7 +179,13 @@ func (f *fleet) runFor(duration time.Duration) {
 
 func (f *fleet) sendPoll(setName string, i *instance) (*meridianv1.ElectionSetReply, error) {
 	request := &meridianv1.Request{Namespace: "orders", Name: setName, ElectionSet: i.poll.CloneVT()}
-	if request.ElectionSet.LeaderCount = uint32(f.countLeaderships(i)); len(i.campaigns) > 0 {
+	if count := f.countLeaderships(i); !i.hasLateGrants || count < i.leaderCount {
+		i.leaderCount = count
+	}
+	if i.hasLateReleases {
+		i.leaderCount -= len(i.assignment.GetHandovers())
+	}
+	if request.ElectionSet.LeaderCount = uint32(i.leaderCount); len(i.campaigns) > 0 {
 		request.ElectionSet.SessionId = i.sessionID
 	}
 	for _, election := range slices.Sorted(maps.Keys(i.declinedUntil)) {

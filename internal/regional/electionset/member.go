@@ -55,6 +55,7 @@ type member struct {
 	load, unreadyCount int64
 	// heldCount and queuedCount count the prepared campaigns. preparedCount is their sum in the last pass.
 	heldCount, queuedCount, preparedCount int
+	vacancy                               vacancy
 	// preparedAt is when a pass last saw that the member had finished a preparation, or had none left.
 	preparedAt clock.Instant
 	// longestStall is the longest time for which it has had campaigns but no prepared one, since it last had one.

@@ -69,6 +69,7 @@ func (p *pass) getCooldown() time.Duration {
 
 func (p *pass) repairPlan() {
 	p.isFillingVacancies = p.followsTakeover() && !p.checkTimeout(p.startedAt.Add(recoveryDelay))
+	p.observeVacancies()
 	p.advanceProbations()
 	p.updateEvenShare()
 	p.assignTargets()

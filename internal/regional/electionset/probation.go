@@ -121,7 +121,8 @@ func (p *pass) advanceProbations() {
 		case isColdStart && !m.isFailing():
 			m.probation = nil
 		case !m.isAvailable: // A late poll does not restart the step, or a distant member would never pass a long one.
-		case m.load-m.unreadyCount < min(m.load, m.probation.allowance): // The time to prepare does not count.
+		// The time to prepare does not count, nor that of a pause.
+		case m.load-m.unreadyCount < min(m.load, m.probation.allowance), m.probation.step > 0 && !p.checkTimeout(p.pausedUntil):
 			m.probation.startedAt = p.now
 		case p.checkTimeout(m.getStepEnd()):
 			if m.probation.step > 1 && m.hasAllowance() {

@@ -49,6 +49,8 @@ type set struct {
 	// failoverUntil is the earliest time of the next regular pass.
 	failoverUntil clock.Instant
 	needsFailover bool
+	// pausedUntil is the earliest time of the next handover for balance (pause.go).
+	pausedUntil clock.Instant
 	// changedAt is when a target or an assignment last changed.
 	changedAt clock.Instant
 	// nextTimeoutAt is when the plan may change without any input.
