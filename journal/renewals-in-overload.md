@@ -69,4 +69,15 @@ We kept the locks, for about a fifth of that goodput. Below 40 ns per byte, 16 e
 
 - A session needs about two rounds, so at most 0.5 s in that run. A TTL of 1 s can still be lost on a machine that slow.
 - Raft hands out committed entries in units of 64 KiB, and a batch is divided only between connections. Those are the shortest passes.
-- Renewals that alone exceed the leader's capacity [delay the others of their gateway](../docs/known-issues/session-outlasts-renewals-above-capacity.md). Fairness among identities would need the leader to divide their batches.
+
+## Renewals above the leader's capacity
+
+Renewals that alone exceeded the capacity delayed all others of their gateway, and `renewals-above-capacity` lost another identity's locks in every seed. The changes were added one after another, with 20 or 30 seeds each:
+
+| Change | Seeds that lose a lock |
+|---|---|
+| A round that cannot take all batches divides them by identity, and has only what the leader answers in 40 ms | All 20 |
+| A backlog of renewals counts as saturation, a new leader's first round is small, and a copy of a waiting batch is dropped | 0 of 30 |
+
+The first row failed for two reasons that a trace showed. The load moved the leader, because only writes counted as saturation. And its successor had not measured its answers yet, so it took 256 KiB, which lasted 1.1 s.
+Dropping copies was not shown to be necessary. A gateway sends a batch again 3 s after a later one has overtaken it, which fair queueing makes common.

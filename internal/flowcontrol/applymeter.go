@@ -29,10 +29,12 @@ func (m *ApplyMeter) RecordApply(size int, duration time.Duration) {
 
 // GetEntrySize returns the bytes that one entry should have at most.
 func (m *ApplyMeter) GetEntrySize() int {
-	return max(int(float64(entryApplyTime)/m.getCost()), minEntrySize)
+	return max(m.getSize(entryApplyTime), minEntrySize)
 }
 
 // GetPipelineSize returns the bytes that a leader's unapplied entries should have at most.
-func (m *ApplyMeter) GetPipelineSize() int { return int(float64(pipelineApplyTime) / m.getCost()) }
+func (m *ApplyMeter) GetPipelineSize() int { return m.getSize(pipelineApplyTime) }
+
+func (m *ApplyMeter) getSize(duration time.Duration) int { return int(float64(duration) / m.getCost()) }
 
 func (m *ApplyMeter) getCost() float64 { return max(m.cost, minApplyCost) }

@@ -101,8 +101,11 @@ func (b *backlog) getSizes(segment *protocol.Segment) (identitySize, connectionS
 	return identity.size, identity.content.getSize(segment.Connection)
 }
 
-func (b *backlog) pushRun(run Run) {
-	runs := b.identities.addSize(run.Identity, run.getSize()).addSize(run.Connection, run.getSize())
+func (b *backlog) pushRun(run Run) { b.pushToFlow(run.Connection, run) }
+
+// pushToFlow queues run as if it were of the connection flowID.
+func (b *backlog) pushToFlow(flowID protocol.ConnectionID, run Run) {
+	runs := b.identities.addSize(run.Identity, run.getSize()).addSize(flowID, run.getSize())
 	*runs = append(*runs, run)
 }
 
@@ -131,6 +134,30 @@ func (b *backlog) removeRuns(isSelected func(*Run) bool) (removed []Run) {
 		})
 	})
 	return removed
+}
+
+// shrinkRuns calls shrink for each connection's first runs, until it returns false. It may remove requests, and a run without any is removed.
+func (b *backlog) shrinkRuns(shrink func(run *Run, isFirst bool) (isVisited bool)) {
+	b.identities.shrinkFlows(func(connections *connectionScheduler) int {
+		return connections.shrinkFlows(func(runs *[]Run) (removedSize int) {
+			hasEmptyRun := false
+			for index := range *runs {
+				run := &(*runs)[index]
+				size := run.getSize()
+				if !shrink(run, index == 0) {
+					break
+				}
+				if removedSize += size; len(run.Items) > 0 {
+					removedSize -= run.getSize()
+				}
+				hasEmptyRun = hasEmptyRun || len(run.Items) == 0
+			}
+			if hasEmptyRun {
+				*runs = slices.DeleteFunc(*runs, func(run Run) bool { return len(run.Items) == 0 })
+			}
+			return removedSize
+		})
+	})
 }
 
 func removeFirstRun(runs *[]Run) {

@@ -44,7 +44,9 @@ type Run struct {
 	ArrivedAt clock.Instant
 	// IsInteractive is set for the writes and reads of a client's connection that sends mostly sparse runs.
 	IsInteractive bool
-	// source is set in a WriteQueue.
+	// These are set once a Shedder has found no request with priority, or has rejected all others.
+	lacksPriority, isShed bool
+	// source is set in a batchBacklog.
 	source *queuedBatch
 }
 
@@ -63,6 +65,7 @@ type Controller struct {
 	demand   Demand
 	tickedAt clock.Instant
 	kinds    [KindCount]kindState
+	shedding sheddingState
 }
 
 type kindState struct {
@@ -74,6 +77,10 @@ type kindState struct {
 	throttle      throttle
 	// sharedLinkCost is the part of a shared remote group's bulk window that is on the link.
 	sharedLinkCost int
+	// linkShrunkAt is when that was last reduced.
+	linkShrunkAt clock.Instant
+	// sparseReduction is the part of sparseWindow that an overloaded leader has withdrawn.
+	sparseReduction int
 	// deliveredCost sums the answered batches, with exponential decay.
 	deliveredCost int
 	// baseLatency is near the lowest latency of the latest batches: it falls at once, and rises slowly.
@@ -84,7 +91,7 @@ type kindState struct {
 
 // NewController returns a controller for a group, which isRemote if it is in another region.
 func NewController(isRemote bool) *Controller {
-	c := &Controller{Estimator: Estimator{isRemote: isRemote}}
+	c := &Controller{Estimator: Estimator{isRemote: isRemote}, shedding: sheddingState{until: map[sheddingKey]clock.Instant{}}}
 	for kind := range c.kinds {
 		c.kinds[kind].identityCosts, c.kinds[kind].throttle = map[protocol.IdentityID]int{}, newThrottle()
 	}
@@ -238,7 +245,10 @@ func (c *Controller) RemoveExpiredRuns(kind peerpb.BatchKind, now clock.Instant)
 // ambiguous, because the batch was sent more than once.
 func (c *Controller) RecordAnswer(kind peerpb.BatchKind, usage Usage, latency time.Duration) {
 	state := &c.kinds[kind]
-	state.deliveredCost += usage[Sparse] + usage[Bulk]
+	if state.deliveredCost += usage[Sparse] + usage[Bulk]; kind == peerpb.BatchKind_BATCH_KIND_WRITE {
+		c.shedding.answeredAt = c.tickedAt
+		c.adjustSparseWindow(state, usage[Sparse], latency)
+	}
 	if latency > 0 {
 		state.baseLatency = min(latency, state.baseLatency+latency/baseLatencySampleCount)
 	}
@@ -249,6 +259,16 @@ func (c *Controller) RecordAnswer(kind peerpb.BatchKind, usage Usage, latency ti
 	if usage[Bulk] > 0 && c.probesLink(kind) {
 		c.adjustSharedLinkCost(state, usage[Bulk], latency)
 	}
+}
+
+// adjustSparseWindow moves the queue of an overloaded leader to the backlog, which is fair and can be shed. Per round trip,
+// the window becomes half of what is unanswered, or else grows by a quarter. A slow link alone does not reduce it.
+func (c *Controller) adjustSparseWindow(state *kindState, answeredCost int, latency time.Duration) {
+	window := sparseWindow - state.sparseReduction + answeredCost/4
+	if c.demand.IsOverloaded && latency > c.RoundTrip()+maxQueueDelay {
+		window = min(sparseWindow-state.sparseReduction, state.unanswered[Sparse]) - answeredCost/2
+	}
+	state.sparseReduction = sparseWindow - min(max(window, minSparseWindow), sparseWindow)
 }
 
 // RecordRealCost takes what the leader reports for a batch of reads with usage.
@@ -266,9 +286,12 @@ func (c *Controller) probesLink(kind peerpb.BatchKind) bool {
 // take little more than the minimum round trip, and halves it per round trip otherwise.
 func (c *Controller) adjustSharedLinkCost(state *kindState, answeredCost int, latency time.Duration) {
 	if latency == 0 || latency > c.minRoundTrip+max(c.minRoundTrip/4, maxCommitDelay) {
-		state.sharedLinkCost = max(state.sharedLinkCost-answeredCost/2, 0)
+		state.sharedLinkCost, state.linkShrunkAt = max(state.sharedLinkCost-answeredCost/2, 0), c.tickedAt
 	} else if !state.backlogs[Bulk].isEmpty() {
 		state.sharedLinkCost = min(state.sharedLinkCost+answeredCost/4, 2*state.unanswered[Bulk])
+		if state.sharedLinkCost < 2*state.unanswered[Bulk] && c.tickedAt.Sub(state.linkShrunkAt) >= deliveryPeriod && state == &c.kinds[peerpb.BatchKind_BATCH_KIND_WRITE] {
+			c.shedding.recoveringAt = c.tickedAt
+		}
 	}
 }
 
@@ -295,7 +318,7 @@ func (c *Controller) getLinkWindow(kind peerpb.BatchKind) int {
 
 // getFreeCost returns the unused part of a window. While that is positive, a run of any cost fits.
 func (c *Controller) getFreeCost(kind peerpb.BatchKind, class Class) int {
-	window, unanswered := sparseWindow, &c.kinds[kind].unanswered
+	window, unanswered := sparseWindow-c.kinds[kind].sparseReduction, &c.kinds[kind].unanswered
 	if class == Bulk {
 		window = c.getBulkWindow(kind)
 	}
@@ -320,7 +343,8 @@ func (c *Controller) getBulkWindow(kind peerpb.BatchKind) int {
 		maxWindow = maxBulkReadWindow
 	}
 	if c.probesLink(kind) {
-		maxWindow = min(maxWindow, throttledQueueCost+c.kinds[kind].sharedLinkCost)
+		// A latency that sparse runs cause must not starve the bulk ones.
+		maxWindow = min(maxWindow, max(throttledQueueCost+c.kinds[kind].sharedLinkCost, c.kinds[kind].unanswered[Sparse]))
 	}
 	return min(min(groupWindow, maxGroupWindow)/c.countBulkGateways(), maxWindow)
 }

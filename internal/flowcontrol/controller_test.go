@@ -269,3 +269,29 @@ func TestConnectionWithWritesInTheLeadersQueueStaysBulk(t *testing.T) {
 	require.Equal(t, Bulk, classifyAfter(actor.TickInterval, 60))
 	require.Equal(t, Sparse, classifyAfter(bulkLatency, 60))
 }
+
+func TestSparseWindowFollowsAnOverloadedLeader(t *testing.T) {
+	const roundTrip, capacity = 100 * time.Millisecond, 200 << 10
+	f := newFixture(roundTrip, Demand{})
+	// runRounds returns the last latency of a leader that answers capacity bytes per second.
+	runRounds := func(count int) (latency time.Duration) {
+		for range count {
+			for connection := protocol.ConnectionID(1); !f.HasBacklog(write); connection++ {
+				f.submitRun(newRun(1, connection, 1000))
+			}
+			latency = roundTrip + time.Duration(sumUsage(f.sent)[Sparse])*time.Second/capacity
+			f.RecordAnswer(write, sumUsage(f.sent), latency)
+			f.answerRuns(latency)
+			f.Tick(f.now)
+		}
+		return latency
+	}
+	require.Greater(t, runRounds(5), 2*time.Second, "the link may be the cause")
+	f.SetDemand(Demand{IsOverloaded: true})
+	runRounds(4)
+	for range 10 {
+		require.InDelta(t, roundTrip+maxQueueDelay, runRounds(1), float64(maxQueueDelay/2+time.Millisecond))
+	}
+	f.SetDemand(Demand{})
+	require.Greater(t, runRounds(15), 2*time.Second)
+}

@@ -18,6 +18,8 @@ const (
 	bulkTimeout = 500 * time.Millisecond
 	// Bulk requests are throttled for interactiveTimeout after an interactive one.
 	interactiveTimeout = time.Second
+	// A group counts as overloaded for overloadTimeout after its queue was long.
+	overloadTimeout = time.Second
 )
 
 // Demand is what a gateway needs to know about the other users of a group.
@@ -26,6 +28,8 @@ type Demand struct {
 	IsShared bool
 	// IsUncontended is set if bulk writes and reads cannot delay another identity's interactive requests.
 	IsUncontended bool
+	// IsOverloaded is set while more writes wait at the leader than it can apply in pipelineApplyTime.
+	IsOverloaded bool
 	// BulkGatewayCount is the number of gateways that send bulk requests.
 	BulkGatewayCount int
 }
@@ -52,9 +56,9 @@ func (t *SharingTracker) IsShared(now clock.Instant) bool { return now < t.share
 // DemandTracker derives the Demand from the batches that a leader receives. The zero value is ready.
 type DemandTracker struct {
 	// competing omits the identities that only renew sessions or watch.
-	sharing, competing SharingTracker
-	interactiveUntil   clock.Instant
-	bulkUntil          map[string]clock.Instant
+	sharing, competing                SharingTracker
+	interactiveUntil, overloadedUntil clock.Instant
+	bulkUntil                         map[string]clock.Instant
 }
 
 // AddBatch takes a batch that arrived at the time now.
@@ -79,10 +83,20 @@ func (t *DemandTracker) AddBatch(batch *peerpb.Batch, now clock.Instant) {
 	}
 }
 
+// RecordQueue takes the size of the writes that wait for the log at the time now.
+func (t *DemandTracker) RecordQueue(size int, meter *ApplyMeter, now clock.Instant) {
+	if size > meter.GetPipelineSize() {
+		t.overloadedUntil = now.Add(overloadTimeout)
+	}
+}
+
+// IsOverloaded returns that field of the demand at the time now.
+func (t *DemandTracker) IsOverloaded(now clock.Instant) bool { return now < t.overloadedUntil }
+
 // GetDemand returns the demand at the time now.
 func (t *DemandTracker) GetDemand(now clock.Instant) Demand {
 	maps.DeleteFunc(t.bulkUntil, func(_ string, until clock.Instant) bool { return until <= now })
 	// Before the first bulk request, it is unknown whether that will be of the interactive identity.
 	isContended := now < t.interactiveUntil && (t.competing.IsShared(now) || len(t.bulkUntil) == 0)
-	return Demand{IsShared: t.sharing.IsShared(now), IsUncontended: !isContended, BulkGatewayCount: len(t.bulkUntil)}
+	return Demand{IsShared: t.sharing.IsShared(now), IsUncontended: !isContended, IsOverloaded: t.IsOverloaded(now), BulkGatewayCount: len(t.bulkUntil)}
 }

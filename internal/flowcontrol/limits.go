@@ -44,6 +44,9 @@ const (
 	identityAllowance   = 16 << 10
 	// sparseWindow bounds the cost of the unanswered sparse runs.
 	sparseWindow = 512 << 10
+	// That of writes shrinks toward minSparseWindow while they wait at an overloaded leader for over maxQueueDelay.
+	minSparseWindow = 16 << 10
+	maxQueueDelay   = 3 * pipelineApplyTime
 
 	// maxBacklogSize bounds the bytes that one identity has in the backlog. A connection
 	// with less than Quantum there may use twice as much, and requests with priority three times.

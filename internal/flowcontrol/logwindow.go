@@ -1,6 +1,9 @@
 package flowcontrol
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	minLogWindow = 8 << 10
@@ -55,7 +58,13 @@ type LoggedEntry struct {
 
 // getMinSize allows about minBulkRate at once if commits take longer than maxCommitDelay. normalLatency needs dozens of them to follow.
 func (w *logWindow) getMinSize() int {
-	return min(minLogWindow+int(minBulkRate*max(w.lastLatency-maxCommitDelay, 0).Seconds()), maxLogWindow)
+	return min(w.scaleToSpeed(minLogWindow+int(minBulkRate*max(w.lastLatency-maxCommitDelay, 0).Seconds())), maxLogWindow)
+}
+
+// scaleToSpeed reduces a minimum for a leader that needs more than floorApplyTime for minLogWindow.
+// The minimum would otherwise cause a latency that enlarges it.
+func (w *logWindow) scaleToSpeed(size int) int {
+	return size * min(cmp.Or(w.floorSize, minLogWindow), minLogWindow) / minLogWindow
 }
 
 // isProbing reports whether the window is at its minimum, so that entries show the normal latency.
@@ -72,11 +81,12 @@ func (w *logWindow) recordApplyTime(size int, duration time.Duration) {
 	if duration <= 0 {
 		return
 	}
-	step := max(w.floorSize, minLogWindow) / normalLatencyDivisor
+	w.floorSize = cmp.Or(w.floorSize, int(time.Duration(size)*floorApplyTime/duration))
+	step := w.floorSize/normalLatencyDivisor + 1
 	if time.Duration(size)*floorApplyTime < time.Duration(w.floorSize)*duration {
 		step = -step
 	}
-	w.floorSize = min(w.floorSize+step, maxLogWindow)
+	w.floorSize = min(max(w.floorSize+step, 1), maxLogWindow)
 }
 
 // getFreeSize returns the bytes that the next entry may add.
@@ -117,6 +127,6 @@ func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration, isLimi
 	if target := loadedLatencyFactor * w.normalLatency; entry.bulkSize > 0 && (isLimiting && !entry.isProbe || latency > target) {
 		// The bounds keep one stalled entry from emptying the window.
 		ratio := min(max(float64(target)/float64(max(latency, 1)), 0.5), 2)
-		w.size = min(max(w.size+int(float64(w.size)*(ratio-1)/averagingDivisor), minLogWindow, w.floorSize), maxLogWindow)
+		w.size = min(max(w.size+int(float64(w.size)*(ratio-1)/averagingDivisor), w.scaleToSpeed(minLogWindow), w.floorSize), maxLogWindow)
 	}
 }

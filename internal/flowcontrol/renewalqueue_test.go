@@ -1,12 +1,14 @@
 package flowcontrol
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
@@ -15,7 +17,7 @@ func TestRenewalRoundsKeepUpWithSlowConfirmations(t *testing.T) {
 	const batchSize, batchInterval = 4 << 10, time.Millisecond
 	segments := make([]byte, batchSize)
 	for _, roundDuration := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, 800 * time.Millisecond} {
-		var queue RenewalQueue
+		queue := newMeteredQueue(20)
 		var now clock.Instant
 		for range 10 {
 			for end := now.Add(roundDuration); now < end; now = now.Add(batchInterval) {
@@ -27,29 +29,55 @@ func TestRenewalRoundsKeepUpWithSlowConfirmations(t *testing.T) {
 	}
 }
 
-func TestRenewalsOvertakeTheBacklogOfAnotherGateway(t *testing.T) {
-	const backlogLength = 1000
-	var queue RenewalQueue
-	segments := make([]byte, 16<<10)
-	for id := range uint64(backlogLength) {
-		queue.AddBatch(&peerpb.Batch{Id: id, Gateway: "busy", Segments: segments}, 0)
+// newMeteredQueue returns the queue of a leader that needs costPerByte to answer renewals.
+func newMeteredQueue(costPerByte time.Duration) *RenewalQueue {
+	queue := &RenewalQueue{}
+	for range 16 {
+		queue.RecordAnswers(Quantum, Quantum*costPerByte)
 	}
-	quiet := &peerpb.Batch{Gateway: "quiet", Segments: segments}
-	queue.AddBatch(quiet, 0)
-	round := queue.TakeRound(0)
-	require.Same(t, quiet, round[1])
+	queue.TakeRound(0)
+	return queue
+}
 
-	var busyIDs []uint64
-	for queue.ReturnRound(round, 0); !queue.IsEmpty(); {
-		for _, batch := range queue.TakeRound(0) {
-			if batch != quiet {
-				busyIDs = append(busyIDs, batch.Id)
+func newRenewalBatch(id uint64, gateway string, identity protocol.IdentityID) *peerpb.Batch {
+	return &peerpb.Batch{Id: id, Gateway: gateway, Segments: protocol.AppendSegment(nil, protocol.Segment{Identity: identity, Items: make([]byte, Quantum/2)})}
+}
+
+func TestRenewalsOvertakeTheBacklogOfAnotherGatewayOrIdentity(t *testing.T) {
+	const backlogLength = 1000
+	for _, quiet := range []*peerpb.Batch{newRenewalBatch(backlogLength+1, "quiet", 1), newRenewalBatch(backlogLength+1, "busy", 2)} {
+		queue := newMeteredQueue(20)
+		for id := range uint64(backlogLength) {
+			queue.AddBatch(newRenewalBatch(id+1, "busy", 1), 0)
+		}
+		queue.AddBatch(quiet, 0)
+		round := queue.TakeRound(0)
+		require.True(t, quiet.EqualVT(round[1]))
+
+		var busyIDs []uint64
+		for queue.ReturnRound(round, 0); !queue.IsEmpty(); {
+			for _, batch := range queue.TakeRound(0) {
+				if batch.Id != quiet.Id {
+					busyIDs = append(busyIDs, batch.Id)
+				}
 			}
 		}
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(busyIDs))), backlogLength)
+		require.Len(t, busyIDs, backlogLength)
+		require.Zero(t, queue.Size())
 	}
-	require.Len(t, busyIDs, backlogLength)
-	require.IsIncreasing(t, busyIDs)
-	require.Zero(t, queue.Size())
+}
+
+func TestRenewalRoundIsBoundedByItsAnswerTime(t *testing.T) {
+	const costPerByte = 2 * time.Microsecond
+	for name, queue := range map[string]*RenewalQueue{"slow leader": newMeteredQueue(costPerByte), "new leader": {}} {
+		for id := range uint64(1000) {
+			queue.AddBatch(newRenewalBatch(id+1, "gateway", 1), 0)
+		}
+		size := queue.Size()
+		queue.TakeRound(0)
+		require.InEpsilon(t, minAnswerTime, time.Duration(size-queue.Size())*costPerByte, 0.2, name)
+	}
 }
 
 func TestApplyMeterFollowsTheMachine(t *testing.T) {

@@ -1,7 +1,6 @@
 package flowcontrol
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -9,50 +8,53 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// maxQueuedRunSize is the size above which a segment is divided. A gateway's single run is smaller.
-const maxQueuedRunSize = 2 * Quantum
+// maxRemoteCredit bounds WriteQueue.remoteCredit while no remote write waits. It covers a few batches of every region.
+const maxRemoteCredit = 32 << 10
 
-// WriteQueue decides in which order a leader logs the gateways' writes. A log is applied in order, so
-// a request waits for all that was logged before it. While the group is contended, bulk writes therefore
-// wait here, and enter the log only as a logWindow allows. Sparse writes overtake them.
+// WriteQueue decides in which order a leader logs the gateways' writes. A log is applied in order, so a request waits
+// for all that was logged before it. Two kinds of writes therefore wait here, and enter the log only as a logWindow allows:
 //
-// The queue is fair among identities and then among connections, and keeps each connection's order. It
-// divides bulk batches for that. Only a batch's last part has its ID, which completes it at the gateway.
-// The parts that use the window have HasBulk. The zero value is ready.
+//   - bulk writes, while the group is contended;
+//   - the writes of other regions beyond the volume of the local ones, while some of those are interactive.
+//     Remote windows cover a long round trip, and would otherwise all be in front of a local request.
+//
+// The queue is fair among identities, and keeps each connection's order. The parts that use
+// the window have HasBulk. The zero value is ready.
 type WriteQueue struct {
-	backlog backlog
-	// size is the memory of the batches that have runs in backlog.
-	size        int
+	backlog     batchBacklog
 	isContended bool
-	window      logWindow
-}
-
-// queuedBatch is a batch of which runCount runs are not yet logged.
-type queuedBatch struct {
-	*peerpb.Batch
-	runCount int
+	// localUntil is interactiveTimeout after the last interactive write of the leader's region.
+	localUntil clock.Instant
+	// remoteCredit is by how many bytes the local writes that did not wait exceed the remote ones outside the window.
+	remoteCredit int
+	window       logWindow
 }
 
 // Size returns the bytes that wait.
-func (q *WriteQueue) Size() int { return q.size }
+func (q *WriteQueue) Size() int { return q.backlog.size }
 
 // SetDemand takes the group's current demand.
 func (q *WriteQueue) SetDemand(demand Demand) { q.isContended = demand.isContended() }
 
-// AddBatch takes a batch that arrived at arrivedAt, and calls logPart for what is to be logged at once.
-func (q *WriteQueue) AddBatch(batch *peerpb.Batch, arrivedAt, now clock.Instant, logPart func(*peerpb.Batch)) {
-	if batch.HasBulk && q.isContended {
-		source := &queuedBatch{Batch: batch}
-		for segment, rest, err := protocol.CutSegment(batch.Segments); err == nil; segment, rest, err = protocol.CutSegment(rest) {
-			q.pushSegment(source, segment, arrivedAt)
-		}
-		if source.runCount > 0 {
-			q.size += len(batch.Segments)
-			return
-		}
+// AddBatch takes a batch that arrived at the time now, and calls logPart for what is to be
+// logged at once. isLogBehind says that a full entry already waits for the log.
+func (q *WriteQueue) AddBatch(batch *peerpb.Batch, isLogBehind bool, now clock.Instant, logPart func(*peerpb.Batch)) {
+	mustWait := batch.HasBulk && q.isContended
+	if batch.IsRemote {
+		mustWait = mustWait || q.backlog.remoteCount > 0 || len(batch.Segments) > q.remoteCredit && (isLogBehind || now < q.localUntil)
+	} else if !batch.IsBackground {
+		q.localUntil = now.Add(interactiveTimeout)
+	}
+	if mustWait && q.backlog.pushBatch(batch, batch.IsRemote, now) {
+		return
+	}
+	if batch.IsRemote {
+		q.remoteCredit = max(q.remoteCredit-len(batch.Segments), 0)
+	} else if q.remoteCredit += len(batch.Segments); q.backlog.remoteCount == 0 {
+		q.remoteCredit = min(q.remoteCredit, maxRemoteCredit)
 	}
 	if !q.backlog.isEmpty() {
-		q.logRuns(q.removeEarlierRuns(batch), now, logPart)
+		q.logRuns(q.removeEarlierRuns(batch), true, now, logPart)
 	}
 	q.window.pendingSize += GetBulkSize(batch)
 	logPart(batch)
@@ -73,62 +75,26 @@ func (q *WriteQueue) removeEarlierRuns(batch *peerpb.Batch) []Run {
 	return q.backlog.removeRuns(func(run *Run) bool { return connections[run.Connection] })
 }
 
-// pushSegment divides segment into runs of about Quantum bytes.
-func (q *WriteQueue) pushSegment(source *queuedBatch, segment protocol.Segment, arrivedAt clock.Instant) {
-	for rest, isFirst := segment.Items, true; isFirst || len(rest) > 0; isFirst = false {
-		segment.Items, rest = rest, nil
-		if len(segment.Items) > maxQueuedRunSize {
-			if first, others, err := protocol.CutItems(segment.Items, Quantum); err == nil {
-				segment.Items, rest = first, others
-			}
-		}
-		source.runCount++
-		q.backlog.pushRun(Run{Segment: segment, Cost: protocol.SegmentHeaderSize + len(segment.Items), ArrivedAt: arrivedAt, source: source})
+// LogWaitingWrites calls logPart for the waiting writes that the next entry may take. That has room for freeEntrySize bytes.
+func (q *WriteQueue) LogWaitingWrites(freeEntrySize int, now clock.Instant, logPart func(*peerpb.Batch)) {
+	if q.backlog.remoteCount > 0 {
+		runs, size := q.backlog.popRuns(q.remoteCredit)
+		q.remoteCredit, freeEntrySize = q.remoteCredit-size, freeEntrySize-size
+		q.logRuns(runs, false, now, logPart)
 	}
+	if q.isContended && q.backlog.bulkCount > 0 || now < q.localUntil {
+		freeEntrySize = q.window.getFreeSize()
+	}
+	runs, _ := q.backlog.popRuns(freeEntrySize)
+	q.logRuns(runs, true, now, logPart)
 }
 
-// LogWaitingWrites calls logPart for the waiting writes that the next entry may take.
-func (q *WriteQueue) LogWaitingWrites(now clock.Instant, logPart func(*peerpb.Batch)) {
-	var runs []Run
-	for freeSize := q.window.getFreeSize(); !q.backlog.isEmpty() && (freeSize > 0 || !q.isContended); freeSize -= runs[len(runs)-1].Cost {
-		runs = append(runs, q.backlog.popRun())
-	}
-	q.logRuns(runs, now, logPart)
-}
-
-// logRuns makes one part of the consecutive runs of one batch.
-func (q *WriteQueue) logRuns(runs []Run, now clock.Instant, logPart func(*peerpb.Batch)) {
-	for len(runs) > 0 {
-		source, count, size := runs[0].source, 0, 0
-		for ; count < len(runs) && runs[count].source == source; count++ {
-			size += runs[count].Cost
-		}
-		part := NewBatchPart(source.Batch, 0, make([]byte, 0, size))
-		for i := range count {
-			part.Segments = protocol.AppendSegment(part.Segments, runs[i].Segment)
-		}
-		if source.runCount -= count; source.runCount == 0 {
-			part.Id, part.DividedBatchId, q.size = source.Id, 0, q.size-len(source.Segments)
-		}
-		// The gateway has failed an older batch. After a longer wait, a run could outlast the tombstone of its session.
-		if now.Sub(runs[0].ArrivedAt) < RequestTimeout {
-			q.window.pendingSize += size
-			logPart(part)
-		}
-		runs = runs[count:]
-	}
-}
-
-// NewBatchPart returns a batch with some segments of source, which are applied as if they were in that. id is 0 unless it is the last part.
-func NewBatchPart(source *peerpb.Batch, id uint64, segments []byte) *peerpb.Batch {
-	part := &peerpb.Batch{
-		Id: id, Segments: segments, Kind: source.Kind, Gateway: source.Gateway,
-		IsRemote: source.IsRemote, RegionId: source.RegionId, HasBulk: source.HasBulk,
-	}
-	if id == 0 {
-		part.DividedBatchId = cmp.Or(source.Id, source.DividedBatchId)
-	}
-	return part
+func (q *WriteQueue) logRuns(runs []Run, usesWindow bool, now clock.Instant, logPart func(*peerpb.Batch)) {
+	q.backlog.joinRuns(runs, now, func(part *peerpb.Batch) {
+		part.HasBulk = usesWindow
+		q.window.pendingSize += GetBulkSize(part)
+		logPart(part)
+	})
 }
 
 // RecordProposal takes a new entry, whose parts have bulkSize bytes by GetBulkSize.

@@ -22,6 +22,9 @@ type queueFixture struct {
 	lastBatchID uint64
 	lastIDs     map[protocol.ConnectionID]uint64
 	pending     []*peerpb.Batch
+	// These describe the next batches.
+	isRemote, isLogBehind bool
+	lastBatch             *peerpb.Batch
 }
 
 func newQueueFixture() *queueFixture {
@@ -33,7 +36,7 @@ func newQueueFixture() *queueFixture {
 // addBatch sends requestCount requests of each connection. A connection's identity is its tens digit.
 func (f *queueFixture) addBatch(hasBulk bool, requestCount int, connections ...protocol.ConnectionID) {
 	f.lastBatchID++
-	batch, request := &peerpb.Batch{Id: f.lastBatchID, HasBulk: hasBulk}, &meridianv1.Request{Name: string(make([]byte, requestNameSize))}
+	batch, request := &peerpb.Batch{Id: f.lastBatchID, HasBulk: hasBulk, IsRemote: f.isRemote}, &meridianv1.Request{Name: string(make([]byte, requestNameSize))}
 	for _, connection := range connections {
 		segment := protocol.Segment{Connection: connection, Identity: protocol.IdentityID(connection / 10)}
 		for range requestCount {
@@ -43,13 +46,14 @@ func (f *queueFixture) addBatch(hasBulk bool, requestCount int, connections ...p
 		}
 		batch.Segments = protocol.AppendSegment(batch.Segments, segment)
 	}
-	f.AddBatch(batch, f.now, f.now, f.logPart)
+	f.lastBatch = batch
+	f.AddBatch(batch, f.isLogBehind, f.now, f.logPart)
 }
 
 func (f *queueFixture) logPart(part *peerpb.Batch) { f.pending = append(f.pending, part) }
 
 func (f *queueFixture) proposeEntry() (parts []*peerpb.Batch, entry LoggedEntry) {
-	f.LogWaitingWrites(f.now, f.logPart)
+	f.LogWaitingWrites(128<<10, f.now, f.logPart)
 	parts, f.pending = f.pending, nil
 	bulkSize := 0
 	for _, part := range parts {
@@ -145,6 +149,44 @@ func TestWriteIsNotLoggedAfterItsGatewayHasFailedIt(t *testing.T) {
 	f.addBatch(true, 1, 20)
 	require.Equal(t, map[protocol.ConnectionID]int{20: 1}, f.countAppliedRequests(t, 2))
 	require.Zero(t, f.Size())
+}
+
+func TestRemoteWritesWaitOnlyBesideLocalOnesOrAFullLog(t *testing.T) {
+	f := newQueueFixture()
+	f.isRemote = true
+	f.addBatch(false, 1000, 10)
+	require.Zero(t, f.Size(), "an idle region takes any amount")
+	f.isLogBehind = true
+	f.addBatch(false, 1000, 10)
+	require.Positive(t, f.Size())
+	require.Equal(t, map[protocol.ConnectionID]int{10: 2000}, f.countAppliedRequests(t, 1), "the window does not apply")
+
+	f.isRemote, f.isLogBehind = false, false
+	f.addBatch(false, 100, 11)
+	f.isRemote = true
+	f.addBatch(false, 90, 10)
+	require.Zero(t, f.Size(), "the local volume does not wait")
+	f.countAppliedRequests(t, 1)
+	f.addBatch(false, 5000, 10)
+	f.addBatch(false, 1, 20)
+	counts := f.countAppliedRequests(t, 1)
+	require.Less(t, counts[10], 200)
+	require.Equal(t, 1, counts[20]+f.countAppliedRequests(t, 1)[20], "another identity overtakes")
+
+	f.isRemote = false
+	f.addBatch(false, 2000, 11)
+	require.Greater(t, f.countAppliedRequests(t, 1)[10], 1900, "remote writes get half of the log")
+}
+
+func TestCopyOfAWaitingBatchIsNotLoggedTwice(t *testing.T) {
+	f := newQueueFixture()
+	f.addBatch(true, 1, 10)
+	f.AddBatch(f.lastBatch, false, f.now, f.logPart)
+	require.Equal(t, 1, f.countAppliedRequests(t, 2)[10])
+	f.addBatch(true, 1000, 10)
+	count := f.countAppliedRequests(t, 1)[10]
+	f.AddBatch(f.lastBatch, false, f.now, f.logPart)
+	require.Equal(t, 2000, count+f.countAppliedRequests(t, 100)[10], "the responses to a part may have been lost")
 }
 
 // The modeled leader proposes four entries per commit, and applies capacity bytes per second. Its
@@ -269,7 +311,7 @@ func TestEveryPartKeepsTheRegionAndNamesItsBatch(t *testing.T) {
 		item := protocol.AppendItem(nil, &meridianv1.Request{Id: 1, Name: string(make([]byte, requestNameSize))})
 		batch.Segments = protocol.AppendSegment(batch.Segments, protocol.Segment{Connection: connection + 1, Items: item})
 	}
-	f.AddBatch(batch, f.now, f.now, f.logPart)
+	f.AddBatch(batch, false, f.now, f.logPart)
 	var parts []*peerpb.Batch
 	for f.Size() > 0 {
 		logged, entry := f.proposeEntry()

@@ -19,5 +19,5 @@ func (r *Replica) flushMember() (isSliceOver bool) {
 
 func (r *Replica) hasLogBacklog() bool {
 	leader := r.leadership
-	return r.isEntryFull() || leader.writes.Size() > 0 || !leader.remoteWrites.IsEmpty() || !leader.imports.IsEmpty()
+	return r.isEntryFull() || leader.writes.Size() > 0 || !leader.imports.IsEmpty()
 }

@@ -37,7 +37,7 @@ func (r *Replica) receiveBatch(batch *peerpb.Batch) {
 	}
 	r.placement.countBatch(batch)
 	switch isWrite, isRenewal := batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE, batch.Kind == peerpb.BatchKind_BATCH_KIND_RENEW; {
-	case isWrite && r.canQueueBatch(batch, leader.pendingSize+leader.writes.Size()+leader.remoteWrites.Size()):
+	case isWrite && r.canQueueBatch(batch, leader.pendingSize+leader.writes.Size()):
 		r.receiveWrites(batch)
 	case isRenewal && r.canQueueBatch(batch, leader.renewals.waiting.Size()):
 		leader.renewals.waiting.AddBatch(batch, r.environment.Now())
@@ -64,39 +64,16 @@ func (r *Replica) isLocalGateway(name string) bool {
 func (r *Replica) receiveWrites(batch *peerpb.Batch) {
 	leader, now := r.leadership, r.environment.Now()
 	r.outbox.findRecipient(batch.Gateway).acceptsEarlyReply = batch.AcceptsEarlyReply
-	if batch.IsRemote {
-		leader.remoteWrites.AddBatch(batch, now)
-	} else {
-		leader.remoteWrites.RecordLocalBatch(batch)
-		r.queueWrites(batch, now, now)
-	}
-	r.queueRemoteWrites()
-}
-
-func (r *Replica) queueRemoteWrites() {
-	for leader := r.leadership; !leader.remoteWrites.IsEmpty(); {
-		now := r.environment.Now()
-		batch, arrivedAt := leader.remoteWrites.TakeBatch(r.isEntryFull(), now)
-		if batch == nil {
-			return
-		}
-		r.queueWrites(batch, arrivedAt, now)
-	}
-}
-
-func (r *Replica) queueWrites(batch *peerpb.Batch, arrivedAt, now clock.Instant) {
-	leader := r.leadership
 	if batch.HasBulk {
 		leader.writes.SetDemand(leader.demand.GetDemand(now))
 	}
-	leader.writes.AddBatch(batch, arrivedAt, now, r.queueBatch)
+	leader.writes.AddBatch(batch, r.isEntryFull(), now, r.queueBatch)
 }
 
 // queueWaitingWrites must be called before each decision to propose an entry.
 func (r *Replica) queueWaitingWrites() {
-	r.queueRemoteWrites()
 	if writes := &r.leadership.writes; writes.Size() > 0 {
-		writes.LogWaitingWrites(r.environment.Now(), r.queueBatch)
+		writes.LogWaitingWrites(r.getFullEntrySize()-r.leadership.pendingSize, r.environment.Now(), r.queueBatch)
 	}
 	r.leadership.imports.LogWaitingChunks(r.queueImportChunk)
 }
@@ -168,12 +145,16 @@ func (r *Replica) answerConfirmedReads() {
 	}
 }
 
-// answerSlice answers at least one of batches, whose confirmation began at sharedAt. It returns those that remain after duration.
+// answerSlice answers batches, whose confirmation began at sharedAt. It returns those that remain after duration.
 func (r *Replica) answerSlice(batches []*peerpb.Batch, sharedAt clock.Instant, duration time.Duration, lane peerpb.Lane) []*peerpb.Batch {
 	context := r.refreshContext()
 	context.SharedAt = sharedAt
-	for isDue := true; isDue; isDue = len(batches) > 0 && r.environment.Now().Sub(context.Now) < duration {
+	for now := context.Now; len(batches) > 0 && now.Sub(context.Now) < duration; {
+		startedAt := now
 		r.answerReads(context, batches[0])
+		if now = r.environment.Now(); batches[0].Kind == peerpb.BatchKind_BATCH_KIND_RENEW {
+			r.leadership.renewals.waiting.RecordAnswers(len(batches[0].Segments), now.Sub(startedAt))
+		}
 		batches[0], batches = nil, batches[1:]
 	}
 	r.outbox.flush(lane)

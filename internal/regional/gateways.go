@@ -74,7 +74,8 @@ func (r *Replica) admitBatch(batch *peerpb.Batch) bool {
 	}
 	demand.AddBatch(batch, now)
 	// Other gateways learn of a change from their next query.
-	if batch.LinkEpoch != 0 && link.reportedEpoch != link.epoch || batch.HasBulk && link.reportedDemand != demand.GetDemand(now) {
+	needsDemand := batch.HasBulk || demand.IsOverloaded(now)
+	if batch.LinkEpoch != 0 && link.reportedEpoch != link.epoch || needsDemand && link.reportedDemand != demand.GetDemand(now) {
 		r.sendLeaderInfo(batch.Gateway, 0)
 	}
 	return !link.isAbandoned(batch)
@@ -97,7 +98,7 @@ func (r *Replica) sendLeaderInfo(gateway string, sentAt int64) {
 		link, demand := leader.ensureLink(gateway), leader.demand.GetDemand(r.environment.Now())
 		link.reportedDemand, link.reportedEpoch = demand, link.epoch
 		info.LinkEpoch, info.IsShared, info.BulkGatewayCount = int64(link.epoch), demand.IsShared, uint32(demand.BulkGatewayCount)
-		info.IsUncontended, info.LeaderTime = demand.IsUncontended, int64(r.environment.Now())
+		info.IsUncontended, info.IsOverloaded, info.LeaderTime = demand.IsUncontended, demand.IsOverloaded, int64(r.environment.Now())
 		info.IsUnregistered, info.LapsedPolicies = !r.isRegistered() || !r.hasRecordedVoters, leader.lapsedPolicies
 	}
 	r.environment.Send(&peerpb.Envelope{To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_LeaderInfo{LeaderInfo: info}})

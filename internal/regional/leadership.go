@@ -40,7 +40,6 @@ type leadership struct {
 
 	writes          flowcontrol.WriteQueue
 	imports         flowcontrol.ImportQueue
-	remoteWrites    flowcontrol.RemoteQueue
 	pendingCommands []*statepb.Command
 	pendingSize     int
 	// deferredUntil is 0 unless deferWaiters has delayed pendingCommands.
@@ -105,6 +104,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	// Renewals share one confirmation per tick. Their latency does not matter,
 	// and a confirmation costs as much as hundreds of renewals.
 	r.shareRenewals()
+	leader.demand.RecordQueue(leader.pendingSize+leader.writes.Size(), &r.applyMeter, now)
 
 	if now.Sub(leader.watchersExpiredAt) > protocol.WatchSubscriptionTTL {
 		leader.watchersExpiredAt = now

@@ -12,11 +12,7 @@ import (
 // The simulated tests are not parallel, so that they starve no cluster.
 func expectSimulatedFailure(t *testing.T, scenario simulation.Scenario) {
 	t.Helper()
-	expectSeededFailure(t, scenario, 6)
-}
-
-func expectSeededFailure(t *testing.T, scenario simulation.Scenario, seedCount uint64) {
-	t.Helper()
+	const seedCount uint64 = 6
 	var violation *simulation.Violation
 	for seed := uint64(0); seed < seedCount && violation == nil; seed++ {
 		violation = scenario.Run(seed, simulation.Options{}).Violation
@@ -46,10 +42,6 @@ func TestPinnedNamespaceServesAfterALongStopDuringASplit(t *testing.T) {
 
 func TestLockSurvivesRebootsOfAllOtherRegionsWithAMachineDownInEach(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RebootedPeersWithMachinesDown)
-}
-
-func TestSessionOutlastsRenewalsAboveCapacity(t *testing.T) {
-	expectSeededFailure(t, simulation.RenewalsAboveCapacity, 1)
 }
 
 func TestTakeoverIsOnTimeAfterALongStopOfTheVoters(t *testing.T) {

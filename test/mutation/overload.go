@@ -5,6 +5,8 @@ func init() {
 	livenessMutations = append(livenessMutations, []mutation{
 		{"entry-apply-time", "flowcontrol/applymeter.go", "return max(m.cost, minApplyCost)", "return minApplyCost"},
 		{"follower-flush-size", "regional/apply_slices.go", "r.member.SetMaxFlushSize(r.applyMeter.GetPipelineSize())", ""},
+		{"shed-for-releases", "gateway/routing/admission.go", "g.flow.ShedWrites(writeShedder{g})", ""},
+		{"remote-writes-use-the-window", "flowcontrol/writequeue.go", "q.localUntil = now.Add(interactiveTimeout)", ""},
 		{"successor-ranks", "regional/placement.go", "p.rankSuccessors(now)", ""},
 		{"HANDOVER_NEEDS_GAIN", "regional/placement.go", "if !p.speed.isSaturated && (speedup == 0 || speedup >= 1) {", "if true {"},
 	}...)
@@ -15,6 +17,12 @@ func init() {
 		{"new-leader-sheds", "gateway/steering/balancer.go", "b.newPlan().shedForLeadership()", ""},
 		{"renewal-slice", "regional/renewals.go", "max(r.environment.Now().Sub(pausedAt), maxReadSlice)", "maxReadSlice"},
 		{"renewal-round-size", "flowcontrol/renewalqueue.go", "minRenewalRate*now", "0*now"},
-		{"renewal-fair-round", "flowcontrol/renewalqueue.go", "		q.interleaveGateways()\n", ""},
+		{"renewal-fair-round", "flowcontrol/renewalqueue.go", "q.Size() <= maxSize && ", ""},
+		{"renewal-answer-time", "flowcontrol/renewalqueue.go", "max(otherTime, minAnswerTime)", "max(otherTime, time.Second)"},
+		{"copy-of-a-started-batch", "flowcontrol/batchbacklog.go", "delete(b.unstarted, batchKey{source.Gateway, source.Id})", ""},
+		{"sparse-window-follows-the-leader", "flowcontrol/controller.go", "c.demand.IsOverloaded && ", ""},
+		{"balancing-pause", "regional/electionset/planner.go", "p.observeVacancies()", ""},
+		{"no-shedding-in-a-stall", "flowcontrol/shedding.go", "state.recoveringAt = now", ""},
+		{"shedding-keeps-a-turn", "flowcontrol/shedding.go", "if !isFirst && ", "if "},
 	}...)
 }

@@ -29,7 +29,7 @@ func init() {
 		{"delay-for-every-lock-of-a-grant", delays, "if granted.HasSeveralLocks {", "if false {"},
 		{"DELAY_DISCARDED", delays, "!s.ownsTable(t) {", "false {"},
 		{"DELAY_PARTS", delays, "len(s.dividedBatches) > 0 {", "false {"},
-		{"PART_REGION", "flowcontrol/writequeue.go", " RegionId: source.RegionId,", ""},
+		{"PART_REGION", "flowcontrol/batchbacklog.go", " RegionId: source.RegionId,", ""},
 		{"FIRST_RENEWAL", "client/clientcore/namespace_session.go", "max(call.sentAt.Add(a.getRenewalInterval()), c.now)", "clock.Never"},
 		{"DELAY_LEASE", delays, " && t.isServing()", ""},
 		{"DELAY_FREES_WINDOW", "gateway/routing/group.go", "g.releaseWindow(batch)\n\tbatch.isDelayed = true", ""},

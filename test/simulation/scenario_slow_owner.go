@@ -11,17 +11,14 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// RenewalsAboveCapacity is an expected failure of test/knownissues.
-var RenewalsAboveCapacity = Scenario{"renewals-above-capacity", runRenewalsAboveCapacity}
-
 func init() {
 	LongDirected = append(LongDirected,
 		Scenario{"sessions-outlast-remote-overload", func(s *simulation) { s.runSessionsInOverload("b", false) }},
 		Scenario{"sessions-outlast-local-overload", func(s *simulation) { s.runSessionsInOverload("a", false) }},
 		Scenario{"sessions-outlast-catch-up", func(s *simulation) { s.runSessionsInOverload("a", true) }},
+		Scenario{"renewals-above-capacity", runRenewalsAboveCapacity},
 		Scenario{"fast-follower-succeeds", runFastFollowerSucceeds},
 	)
-	KnownIssues = append(KnownIssues, RenewalsAboveCapacity)
 }
 
 const (
@@ -30,6 +27,8 @@ const (
 	slowOwnerFrameInterval = 4 * time.Millisecond
 	requestsPerFrame       = 40
 )
+
+var slowOwnerCapacity = capacity{costPerByte: time.Nanosecond, costPerRequest: slowOwnerFrameInterval / requestsPerFrame, lanBandwidth: 1250e6, wanBandwidth: 125e6}
 
 func (s *simulation) startFloodScript(replicaCount int) {
 	s.configureScript(replicaCount, 1)
@@ -52,7 +51,7 @@ func (s *simulation) startSlowOwner(floodRegion string) (f *flooder, holders []*
 		})
 	}
 	s.waitForCondition("both locks are granted", func() bool { return len(holders) == 2 })
-	s.capacity = capacity{costPerByte: time.Nanosecond, costPerRequest: slowOwnerFrameInterval / requestsPerFrame, lanBandwidth: 1250e6, wanBandwidth: 125e6}
+	s.capacity = slowOwnerCapacity
 	return f, holders
 }
 
@@ -86,8 +85,12 @@ func (s *simulation) runSessionsInOverload(floodRegion string, losesFollowers bo
 		s.scheduleAfter(slowOwnerLoadDuration/6, func() { followers[0].roles[roleReplica].pauseUntil(s.now + slowOwnerLoadDuration/3) })
 		s.scheduleAfter(slowOwnerLoadDuration/2, func() { followers[1].kill(time.Hour) })
 	}
+	s.expectLocksAndLeaderStay(holders, func() { f.sendLoad(slowOwnerFrameInterval, 2*requestsPerFrame, requestsPerFrame/4) })
+}
+
+func (s *simulation) expectLocksAndLeaderStay(holders []*grant, runLoad func()) {
 	electionCount := s.result.Counters["elections"]
-	f.sendLoad(slowOwnerFrameInterval, 2*requestsPerFrame, requestsPerFrame/4)
+	runLoad()
 	for _, held := range holders {
 		s.requireHeld(held)
 	}
@@ -98,12 +101,10 @@ func (s *simulation) runSessionsInOverload(floodRegion string, losesFollowers bo
 
 // runRenewalsAboveCapacity sends twice the renewals that a slow leader can answer, through the gateway of a holder.
 //
-// Expected: that holder keeps its lock.
+// Expected: that holder keeps its lock, and the leader stays.
 func runRenewalsAboveCapacity(s *simulation) {
 	f, holders := s.startSlowOwner("a")
-	f.sendLoad(slowOwnerFrameInterval, 0, 2*requestsPerFrame)
-	isLost := slices.ContainsFunc(holders, func(held *grant) bool { return held.Deadline() == 0 })
-	s.finishKnownIssue(!isLost, "another identity's renewals cost a holder its lock")
+	s.expectLocksAndLeaderStay(holders, func() { f.sendLoad(slowOwnerFrameInterval, 0, 2*requestsPerFrame) })
 }
 
 // runFastFollowerSucceeds kills a busy leader, two of whose four followers have a longer round trip.

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"strings"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -35,7 +36,15 @@ func (g *group) admitRun(kind peerpb.BatchKind, meter *flowcontrol.Meter, segmen
 // shedRequests rejects the requests of run, except for writes that free resources.
 // Renewals need no such exception, because they have their own backlog.
 func (g *group) shedRequests(kind peerpb.BatchKind, run flowcontrol.Run) {
-	rejected, describeFailure := run.Segment, g.getOverloadDescriber(kind)
+	g.keepPriorityRequests(kind, &run)
+	if run.RequestCount > 0 && !g.flow.Enqueue(kind, run, true) {
+		g.router.rejectSegment(run.Segment, g.getOverloadDescriber(kind))
+	}
+}
+
+// keepPriorityRequests rejects the others. run.Items is then valid until the next call.
+func (g *group) keepPriorityRequests(kind peerpb.BatchKind, run *flowcontrol.Run) {
+	rejected := run.Segment
 	run.Items, run.Cost, run.RequestCount = g.router.overload.priorityItems[:0], protocol.SegmentHeaderSize, 0
 	g.router.admitOrReject(rejected, func(request *meridianv1.Request, item []byte) bool {
 		if kind != peerpb.BatchKind_BATCH_KIND_WRITE || !protocol.HasPriority(request.Operation) {
@@ -43,11 +52,23 @@ func (g *group) shedRequests(kind peerpb.BatchKind, run flowcontrol.Run) {
 		}
 		run.Items, run.Cost, run.RequestCount = append(run.Items, item...), run.Cost+flowcontrol.GetRequestCost(request, len(item)), run.RequestCount+1
 		return true
-	}, describeFailure)
+	}, g.getOverloadDescriber(kind))
 	g.router.overload.priorityItems = run.Items
-	if run.RequestCount > 0 && !g.flow.Enqueue(kind, run, true) {
-		g.router.rejectSegment(run.Segment, describeFailure)
-	}
+}
+
+// writeShedder implements flowcontrol.Shedder.
+type writeShedder struct{ *group }
+
+func (writeShedder) HasPriority(run *flowcontrol.Run) (hasPriority bool) {
+	forEachRequest(run.Items, func(request *meridianv1.Request, _ []byte) {
+		hasPriority = hasPriority || protocol.HasPriority(request.Operation)
+	})
+	return hasPriority
+}
+
+func (s writeShedder) ShedRun(run *flowcontrol.Run) {
+	s.keepPriorityRequests(peerpb.BatchKind_BATCH_KIND_WRITE, run)
+	run.Items = slices.Clone(run.Items)
 }
 
 // overloadScratch keeps the rejection of a flood cheap.
@@ -97,6 +118,7 @@ func (g *group) checkBacklogs() {
 	for kind := range flowcontrol.KindCount {
 		g.expireBacklog(kind, g.router.now, g.getOverloadDescriber(kind))
 	}
+	g.flow.ShedWrites(writeShedder{g})
 }
 
 func (g *group) expireBacklog(kind peerpb.BatchKind, now clock.Instant, describeFailure func(namespace string) *meridianv1.Response) {

@@ -86,7 +86,9 @@ func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
 	if sentAt != 0 && sentAt <= g.heardAt {
 		g.flow.AddRoundTrip(g.heardAt.Sub(sentAt))
 	}
-	g.flow.SetDemand(flowcontrol.Demand{IsShared: info.IsShared, IsUncontended: info.IsUncontended, BulkGatewayCount: int(info.BulkGatewayCount)})
+	g.flow.SetDemand(flowcontrol.Demand{
+		IsShared: info.IsShared, IsUncontended: info.IsUncontended, IsOverloaded: info.IsOverloaded, BulkGatewayCount: int(info.BulkGatewayCount),
+	})
 	if from != g.leader || info.Term != g.term {
 		g.linkEpoch, g.linkEpochAt, g.writeDeadline = info.LinkEpoch, g.heardAt, writeDeadline{}
 		g.setLeader(from, info.Term)
