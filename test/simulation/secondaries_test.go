@@ -4,7 +4,7 @@ import "testing"
 
 func TestRandomSecondaries(t *testing.T) {
 	t.Parallel()
-	requireEvents(t, runSeeds(t, RandomSecondaries, 12), "grants", "activated copies", "activated copies with holders")
+	requireEvents(t, runSeeds(t, RandomSecondaries, 32), "grants", "activated copies", "activated copies with holders")
 }
 
 func TestRandomSecondaryMixes(t *testing.T) {
