@@ -109,6 +109,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Which recoveries are impossible](recovery-limits.md)
 - [Fencing in Redis and Valkey](redis-fence.md)
 - [A rejoin keeps the member ID](rejoin-without-new-id.md)
+- [Releases and local clients under remote overload](releases-in-overload.md)
 - [Release numbers](releases.md)
 - [The cost of renewals and of many namespaces](renewal-cost.md)
 - [Renewals in an overloaded group](renewals-in-overload.md)
