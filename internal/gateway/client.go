@@ -167,6 +167,9 @@ func (c *client) getReadPause(now time.Time) <-chan struct{} {
 	if drained := c.output.getCongestion(); drained != nil {
 		return drained
 	}
+	if resumed := c.gateway.stalls.getPause(now.Sub(c.gateway.startedAt)); resumed != nil {
+		return resumed
+	}
 	if cost := c.route.TakeLocalCost(); cost > 0 {
 		if delay := c.identity.ChargeLocalCost(cost, now); delay > 0 {
 			return newPause(delay)

@@ -88,7 +88,7 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 	c.footprints = c.recordFootprints()
 
 	// TLS may have read frames along with the preface, and no poller reports those.
-	c.readRemainingFrames(nil, g.readers[g.lastReaderIndex.Add(1)%uint64(len(g.readers))])
+	c.readRemainingFrames(g.stalls.getPause(time.Since(g.startedAt)), g.readers[g.lastReaderIndex.Add(1)%uint64(len(g.readers))])
 }
 
 // reportHandshakeFailure logs at exponentially growing counts, because anyone

@@ -85,6 +85,7 @@ type Gateway struct {
 	closeOnce  sync.Once
 
 	largeResponses largeResponseEncoder
+	stalls         stallDetector
 }
 
 type counters struct {
@@ -149,7 +150,7 @@ func Start(options Options) (*Gateway, error) {
 }
 
 // Actor returns the actor to run on Options.Loop.
-func (g *Gateway) Actor() actor.Actor { return gatewayActor{Router: g.router, writers: g.writers} }
+func (g *Gateway) Actor() actor.Actor { return gatewayActor{Router: g.router, gateway: g} }
 
 // Address returns the address of the listener.
 func (g *Gateway) Address() net.Addr { return g.listener.Addr() }
@@ -224,10 +225,15 @@ func (g *Gateway) addCounters(counters map[string]uint64) {
 // gatewayActor starts the socket writes after each flush of the router.
 type gatewayActor struct {
 	*routing.Router
-	writers *writerPool
+	gateway *Gateway
+}
+
+func (a gatewayActor) Tick() {
+	a.Router.Tick()
+	a.gateway.stalls.recordTick(time.Since(a.gateway.startedAt))
 }
 
 func (a gatewayActor) Flush() {
 	a.Router.Flush()
-	a.writers.dispatchReady()
+	a.gateway.writers.dispatchReady()
 }

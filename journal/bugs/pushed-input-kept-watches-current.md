@@ -19,6 +19,6 @@ its in-process connection, with no `stale`. It now has a timeout of 3 s (`TestPr
 The detection of a frozen gateway also took any input as an answer, so such a client moved only when the gateway closed its idle connection, after 11.5 s. It now takes 3.3 to 6 s (`PushedStatesDelayNoFailover`).
 Pushed input now counts for at most 3 s without an answer, in all four clients and the agent. Not counting it at all would replace every connection whose `PING` waits behind a burst of states.
 
-A gateway answers a `PING` outside its router. A router that hangs while its process runs would therefore leave the watches of locks current. No fault that causes this is known.
+A gateway answers a `PING` outside its router. A router that hung while its process ran therefore [left the watches of locks current](hung-router-kept-its-clients.md).
 
 **Cost.** A client with watches sends one `PING` per second. Its watches are stale at times if a round trip takes over 1.5 s, even while states arrive.
