@@ -49,7 +49,7 @@ that was recreated with a linguistic one it found no slot, and a writer overlapp
 
 - The table's owner must run `CreateTable` once. It takes the table's exclusive lock.
 - While a successor waits for a stale transaction, it holds the lock's row, so other new grants wait too. Transactions of grants that have advanced do not.
-- Stale readers whose transactions overlap without a gap delay a writer. The fence in memory raises its marks before it waits, and has no such delay.
+- Stale readers whose transactions overlapped without a gap [delayed a writer](bugs/stale-readers-starved-a-postgres-writer.md). The fence in memory raises its marks before it waits, and has no such delay.
 - A check of a reader or a permit reads `pg_locks`, whose cost grows with the server's connections. It was timed on one connection only.
 
 ## Redis

@@ -124,6 +124,24 @@ func TestStaleClaimFailsBehindItsSuccessorsTransaction(t *testing.T) {
 	}
 }
 
+func TestOverlappingStaleReadersDoNotDelayAWriter(t *testing.T) {
+	f := startModeFixture(t)
+	reader := fence.Claim{Token: 1, Shared: true}
+	require.NoError(t, pgfence.AdvanceClaim(t.Context(), f.first, "other", reader))
+	for _, isolation := range []pgx.TxIsoLevel{pgx.ReadCommitted, pgx.RepeatableRead} {
+		f.options.IsoLevel = isolation
+		lock := string(isolation)
+		require.NoError(t, pgfence.AdvanceClaim(t.Context(), f.first, lock, reader))
+		tx := f.beginChecked(f.first, lock, reader)
+		result, isBlocked := f.startSecond(lock, fence.Claim{Token: 2})
+		require.True(t, isBlocked)
+		require.ErrorIs(t, f.commitClaim(f.observer, lock, reader), fence.ErrStaleToken)
+		require.NoError(t, f.commitClaim(f.observer, "other", reader))
+		require.NoError(t, tx.Commit(t.Context()))
+		require.NoError(t, <-result)
+	}
+}
+
 func TestSuccessorsSnapshotCannotMissANewSlot(t *testing.T) {
 	f := startModeFixture(t)
 	require.NoError(t, pgfence.AdvanceClaim(t.Context(), f.first, "lock", fence.Claim{Token: 2, Permits: 2, Slot: 1}))

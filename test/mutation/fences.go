@@ -15,6 +15,7 @@ func init() {
 		{"fence-foreign-table", "../fence/pgfence/table.go", "EXIT WHEN older_table.relowner <> ALL (trusted_roles);", ""},
 		{"fence-mode-end", "../fence/pgfence/table.go", "WHERE lock_name >= OLD.lock_name", "WHERE false AND lock_name >= OLD.lock_name"},
 		{"fence-reader-lock", "../fence/pgfence/table.go", "slot_name FOR SHARE", "slot_name"},
+		{"fence-waiting-successor", "../fence/pgfence/table.go", "IF permits = 0 THEN", "IF false THEN"},
 		{"fence-mode-floor", "../fence/pgfence/table.go", "THEN mode_floor ELSE token END\n", "THEN mode_floor ELSE 1 END\n"},
 		{"fence-slot-mark", "../fence/pgfence/table.go", "GREATEST(token, claim_token)", "claim_token"},
 		{"fence-mode-savepoint", "../fence/pgfence/table.go", "count(*) > 1 INTO", "false INTO"},

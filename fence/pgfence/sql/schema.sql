@@ -110,6 +110,20 @@ BEGIN
 				AND tgname = 'end_mode' AND tgenabled IN ('O', 'A')) THEN
 				RAISE undefined_function USING MESSAGE = 'trigger end_mode of meridian.meridian_fence is missing or disabled';
 			END IF;
+			-- A share lock skips the row's queue, so overlapping readers would starve a successor that waits in end_mode.
+			-- Its uncommitted token exceeds the lock's. Comparing xmax usually saves reading pg_locks.
+			IF permits = 0 THEN
+				SELECT lock_row.token + 1, false, false INTO mark, is_in_savepoint, is_unlogged
+				FROM meridian.meridian_fence AS lock_row, meridian.meridian_fence AS slot_row
+				WHERE lock_row.lock_name = claim_lock AND slot_row.lock_name = slot_name AND lock_row.token >= claim_token
+					AND CASE WHEN lock_row.xmax::text NOT IN ('0', lock_row.xmin::text) THEN EXISTS (
+						SELECT FROM pg_locks JOIN pg_database ON pg_database.oid = database
+						WHERE locktype = 'tuple' AND mode = 'ExclusiveLock' AND datname = current_database()
+							AND relation = slot_row.tableoid AND format('(%s,%s)', page, tuple) = slot_row.ctid::text) END;
+				IF FOUND THEN
+					RETURN;
+				END IF;
+			END IF;
 			-- Writing the lock's row blocks the first check of every other grant, so later checks only read it.
 			-- A slot's row is inserted only behind that write, so that end_mode cannot miss it.
 			IF NOT EXISTS (SELECT FROM meridian.meridian_fence AS lock_row, meridian.meridian_fence AS slot_row
