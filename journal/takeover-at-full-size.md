@@ -39,6 +39,8 @@ With all elections and almost no load, the new terms still began in steps of one
 | 0.5% of the peak | 5.44, 5.4 | 4.89 |
 | 3% | 6.20 | Not run |
 
+The other three clients had the same order, and now have the same rule. A vector of `sessions.yaml` failed in each of them before.
+
 **Open.** A client with more than about 50 offers at once exceeds those 4 KiB, and its other answers may still wait for the window.
 
 **Wrong guesses.** The secondary's chunks, the planner, and the emulator.

@@ -30,6 +30,9 @@ The set-up now reads whether the release has granted the lock. If not, it resume
 With that sleep in its first two attempts, it passes 10 of 10 runs for each client. A release by the waiter's own session needs no probe, but its response could
 end the expired session before the client reads the event, which would hide a missing check there.
 
+On an overloaded machine, no attempt of 45 s then fitted into the 250 ms. The scenario is now the vector `late_events`, whose scripted gateway sends the event once the process has stopped.
+Without the check of the deadline in the event's handler alone, Python and TypeScript pass both forms, because another check ends the session first.
+
 ## A new connection during a slow response
 
 With the servers paused for 0.2 to 0.4 s about every 3 s, `SlowResponseIsUsed` failed in one of three runs: the Go client had sent its `GET` again. A client may replace its connection

@@ -59,7 +59,6 @@ var scenarios = map[string]func(*fixture){
 	"LossPrecedesNextGrant":            checkLossPrecedesNextGrant,
 	"LossIsFinal":                      checkLossIsFinal,
 	"LateResponseIsNotDelivered":       checkLateResponseIsNotDelivered,
-	"LateEventIsNotDelivered":          checkLateEventIsNotDelivered,
 	"RetryReturnsSameToken":            checkRetryReturnsSameToken,
 	"LostEventIsRecovered":             checkLostEventIsRecovered,
 	"RetriedReleaseKeepsNextHolder":    checkRetriedReleaseKeepsNextHolder,

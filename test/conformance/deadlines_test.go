@@ -1,13 +1,10 @@
 package conformance_test
 
 import (
-	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/client"
-	"github.com/cinderholt/meridian/internal/testutil/polltest"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
@@ -67,38 +64,4 @@ func checkLateResponseIsNotDelivered(f *fixture) {
 	f.acquireAsCompetitor()
 	f.restoreLinks()
 	acquisition.requireError("LOCKED")
-}
-
-// The event that grants the lock stays in the socket buffer of a stopped process
-// until the competitor holds the lock again.
-func checkLateEventIsNotDelivered(f *fixture) {
-	acquisition := f.grantToStoppedClient()
-	holder := f.acquireAsCompetitor()
-	f.restoreLinks()
-	require.Equal(f.t, holder.Token(), f.readState().Token)
-	require.NoError(f.t, f.process.Signal(syscall.SIGCONT))
-
-	f.waitForWaiterCount(1)
-	f.releaseAsCompetitor(holder)
-	require.Greater(f.t, acquisition.requireToken(), holder.Token())
-}
-
-// grantToStoppedClient returns an acquisition that the server has granted while the client's process is stopped and
-// its responses are stalled. If the waiter has been idle for 250 ms by then, it may get only a probe, so that is repeated.
-func (f *fixture) grantToStoppedClient() (acquisition *call) {
-	polltest.WaitUntil(f.t, stepTimeout, func() bool {
-		var holder *client.Grant
-		holder, acquisition = f.queueBehindCompetitor(f.createSession(shortTTL, ""))
-		f.stallResponses() // Signal delivery is asynchronous.
-		require.NoError(f.t, f.process.Signal(syscall.SIGSTOP))
-		f.releaseAsCompetitor(holder)
-		if f.readState().Token > holder.Token() {
-			return true
-		}
-		f.restoreLinks()
-		require.NoError(f.t, f.process.Signal(syscall.SIGCONT))
-		acquisition.requireSuccess().callMethod(command.Release).requireSuccess()
-		return false
-	})
-	return acquisition
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,11 +38,12 @@ type vectorFile struct {
 
 type vectorStep struct {
 	Call, Request, Respond, Event, Result fields
+	Events                                []fields
 	As, To, Of, Disconnect, Closed        string
 	Gateway                               *int
 	Faults                                *map[int]string
 	Sleep, Quiet                          time.Duration
-	After                                 time.Duration
+	After, Pause                          time.Duration
 	Pending                               string
 	Restart                               *[]string
 }
@@ -130,6 +132,9 @@ func (r *vectorRun) restartDriver(variables ...string) {
 }
 
 func (r *vectorRun) executeStep(step vectorStep) {
+	if step.Pause > 0 {
+		defer r.pauseProcess(step.Pause)()
+	}
 	switch {
 	case step.Call != nil:
 		r.startCall(step)
@@ -138,9 +143,11 @@ func (r *vectorRun) executeStep(step vectorStep) {
 	case step.Request != nil:
 		r.checkRequest(step)
 	case step.Respond != nil:
-		r.sendResponse(r.requests[step.To], r.requests[step.To].Id, step.Respond)
+		r.sendResponses(r.requests[step.To], r.requests[step.To].Id, step.Respond)
 	case step.Event != nil:
-		r.sendResponse(r.requests[step.To], 0, step.Event)
+		r.sendResponses(r.requests[step.To], 0, step.Event)
+	case step.Events != nil:
+		r.sendResponses(r.requests[step.To], 0, step.Events...)
 	case step.Quiet > 0:
 		r.checkQuiet(step)
 	case step.Disconnect != "":
@@ -154,6 +161,18 @@ func (r *vectorRun) executeStep(step vectorStep) {
 	default:
 		require.Positive(r.t, step.Sleep, "the step has no action")
 		time.Sleep(step.Sleep)
+	}
+}
+
+// pauseProcess stops the client. The result lets it continue after duration.
+func (r *vectorRun) pauseProcess(duration time.Duration) (resume func()) {
+	require.NoError(r.t, r.process.Signal(syscall.SIGSTOP))
+	var status syscall.WaitStatus
+	_, err := syscall.Wait4(r.process.Pid, &status, syscall.WUNTRACED, nil) // Signal delivery is asynchronous.
+	require.NoError(r.t, err)
+	return func() {
+		time.Sleep(duration)
+		require.NoError(r.t, r.process.Signal(syscall.SIGCONT))
 	}
 }
 
@@ -233,11 +252,17 @@ func (r *vectorRun) takeRequest(operation string, timeout time.Duration) (_ scri
 	}
 }
 
-func (r *vectorRun) sendResponse(request scriptedRequest, id uint64, content fields) {
-	response := &meridianv1.Response{}
-	require.NoError(r.t, protojson.Unmarshal(r.encodeJSON(r.expandVariables(content)), response))
-	response.Id, r.lastActionAt = id, time.Now()
-	writeFrame(request.socket, protocol.AppendItem(nil, response))
+// sendResponses sends one frame.
+func (r *vectorRun) sendResponses(request scriptedRequest, id uint64, contents ...fields) {
+	var items []byte
+	for _, content := range contents {
+		response := &meridianv1.Response{}
+		require.NoError(r.t, protojson.Unmarshal(r.encodeJSON(r.expandVariables(content)), response))
+		response.Id = id
+		items = protocol.AppendItem(items, response)
+	}
+	r.lastActionAt = time.Now()
+	writeFrame(request.socket, items)
 }
 
 func (r *vectorRun) waitForClose(channel <-chan struct{}) {

@@ -73,6 +73,8 @@ export class NamespaceSession {
   /** The latest send time of a request that got a validity, or the time of creation. */
   #extendedAt = readClock();
   #notificationCount = 0n;
+  /** The waiters that were last sent before a gap in the notifications. */
+  #gapAcquireIds = new Set<bigint>();
   #timer: NodeJS.Timeout | undefined;
 
   constructor(
@@ -147,9 +149,10 @@ export class NamespaceSession {
       // An event carries no validity, and the namespace session has none yet. A response has both.
       waiter?.transmit();
     } else if (this.#checkIncarnation(event)) {
+      this.#recordNotifications(event.notificationCount, 1n);
+      this.#gapAcquireIds.delete(event.acquireId);
       if (event.token === 0n) waiter?.transmit();
       else waiter?.acceptGrant(event);
-      this.#recordNotifications(event.notificationCount, 1n);
     }
   }
 
@@ -241,9 +244,16 @@ export class NamespaceSession {
   /** Takes the server's count from a message that delivers deliveredCount notifications, and repairs any gap. */
   #recordNotifications(count: bigint, deliveredCount: bigint): void {
     if (count > this.#notificationCount + deliveredCount) {
-      for (const waiter of this.waiters.values()) waiter.transmit();
+      this.#gapAcquireIds = new Set(this.waiters.keys());
+      queueMicrotask(() => this.#resendWaiters());
     }
     if (count > this.#notificationCount) this.#notificationCount = count;
+  }
+
+  /** Runs after the frame that had a gap, because flow control would delay the answers to its offers. */
+  #resendWaiters(): void {
+    for (const acquireId of this.#gapAcquireIds) this.waiters.get(acquireId)?.transmit();
+    this.#gapAcquireIds.clear();
   }
 
   /**

@@ -239,6 +239,20 @@ vectors:
     steps:
       - {event: {<<: *grant_event, acquire_id: 999999, notification_count: 2}}
       - *repeated
+  - name: The offers of a frame are answered once, and before the waiters of its gap are repeated
+    prefix: queued
+    steps:
+      - *acquire_other
+      - {request: {operation: OPERATION_ACQUIRE, name: b}, as: second}
+      - {call: {operation: acquire, target: session, paths: ["${ns}/c"]}}
+      - {request: {operation: OPERATION_ACQUIRE, name: c}, as: third}
+      - events:
+          - {<<: *grant_event, event: EVENT_RESYNC, token: 0, acquire_id: "${third.acquire_id}", notification_count: 5}
+          - {<<: *grant_event, event: EVENT_RESYNC, token: 0, acquire_id: "${second.acquire_id}", notification_count: 6}
+      - {request: {operation: OPERATION_ACQUIRE, name: c}}
+      - *other_request
+      - *repeated
+      - *quiet
   - name: A gap that a renewal shows repeats the waiters
     prefix: queued
     steps:

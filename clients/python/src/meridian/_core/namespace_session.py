@@ -105,6 +105,8 @@ class NamespaceSession:
         self._renew_at = math.inf
         self._extended_at = read_clock()
         self._notification_count = 0
+        self._gap_acquire_ids: set[int] = set()
+        """The waiters that were last sent before a gap in the notifications."""
         self._timer: asyncio.TimerHandle = channel.loop.call_later(self.ttl / RENEWALS_PER_TTL, self.run_maintenance)
 
     def read_end_cause(self) -> MeridianError | None:
@@ -205,14 +207,15 @@ class NamespaceSession:
         is_confirmed = self.incarnation != 0
         if is_confirmed and not self._check_incarnation(event):
             return
+        if is_confirmed:
+            self._record_notifications(event.notification_count, 1)
+        self._gap_acquire_ids.discard(event.acquire_id)
         if waiter := self.waiters.get(event.acquire_id):
             # An event has no validity, so an unconfirmed namespace session needs a response.
             if is_confirmed and event.token:
                 waiter.accept_grant(event)
             else:
                 waiter.transmit()
-        if is_confirmed:
-            self._record_notifications(event.notification_count, 1)
 
     def schedule_renewal(self, delay: float) -> None:
         """Makes the next renewal happen within delay."""
@@ -259,6 +262,13 @@ class NamespaceSession:
     def _record_notifications(self, count: int, delivered_count: int) -> None:
         """Takes the server's count from a message that delivers delivered_count notifications, and repairs any gap."""
         if count > self._notification_count + delivered_count:
-            for waiter in self.waiters.values():
-                waiter.transmit()
+            self._gap_acquire_ids = set(self.waiters)
+            self.channel.loop.call_soon(self._resend_waiters)
         self._notification_count = max(self._notification_count, count)
+
+    def _resend_waiters(self) -> None:
+        """Runs after the frame that had a gap, because flow control would delay the answers to its offers."""
+        acquire_ids, self._gap_acquire_ids = self._gap_acquire_ids, set()
+        for acquire_id in sorted(acquire_ids):
+            if waiter := self.waiters.get(acquire_id):
+                waiter.transmit()

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -95,6 +96,9 @@ final class NamespaceSession {
   private long extendedAt = BootClock.now();
   private long notificationCount;
   private Scheduler.Timer timer;
+
+  /** The waiters that were last sent before a gap in the notifications. */
+  private final Set<Long> gapAcquireIds = new LinkedHashSet<>();
 
   NamespaceSession(
       ClientState client, ClientSession session, String namespace, SessionOptions options) {
@@ -282,15 +286,16 @@ final class NamespaceSession {
         || isConfirmed && !checkIncarnation(event)) {
       return;
     }
+    if (isConfirmed) {
+      recordNotifications(event.getNotificationCount(), 1);
+    }
+    gapAcquireIds.remove(event.getAcquireId());
     Acquisition waiter = waiters.get(event.getAcquireId());
     // An event has no validity, so an unconfirmed namespace session needs a response.
     if (waiter != null && isConfirmed && event.getToken() != 0) {
       waiter.acceptGrant(event);
     } else if (waiter != null) {
       waiter.transmit();
-    }
-    if (isConfirmed) {
-      recordNotifications(event.getNotificationCount(), 1);
     }
   }
 
@@ -354,8 +359,18 @@ final class NamespaceSession {
    */
   private void recordNotifications(long count, long deliveredCount) {
     if (count > notificationCount + deliveredCount) {
-      waiters.values().forEach(Call::transmit);
+      gapAcquireIds.addAll(waiters.keySet());
+      channel.getScheduler().schedule(0, this::resendWaiters);
     }
     notificationCount = Math.max(notificationCount, count);
+  }
+
+  /**
+   * Runs after the frame that had a gap, because flow control would delay the answers to its
+   * offers.
+   */
+  private void resendWaiters() {
+    gapAcquireIds.stream().map(waiters::get).filter(Objects::nonNull).forEach(Call::transmit);
+    gapAcquireIds.clear();
   }
 }
