@@ -81,6 +81,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [One HTTP instance ended the locks of its identity's others](http-renewal-reserve.md)
 - [Hung preparations left small sets without a leader](hung-preparations-in-small-sets.md)
 - [Hung preparations left elections without a leader](hung-preparations.md)
+- [A gateway whose router hung kept its clients](hung-router-kept-its-clients.md)
 - [An idle prefix watch reported neither a change nor `stale`](idle-prefix-watch-not-stale.md)
 - [An ignored SIGINT cancelled `--min-hold`](ignored-interrupt-cancelled-min-hold.md)
 - [Ctrl-C killed a command whose caller ignored SIGINT](ignored-interrupt-killed-the-command.md)
@@ -241,6 +242,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A move after a clock setback gets a small token range](small-range-after-a-clock-setback.md)
 - [A snapshot was saved while the log was being read](snapshot-saved-during-a-log-read.md)
 - [A voter that led a log of its own took the cluster's groups](sole-voter-returns-after-a-restore.md)
+- [Overlapping stale readers starved a writer in PostgreSQL](stale-readers-starved-a-postgres-writer.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
 - [A watch named a former holder while its group's disks stalled](stall-hides-release-from-watch.md)
 - [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)
@@ -258,6 +260,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
 - [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
 - [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)
+- [Two checks had become weaker, and a fault run could miss its extension](two-checks-made-strict-again.md)
 - [Two multi-lock acquisitions of one session starved](two-multi-lock-waiters-starve.md)
 - [A rebuilt node and its old process gave two holders](two-processes-with-one-name.md)
 - [A TypeScript acquisition ignored its aborted signal](typescript-acquire-missed-an-abort.md)

@@ -22,5 +22,5 @@ An ordinary remote request took 1.5 and 1.7 µs before, and 1.4 and 1.7 µs afte
 
 The simulator only counted an activation, whereas it had required of every takeover that no holder is left. It now requires that the activated table has each grant that is still valid.
 Its availability oracle restarted every bound at each new secondary, so an endless series of useless replacements would have passed. A remote probe now has one bound across them.
-The oracle also took a group for lost that had rebooted and already served again, in one of 100 seeds. Only a majority that is down or cut off now counts.
+The oracle also took a group for lost that had rebooted and already served again, in one of 100 seeds. A group without a certain quorum is now exempt only while it has a running, reachable majority and a leader.
 The takeover benchmark counted a remote leader that resigned during the outage as kept, with or without a successor.

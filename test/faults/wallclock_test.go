@@ -1,14 +1,26 @@
 package main
 
 import (
+	"go/scanner"
+	"go/token"
+	"io/fs"
 	"os"
-	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
+
+// safetyCode has the packages that decide when a lease ends.
+var safetyCode = []string{
+	"client/grant.go", "client/query.go", "fence/*.go", "internal/client/clientcore/*.go", "internal/platform/clock/*.go", "internal/global/delegation/*.go",
+	"internal/global/*.go", "internal/regional/*.go", "internal/consensus/replication/*.go", "internal/gateway/routing/*.go",
+	"internal/regional/lockstate/*.go", "internal/regional/locktable/*.go", "internal/regional/lockstore/*.go", "internal/regional/legacytable/*.go", "internal/regional/electionset/*.go",
+	"internal/lease/acceptor/*.go", "internal/directory/*.go", "internal/lease/quorum/*.go", "internal/consensus/raftadapter/*.go", "internal/consensus/recovery/*.go",
+}
 
 // permittedUses removes the inputs that set no deadline: the phase of renewals and token ranges, to
 // which the simulator gives wall clocks that jump, and the timestamps in the history of grants.
@@ -19,26 +31,63 @@ var permittedUses = strings.NewReplacer(
 	"readWallClock func() time.Time", "",
 	"stamp.WallTime = r.grants.readWallClock()", "",
 	"entry.WallTimeUs, entry.UnleasedPolicies = context.Stamp.WallTime,", "",
+	"s.grants.wallTime = header.WallTimeUs\n", "",
+	"header.WallTimeUs = s.grants.wallTime\n", "",
 )
 
-// The packages that decide when a lease ends must take all times from package
-// clock, whose readings neither jump nor stop during a suspend.
+// wallTimeUsers may also name a reading that one of the permittedUses has taken.
+var wallTimeUsers = []string{
+	"internal/client/clientcore/renewal.go",
+	"internal/global/leader.go", "internal/global/statemachine.go", "internal/global/status.go", "internal/global/token_wait.go", "internal/global/voter.go", "internal/global/wallclock.go",
+	"internal/global/delegation/recovery_wait.go", "internal/global/delegation/state.go", "internal/global/delegation/token_wait.go", "internal/global/delegation/tokens.go",
+	"internal/regional/grant_history.go", "internal/regional/grant_retention.go", "internal/regional/lockstate/grant_reads.go", "internal/regional/lockstate/grant_recorder.go",
+}
+
+var (
+	wallClockRead = regexp.MustCompile(`\btime\.(Now|Since|Until|Time)\b|CLOCK_REALTIME|Gettimeofday|\.WallTime\b`)
+	// wallTimeName also matches the timestamps of the history's records and blocks.
+	wallTimeName = regexp.MustCompile(`(?i:wall(time|clock))|AtUs$|^(GrantedAt|EndedAt|logTime)$`)
+)
+
+// The safetyCode must take all times from package clock, whose readings neither jump nor stop during a suspend.
 func TestSafetyCodeReadsNoWallClock(t *testing.T) {
-	forbidden := regexp.MustCompile(`\btime\.(Now|Since|Until|Time)\b|CLOCK_REALTIME|Gettimeofday|\.WallTime\b`)
-	for _, pattern := range []string{
-		"client/grant.go", "client/query.go", "fence/*.go", "internal/client/clientcore/*.go", "internal/platform/clock/*.go", "internal/global/delegation/*.go",
-		"internal/global/*.go", "internal/regional/lockstate/*.go", "internal/regional/*.go", "internal/consensus/replication/*.go", "internal/gateway/routing/*.go",
-		"internal/lease/acceptor/*.go", "internal/directory/*.go", "internal/lease/quorum/*.go", "internal/consensus/raftadapter/*.go", "internal/consensus/recovery/*.go",
-	} {
-		paths, err := filepath.Glob(filepath.Join("..", "..", pattern))
+	repository := os.DirFS("../..")
+	for _, pattern := range safetyCode {
+		paths, err := fs.Glob(repository, pattern)
 		require.NoError(t, err)
 		require.NotEmpty(t, paths, pattern)
-		for _, path := range paths {
-			if !strings.HasSuffix(path, "_test.go") {
-				source, err := os.ReadFile(path)
+		for _, filePath := range paths {
+			if !strings.HasSuffix(filePath, "_test.go") {
+				source, err := fs.ReadFile(repository, filePath)
 				require.NoError(t, err)
-				require.Empty(t, forbidden.FindString(permittedUses.Replace(string(source))), path)
+				assert.Empty(t, findWallClockUse(filePath, string(source)), filePath)
 			}
+		}
+	}
+}
+
+func TestEveryWayToAWallClockIsFound(t *testing.T) {
+	for _, expression := range []string{
+		"time.Now()", "r.environment.WallTime()", "r.grants.readWallClock()", "r.state.GetLogWallTime()", "s.grants.wallTime", "entry.WallTimeUs", "block.EndedAtUs",
+	} {
+		assert.NotEmpty(t, findWallClockUse("internal/regional/leases.go", "deadline := "+expression), expression)
+	}
+}
+
+// findWallClockUse returns the first use in source that filePath may not have, or "".
+func findWallClockUse(filePath, source string) string {
+	source = permittedUses.Replace(source)
+	if use := wallClockRead.FindString(source); use != "" || slices.Contains(wallTimeUsers, filePath) || strings.HasSuffix(filePath, ".pb.go") {
+		return use
+	}
+	var tokens scanner.Scanner
+	tokens.Init(token.NewFileSet().AddFile(filePath, -1, len(source)), []byte(source), nil, 0)
+	for {
+		switch _, kind, text := tokens.Scan(); {
+		case kind == token.EOF:
+			return ""
+		case kind == token.IDENT && wallTimeName.MatchString(text):
+			return text
 		}
 	}
 }

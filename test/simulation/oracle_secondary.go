@@ -35,7 +35,7 @@ func (o *availabilityOracle) checkSecondary(b *obligation, namespace *meridianv1
 	}
 	c.canCopy.update(c.site == nil || o.hasQuorum(c.site.group, owner), s.now)
 	c.canReplace.update(b.isLeaseCertain && b.canServe.holds && o.hasQuorum(s.global, owner), s.now)
-	c.mustReplace.update(c.canReplace.holds && c.site != nil && o.isLost(c.site.group, owner), s.now)
+	c.mustReplace.update(c.canReplace.holds && !c.canCopy.holds && o.isLost(c.site.group, owner), s.now)
 	if !c.mustReplace.holds {
 		return
 	}
@@ -44,11 +44,11 @@ func (o *availabilityOracle) checkSecondary(b *obligation, namespace *meridianv1
 	}
 }
 
-// isLost reports whether owner reaches no running majority of g. Without a quorum, g may still have
-// recovered from a reboot sooner than it must. checkRemoteGrants covers a secondary that has not.
+// isLost is false for a group without a quorum that has recovered from a reboot sooner than it must.
+// That takes a running majority which owner reaches, and a leader.
 func (o *availabilityOracle) isLost(g *group, owner *siteModel) bool {
 	isReachable := func(n *node) bool { return (owner.reachable & o.upNodes).contains(n) }
-	return selectMajorityTime(g, isReachable, func(*node) time.Duration { return 0 }) == never
+	return selectMajorityTime(g, isReachable, func(*node) time.Duration { return 0 }) == never || g.findLeader() == nil
 }
 
 // getCopySettledTime returns when the last fault ended that may delay a chunk from owner.

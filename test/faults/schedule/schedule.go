@@ -106,7 +106,10 @@ func Run(ctx context.Context, config Config) error {
 		deadline = time.Now().Add(config.Duration)
 	}
 	var err error
-	if runSequences := func() error { return config.runSequences(ctx, random, deadline) }; config.HasRollingRestart {
+	runSequences := func() error {
+		return config.repeatWhileExtended(deadline, func(c Config) error { return c.runSequences(ctx, random, deadline) })
+	}
+	if config.HasRollingRestart {
 		err = runSequences() // The previous release may execute a rejected call.
 	} else {
 		err = config.checkRejectedCallsDuring(ctx, runSequences)
@@ -150,6 +153,16 @@ func (c Config) getRemainingTime(deadline time.Time) time.Duration {
 		return time.Until(deadline)
 	}
 	return time.Until(deadline.Add(maxExtension))
+}
+
+// repeatWhileExtended calls runSequences again if the grants became enough only during its last faults, which outlast deadline.
+func (c Config) repeatWhileExtended(deadline time.Time, runSequences func(Config) error) error {
+	for {
+		if err := runSequences(c); err != nil || c.getRemainingTime(deadline) <= 0 {
+			return err
+		}
+		c.HasRollingRestart, c.StartsWithReboots = false, false
+	}
 }
 
 // runSequence injects every one of faults once before it repeats any.

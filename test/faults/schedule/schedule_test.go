@@ -13,3 +13,13 @@ func TestOnlyARunWithEnoughGrantsIsExtended(t *testing.T) {
 		require.Equal(t, hasEnoughGrants, config.getRemainingTime(time.Now()) > 0)
 	}
 }
+
+func TestGrantsDuringTheLastFaultsAllowAnExtension(t *testing.T) {
+	var restarts []bool
+	config := Config{HasRollingRestart: true, NeedsExtension: func() bool { return len(restarts) < 2 }, HasEnoughGrants: func() bool { return len(restarts) > 0 }}
+	require.NoError(t, config.repeatWhileExtended(time.Now(), func(c Config) error {
+		restarts = append(restarts, c.HasRollingRestart)
+		return nil
+	}))
+	require.Equal(t, []bool{true, false}, restarts)
+}
