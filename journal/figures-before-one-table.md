@@ -223,7 +223,7 @@ In the first run, the hot region's p99 was 81 to 155 ms in each of the first fiv
 | 3% loss on one link for 15 s | remote p99 within 30 ms of healthy | Unchanged, and no request failed |
 | One region cut off | takeover <= 21.3 s | About 20 s, of which 18.1 s without a grant |
 
-[Links between regions](../docs/operating/links.md#measurements) has more figures for packet loss and delay.
+[Links between regions](../docs/operating/links.md) has more figures for packet loss and delay.
 
 ### Renewals, moves and overload
 

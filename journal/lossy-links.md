@@ -203,6 +203,15 @@ an activity of 3 s instead of 10, changed nothing. Sending no probes or copies w
 a partition passed in 29 s each, about as without datagrams (28 and 25 s), where three of four runs had failed. That is one run of each. The figures
 from separate machines precede these changes, and a host that withholds CPU may now suspend its copies.
 
+## The shortest delegation duration
+
+These dev cluster runs repeated the faults of the links every two minutes. Each takeover is from one run.
+
+| Duration | Takeover of a cut-off region | Under the faults |
+|---|---|---|
+| 10 s | 13.3 s | No lease expired in 22 minutes; each always had 6.7 s left. In another 12 minutes, no session was lost and no request failed |
+| 3 s | 5.9 s | In runs of 22 and 32 minutes, the links caused no expiry: the longest gap between two renewals was 2.4 s, and a lease had as little as 67 ms left. Leases did expire during 90 s in which the overloaded host made every region change leaders |
+
 ## Unencrypted records
 
 The test that sends unencrypted records to an open session failed in 22 of 100 runs, and passed otherwise only because the payload overtook them. The

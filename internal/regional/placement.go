@@ -35,7 +35,7 @@ const (
 	handoverRetryDelay = 10 * time.Second
 )
 
-// placement moves a group's leadership off a slow machine (docs/operating/steering.md).
+// placement moves a group's leadership off a slow machine (docs/design/steering.md).
 type placement struct {
 	environment actor.Environment
 	member      *replication.Member

@@ -168,7 +168,7 @@ func testIdentityLimits(t *testing.T, c *testCluster) {
 	require.Contains(t, cli.runFailingCommand(exitResourceExhausted, "get", "us-east/limited"), "max_connections")
 }
 
-// testAuthorityRotation follows the procedure of docs/operating/configuration.md.
+// testAuthorityRotation follows the procedure of docs/operating/certificates.md.
 func testAuthorityRotation(t *testing.T, c *testCluster) {
 	cli, liveDirectory, newDirectory := c.newCLI(usEast), c.CertificateDirectory(), t.TempDir()
 	oldIdentityCLI := c.newIdentityCLI("reader")

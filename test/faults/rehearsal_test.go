@@ -1,6 +1,6 @@
 package main
 
-// The steps in this file are those of docs/operating/deployment.md and docs/operating/runbook.md.
+// The steps in this file are those of the procedures in docs/operating.
 
 import (
 	"fmt"

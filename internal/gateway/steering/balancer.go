@@ -8,7 +8,7 @@
 //     a gateway with more than its share of the load passes on whole machines (plan.go).
 //
 // A redirect is only advice. The client keeps its connection until the new one works, and no
-// guarantee depends on where it is connected. docs/operating/steering.md describes the rules for operators.
+// guarantee depends on where it is connected. docs/design/steering.md describes the rules.
 package steering
 
 import (
