@@ -71,3 +71,17 @@ also fails one operation in 25.
   directed test catches that one.
 
 No test has cut the power of a real disk.
+
+## The store by itself
+
+`go test -run '^$' -bench . -benchtime 0.7s ./internal/consensus/storage`, on a shared 32-vCPU AMD EPYC virtual machine with Linux
+6.18, ext4 and a virtual disk with a write-back cache. Each cell is the range of three runs.
+
+| Append | p50, ms | p99, ms |
+|---|---|---|
+| 4 KiB | 0.10-0.15 | 0.32-0.51 |
+| 64 KiB | 0.14-0.21 | 0.48-0.74 |
+| 4 KiB, no spare segment | 0.24-0.25 | 0.62-1.1 |
+| 4 KiB, during continuous 64 MiB snapshots | 0.18-0.32 | 0.59-4.2 |
+
+Snapshots are written at 200-460 MB/s. A new store opens in 1.7-3.2 ms.
