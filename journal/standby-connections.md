@@ -78,6 +78,22 @@ These runs at the peak have the probe, but not the high descriptors.
 The slowest acquire of a planned restart comes 2 to 3 s after the signal, and each kill has a second rise of 100 to 200 ms at that time. The handshakes of redirects and of new standbys fall into
 those seconds, and so does the server's return. No run separates them. A lower rate of handshakes is the next thing to try, at the price of a longer time without a standby.
 
+## An earlier activation
+
+A log of each activation and of each slow acquire in `leader-freeze` showed who is slowest. The new leader serves after about 270 ms, and the backlog then saturates clients and servers for over 100 ms.
+The frozen gateway's clients suspected it after 250 ms, so their timers, activations (up to 76 ms) and repeated requests all fell into that period.
+
+The 150 ms for a `PING` were [chosen against storms of handshakes](failover-time.md#the-client), and an activation has none. It now starts after 50 ms, and a dial still after 150.
+Alternating runs at a tenth of the peak on five busy CPUs, with three faults each:
+
+| ms | After 150 ms | After 50 ms |
+|---|---|---|
+| Slowest acquire | 360, 377, 360; 393, 426, 426 | 328, 344, 328; 377, 328, 344 |
+| Gap | 303, 279, 275; 299, 347, 358 | 269, 288, 266; 270, 287, 247 |
+| New connections in the run | 435; 509 | 595; 661 |
+
+The gap depends only on the election, so its difference shows the noise. The price is that a gateway which stalls for 150 to 250 ms now loses its active clients, until steering returns them.
+
 ## Slow endpoints
 
 A pass waited for all lookups, so one name that never resolved delayed each reconnection by 5 s. It now waits 50 ms, and reads the known addresses again before each attempt. Not waiting at all would dial

@@ -17,6 +17,8 @@ const (
 	// is dialed. A gateway that has answered one slowly is busy: for busyDuration,
 	// it gets twice that delay, up to maxPingTimeout.
 	minPingTimeout = 150 * time.Millisecond
+	// standbyPingTimeout replaces minPingTimeout for the activation of a standby, which costs no handshake.
+	standbyPingTimeout = 50 * time.Millisecond
 	maxPingTimeout = 2 * time.Second
 	busyDuration   = 5 * time.Second
 	// disconnectTimeout is the further inactivity after which the connection is
@@ -47,7 +49,7 @@ type liveness struct {
 	hasPingedForAnswer bool
 	// pingedAt is when the state last became livenessPinging.
 	pingedAt clock.Instant
-	// busyPingTimeout replaces minPingTimeout until busyUntil.
+	// busyPingTimeout is the least timeout until busyUntil.
 	busyPingTimeout time.Duration
 	busyUntil       clock.Instant
 	// cancelDial, if set, ends the search for this connection's replacement.
@@ -85,7 +87,7 @@ func (l *liveness) recordReceive(now clock.Instant, hasAnswer, isResponseExpecte
 }
 
 func (l *liveness) finishPing(now clock.Instant) {
-	if timeout := 2 * now.Sub(l.pingedAt); timeout > minPingTimeout {
+	if timeout := 2 * now.Sub(l.pingedAt); timeout > standbyPingTimeout {
 		l.busyPingTimeout, l.busyUntil = min(timeout, maxPingTimeout), now.Add(busyDuration)
 	}
 	if l.cancelDial != nil {
@@ -94,11 +96,15 @@ func (l *liveness) finishPing(now clock.Instant) {
 	}
 }
 
-func (l *liveness) startPing(now clock.Instant) {
-	l.state, l.pingedAt, l.deadline = livenessPinging, now, now.Add(minPingTimeout)
-	if now < l.busyUntil {
-		l.deadline = now.Add(l.busyPingTimeout)
+func (l *liveness) startPing(now clock.Instant, hasStandby bool) {
+	timeout := minPingTimeout
+	if hasStandby {
+		timeout = standbyPingTimeout
 	}
+	if now < l.busyUntil {
+		timeout = max(timeout, l.busyPingTimeout)
+	}
+	l.state, l.pingedAt, l.deadline = livenessPinging, now, now.Add(timeout)
 }
 
 func (l *liveness) getNextDeadline() clock.Instant {
@@ -121,7 +127,7 @@ func (l *Link) CheckLiveness() {
 	needsPing := l.connection.sequence.CheckTimeout(now)
 	l.connection.sendDueRepeat(now)
 	if health.state == livenessAwaiting && now >= health.deadline {
-		health.startPing(now)
+		health.startPing(now, l.standby.connection != nil && l.standby.isReady)
 		needsPing = true
 	}
 	if needsPing {
@@ -134,6 +140,9 @@ func (l *Link) CheckLiveness() {
 	case livenessIdle, livenessAwaiting:
 	case livenessPinging:
 		health.state, health.deadline = livenessSuspect, now.Add(disconnectTimeout)
+		if dialAt := time.Now().Add(minPingTimeout - now.Sub(health.pingedAt)); dialAt.After(l.nextDialAt) {
+			l.nextDialAt = dialAt
+		}
 		l.startDialing()
 	case livenessSuspect:
 		l.dropConnection(fmt.Errorf("no response to PING for more than %s", disconnectTimeout))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
@@ -34,6 +35,36 @@ func TestFailoverTakesNoHandshake(t *testing.T) {
 				time.Sleep(time.Minute)
 				f.requireGateways(l, "1 2")
 			})
+		})
+	}
+}
+
+// advanceLink moves the core's clock, which synctest does not control, along with the bubble's.
+func advanceLink(l *Link, duration time.Duration) {
+	time.Sleep(duration)
+	updateLink(l, func() {
+		core := l.core.(*clientcore.Core)
+		core.Advance(core.Now().Add(duration))
+		l.CheckLiveness()
+		l.Flush()
+	})
+}
+
+func TestFrozenGatewayIsLeftEarlyOnlyForAStandby(t *testing.T) {
+	for state, expected := range map[gatewayState][2]string{gatewayHealthy: {"1 -1", "1 -1"}, gatewayDegraded: {"0 1", "2 1"}, gatewayKilled: {"0 -1", "2 -1"}} {
+		runWithFixture(t, func(f *fixture) {
+			l := f.connectWithStandby()
+			f.setState(0, gatewayFrozen)
+			f.setState(1, state)
+			updateLink(l, func() {
+				l.core.SendPing()
+				l.Flush()
+			})
+			advanceLink(l, pingDelay)
+			advanceLink(l, standbyPingTimeout)
+			f.requireGateways(l, expected[0])
+			advanceLink(l, minPingTimeout-standbyPingTimeout)
+			f.requireGateways(l, expected[1])
 		})
 	}
 }

@@ -39,6 +39,11 @@ final class Connection {
 
     /** Runs after the connection has closed, become suspect or recovered. */
     void handleStateChange();
+
+    /** Returns whether a standby could replace the connection. */
+    default boolean hasReadyStandby() {
+      return false;
+    }
   }
 
   final SocketAddress address;
@@ -197,6 +202,10 @@ final class Connection {
   void sendPing() {
     unansweredPingCount++;
     sendRequest(PING);
+  }
+
+  boolean hasReadyStandby() {
+    return listener != null && listener.hasReadyStandby();
   }
 
   void reportStateChange() {

@@ -2,6 +2,7 @@ package io.github.cinderholt.meridian.internal.link;
 
 import io.github.cinderholt.meridian.CallOptions;
 import io.github.cinderholt.meridian.ClientConfig;
+import io.github.cinderholt.meridian.internal.core.BootClock;
 import io.github.cinderholt.meridian.internal.core.Channel;
 import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
@@ -111,6 +112,11 @@ public final class Link implements Connection.Listener {
     }
   }
 
+  @Override
+  public boolean hasReadyStandby() {
+    return standby.hasReadyConnection();
+  }
+
   private void replaceConnection(long delayMs) {
     startSearch("", this::adoptConnection, error -> handleFailedPass(error, delayMs));
   }
@@ -177,6 +183,8 @@ public final class Link implements Connection.Listener {
   private void startSearch(
       String endpoint, Consumer<Connection> onSuccess, Consumer<Throwable> onFailure) {
     Connection taken = standby.take(endpoint);
+    boolean isEarly = taken != null && connection != null && connection.isSuspect();
+    long dialAt = BootClock.now() + (isEarly ? LivenessMonitor.DIAL_DELAY_MS : 0);
     Pass.Options options =
         new Pass.Options(
             endpoint.isEmpty() ? config.endpoints() : List.of(endpoint),
@@ -191,6 +199,7 @@ public final class Link implements Connection.Listener {
           if (taken != null && !endpoint.isEmpty()) {
             throw new IOException("the named gateway is slow or degraded");
           }
+          Thread.sleep(Math.max(dialAt - BootClock.now(), 0));
           return dialer.dialAnyAddress(options);
         },
         onSuccess,

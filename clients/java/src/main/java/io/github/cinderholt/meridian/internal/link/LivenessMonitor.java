@@ -19,6 +19,12 @@ final class LivenessMonitor {
    */
   private static final int MIN_TIMEOUT_TICKS = 3;
 
+  /** Replaces that least timeout for the activation of a standby, which costs no handshake. */
+  private static final int STANDBY_TIMEOUT_TICKS = 1;
+
+  /** After such an activation has started, a dial still waits for the rest of the least timeout. */
+  static final long DIAL_DELAY_MS = (MIN_TIMEOUT_TICKS - STANDBY_TIMEOUT_TICKS) * TICK_MS;
+
   private static final int MAX_TIMEOUT_TICKS = 40;
   private static final int SUSPECT_TICKS = 80;
   private static final long BUSY_DURATION_MS = 5000;
@@ -118,7 +124,7 @@ final class LivenessMonitor {
       connection.sendPing();
     }
     if (unresponsiveTicks == PING_TICKS && BootClock.now() >= busyUntil) {
-      timeoutTicks = MIN_TIMEOUT_TICKS;
+      timeoutTicks = connection.hasReadyStandby() ? STANDBY_TIMEOUT_TICKS : MIN_TIMEOUT_TICKS;
     }
     if (connection.checkDatagramTimeout()
         || unresponsiveTicks == PING_TICKS

@@ -99,10 +99,13 @@ final class StandbyKeeper implements Connection.Listener {
     return true;
   }
 
+  boolean hasReadyConnection() {
+    return connection != null && isReady;
+  }
+
   /** Returns the standby for activation if it is at {@code endpoint} or that is empty, or null. */
   Connection take(String endpoint) {
-    if (connection == null
-        || !isReady
+    if (!hasReadyConnection()
         || !endpoint.isEmpty() && !Addresses.isNamedBy(connection.address, endpoint)) {
       return null;
     }
