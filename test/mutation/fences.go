@@ -68,4 +68,14 @@ func init() {
 		{"log-repeated-record", logFilter, "case offset < f.state.NextOffset:", "case false:"},
 		{"log-missing-record", logFilter, "case offset > f.state.NextOffset:", "case false:"},
 	}...)
+
+	// Without these, a manifest would take a late or repeated write.
+	const manifest, s3Object = "../fence/s3fence/s3fence.go", "../fence/s3fence/object.go"
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"s3-no-retry", s3Object, "input, disableRetries)", "input)"},
+		{"s3-revision", manifest, "stored.Revision++", ""},
+		{"s3-marks", manifest, "stored.Marks.Raise(m.lock, claim)", "claim.Validate(m.lock)"},
+		{"s3-lock", manifest, "case stored.Lock != m.lock:", "case false:"},
+		{"s3-probe", manifest, "return manifest, probeConditions(ctx, manifest.object)", "return manifest, ctx.Err()"},
+	}...)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path"
 	"regexp"
@@ -62,7 +63,12 @@ func runTests(overlayPath string, packages []string, selectedTest string) (strin
 	if selectedTest != "" {
 		arguments = append(arguments, "-run=^"+selectedTest+"$")
 	}
-	output, err := exec.Command("go", append(arguments, packages...)...).CombinedOutput()
+	command := exec.Command("go", append(arguments, packages...)...)
+	if _, err := os.Stat(path.Join(packages[0], "go.mod")); err == nil { // The package is the root of its own module.
+		command = exec.Command("go", arguments...)
+		command.Dir = packages[0]
+	}
+	output, err := command.CombinedOutput()
 	if match := failedTestPattern.FindSubmatch(output); match != nil {
 		return string(match[1]), nil
 	}
