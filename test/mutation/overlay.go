@@ -14,8 +14,12 @@ func (m *mutation) writeOverlay(buildDirectory string) (overlayPath string, err 
 	if err != nil {
 		return "", err
 	}
+	originalPath, err := filepath.Abs(m.getPath(".")) // The tests of another module run in its directory.
+	if err != nil {
+		return "", err
+	}
 	sourcePath, overlayPath := filepath.Join(buildDirectory, "mutated.go"), filepath.Join(buildDirectory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{m.getPath("."): sourcePath}})
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{originalPath: sourcePath}})
 	return overlayPath, errors.Join(err, os.WriteFile(sourcePath, []byte(source), 0o600), os.WriteFile(overlayPath, overlay, 0o600))
 }
 
