@@ -117,8 +117,10 @@ func checkLostResponse(f fixture) {
 // The holder's write fails with a timeout, but reaches the store after its next Advance.
 func checkDelayedWrite(f fixture) {
 	direct, claim := f.createManifest(nil), fence.Claim{Token: 1}
-	_, err := direct.Advance(f.Context(), claim)
-	require.NoError(f, err)
+	for range 2 { // After that, the same claim leaves the marks unchanged.
+		_, err := direct.Advance(f.Context(), claim)
+		require.NoError(f, err)
+	}
 	var delayed *http.Request
 	require.Error(f, f.createManifest(func(request *http.Request) (*http.Response, error) {
 		body, err := io.ReadAll(request.Body)
@@ -127,7 +129,7 @@ func checkDelayedWrite(f fixture) {
 		return nil, errors.Join(errors.New("timeout"), err)
 	}).Update(f.Context(), claim, incrementCount))
 
-	_, err = direct.Advance(f.Context(), claim)
+	_, err := direct.Advance(f.Context(), claim)
 	require.NoError(f, err)
 	response, err := http.DefaultClient.Do(delayed)
 	require.NoError(f, err)
