@@ -116,6 +116,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [A replaced store gives way, and an earlier log stops nobody](replaced-stores.md)
 - [Residual validity, and TTLs that outlast the lease](residual-validity.md)
 - [Two restores that gave two holders](restored-markers-and-memberships.md)
+- [Fencing an S3-compatible store](s3-fence.md)
 - [Safety review of the servers and the client core](safety-review.md)
 - [Scenarios, and what they changed in renewals, planned stops and moves](scenarios.md)
 - [A node counts the voters of its own file before it follows a log](second-global-log.md)
