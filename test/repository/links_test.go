@@ -13,7 +13,6 @@ import (
 var (
 	codeBlockPattern   = regexp.MustCompile("(?s)```.*?```")
 	headingPattern     = regexp.MustCompile(`(?m)^#+ (.+)$`)
-	anchorTagPattern   = regexp.MustCompile(`<a id="([^"]+)">`)
 	punctuationPattern = regexp.MustCompile(`[^\pL\pN_ -]`)
 	// relativeLinkPattern captures the path and the anchor.
 	relativeLinkPattern = regexp.MustCompile(`\]\(([^\s():#]*)(?:#([^\s()]+))?\)`)
@@ -41,9 +40,6 @@ func TestRelativeLinksResolve(t *testing.T) {
 func listAnchors(text string) (anchors []string) {
 	for _, heading := range headingPattern.FindAllStringSubmatch(text, -1) {
 		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-"))
-	}
-	for _, tag := range anchorTagPattern.FindAllStringSubmatch(text, -1) {
-		anchors = append(anchors, tag[1])
 	}
 	return anchors
 }
