@@ -141,6 +141,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The tail at high rates](tail-latency.md)
 - [`fast-takeover` at full size](takeover-at-full-size.md)
 - [Takeovers during maintenance](takeover-during-maintenance.md)
+- [One meaning each for "fence" and "history"](terms-of-recovery.md)
 - [Test tiers, and suites in lanes](test-lanes.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)
 - [An independent check of the trust set and the wait for revocations](trust-set-check.md)
