@@ -163,6 +163,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Thousands of idle Python threads starved the renewals](python-idle-threads-starve-renewals.md)
 - [A KeyboardInterrupt dropped an update of a blocking Python watch](python-interrupted-watch-read.md)
 - [The cleanup and the workers of a lost asyncio campaign outlive its term](python-lost-campaign-workers.md)
+- [Python reported a mass loss after the successor of a `fast` takeover](python-mass-loss-in-a-fast-takeover.md)
 - [The blocking Python client hung in signal handlers and forked children](python-signal-handler-deadlock.md)
 - [Python campaigns outlived their terms](python-stop-notices.md)
 - [A duration that was raised soon after it was lowered](raised-duration.md)

@@ -9,7 +9,8 @@ from typing import Protocol
 from meridian._clock import read_clock, system_random
 from meridian._core.call import Call
 from meridian._core.channel import Channel
-from meridian._core.deadline import Deadline
+from meridian._core.deadline import EXPIRY_MARGIN, Deadline
+from meridian._core.reserved_time import compute_reserved_time
 from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import get_error_reason
@@ -104,6 +105,8 @@ class NamespaceSession:
         self._attach = wire.Attach(nonce=system_random.getrandbits(64), ttl_ms=settings.ttl_ms, label=settings.label)
         self._renew_at = math.inf
         self._extended_at = read_clock()
+        self._longest_validity = self._abandon_at = 0.0
+        """The latter is the deadline without the reserved time."""
         self._notification_count = 0
         self._gap_acquire_ids: set[int] = set()
         """The waiters that were last sent before a gap in the notifications."""
@@ -243,7 +246,10 @@ class NamespaceSession:
         if self.incarnation and self.dependents and is_past_deadline:
             request = wire.Request(operation=wire.OPERATION_ABANDON_SESSION, namespace=self.namespace)
             request.session_id, request.incarnation = self.session_id, self.incarnation
-            self.channel.send_request(request)
+            if (reserved_time := self._abandon_at - read_clock()) > 0:  # The server would take that for the deadline.
+                self.channel.loop.call_later(reserved_time, self.channel.send_request, request)
+            else:
+                self.channel.send_request(request)
 
     def _schedule_maintenance(self) -> None:
         delay = self._renew_at - read_clock() if self.incarnation else self.ttl / RENEWALS_PER_TTL
@@ -257,7 +263,11 @@ class NamespaceSession:
 
     def _extend_deadline(self, sent_at: float, validity_ms: int) -> None:
         self._extended_at = max(self._extended_at, sent_at)
-        self.deadline.extend(sent_at + min(validity_ms / 1000, self.ttl))
+        validity = min(validity_ms / 1000, self.ttl)
+        # The reserved time must not fall with the validities of an isolated region.
+        self._longest_validity = max(self._longest_validity, validity)
+        self._abandon_at = max(self._abandon_at, sent_at + validity - EXPIRY_MARGIN)
+        self.deadline.extend(sent_at + validity - compute_reserved_time(self._longest_validity, read_clock() - sent_at))
 
     def _record_notifications(self, count: int, delivered_count: int) -> None:
         """Takes the server's count from a message that delivers delivered_count notifications, and repairs any gap."""

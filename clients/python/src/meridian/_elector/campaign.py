@@ -7,6 +7,7 @@ from typing import Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
+from meridian._core.reserved_time import current_terms
 from meridian._fork import ForkDetector, create_fork_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
 
@@ -89,10 +90,12 @@ class CampaignState:
         except MeridianError as error:
             self.request_stop(error)
         else:
+            current_terms.add(self.grant)
             self.grant.add_end_callback(self._handle_grant_end)
             self._owner.report_change()
 
     def _handle_grant_end(self, cause: MeridianError) -> None:
+        current_terms.discard(self.grant)
         self._report_stop(cause)
         self._owner.report_change()
 

@@ -1,0 +1,21 @@
+"""Ends grants early if the notices of a mass loss would not fit before the next term."""
+
+import weakref
+
+NOTICE_TIME = 0.0001
+"""The seconds that the stop of one term takes. All terms can be lost together, and one thread runs at a time."""
+UNRESERVED_FRACTION = 0.2
+"""The next term follows a deadline by 0.22 of the validity. Notices may use this part of it."""
+MAX_RESERVED_FRACTION = 0.3
+MIN_REMAINING_FRACTION = 0.4
+"""A response must leave this part of the validity, which covers two renewal intervals."""
+
+current_terms: weakref.WeakSet[object] = weakref.WeakSet()
+"""The grants of all electors of this process."""
+
+
+def compute_reserved_time(validity: float, round_trip: float) -> float:
+    """Returns how long before the end of validity the grants of a namespace session must end."""
+    needed = len(current_terms) * NOTICE_TIME - validity * UNRESERVED_FRACTION
+    spare = validity * (1 - MIN_REMAINING_FRACTION) - round_trip
+    return max(0.0, min(needed, spare, validity * MAX_RESERVED_FRACTION))
