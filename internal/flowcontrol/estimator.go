@@ -29,6 +29,7 @@ type Estimator struct {
 	roundTrips []time.Duration
 	// minRoundTrip is their minimum, which excludes queueing.
 	minRoundTrip time.Duration
+	trend        roundTripTrend
 	// peak is a decaying maximum over the batches that were sent once.
 	peak time.Duration
 	// stall is how long the oldest batch that may still arrive has been unanswered.
@@ -42,6 +43,7 @@ func (e *Estimator) AddRoundTrip(sample time.Duration) {
 	}
 	e.roundTrips = append(e.roundTrips, sample)
 	e.minRoundTrip = slices.Min(e.roundTrips)
+	e.trend.recordSamples(e.roundTrips)
 }
 
 // RoundTrip returns the latest sample, or 0.

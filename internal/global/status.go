@@ -48,6 +48,7 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 		status.UnfencedNodes = v.leader.listUnfencedNodes()
 		state, now := v.promises.State(), v.environment.Now()
 		v.leader.addUnaccountedNodes(status, now)
+		status.Failbacks = v.leader.coordinator.ListFailbacks(state, v.environment.Config(), now)
 		status.UnlistedNodes = v.listUnlistedNodes(now)
 		if !state.IsFrozen() && len(status.UnlistedNodes) == 0 {
 			status.RecoveryRemainingMs = clock.ToMilliseconds(max(v.leader.coordinator.GetRecoveryRemainder(state, v.environment.Config(), now), v.getUnlistedRemainder(now)))

@@ -1720,6 +1720,8 @@ type NodeStatus struct {
 	// Set by a replica: the waits and the grants that have ended in its group.
 	WaitDurations *DurationHistogram `protobuf:"bytes,320,opt,name=wait_durations,json=waitDurations,proto3" json:"wait_durations,omitempty"`
 	HoldDurations *DurationHistogram `protobuf:"bytes,321,opt,name=hold_durations,json=holdDurations,proto3" json:"hold_durations,omitempty"`
+	// Set by the global leader, for each lease.
+	Failbacks     []*FailbackStatus `protobuf:"bytes,340,rep,name=failbacks,proto3" json:"failbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1957,6 +1959,84 @@ func (x *NodeStatus) GetHoldDurations() *DurationHistogram {
 	return nil
 }
 
+func (x *NodeStatus) GetFailbacks() []*FailbackStatus {
+	if x != nil {
+		return x.Failbacks
+	}
+	return nil
+}
+
+// FailbackStatus says when the namespaces with one home group and policy start to return to that group.
+type FailbackStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Policy Policy                 `protobuf:"varint,2,opt,name=policy,proto3,enum=meridian.v1.Policy" json:"policy,omitempty"`
+	// The hold-down passes only while the group renews its lease, and starts again after each interruption.
+	IsRenewing bool `protobuf:"varint,3,opt,name=is_renewing,json=isRenewing,proto3" json:"is_renewing,omitempty"`
+	// The rest of the hold-down.
+	RemainingMs   uint32 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailbackStatus) Reset() {
+	*x = FailbackStatus{}
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailbackStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailbackStatus) ProtoMessage() {}
+
+func (x *FailbackStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailbackStatus.ProtoReflect.Descriptor instead.
+func (*FailbackStatus) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FailbackStatus) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *FailbackStatus) GetPolicy() Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return Policy_POLICY_UNSPECIFIED
+}
+
+func (x *FailbackStatus) GetIsRenewing() bool {
+	if x != nil {
+		return x.IsRenewing
+	}
+	return false
+}
+
+func (x *FailbackStatus) GetRemainingMs() uint32 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
+}
+
 // DurationHistogram has buckets whose upper bounds double, starting at first_bound_ms. The last has no bound.
 type DurationHistogram struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1970,7 +2050,7 @@ type DurationHistogram struct {
 
 func (x *DurationHistogram) Reset() {
 	*x = DurationHistogram{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2062,7 @@ func (x *DurationHistogram) String() string {
 func (*DurationHistogram) ProtoMessage() {}
 
 func (x *DurationHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[23]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2075,7 @@ func (x *DurationHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurationHistogram.ProtoReflect.Descriptor instead.
 func (*DurationHistogram) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DurationHistogram) GetFirstBoundMs() uint32 {
@@ -2034,7 +2114,7 @@ type SteeringStatus struct {
 
 func (x *SteeringStatus) Reset() {
 	*x = SteeringStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2126,7 @@ func (x *SteeringStatus) String() string {
 func (*SteeringStatus) ProtoMessage() {}
 
 func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[24]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2139,7 @@ func (x *SteeringStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteeringStatus.ProtoReflect.Descriptor instead.
 func (*SteeringStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SteeringStatus) GetDegradation() string {
@@ -2100,7 +2180,7 @@ type StateSize struct {
 
 func (x *StateSize) Reset() {
 	*x = StateSize{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2192,7 @@ func (x *StateSize) String() string {
 func (*StateSize) ProtoMessage() {}
 
 func (x *StateSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[25]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2205,7 @@ func (x *StateSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSize.ProtoReflect.Descriptor instead.
 func (*StateSize) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StateSize) GetBytes() uint64 {
@@ -2177,7 +2257,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2269,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[26]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2282,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeDescription) GetNode() string {
@@ -2264,7 +2344,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2356,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[27]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2369,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConsensusStatus) GetState() string {
@@ -2381,7 +2461,7 @@ type LeaseStatus struct {
 
 func (x *LeaseStatus) Reset() {
 	*x = LeaseStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2473,7 @@ func (x *LeaseStatus) String() string {
 func (*LeaseStatus) ProtoMessage() {}
 
 func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[28]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2486,7 @@ func (x *LeaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStatus.ProtoReflect.Descriptor instead.
 func (*LeaseStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaseStatus) GetGroup() string {
@@ -2461,7 +2541,7 @@ type NamespaceStatus struct {
 
 func (x *NamespaceStatus) Reset() {
 	*x = NamespaceStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[29]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2553,7 @@ func (x *NamespaceStatus) String() string {
 func (*NamespaceStatus) ProtoMessage() {}
 
 func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[29]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2566,7 @@ func (x *NamespaceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceStatus.ProtoReflect.Descriptor instead.
 func (*NamespaceStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NamespaceStatus) GetName() string {
@@ -2567,14 +2647,17 @@ type RouteStatus struct {
 	Reachable   bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	RoundTripUs uint32                 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// The node of a third region that carries the traffic while the direct link is unresponsive.
-	Relay         string `protobuf:"bytes,140,opt,name=relay,proto3" json:"relay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relay string `protobuf:"bytes,140,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The median round trip of the last 4 s, and the lowest such median of the last one to two hours.
+	MedianRoundTripUs uint32 `protobuf:"varint,340,opt,name=median_round_trip_us,json=medianRoundTripUs,proto3" json:"median_round_trip_us,omitempty"`
+	BaseRoundTripUs   uint32 `protobuf:"varint,341,opt,name=base_round_trip_us,json=baseRoundTripUs,proto3" json:"base_round_trip_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[30]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2669,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_admin_proto_msgTypes[30]
+	mi := &file_api_meridian_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2682,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_meridian_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RouteStatus) GetGroup() string {
@@ -2642,6 +2725,20 @@ func (x *RouteStatus) GetRelay() string {
 		return x.Relay
 	}
 	return ""
+}
+
+func (x *RouteStatus) GetMedianRoundTripUs() uint32 {
+	if x != nil {
+		return x.MedianRoundTripUs
+	}
+	return 0
+}
+
+func (x *RouteStatus) GetBaseRoundTripUs() uint32 {
+	if x != nil {
+		return x.BaseRoundTripUs
+	}
+	return 0
 }
 
 var File_api_meridian_v1_admin_proto protoreflect.FileDescriptor
@@ -2756,8 +2853,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18F \x03(\v2\x18.meridian.v1.PeerAddressR\rpeerAddresses\";\n" +
 	"\vPeerAddress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xfb\n" +
-	"\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb7\v\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2792,10 +2888,17 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x16latest_cluster_version\x18\xad\x02 \x01(\rR\x14latestClusterVersion\x12&\n" +
 	"\x0edefers_upgrade\x18\xae\x02 \x01(\bR\rdefersUpgrade\x12F\n" +
 	"\x0ewait_durations\x18\xc0\x02 \x01(\v2\x1e.meridian.v1.DurationHistogramR\rwaitDurations\x12F\n" +
-	"\x0ehold_durations\x18\xc1\x02 \x01(\v2\x1e.meridian.v1.DurationHistogramR\rholdDurations\x1a;\n" +
+	"\x0ehold_durations\x18\xc1\x02 \x01(\v2\x1e.meridian.v1.DurationHistogramR\rholdDurations\x12:\n" +
+	"\tfailbacks\x18\xd4\x02 \x03(\v2\x1b.meridian.v1.FailbackStatusR\tfailbacks\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"r\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x97\x01\n" +
+	"\x0eFailbackStatus\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
+	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x1f\n" +
+	"\vis_renewing\x18\x03 \x01(\bR\n" +
+	"isRenewing\x12!\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"r\n" +
 	"\x11DurationHistogram\x12$\n" +
 	"\x0efirst_bound_ms\x18\x01 \x01(\rR\ffirstBoundMs\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\x12\x1f\n" +
@@ -2847,14 +2950,16 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x0esurrendered_ms\x18\x14 \x01(\rR\rsurrenderedMs\x12.\n" +
 	"\x13requests_per_second\x18n \x01(\rR\x11requestsPerSecond\x12C\n" +
 	"\relection_sets\x18Z \x03(\v2\x1e.meridian.v1.ElectionSetStatusR\felectionSets\x12)\n" +
-	"\x10secondary_lag_ms\x18\xd2\x01 \x01(\rR\x0esecondaryLagMs\"\xac\x01\n" +
+	"\x10secondary_lag_ms\x18\xd2\x01 \x01(\rR\x0esecondaryLagMs\"\x8c\x02\n" +
 	"\vRouteStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12\"\n" +
 	"\rround_trip_us\x18\x05 \x01(\rR\vroundTripUs\x12\x15\n" +
-	"\x05relay\x18\x8c\x01 \x01(\tR\x05relay*P\n" +
+	"\x05relay\x18\x8c\x01 \x01(\tR\x05relay\x120\n" +
+	"\x14median_round_trip_us\x18\xd4\x02 \x01(\rR\x11medianRoundTripUs\x12,\n" +
+	"\x12base_round_trip_us\x18\xd5\x02 \x01(\rR\x0fbaseRoundTripUs*P\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fROLE_GATEWAY\x10\x01\x12\x10\n" +
@@ -2875,7 +2980,7 @@ func file_api_meridian_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_api_meridian_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(Role)(0),                  // 0: meridian.v1.Role
 	(*AdminRequest)(nil),       // 1: meridian.v1.AdminRequest
@@ -2901,19 +3006,20 @@ var file_api_meridian_v1_admin_proto_goTypes = []any{
 	(*AdminResponse)(nil),      // 21: meridian.v1.AdminResponse
 	(*PeerAddress)(nil),        // 22: meridian.v1.PeerAddress
 	(*NodeStatus)(nil),         // 23: meridian.v1.NodeStatus
-	(*DurationHistogram)(nil),  // 24: meridian.v1.DurationHistogram
-	(*SteeringStatus)(nil),     // 25: meridian.v1.SteeringStatus
-	(*StateSize)(nil),          // 26: meridian.v1.StateSize
-	(*NodeDescription)(nil),    // 27: meridian.v1.NodeDescription
-	(*ConsensusStatus)(nil),    // 28: meridian.v1.ConsensusStatus
-	(*LeaseStatus)(nil),        // 29: meridian.v1.LeaseStatus
-	(*NamespaceStatus)(nil),    // 30: meridian.v1.NamespaceStatus
-	(*RouteStatus)(nil),        // 31: meridian.v1.RouteStatus
-	nil,                        // 32: meridian.v1.NodeStatus.CountersEntry
-	(Policy)(0),                // 33: meridian.v1.Policy
-	(*HistorySettings)(nil),    // 34: meridian.v1.HistorySettings
-	(*Directory)(nil),          // 35: meridian.v1.Directory
-	(*ElectionSetStatus)(nil),  // 36: meridian.v1.ElectionSetStatus
+	(*FailbackStatus)(nil),     // 24: meridian.v1.FailbackStatus
+	(*DurationHistogram)(nil),  // 25: meridian.v1.DurationHistogram
+	(*SteeringStatus)(nil),     // 26: meridian.v1.SteeringStatus
+	(*StateSize)(nil),          // 27: meridian.v1.StateSize
+	(*NodeDescription)(nil),    // 28: meridian.v1.NodeDescription
+	(*ConsensusStatus)(nil),    // 29: meridian.v1.ConsensusStatus
+	(*LeaseStatus)(nil),        // 30: meridian.v1.LeaseStatus
+	(*NamespaceStatus)(nil),    // 31: meridian.v1.NamespaceStatus
+	(*RouteStatus)(nil),        // 32: meridian.v1.RouteStatus
+	nil,                        // 33: meridian.v1.NodeStatus.CountersEntry
+	(Policy)(0),                // 34: meridian.v1.Policy
+	(*HistorySettings)(nil),    // 35: meridian.v1.HistorySettings
+	(*Directory)(nil),          // 36: meridian.v1.Directory
+	(*ElectionSetStatus)(nil),  // 37: meridian.v1.ElectionSetStatus
 }
 var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.AdminRequest.role:type_name -> meridian.v1.Role
@@ -2936,34 +3042,36 @@ var file_api_meridian_v1_admin_proto_depIdxs = []int32{
 	18, // 17: meridian.v1.AdminRequest.attest_disk_current:type_name -> meridian.v1.AttestDiskCurrent
 	19, // 18: meridian.v1.AdminRequest.attest_stopped:type_name -> meridian.v1.AttestStopped
 	20, // 19: meridian.v1.AdminRequest.finish_upgrade:type_name -> meridian.v1.FinishUpgrade
-	33, // 20: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
-	34, // 21: meridian.v1.CreateNamespace.history:type_name -> meridian.v1.HistorySettings
-	33, // 22: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
-	34, // 23: meridian.v1.SetHistory.history:type_name -> meridian.v1.HistorySettings
-	33, // 24: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
-	35, // 25: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
+	34, // 20: meridian.v1.CreateNamespace.policy:type_name -> meridian.v1.Policy
+	35, // 21: meridian.v1.CreateNamespace.history:type_name -> meridian.v1.HistorySettings
+	34, // 22: meridian.v1.MoveNamespace.policy:type_name -> meridian.v1.Policy
+	35, // 23: meridian.v1.SetHistory.history:type_name -> meridian.v1.HistorySettings
+	34, // 24: meridian.v1.SetDuration.policy:type_name -> meridian.v1.Policy
+	36, // 25: meridian.v1.AdminResponse.directory:type_name -> meridian.v1.Directory
 	23, // 26: meridian.v1.AdminResponse.node_status:type_name -> meridian.v1.NodeStatus
 	22, // 27: meridian.v1.AdminResponse.peer_addresses:type_name -> meridian.v1.PeerAddress
 	0,  // 28: meridian.v1.NodeStatus.role:type_name -> meridian.v1.Role
-	28, // 29: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
-	29, // 30: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
-	30, // 31: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
-	31, // 32: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
-	32, // 33: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
-	27, // 34: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
-	26, // 35: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
-	29, // 36: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
-	25, // 37: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
-	24, // 38: meridian.v1.NodeStatus.wait_durations:type_name -> meridian.v1.DurationHistogram
-	24, // 39: meridian.v1.NodeStatus.hold_durations:type_name -> meridian.v1.DurationHistogram
-	0,  // 40: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
-	33, // 41: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
-	36, // 42: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	29, // 29: meridian.v1.NodeStatus.consensus:type_name -> meridian.v1.ConsensusStatus
+	30, // 30: meridian.v1.NodeStatus.leases:type_name -> meridian.v1.LeaseStatus
+	31, // 31: meridian.v1.NodeStatus.namespaces:type_name -> meridian.v1.NamespaceStatus
+	32, // 32: meridian.v1.NodeStatus.routes:type_name -> meridian.v1.RouteStatus
+	33, // 33: meridian.v1.NodeStatus.counters:type_name -> meridian.v1.NodeStatus.CountersEntry
+	28, // 34: meridian.v1.NodeStatus.topology:type_name -> meridian.v1.NodeDescription
+	27, // 35: meridian.v1.NodeStatus.state_size:type_name -> meridian.v1.StateSize
+	30, // 36: meridian.v1.NodeStatus.promises:type_name -> meridian.v1.LeaseStatus
+	26, // 37: meridian.v1.NodeStatus.steering:type_name -> meridian.v1.SteeringStatus
+	25, // 38: meridian.v1.NodeStatus.wait_durations:type_name -> meridian.v1.DurationHistogram
+	25, // 39: meridian.v1.NodeStatus.hold_durations:type_name -> meridian.v1.DurationHistogram
+	24, // 40: meridian.v1.NodeStatus.failbacks:type_name -> meridian.v1.FailbackStatus
+	34, // 41: meridian.v1.FailbackStatus.policy:type_name -> meridian.v1.Policy
+	0,  // 42: meridian.v1.NodeDescription.roles:type_name -> meridian.v1.Role
+	34, // 43: meridian.v1.LeaseStatus.policy:type_name -> meridian.v1.Policy
+	37, // 44: meridian.v1.NamespaceStatus.election_sets:type_name -> meridian.v1.ElectionSetStatus
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_admin_proto_init() }
@@ -3001,7 +3109,7 @@ func file_api_meridian_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_admin_proto_rawDesc), len(file_api_meridian_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

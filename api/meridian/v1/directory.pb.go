@@ -1249,7 +1249,9 @@ type Namespace struct {
 	// If not 0, the table table_id started as the copy with this Secondary.id. From version 5.
 	ActivatedSecondaryId uint64 `protobuf:"fixed64,211,opt,name=activated_secondary_id,json=activatedSecondaryId,proto3" json:"activated_secondary_id,omitempty"`
 	// Set while the namespace records its grants. From version 5.
-	History       *HistorySettings `protobuf:"bytes,260,opt,name=history,proto3" json:"history,omitempty"`
+	History *HistorySettings `protobuf:"bytes,260,opt,name=history,proto3" json:"history,omitempty"`
+	// For operators only: no decision depends on it. From version 5.
+	LastTakeover  *TakeoverRecord `protobuf:"bytes,340,opt,name=last_takeover,json=lastTakeover,proto3" json:"last_takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1445,6 +1447,86 @@ func (x *Namespace) GetHistory() *HistorySettings {
 	return nil
 }
 
+func (x *Namespace) GetLastTakeover() *TakeoverRecord {
+	if x != nil {
+		return x.LastTakeover
+	}
+	return nil
+}
+
+// TakeoverRecord describes the end of an ownership without a planned move.
+type TakeoverRecord struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SourceGroup string                 `protobuf:"bytes,1,opt,name=source_group,json=sourceGroup,proto3" json:"source_group,omitempty"`
+	// Empty until the namespace has its next owner.
+	DestinationGroup string `protobuf:"bytes,2,opt,name=destination_group,json=destinationGroup,proto3" json:"destination_group,omitempty"`
+	// When it got that owner or, until then, lost the previous one. It is the median of the voters'
+	// wall clocks in seconds since the Unix epoch, or 0 if they had none.
+	TimeSeconds int64 `protobuf:"varint,3,opt,name=time_seconds,json=timeSeconds,proto3" json:"time_seconds,omitempty"`
+	// The next owner started with the secondary's copy, and not with an empty table.
+	KeptRemoteSessions bool `protobuf:"varint,4,opt,name=kept_remote_sessions,json=keptRemoteSessions,proto3" json:"kept_remote_sessions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *TakeoverRecord) Reset() {
+	*x = TakeoverRecord{}
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeoverRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeoverRecord) ProtoMessage() {}
+
+func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
+func (*TakeoverRecord) Descriptor() ([]byte, []int) {
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TakeoverRecord) GetSourceGroup() string {
+	if x != nil {
+		return x.SourceGroup
+	}
+	return ""
+}
+
+func (x *TakeoverRecord) GetDestinationGroup() string {
+	if x != nil {
+		return x.DestinationGroup
+	}
+	return ""
+}
+
+func (x *TakeoverRecord) GetTimeSeconds() int64 {
+	if x != nil {
+		return x.TimeSeconds
+	}
+	return 0
+}
+
+func (x *TakeoverRecord) GetKeptRemoteSessions() bool {
+	if x != nil {
+		return x.KeptRemoteSessions
+	}
+	return false
+}
+
 // Secondary is a group in another region that keeps a copy of a table's remote sessions, for a takeover.
 type Secondary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1459,7 +1541,7 @@ type Secondary struct {
 
 func (x *Secondary) Reset() {
 	*x = Secondary{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1553,7 @@ func (x *Secondary) String() string {
 func (*Secondary) ProtoMessage() {}
 
 func (x *Secondary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[13]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1566,7 @@ func (x *Secondary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secondary.ProtoReflect.Descriptor instead.
 func (*Secondary) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{13}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Secondary) GetGroup() string {
@@ -1528,7 +1610,7 @@ type ResidualValidity struct {
 
 func (x *ResidualValidity) Reset() {
 	*x = ResidualValidity{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1622,7 @@ func (x *ResidualValidity) String() string {
 func (*ResidualValidity) ProtoMessage() {}
 
 func (x *ResidualValidity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[14]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1635,7 @@ func (x *ResidualValidity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResidualValidity.ProtoReflect.Descriptor instead.
 func (*ResidualValidity) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{14}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResidualValidity) GetIndex() uint64 {
@@ -1612,7 +1694,7 @@ type MoveAbort struct {
 
 func (x *MoveAbort) Reset() {
 	*x = MoveAbort{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[15]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1706,7 @@ func (x *MoveAbort) String() string {
 func (*MoveAbort) ProtoMessage() {}
 
 func (x *MoveAbort) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[15]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1719,7 @@ func (x *MoveAbort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveAbort.ProtoReflect.Descriptor instead.
 func (*MoveAbort) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{15}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveAbort) GetMoveId() uint64 {
@@ -1691,7 +1773,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[16]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1785,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_meridian_v1_directory_proto_msgTypes[16]
+	mi := &file_api_meridian_v1_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1798,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{16}
+	return file_api_meridian_v1_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Move) GetId() uint64 {
@@ -1869,7 +1951,7 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12*\n" +
 	"\x11group_start_index\x18\x03 \x01(\x04R\x0fgroupStartIndex\x12\x16\n" +
-	"\x06weight\x18x \x01(\rR\x06weight\"\x91\a\n" +
+	"\x06weight\x18x \x01(\rR\x06weight\"\xd4\a\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12+\n" +
@@ -1900,7 +1982,13 @@ const file_api_meridian_v1_directory_proto_rawDesc = "" +
 	"\x0fsuspended_group\x18\xcb\x01 \x01(\tR\x0esuspendedGroup\x125\n" +
 	"\tsecondary\x18\xd2\x01 \x01(\v2\x16.meridian.v1.SecondaryR\tsecondary\x125\n" +
 	"\x16activated_secondary_id\x18\xd3\x01 \x01(\x06R\x14activatedSecondaryId\x127\n" +
-	"\ahistory\x18\x84\x02 \x01(\v2\x1c.meridian.v1.HistorySettingsR\ahistory\"R\n" +
+	"\ahistory\x18\x84\x02 \x01(\v2\x1c.meridian.v1.HistorySettingsR\ahistory\x12A\n" +
+	"\rlast_takeover\x18\xd4\x02 \x01(\v2\x1b.meridian.v1.TakeoverRecordR\flastTakeover\"\xb5\x01\n" +
+	"\x0eTakeoverRecord\x12!\n" +
+	"\fsource_group\x18\x01 \x01(\tR\vsourceGroup\x12+\n" +
+	"\x11destination_group\x18\x02 \x01(\tR\x10destinationGroup\x12!\n" +
+	"\ftime_seconds\x18\x03 \x01(\x03R\vtimeSeconds\x120\n" +
+	"\x14kept_remote_sessions\x18\x04 \x01(\bR\x12keptRemoteSessions\"R\n" +
 	"\tSecondary\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
@@ -1960,7 +2048,7 @@ func file_api_meridian_v1_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_api_meridian_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_meridian_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_meridian_v1_directory_proto_goTypes = []any{
 	(Policy)(0),              // 0: meridian.v1.Policy
 	(AbortCause)(0),          // 1: meridian.v1.AbortCause
@@ -1977,11 +2065,12 @@ var file_api_meridian_v1_directory_proto_goTypes = []any{
 	(*AcceptorSet)(nil),      // 12: meridian.v1.AcceptorSet
 	(*Acceptor)(nil),         // 13: meridian.v1.Acceptor
 	(*Namespace)(nil),        // 14: meridian.v1.Namespace
-	(*Secondary)(nil),        // 15: meridian.v1.Secondary
-	(*ResidualValidity)(nil), // 16: meridian.v1.ResidualValidity
-	(*MoveAbort)(nil),        // 17: meridian.v1.MoveAbort
-	(*Move)(nil),             // 18: meridian.v1.Move
-	(*HistorySettings)(nil),  // 19: meridian.v1.HistorySettings
+	(*TakeoverRecord)(nil),   // 15: meridian.v1.TakeoverRecord
+	(*Secondary)(nil),        // 16: meridian.v1.Secondary
+	(*ResidualValidity)(nil), // 17: meridian.v1.ResidualValidity
+	(*MoveAbort)(nil),        // 18: meridian.v1.MoveAbort
+	(*Move)(nil),             // 19: meridian.v1.Move
+	(*HistorySettings)(nil),  // 20: meridian.v1.HistorySettings
 }
 var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	6,  // 0: meridian.v1.Directory.voters:type_name -> meridian.v1.Voter
@@ -1990,7 +2079,7 @@ var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	3,  // 3: meridian.v1.Directory.ancestors:type_name -> meridian.v1.Branch
 	4,  // 4: meridian.v1.Directory.recovery:type_name -> meridian.v1.Recovery
 	8,  // 5: meridian.v1.Directory.voter_members:type_name -> meridian.v1.GroupMembers
-	16, // 6: meridian.v1.Directory.long_prefix_validity:type_name -> meridian.v1.ResidualValidity
+	17, // 6: meridian.v1.Directory.long_prefix_validity:type_name -> meridian.v1.ResidualValidity
 	5,  // 7: meridian.v1.Recovery.groups:type_name -> meridian.v1.RecoveryGroup
 	0,  // 8: meridian.v1.RecoveryGroup.running_policies:type_name -> meridian.v1.Policy
 	10, // 9: meridian.v1.Group.leases:type_name -> meridian.v1.Lease
@@ -2002,19 +2091,20 @@ var file_api_meridian_v1_directory_proto_depIdxs = []int32{
 	12, // 15: meridian.v1.LeaseTerms.regions:type_name -> meridian.v1.AcceptorSet
 	13, // 16: meridian.v1.AcceptorSet.acceptors:type_name -> meridian.v1.Acceptor
 	0,  // 17: meridian.v1.Namespace.policy:type_name -> meridian.v1.Policy
-	18, // 18: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
-	17, // 19: meridian.v1.Namespace.last_abort:type_name -> meridian.v1.MoveAbort
-	16, // 20: meridian.v1.Namespace.residual_validity:type_name -> meridian.v1.ResidualValidity
-	15, // 21: meridian.v1.Namespace.secondary:type_name -> meridian.v1.Secondary
-	19, // 22: meridian.v1.Namespace.history:type_name -> meridian.v1.HistorySettings
-	0,  // 23: meridian.v1.ResidualValidity.source_policy:type_name -> meridian.v1.Policy
-	1,  // 24: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
-	0,  // 25: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 18: meridian.v1.Namespace.move:type_name -> meridian.v1.Move
+	18, // 19: meridian.v1.Namespace.last_abort:type_name -> meridian.v1.MoveAbort
+	17, // 20: meridian.v1.Namespace.residual_validity:type_name -> meridian.v1.ResidualValidity
+	16, // 21: meridian.v1.Namespace.secondary:type_name -> meridian.v1.Secondary
+	20, // 22: meridian.v1.Namespace.history:type_name -> meridian.v1.HistorySettings
+	15, // 23: meridian.v1.Namespace.last_takeover:type_name -> meridian.v1.TakeoverRecord
+	0,  // 24: meridian.v1.ResidualValidity.source_policy:type_name -> meridian.v1.Policy
+	1,  // 25: meridian.v1.MoveAbort.cause:type_name -> meridian.v1.AbortCause
+	0,  // 26: meridian.v1.Move.policy:type_name -> meridian.v1.Policy
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_meridian_v1_directory_proto_init() }
@@ -2029,7 +2119,7 @@ func file_api_meridian_v1_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_meridian_v1_directory_proto_rawDesc), len(file_api_meridian_v1_directory_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,12 +64,16 @@ func (r *Router) answerStatusQuery(query *meridianv1.GetNodeStatus) *meridianv1.
 		},
 	}
 	for _, group := range r.groups {
+		median, base := group.flow.GetRoundTripTrend()
 		status.Routes = append(status.Routes, &meridianv1.RouteStatus{
 			Group:       group.name,
 			Region:      group.region,
 			Leader:      group.leader,
 			Reachable:   group.leader != "",
 			RoundTripUs: uint32(group.flow.RoundTrip().Microseconds()),
+
+			MedianRoundTripUs: uint32(median.Microseconds()),
+			BaseRoundTripUs:   uint32(base.Microseconds()),
 		})
 	}
 	for _, node := range r.environment.Config().Nodes {

@@ -51,6 +51,7 @@ func (t *transition) assignEmptyTable(namespace *meridianv1.Namespace, group str
 	namespace.Group, namespace.SuspendedGroup, namespace.LeaseOverrunMs = group, "", 0
 	namespace.HomeGroup, namespace.Secondary, namespace.ActivatedSecondaryId = cmp.Or(namespace.HomeGroup, group), nil, 0
 	namespace.TableId, namespace.Imported = uint64(t.index), false // Guard TABLE_ID.
+	t.completeTakeoverRecord(namespace)
 	return nil
 }
 
@@ -63,6 +64,7 @@ func clearOwner(namespace *meridianv1.Namespace) {
 			return
 		}
 		namespace.Deleted, namespace.HomeGroup, namespace.FailoverRegions, namespace.History = true, "", nil, nil
+		namespace.LastTakeover = nil
 	}
 	namespace.Group, namespace.Move, namespace.LastAbort = "", nil, nil
 }

@@ -59,6 +59,7 @@ func (t *transition) recordLeaseEnd(namespace *meridianv1.Namespace) {
 // endOwnership takes namespace from an owner whose lease has expired.
 func (t *transition) endOwnership(namespace *meridianv1.Namespace) {
 	t.recordLeaseEnd(namespace)
+	t.startTakeoverRecord(namespace)
 	cancelConditionalDeletion(namespace)
 	if namespace.ResidualValidity != nil && !isDeleting(namespace) && t.observesResidualValidity(namespace.Group) { // Guard RESUME_UPGRADED.
 		namespace.SuspendedGroup = namespace.Group
@@ -87,7 +88,7 @@ func (s *State) checkResumption(namespace *meridianv1.Namespace, report *peerpb.
 func (t *transition) resumeNamespace(namespace *meridianv1.Namespace) *Rejection {
 	rejection := t.passTokenRange(namespace)
 	if rejection == nil {
-		namespace.Group, namespace.SuspendedGroup = namespace.SuspendedGroup, ""
+		namespace.Group, namespace.SuspendedGroup, namespace.LastTakeover = namespace.SuspendedGroup, "", nil
 	}
 	return rejection
 }

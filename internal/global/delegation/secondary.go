@@ -83,6 +83,7 @@ func (t *transition) activateSecondary(namespace *meridianv1.Namespace) *Rejecti
 	namespace.Group, namespace.SuspendedGroup = namespace.Secondary.Group, ""
 	namespace.TableId, namespace.Imported = uint64(t.index), true
 	namespace.ActivatedSecondaryId, namespace.Secondary = namespace.Secondary.Id, nil
+	t.completeTakeoverRecord(namespace)
 	return nil
 }
 

@@ -108,6 +108,8 @@ type transition struct {
 	index         protocol.DirectoryIndex
 	transferredTo []LeaseID
 	steps         []*Command
+	// wallClock is the command's, in Unix nanoseconds, or 0.
+	wallClock int64
 	// clockToken is the command's wall clock as a token, or 0.
 	clockToken protocol.Token
 	// tokenSupply is measured when the command first needs it.
@@ -121,7 +123,7 @@ func (s *State) Apply(index uint64, command *Command) Result {
 	if rejection := s.checkUnfrozen(command); rejection != nil {
 		return Result{State: s, Rejection: rejection}
 	}
-	t := transition{index: protocol.DirectoryIndex(index), clockToken: s.getClockToken(command.WallClock)}
+	t := transition{index: protocol.DirectoryIndex(index), wallClock: command.WallClock, clockToken: s.getClockToken(command.WallClock)}
 	t.copyState(s, command)
 	if rejection := t.applyCommand(command); rejection != nil {
 		return Result{State: s, Rejection: rejection}
