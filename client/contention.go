@@ -8,7 +8,6 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -27,36 +26,8 @@ func (c *Client) MeasureContention(ctx context.Context, namespace string, interv
 	readPage := func(query *meridianv1.ContentionQuery, pageToken string) (*meridianv1.ListPage, error) {
 		return c.newPageReader(ctx, namespace, &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_CONTENTION, Contention: query}, options)(pageToken)
 	}
-	page, err := readPage(&meridianv1.ContentionQuery{WindowMs: clock.ToMilliseconds(interval + protocol.DefaultSamplingWindow)}, "")
-	if err != nil {
-		return nil, c.explainContentionError(ctx, err)
-	}
-	select {
-	case <-time.After(interval):
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-
-	query := &meridianv1.ContentionQuery{Cursor: page.GetContention().GetCursor()}
-	report, locksByName := &ContentionReport{}, map[string]*meridianv1.LockContention{}
-	for pageToken, isFirst := "", true; isFirst || pageToken != ""; pageToken, isFirst = page.GetNextPageToken(), false {
-		if page, err = readPage(query, pageToken); err != nil {
-			return nil, err
-		}
-		part := page.GetContention()
-		if isFirst {
-			report.Cursor, report.IntervalUs, report.Sources = part.GetCursor(), part.GetIntervalUs(), part.GetSources()
-		}
-		for _, lock := range part.GetLocks() {
-			if known := locksByName[lock.Name]; known != nil {
-				known.MaxWaitUs = max(known.MaxWaitUs, lock.MaxWaitUs)
-			} else {
-				locksByName[lock.Name], report.Locks = lock, append(report.Locks, lock)
-			}
-		}
-	}
-	slices.SortFunc(report.Locks, protocol.CompareByQueue)
-	return report, nil
+	report, err := protocol.MeasureContention(ctx, readPage, interval)
+	return report, c.explainContentionError(ctx, err)
 }
 
 // explainContentionError names the missing capability, because a 0.6.0 gateway reports only an unknown field.

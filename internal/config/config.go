@@ -108,8 +108,13 @@ type Node struct {
 
 // GetRedirectAddress returns where other gateways send clients for this one. A gateway that
 // listens on all interfaces is reached at the host of its PeerAddress.
-func (n *Node) GetRedirectAddress() string {
-	host, port, _ := net.SplitHostPort(n.ClientAddress)
+func (n *Node) GetRedirectAddress() string { return n.resolveListenAddress(n.ClientAddress) }
+
+// GetPageAddress is GetRedirectAddress for the status page. It requires an HTTPAddress.
+func (n *Node) GetPageAddress() string { return n.resolveListenAddress(n.HTTPAddress) }
+
+func (n *Node) resolveListenAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		host, _, _ = net.SplitHostPort(n.PeerAddress)
 	}

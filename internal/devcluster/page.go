@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/observability/webui"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
@@ -33,6 +34,7 @@ func (c *Cluster) ServePage(ctx context.Context) (pageURL string, stopServing fu
 	if err != nil {
 		return "", nil, err
 	}
+	domain := fmt.Sprintf("localhost:%d", listener.Addr().(*net.TCPAddr).Port)
 	transport := &http.Transport{TLSClientConfig: credentials.DialConfig(""), DisableKeepAlives: true}
 	forwardRequest := func(writer http.ResponseWriter, request *http.Request) {
 		gatewayURL, err := c.selectPageGateway(request.Host)
@@ -42,7 +44,10 @@ func (c *Cluster) ServePage(ctx context.Context) (pageURL string, stopServing fu
 		}
 		proxy := httputil.ReverseProxy{
 			Transport: transport,
-			Rewrite:   func(forwarded *httputil.ProxyRequest) { forwarded.SetURL(gatewayURL) },
+			Rewrite: func(forwarded *httputil.ProxyRequest) {
+				forwarded.SetURL(gatewayURL)
+				forwarded.Out.Header.Set(webui.NodeDomainHeader, domain)
+			},
 			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
 				http.Error(writer, "the gateway does not answer: "+err.Error(), http.StatusBadGateway)
 			},
@@ -54,7 +59,7 @@ func (c *Cluster) ServePage(ctx context.Context) (pageURL string, stopServing fu
 	routes.HandleFunc("GET /static/{file}", forwardRequest)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
-	return fmt.Sprintf("http://localhost:%d/", listener.Addr().(*net.TCPAddr).Port), func() { server.Close() }, nil
+	return "http://" + domain + "/", func() { server.Close() }, nil
 }
 
 // selectPageGateway rejects other hosts, which another site could bind to the loopback address.

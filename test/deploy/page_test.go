@@ -94,7 +94,7 @@ func checkRefreshThroughPartition(page *browser, cluster *devcluster.Cluster) {
 	page.waitForText("#summary", `(?s)Critical.*1 unreachable region \(sa-east\)`)
 	page.requireValue("draft,50,true,eu-central", userState)
 
-	page.requireValue("", `[...document.querySelectorAll("body *")].filter(element => element.getBoundingClientRect().right > 390).map(element => element.outerHTML)`)
+	page.requireWidth(390)
 	page.saveScreenshots("narrow")
 	page.runActions(chromedp.EmulateViewport(1280, 700))
 	page.saveScreenshots("wide")
@@ -112,4 +112,6 @@ func checkUnresponsiveGateway(page *browser, cluster *devcluster.Cluster) {
 	page.waitForText("#stale", notice)
 	page.requireValue("0,Out of date · Meridian", `scrollTo(0, 500), [$("#stale").getBoundingClientRect().top, document.title]`)
 	page.saveScreenshots("stale")
+	page.followLink("#stale", "us-east-2")
+	page.waitForText("#summary", "As seen by gateway us-east-2")
 }

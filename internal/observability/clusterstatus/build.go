@@ -18,11 +18,12 @@ func BuildReport(ctx context.Context, source Source) (*Report, error) {
 		return nil, err
 	}
 	b := builder{
-		observation:   observed,
-		isReachable:   map[string]bool{},
-		isWarned:      map[warningKey]bool{},
-		warningCounts: map[string]int{},
-		leaders:       map[string]*meridianv1.NodeStatus{},
+		observation:     observed,
+		afterRegionLoss: map[string]availability{},
+		isReachable:     map[string]bool{},
+		isWarned:        map[warningKey]bool{},
+		warningCounts:   map[string]int{},
+		leaders:         map[string]*meridianv1.NodeStatus{},
 		report: &Report{
 			Gateway:              observed.gateway.GetNode(),
 			GatewayRegion:        observed.gateway.GetRegion(),
@@ -33,6 +34,7 @@ func BuildReport(ctx context.Context, source Source) (*Report, error) {
 			Releases:             observed.listReleases(),
 			// Empty lists are [] in JSON, never null.
 			Groups: []Group{}, Links: []Link{}, Namespaces: []Namespace{}, Warnings: []Warning{}, Risks: []Risk{}, ElectionSets: []ElectionSet{},
+			Takeovers: []TakeoverEvent{},
 		},
 	}
 	b.addRegions()
@@ -40,6 +42,7 @@ func BuildReport(ctx context.Context, source Source) (*Report, error) {
 	b.current = b.predictAvailability(func(Member) bool { return false })
 	b.addLinks()
 	b.addNamespaces()
+	b.addTakeoverEvents()
 	b.addWarnings()
 	b.addRisks()
 	b.addSummary()
@@ -50,8 +53,9 @@ func BuildReport(ctx context.Context, source Source) (*Report, error) {
 
 type builder struct {
 	*observation
-	report  *Report
-	current availability
+	report          *Report
+	current         availability
+	afterRegionLoss map[string]availability
 	// isReachable is indexed by region.
 	isReachable map[string]bool
 	// leaders is indexed by group. The value is nil for a group without a leader.
@@ -68,6 +72,9 @@ func (b *builder) addRegions() {
 	}
 	for _, node := range b.gateway.GetTopology() {
 		b.isReachable[node.Region] = b.isReachable[node.Region] || hasAnswered[node.Node]
+		if b.getGatewayStatus(node.Node) != nil {
+			b.report.ReachableGateways = append(b.report.ReachableGateways, node.Node)
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.isReachable)) {
 		b.report.Regions = append(b.report.Regions, Region{Name: name, Reachable: b.isReachable[name]})
@@ -162,30 +169,4 @@ func (b *builder) describeMember(node *meridianv1.NodeDescription, status *merid
 		member.State = MemberDestroyed
 	}
 	return member
-}
-
-// addLinks takes each region's routes from the gateway that reaches the most groups.
-func (b *builder) addLinks() {
-	for _, region := range b.report.Regions {
-		var routes []*meridianv1.RouteStatus
-		for _, node := range b.gateway.GetTopology() {
-			if candidate := b.getGatewayStatus(node.Node).GetRoutes(); node.Region == region.Name && (routes == nil || countReachable(candidate) > countReachable(routes)) {
-				routes = candidate
-			}
-		}
-		for _, route := range routes {
-			b.report.Links = append(b.report.Links, Link{
-				FromRegion: region.Name, ToRegion: route.Region, ToGroup: route.Group, Reachable: route.Reachable, RoundTripUs: route.RoundTripUs, Relay: route.Relay,
-			})
-		}
-	}
-}
-
-func countReachable(routes []*meridianv1.RouteStatus) (count int) {
-	for _, route := range routes {
-		if route.Reachable {
-			count++
-		}
-	}
-	return count
 }

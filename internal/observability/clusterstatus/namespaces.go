@@ -58,6 +58,7 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		RequestsPerSecond: table.GetRequestsPerSecond(),
 		MaxTTLMs:          clock.ToMilliseconds(directory.GetMaxTTL(b.directory, namespace)),
 		ResidualValidity:  b.describeResidualValidity(namespace),
+		TakenOverAt:       getTakeoverTime(namespace),
 		Secondary:         b.describeSecondary(namespace, table),
 		OwnerLoss:         b.predictOwnerLoss(namespace),
 	}

@@ -5,6 +5,8 @@
 // in a partition, where it may be stale.
 package clusterstatus
 
+import "time"
+
 // Report describes a cluster. Its JSON form is the output of `status --json`.
 type Report struct {
 	// Healthy is true if there are no warnings.
@@ -26,6 +28,10 @@ type Report struct {
 	Warnings       []Warning     `json:"warnings"`
 	Risks          []Risk        `json:"risks"`
 	ElectionSets   []ElectionSet `json:"election_sets"`
+	// Takeovers lists those of the last hour, and older ones whose namespaces have not returned.
+	Takeovers []TakeoverEvent `json:"takeovers"`
+	// ReachableGateways are the gateways that answered.
+	ReachableGateways []string `json:"-"`
 	// Releases lists the nodes that answered, by the release that they run.
 	Releases []Release `json:"releases"`
 	// UnaddedGroups have running replicas, but are not in the directory.
@@ -116,6 +122,9 @@ type Link struct {
 	ToGroup     string `json:"to_group"`
 	Reachable   bool   `json:"reachable"`
 	RoundTripUs uint32 `json:"round_trip_us"`
+	// BaseRoundTripUs is the lowest round trip of the last hour or two. Slow is set if those of the last seconds are far above it.
+	BaseRoundTripUs uint32 `json:"base_round_trip_us,omitempty"`
+	Slow            bool   `json:"slow,omitempty"`
 	// Relay is the node of a third region that carries the traffic, if any.
 	Relay string `json:"relay,omitempty"`
 }
@@ -159,6 +168,8 @@ type Namespace struct {
 	RequestsPerSecond uint32 `json:"requests_per_second"`
 	// Takeover is set while the owner does not serve.
 	Takeover *Takeover `json:"takeover,omitempty"`
+	// TakenOverAt is the time of the last takeover, if that is known.
+	TakenOverAt time.Time `json:"taken_over_at,omitzero"`
 	// MaxTTLMs is the longest TTL of a new session.
 	MaxTTLMs uint32 `json:"max_ttl_ms"`
 	// HistoryRetentionMs and HistoryMaxSize are set while the namespace records its grants.

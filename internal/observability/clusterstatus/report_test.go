@@ -233,6 +233,7 @@ func TestDiagnoseLockSelectsReason(t *testing.T) {
 	for expectedCode, observed := range map[string]LockObservation{
 		"free":                {State: &meridianv1.LockState{}},
 		"reserved":            {State: &meridianv1.LockState{WaiterCount: 1}},
+		"retained":            {State: &meridianv1.LockState{WaiterCount: 1, RetainedToken: 7}},
 		"holder_ended":        {State: held},
 		"holder_revoked":      {State: held, Holder: &meridianv1.SessionState{TtlMs: 10, ExpiresInMs: 2, Revoked: true}},
 		"holder_not_renewing": {State: held, Holder: &meridianv1.SessionState{TtlMs: 10, ExpiresInMs: 2}},

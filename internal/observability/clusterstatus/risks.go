@@ -40,8 +40,18 @@ func (b *builder) addRisks() {
 		return
 	}
 	for _, region := range b.report.Regions {
-		b.addFailureEffects("region", region.Name, b.predictAvailability(func(member Member) bool { return member.Region == region.Name }), namespaces)
+		b.addFailureEffects("region", region.Name, b.predictRegionLoss(region.Name), namespaces)
 	}
+}
+
+// predictRegionLoss computes the result for each region once.
+func (b *builder) predictRegionLoss(region string) availability {
+	next, isKnown := b.afterRegionLoss[region]
+	if !isKnown {
+		next = b.predictAvailability(func(member Member) bool { return member.Region == region })
+		b.afterRegionLoss[region] = next
+	}
+	return next
 }
 
 // listDistinctNamespaces returns one namespace of each class that any failure affects alike.

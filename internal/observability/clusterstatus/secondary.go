@@ -27,10 +27,15 @@ type OwnerLoss struct {
 	TakeoverMs uint32 `json:"takeover_ms"`
 	// KeepsRemoteHolders says that the holders and waiters of other regions keep their tokens and their order.
 	KeepsRemoteHolders bool `json:"keeps_remote_holders"`
+	// Blocker is set if no takeover could follow. The other fields then apply once it is removed.
+	Blocker Blocker `json:"blocker,omitempty"`
 }
 
 // Describe returns a phrase for a table cell.
 func (l *OwnerLoss) Describe() string {
+	if l.Blocker != "" {
+		return "no takeover, because " + blockerTexts[l.Blocker].cause
+	}
 	if l.KeepsRemoteHolders {
 		return fmt.Sprintf("takeover after %s, with the remote holders", formatCountdown(l.TakeoverMs))
 	}
@@ -66,6 +71,7 @@ func (b *builder) predictOwnerLoss(namespace *meridianv1.Namespace) *OwnerLoss {
 		return nil
 	}
 	loss := &OwnerLoss{KeepsRemoteHolders: b.current.canActivateSecondary(namespace)}
+	loss.Blocker = b.predictRegionLoss(directory.FindGroup(b.directory, namespace.Group).GetRegion()).findBlocker(namespace)
 	loss.TakeoverMs = b.getWaitMilliseconds(directory.GetLeaseTiming(b.directory, namespace.Policy).Duration) + b.getHolderWaitMilliseconds(namespace)
 	if !loss.KeepsRemoteHolders {
 		loss.TakeoverMs = max(loss.TakeoverMs, b.getWaitMilliseconds(directory.GetResidualRemainder(namespace.ResidualValidity)))

@@ -38,7 +38,7 @@ func TestReportShowsWhatTheLossOfAFastOwnerCosts(t *testing.T) {
 		"lagging":     {func(c *fakeCluster) { c.getReplica("b1").Namespaces[0].SecondaryLagMs = 1500 }, "c", withCopy, true},
 		"copying":     {func(c *fakeCluster) { c.directory.Namespaces[1].Secondary.IsComplete = false }, "c (copying)", withoutCopy, false},
 		"none":        {func(c *fakeCluster) { c.directory.Namespaces[1].Secondary = nil }, "none", withoutCopy, false},
-		"unreachable": {func(c *fakeCluster) { c.disconnectNodes("c") }, "c", withoutCopy, false},
+		"unreachable": {func(c *fakeCluster) { c.disconnectNodes("c") }, "c", OwnerLoss{TakeoverMs: 10_000, Blocker: BlockerNoConfirmation}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

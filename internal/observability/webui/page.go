@@ -7,13 +7,16 @@ import (
 	"embed"
 	"html/template"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 	"github.com/cinderholt/meridian/internal/observability/metrics"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 const (
@@ -26,9 +29,9 @@ const (
 var (
 	//go:embed static
 	assets embed.FS
-	//go:embed page.html
-	pageSource   string
-	pageTemplate = template.Must(template.New("page").Funcs(templateFunctions).Parse(pageSource))
+	//go:embed templates
+	templates    embed.FS
+	pageTemplate = template.Must(template.New("page.html").Funcs(templateFunctions).ParseFS(templates, "templates/*"))
 )
 
 // Source queries the cluster with the rights of the caller in the context.
@@ -41,13 +44,14 @@ type Source interface {
 type page struct {
 	source     Source
 	takeSample metrics.Sampler
+	getConfig  func() *config.Config
 	history    trafficHistory
+	sets       setHistory
 }
 
-// NewPage returns the handler of the page. Its query parameter "lock" names a
-// lock to look up.
-func NewPage(source Source, takeSample metrics.Sampler) http.Handler {
-	return &page{source: source, takeSample: takeSample}
+// NewPage returns the handler of the page.
+func NewPage(source Source, takeSample metrics.Sampler, getConfig func() *config.Config) http.Handler {
+	return &page{source: source, takeSample: takeSample, getConfig: getConfig}
 }
 
 // NewAssetHandler returns the handler of the paths under /static/.
@@ -60,11 +64,23 @@ func (p *page) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
 
+	q, err := parseQuery(request.URL.Query())
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
 	defer cancel()
 	var body bytes.Buffer
-	content, err := p.buildView(ctx, request.URL.Query().Get("lock"))
+	content := &view{Query: q, Time: time.Now().UTC()}
+	if q.Namespace == "" {
+		err = p.readCluster(ctx, content)
+	} else {
+		err = p.readNamespace(ctx, content)
+	}
 	if err == nil {
+		content.Sets = p.sets.listSets(content.Report, content.Time)
+		content.OtherGateways = listOtherGateways(p.getConfig(), content.Report, request.Header.Get(NodeDomainHeader), content.Query)
 		err = pageTemplate.Execute(&body, content)
 	}
 	switch {
@@ -78,18 +94,43 @@ func (p *page) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (p *page) buildView(ctx context.Context, lockPath string) (*view, error) {
+func (p *page) readCluster(ctx context.Context, content *view) error {
 	startedAt := time.Now()
 	sample, err := p.takeSample(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	lockPath = lockSource{p.source}.resolvePath(ctx, lockPath)
-	report, diagnosis, err := clusterstatus.BuildReportWithLock(ctx, lockSource{p.source}, lockPath)
-	if err != nil {
-		return nil, err
+	content.LockPath = lockSource{p.source}.resolvePath(ctx, content.Query.Lock)
+	if content.Report, content.Lock, err = clusterstatus.BuildReportWithLock(ctx, lockSource{p.source}, content.LockPath); err != nil {
+		return err
 	}
-	content := &view{Report: report, Time: startedAt.UTC(), LockPath: lockPath, Lock: diagnosis}
-	content.Traffic = p.history.measureTraffic(&trafficSample{takenAt: startedAt, groups: report.Groups, latencies: sample.Latencies})
-	return content, nil
+	content.Traffic = p.history.measureTraffic(&trafficSample{takenAt: startedAt, groups: content.Groups, latencies: sample.Latencies})
+	return nil
+}
+
+// readNamespace reads the report and the contents concurrently, because both wait for timeouts in a partition.
+func (p *page) readNamespace(ctx context.Context, content *view) (err error) {
+	namespace := content.Query.Namespace
+	getReport := sync.OnceValues(func() (*clusterstatus.Report, error) {
+		return clusterstatus.BuildNamespaceReport(ctx, p.source, namespace)
+	})
+	go func() { _, _ = getReport() }() // The last call returns the result.
+	if q := &content.Query; q.Tab == tabLeaders && q.Set == "" {
+		if report, err := getReport(); err == nil {
+			q.Set = findFirstSet(report)
+		}
+	}
+	content.Contents = readContents(ctx, p.source, content.Query)
+	content.Report, err = getReport()
+	return err
+}
+
+// findFirstSet returns "" if report has no election set.
+func findFirstSet(report *clusterstatus.Report) string {
+	for _, set := range report.ElectionSets {
+		if set.Name != protocol.OmittedSetsName {
+			return set.Name
+		}
+	}
+	return ""
 }

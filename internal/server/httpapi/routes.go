@@ -48,7 +48,7 @@ func (s *Server) buildRoutes(queue *decodingQueue) http.Handler {
 		routes.Handle(meridianv1connect.LockServiceWatchPrefixProcedure, limitUnsentOutput(handler))
 		routes.Handle("GET /v1/watch", limitUnsentOutput(s.bindCaller(http.HandlerFunc(s.serveWatch))))
 		routes.Handle("GET /v1/watch-prefix", limitUnsentOutput(s.bindCaller(http.HandlerFunc(s.servePrefixWatch))))
-		routes.Handle("GET /{$}", s.admitReport(s.bindCaller(webui.NewPage(s.service, s.options.TakeSample))))
+		routes.Handle("GET /{$}", s.admitReport(s.bindCaller(webui.NewPage(s.service, s.options.TakeSample, s.options.GetConfig))))
 		routes.Handle("GET /static/{file}", webui.NewAssetHandler())
 	}
 	reflector := grpcreflect.NewStaticReflector(services...)

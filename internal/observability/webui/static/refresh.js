@@ -8,6 +8,7 @@ const maxAgeMs = 7000;
 
 const report = /** @type {HTMLElement} */ (document.querySelector("main"));
 const notice = /** @type {HTMLElement} */ (document.getElementById("stale"));
+const gatewayLinks = /** @type {HTMLElement} */ (document.getElementById("gateways"));
 const ageLabel = /** @type {HTMLElement} */ (document.getElementById("age"));
 let title = document.title;
 // Date.now counts a suspend of this machine, unlike performance.now.
@@ -30,6 +31,7 @@ async function refreshReport() {
       throw new Error(`the response has no report: HTTP status ${response.status}`);
     }
     patchNode(report, nextReport);
+    patchNode(gatewayLinks, page.getElementById("gateways") ?? gatewayLinks);
     title = page.title;
     refreshedAt = Date.now();
     hasFailed = false;

@@ -1,0 +1,42 @@
+package webui
+
+import (
+	"slices"
+
+	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
+)
+
+// NodeDomainHeader is for a reverse proxy that serves the page of each gateway at NODE.DOMAIN. Its value is DOMAIN, with any port.
+const NodeDomainHeader = "Meridian-Node-Domain"
+
+// maxLocalGatewayCount bounds the links to the own region, which may have failed with this gateway.
+const maxLocalGatewayCount = 2
+
+// gatewayLink is the current page on another gateway.
+type gatewayLink struct {
+	Node, URL string
+	region    string
+}
+
+// listOtherGateways returns gateways that have answered for report: first those of its region, then one of each other region.
+func listOtherGateways(configuration *config.Config, report *clusterstatus.Report, nodeDomain string, q query) []gatewayLink {
+	var local, remote []gatewayLink
+	for _, name := range report.ReachableGateways {
+		node := configuration.FindNode(name)
+		if node == nil || node.HTTPAddress == "" || name == report.Gateway {
+			continue
+		}
+		host := node.GetPageAddress()
+		if nodeDomain != "" {
+			host = name + "." + nodeDomain
+		}
+		gateway := gatewayLink{Node: name, URL: "//" + host + q.formatURL(), region: node.Region}
+		if node.Region == report.GatewayRegion {
+			local = append(local, gateway)
+		} else if !slices.ContainsFunc(remote, func(listed gatewayLink) bool { return listed.region == node.Region }) {
+			remote = append(remote, gateway)
+		}
+	}
+	return slices.Concat(truncateSlice(local, maxLocalGatewayCount), remote)
+}
