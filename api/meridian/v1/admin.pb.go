@@ -2338,8 +2338,10 @@ type ConsensusStatus struct {
 	UnverifiedNodes []string `protobuf:"bytes,10,rep,name=unverified_nodes,json=unverifiedNodes,proto3" json:"unverified_nodes,omitempty"`
 	// This member has a log, but so many voters answer without it that the others can elect no leader.
 	HasLostMajority bool `protobuf:"varint,70,opt,name=has_lost_majority,json=hasLostMajority,proto3" json:"has_lost_majority,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the leader: the voters from which it has heard nothing for an election timeout.
+	UnresponsiveVoters []string `protobuf:"bytes,340,rep,name=unresponsive_voters,json=unresponsiveVoters,proto3" json:"unresponsive_voters,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ConsensusStatus) Reset() {
@@ -2447,6 +2449,13 @@ func (x *ConsensusStatus) GetHasLostMajority() bool {
 		return x.HasLostMajority
 	}
 	return false
+}
+
+func (x *ConsensusStatus) GetUnresponsiveVoters() []string {
+	if x != nil {
+		return x.UnresponsiveVoters
+	}
+	return nil
 }
 
 type LeaseStatus struct {
@@ -2919,7 +2928,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12'\n" +
 	"\x05roles\x18\x04 \x03(\x0e2\x11.meridian.v1.RoleR\x05roles\x12+\n" +
-	"\x11additional_groups\x18n \x03(\tR\x10additionalGroups\"\xee\x02\n" +
+	"\x11additional_groups\x18n \x03(\tR\x10additionalGroups\"\xa0\x03\n" +
 	"\x0fConsensusStatus\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -2933,7 +2942,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rawaited_nodes\x18\t \x03(\tR\fawaitedNodes\x12)\n" +
 	"\x10unverified_nodes\x18\n" +
 	" \x03(\tR\x0funverifiedNodes\x12*\n" +
-	"\x11has_lost_majority\x18F \x01(\bR\x0fhasLostMajority\"\x89\x01\n" +
+	"\x11has_lost_majority\x18F \x01(\bR\x0fhasLostMajority\x120\n" +
+	"\x13unresponsive_voters\x18\xd4\x02 \x03(\tR\x12unresponsiveVoters\"\x89\x01\n" +
 	"\vLeaseStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +

@@ -863,6 +863,11 @@ func (m *ConsensusStatus) CloneVT() *ConsensusStatus {
 		copy(tmpContainer, rhs)
 		r.UnverifiedNodes = tmpContainer
 	}
+	if rhs := m.UnresponsiveVoters; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnresponsiveVoters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2398,6 +2403,15 @@ func (this *ConsensusStatus) EqualVT(that *ConsensusStatus) bool {
 	}
 	if this.HasLostMajority != that.HasLostMajority {
 		return false
+	}
+	if len(this.UnresponsiveVoters) != len(that.UnresponsiveVoters) {
+		return false
+	}
+	for i, vx := range this.UnresponsiveVoters {
+		vy := that.UnresponsiveVoters[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4832,6 +4846,17 @@ func (m *ConsensusStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnresponsiveVoters) > 0 {
+		for iNdEx := len(m.UnresponsiveVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnresponsiveVoters[iNdEx])
+			copy(dAtA[i:], m.UnresponsiveVoters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnresponsiveVoters[iNdEx])))
+			i--
+			dAtA[i] = 0x15
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.HasLostMajority {
 		i--
 		if m.HasLostMajority {
@@ -6175,6 +6200,12 @@ func (m *ConsensusStatus) SizeVT() (n int) {
 	}
 	if m.HasLostMajority {
 		n += 3
+	}
+	if len(m.UnresponsiveVoters) > 0 {
+		for _, s := range m.UnresponsiveVoters {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11779,6 +11810,38 @@ func (m *ConsensusStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostMajority = bool(v != 0)
+		case 340:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresponsiveVoters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnresponsiveVoters = append(m.UnresponsiveVoters, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18166,6 +18229,42 @@ func (m *ConsensusStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLostMajority = bool(v != 0)
+		case 340:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnresponsiveVoters", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnresponsiveVoters = append(m.UnresponsiveVoters, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,6 +98,11 @@ func (m *Member) GetStatus() *meridianv1.ConsensusStatus {
 			status.Voters = append(status.Voters, node)
 		}
 	}
+	for _, member := range m.Membership().Members {
+		if m.isLeader && !member.Learner && !m.isResponsive(member.Id, m.environment.Now()) {
+			status.UnresponsiveVoters = append(status.UnresponsiveVoters, member.Node)
+		}
+	}
 	if local, now := m.describeLocal(), m.environment.Now(); status.State == "recovering" {
 		if !m.recovery.MayStartByMachines(local, now) {
 			status.AwaitedNodes, status.UnverifiedNodes = m.ListUnaccountedNodes(now)

@@ -10,10 +10,10 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-func (f *fixture) findFailback(group string) *meridianv1.FailbackStatus {
+func (f *fixture) findFailbackOfA() *meridianv1.FailbackStatus {
 	failbacks := f.coordinator.ListFailbacks(f.state, f.config, f.now)
 	return failbacks[slices.IndexFunc(failbacks, func(failback *meridianv1.FailbackStatus) bool {
-		return failback.Group == group && failback.Policy == policyAnyPeer
+		return failback.Group == "a" && failback.Policy == policyAnyPeer
 	})]
 }
 
@@ -25,13 +25,13 @@ func TestTakeoverRecordOutlastsThePredictedFailback(t *testing.T) {
 	record := f.findNamespace("a").LastTakeover
 	require.Equal(t, []any{"a", "b", false}, []any{record.SourceGroup, record.DestinationGroup, record.KeptRemoteSessions})
 	require.InDelta(t, (minWallClock+int64(f.now))/int64(time.Second), record.TimeSeconds, 1)
-	require.False(t, f.findFailback("a").IsRenewing)
-	require.EqualValues(t, testHoldDown.Milliseconds(), f.findFailback("a").RemainingMs)
+	require.False(t, f.findFailbackOfA().IsRenewing)
+	require.EqualValues(t, testHoldDown.Milliseconds(), f.findFailbackOfA().RemainingMs)
 
 	f.stoppedGroups = nil
 	f.runFor(testHoldDown / 2)
-	require.True(t, f.findFailback("a").IsRenewing)
-	f.requireTransitionAfter(time.Duration(f.findFailback("a").RemainingMs)*time.Millisecond, func() bool { return f.findNamespace("a").Move != nil })
+	require.True(t, f.findFailbackOfA().IsRenewing)
+	f.requireTransitionAfter(time.Duration(f.findFailbackOfA().RemainingMs)*time.Millisecond, func() bool { return f.findNamespace("a").Move != nil })
 	f.releaseOwnership("a")
 	require.Equal(t, "a", f.findNamespace("a").Group)
 	require.True(t, record.EqualVT(f.findNamespace("a").LastTakeover))

@@ -255,7 +255,7 @@ class PeerAddress(_message.Message):
     def __init__(self, node: _Optional[str] = ..., address: _Optional[str] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "unlisted_nodes", "topology_hash", "identity_name", "busy_percent", "dominant_namespace", "steering", "audit_failure", "release", "latest_cluster_version", "defers_upgrade", "wait_durations", "hold_durations")
+    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "unlisted_nodes", "topology_hash", "identity_name", "busy_percent", "dominant_namespace", "steering", "audit_failure", "release", "latest_cluster_version", "defers_upgrade", "wait_durations", "hold_durations", "failbacks")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -292,6 +292,7 @@ class NodeStatus(_message.Message):
     DEFERS_UPGRADE_FIELD_NUMBER: _ClassVar[int]
     WAIT_DURATIONS_FIELD_NUMBER: _ClassVar[int]
     HOLD_DURATIONS_FIELD_NUMBER: _ClassVar[int]
+    FAILBACKS_FIELD_NUMBER: _ClassVar[int]
     node: str
     region: str
     role: Role
@@ -321,7 +322,20 @@ class NodeStatus(_message.Message):
     defers_upgrade: bool
     wait_durations: DurationHistogram
     hold_durations: DurationHistogram
-    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., tokens_ahead_of_clock: bool = ..., unfenced_nodes: _Optional[_Iterable[str]] = ..., unlisted_nodes: _Optional[_Iterable[str]] = ..., topology_hash: _Optional[int] = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ..., audit_failure: _Optional[str] = ..., release: _Optional[str] = ..., latest_cluster_version: _Optional[int] = ..., defers_upgrade: bool = ..., wait_durations: _Optional[_Union[DurationHistogram, _Mapping]] = ..., hold_durations: _Optional[_Union[DurationHistogram, _Mapping]] = ...) -> None: ...
+    failbacks: _containers.RepeatedCompositeFieldContainer[FailbackStatus]
+    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., tokens_ahead_of_clock: bool = ..., unfenced_nodes: _Optional[_Iterable[str]] = ..., unlisted_nodes: _Optional[_Iterable[str]] = ..., topology_hash: _Optional[int] = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ..., audit_failure: _Optional[str] = ..., release: _Optional[str] = ..., latest_cluster_version: _Optional[int] = ..., defers_upgrade: bool = ..., wait_durations: _Optional[_Union[DurationHistogram, _Mapping]] = ..., hold_durations: _Optional[_Union[DurationHistogram, _Mapping]] = ..., failbacks: _Optional[_Iterable[_Union[FailbackStatus, _Mapping]]] = ...) -> None: ...
+
+class FailbackStatus(_message.Message):
+    __slots__ = ("group", "policy", "is_renewing", "remaining_ms")
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    POLICY_FIELD_NUMBER: _ClassVar[int]
+    IS_RENEWING_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_MS_FIELD_NUMBER: _ClassVar[int]
+    group: str
+    policy: _directory_pb2.Policy
+    is_renewing: bool
+    remaining_ms: int
+    def __init__(self, group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., is_renewing: bool = ..., remaining_ms: _Optional[int] = ...) -> None: ...
 
 class DurationHistogram(_message.Message):
     __slots__ = ("first_bound_ms", "counts", "sum_seconds")
@@ -372,7 +386,7 @@ class NodeDescription(_message.Message):
     def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., group: _Optional[str] = ..., roles: _Optional[_Iterable[_Union[Role, str]]] = ..., additional_groups: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ConsensusStatus(_message.Message):
-    __slots__ = ("state", "leader", "term", "last_index", "applied_index", "snapshot_index", "voters", "learners", "awaited_nodes", "unverified_nodes", "has_lost_majority")
+    __slots__ = ("state", "leader", "term", "last_index", "applied_index", "snapshot_index", "voters", "learners", "awaited_nodes", "unverified_nodes", "has_lost_majority", "unresponsive_voters")
     STATE_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
@@ -384,6 +398,7 @@ class ConsensusStatus(_message.Message):
     AWAITED_NODES_FIELD_NUMBER: _ClassVar[int]
     UNVERIFIED_NODES_FIELD_NUMBER: _ClassVar[int]
     HAS_LOST_MAJORITY_FIELD_NUMBER: _ClassVar[int]
+    UNRESPONSIVE_VOTERS_FIELD_NUMBER: _ClassVar[int]
     state: str
     leader: str
     term: int
@@ -395,7 +410,8 @@ class ConsensusStatus(_message.Message):
     awaited_nodes: _containers.RepeatedScalarFieldContainer[str]
     unverified_nodes: _containers.RepeatedScalarFieldContainer[str]
     has_lost_majority: bool
-    def __init__(self, state: _Optional[str] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., snapshot_index: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., learners: _Optional[_Iterable[str]] = ..., awaited_nodes: _Optional[_Iterable[str]] = ..., unverified_nodes: _Optional[_Iterable[str]] = ..., has_lost_majority: bool = ...) -> None: ...
+    unresponsive_voters: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, state: _Optional[str] = ..., leader: _Optional[str] = ..., term: _Optional[int] = ..., last_index: _Optional[int] = ..., applied_index: _Optional[int] = ..., snapshot_index: _Optional[int] = ..., voters: _Optional[_Iterable[str]] = ..., learners: _Optional[_Iterable[str]] = ..., awaited_nodes: _Optional[_Iterable[str]] = ..., unverified_nodes: _Optional[_Iterable[str]] = ..., has_lost_majority: bool = ..., unresponsive_voters: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class LeaseStatus(_message.Message):
     __slots__ = ("group", "policy", "epoch", "remaining_ms")
@@ -434,17 +450,21 @@ class NamespaceStatus(_message.Message):
     def __init__(self, name: _Optional[str] = ..., epoch: _Optional[int] = ..., serving: bool = ..., session_count: _Optional[int] = ..., lock_count: _Optional[int] = ..., waiter_count: _Optional[int] = ..., surrendered_ms: _Optional[int] = ..., requests_per_second: _Optional[int] = ..., election_sets: _Optional[_Iterable[_Union[_election_pb2.ElectionSetStatus, _Mapping]]] = ..., secondary_lag_ms: _Optional[int] = ...) -> None: ...
 
 class RouteStatus(_message.Message):
-    __slots__ = ("group", "region", "leader", "reachable", "round_trip_us", "relay")
+    __slots__ = ("group", "region", "leader", "reachable", "round_trip_us", "relay", "median_round_trip_us", "base_round_trip_us")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     REACHABLE_FIELD_NUMBER: _ClassVar[int]
     ROUND_TRIP_US_FIELD_NUMBER: _ClassVar[int]
     RELAY_FIELD_NUMBER: _ClassVar[int]
+    MEDIAN_ROUND_TRIP_US_FIELD_NUMBER: _ClassVar[int]
+    BASE_ROUND_TRIP_US_FIELD_NUMBER: _ClassVar[int]
     group: str
     region: str
     leader: str
     reachable: bool
     round_trip_us: int
     relay: str
-    def __init__(self, group: _Optional[str] = ..., region: _Optional[str] = ..., leader: _Optional[str] = ..., reachable: bool = ..., round_trip_us: _Optional[int] = ..., relay: _Optional[str] = ...) -> None: ...
+    median_round_trip_us: int
+    base_round_trip_us: int
+    def __init__(self, group: _Optional[str] = ..., region: _Optional[str] = ..., leader: _Optional[str] = ..., reachable: bool = ..., round_trip_us: _Optional[int] = ..., relay: _Optional[str] = ..., median_round_trip_us: _Optional[int] = ..., base_round_trip_us: _Optional[int] = ...) -> None: ...

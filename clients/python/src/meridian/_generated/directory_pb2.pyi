@@ -228,7 +228,7 @@ class Acceptor(_message.Message):
     def __init__(self, node: _Optional[str] = ..., group: _Optional[str] = ..., group_start_index: _Optional[int] = ..., weight: _Optional[int] = ...) -> None: ...
 
 class Namespace(_message.Message):
-    __slots__ = ("name", "group", "policy", "epoch", "table_id", "imported", "home_group", "failover_regions", "move", "deleted", "token_floor", "token_limit", "token_weight", "creation_id", "last_abort", "uses_default_policy", "max_ttl_ms", "lease_overrun_ms", "residual_validity", "suspended_group", "secondary", "activated_secondary_id", "history")
+    __slots__ = ("name", "group", "policy", "epoch", "table_id", "imported", "home_group", "failover_regions", "move", "deleted", "token_floor", "token_limit", "token_weight", "creation_id", "last_abort", "uses_default_policy", "max_ttl_ms", "lease_overrun_ms", "residual_validity", "suspended_group", "secondary", "activated_secondary_id", "history", "last_takeover")
     NAME_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     POLICY_FIELD_NUMBER: _ClassVar[int]
@@ -252,6 +252,7 @@ class Namespace(_message.Message):
     SECONDARY_FIELD_NUMBER: _ClassVar[int]
     ACTIVATED_SECONDARY_ID_FIELD_NUMBER: _ClassVar[int]
     HISTORY_FIELD_NUMBER: _ClassVar[int]
+    LAST_TAKEOVER_FIELD_NUMBER: _ClassVar[int]
     name: str
     group: str
     policy: Policy
@@ -275,7 +276,20 @@ class Namespace(_message.Message):
     secondary: Secondary
     activated_secondary_id: int
     history: _history_pb2.HistorySettings
-    def __init__(self, name: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., epoch: _Optional[int] = ..., table_id: _Optional[int] = ..., imported: bool = ..., home_group: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ..., move: _Optional[_Union[Move, _Mapping]] = ..., deleted: bool = ..., token_floor: _Optional[int] = ..., token_limit: _Optional[int] = ..., token_weight: _Optional[int] = ..., creation_id: _Optional[int] = ..., last_abort: _Optional[_Union[MoveAbort, _Mapping]] = ..., uses_default_policy: bool = ..., max_ttl_ms: _Optional[int] = ..., lease_overrun_ms: _Optional[int] = ..., residual_validity: _Optional[_Union[ResidualValidity, _Mapping]] = ..., suspended_group: _Optional[str] = ..., secondary: _Optional[_Union[Secondary, _Mapping]] = ..., activated_secondary_id: _Optional[int] = ..., history: _Optional[_Union[_history_pb2.HistorySettings, _Mapping]] = ...) -> None: ...
+    last_takeover: TakeoverRecord
+    def __init__(self, name: _Optional[str] = ..., group: _Optional[str] = ..., policy: _Optional[_Union[Policy, str]] = ..., epoch: _Optional[int] = ..., table_id: _Optional[int] = ..., imported: bool = ..., home_group: _Optional[str] = ..., failover_regions: _Optional[_Iterable[str]] = ..., move: _Optional[_Union[Move, _Mapping]] = ..., deleted: bool = ..., token_floor: _Optional[int] = ..., token_limit: _Optional[int] = ..., token_weight: _Optional[int] = ..., creation_id: _Optional[int] = ..., last_abort: _Optional[_Union[MoveAbort, _Mapping]] = ..., uses_default_policy: bool = ..., max_ttl_ms: _Optional[int] = ..., lease_overrun_ms: _Optional[int] = ..., residual_validity: _Optional[_Union[ResidualValidity, _Mapping]] = ..., suspended_group: _Optional[str] = ..., secondary: _Optional[_Union[Secondary, _Mapping]] = ..., activated_secondary_id: _Optional[int] = ..., history: _Optional[_Union[_history_pb2.HistorySettings, _Mapping]] = ..., last_takeover: _Optional[_Union[TakeoverRecord, _Mapping]] = ...) -> None: ...
+
+class TakeoverRecord(_message.Message):
+    __slots__ = ("source_group", "destination_group", "time_seconds", "kept_remote_sessions")
+    SOURCE_GROUP_FIELD_NUMBER: _ClassVar[int]
+    DESTINATION_GROUP_FIELD_NUMBER: _ClassVar[int]
+    TIME_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    KEPT_REMOTE_SESSIONS_FIELD_NUMBER: _ClassVar[int]
+    source_group: str
+    destination_group: str
+    time_seconds: int
+    kept_remote_sessions: bool
+    def __init__(self, source_group: _Optional[str] = ..., destination_group: _Optional[str] = ..., time_seconds: _Optional[int] = ..., kept_remote_sessions: bool = ...) -> None: ...
 
 class Secondary(_message.Message):
     __slots__ = ("group", "id", "is_complete")
