@@ -69,7 +69,7 @@ func (r *Report) explainLock(observed LockObservation) (code, reason string) {
 	expiresIn := clock.FromMilliseconds(holder.GetExpiresInMs())
 	switch {
 	case !state.GetHeld() && state.GetRetainedToken() != 0:
-		return "retained", fmt.Sprintf("the grant with token %d has ended, but its minimum hold or a forced release keeps the lock from being granted for %s",
+		return "retained", fmt.Sprintf("the grant with token %d has ended, but its minimum hold keeps the lock from being granted for %s",
 			state.RetainedToken, clock.FromMilliseconds(state.RetainedMs))
 	case !state.GetHeld() && state.GetWaiterCount() == 0:
 		return explainUnusedLock(observed)
