@@ -110,6 +110,9 @@ type Node struct {
 // listens on all interfaces is reached at the host of its PeerAddress.
 func (n *Node) GetRedirectAddress() string { return n.resolveListenAddress(n.ClientAddress) }
 
+// NodeDomainHeader is for a reverse proxy that serves the status page of each gateway at NODE.DOMAIN. Its value is DOMAIN, with any port.
+const NodeDomainHeader = "Meridian-Node-Domain"
+
 // GetPageAddress is GetRedirectAddress for the status page. It requires an HTTPAddress.
 func (n *Node) GetPageAddress() string { return n.resolveListenAddress(n.HTTPAddress) }
 

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cinderholt/meridian/internal/observability/webui"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 )
 
@@ -46,7 +46,7 @@ func (c *Cluster) ServePage(ctx context.Context) (pageURL string, stopServing fu
 			Transport: transport,
 			Rewrite: func(forwarded *httputil.ProxyRequest) {
 				forwarded.SetURL(gatewayURL)
-				forwarded.Out.Header.Set(webui.NodeDomainHeader, domain)
+				forwarded.Out.Header.Set(config.NodeDomainHeader, domain)
 			},
 			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
 				http.Error(writer, "the gateway does not answer: "+err.Error(), http.StatusBadGateway)

@@ -7,9 +7,6 @@ import (
 	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
-// NodeDomainHeader is for a reverse proxy that serves the page of each gateway at NODE.DOMAIN. Its value is DOMAIN, with any port.
-const NodeDomainHeader = "Meridian-Node-Domain"
-
 // maxLocalGatewayCount bounds the links to the own region, which may have failed with this gateway.
 const maxLocalGatewayCount = 2
 

@@ -80,7 +80,7 @@ func (p *page) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	if err == nil {
 		content.Sets = p.sets.listSets(content.Report, content.Time)
-		content.OtherGateways = listOtherGateways(p.getConfig(), content.Report, request.Header.Get(NodeDomainHeader), content.Query)
+		content.OtherGateways = listOtherGateways(p.getConfig(), content.Report, request.Header.Get(config.NodeDomainHeader), content.Query)
 		err = pageTemplate.Execute(&body, content)
 	}
 	switch {

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"github.com/cinderholt/meridian/internal/observability/clusterstatus"
 )
 
@@ -39,7 +37,7 @@ var templateFunctions = template.FuncMap{
 	"formatRoundTrip":   func(microseconds uint32) string { return fmt.Sprintf("%.1f ms", float64(microseconds)/1000) },
 	"formatElapsedTime": func(milliseconds uint64) string { return formatDuration(float64(milliseconds)) },
 	"formatMeasurement": formatMeasurement,
-	"formatAge":         humanize.Time,
+	"formatAge":         func(instant time.Time) string { return max(time.Since(instant), 0).Truncate(time.Second).String() + " ago" },
 	"getLockName":       func(path string) string { return path[strings.IndexByte(path, '/')+1:] },
 	"shortenText":       shortenText,
 	"splitCommands":     splitCommands,
