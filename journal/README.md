@@ -136,6 +136,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Revocations that commit late](stale-revocations.md)
 - [A standard CRL for gRPC and HTTP callers](standard-crl.md)
 - [Standby connections](standby-connections.md)
+- [Listings and takeovers on the status page](status-page-listings.md)
 - [Host affinity, steering and leader placement](steering.md)
 - [Snapshots and moves in bounded memory](streamed-snapshots.md)
 - [The tail at high rates](tail-latency.md)
