@@ -123,8 +123,10 @@ func (f *fixture) registerFirstLog(group string) {
 func TestNewHistoryEndsTheSuspension(t *testing.T) {
 	f := newLongFixture(t)
 	f.registerFirstLog("a")
+	f.addFastLeases()
 	f.stoppedGroups = []string{"a"}
 	f.requireTakeoverAfterPromise("a")
+	require.Equal(t, "a", f.findNamespace(longName).SuspendedGroup)
 	lateReport := newResumption(f.findNamespace(longName))
 	f.registerNewHistory("a")
 	require.NotNil(t, f.commitAction(lateReport))
