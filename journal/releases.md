@@ -17,6 +17,7 @@ The earlier releases were numbered afterwards, so that the manual can name them.
 | 0.3.0 | 2c1a8f9 |
 | 0.4.0 | 578a659 |
 | 0.5.0 | 27d6037 |
+| 0.6.0 | fb94a96 |
 
 A mirror may carry commits without tags, so no documented command needs the tag: `go install` uses `@latest`, and `make release` gets `VERSION`.
 `TestPackagesHaveTheChangelogVersion` compares every package and page that names the version with the changelog's first heading.

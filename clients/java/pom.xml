@@ -5,7 +5,7 @@
 
   <groupId>io.github.cinderholt</groupId>
   <artifactId>meridian-client</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <name>Meridian client</name>
   <description>Client for the Meridian lock and leader election service</description>
   <licenses>

@@ -5,7 +5,7 @@
 
   <groupId>io.github.cinderholt</groupId>
   <artifactId>meridian-adapters</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Meridian adapters</name>
   <licenses>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.github.cinderholt</groupId>
     <artifactId>meridian-adapters</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>meridian-locks</artifactId>
   <description>A reentrant java.util.concurrent.locks.Lock with a fencing token</description>

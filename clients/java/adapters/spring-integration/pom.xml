@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.github.cinderholt</groupId>
     <artifactId>meridian-adapters</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>meridian-spring-integration</artifactId>
   <description>A lock registry and a leader initiator for Spring Integration</description>

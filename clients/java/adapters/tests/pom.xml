@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.github.cinderholt</groupId>
     <artifactId>meridian-adapters</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>meridian-adapter-tests</artifactId>
   <description>The tests of all adapters, which share their fault scenarios and run at the same time</description>
