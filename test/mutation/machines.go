@@ -8,6 +8,10 @@ func init() {
 		{"SAME_STORE", "consensus/recovery/machines.go", "m.findMember(hasStore) != nil", "(m.findMember(hasStore) != nil || true)"},
 		{"MACHINE_SETTING", "consensus/replication/machines.go", " && m.environment.Config().TrustsHardwareIDs() {", " {"},
 		{"GROUP_APPLIES", "global/machines.go", "l.reports.IsAppliedByAGroup(current, state.directoryIndex)", "true"},
+		{"FENCE_SUCCESSORS", "global/successors.go", "machines.IsMinority(record, mayRun)", "(mayRun != nil)"},
+		{"EVERY_CONTRADICTION", "global/successors.go", "isEnded = false // Guard EVERY_CONTRADICTION", ""},
+		{"REPORT_MACHINES", "global/successors.go", "return report.Group.GetIntact() || ", "return true || "},
+		{"APPLIED_MACHINES", "global/successors.go", "if isIntact || ", "if isIntact || true || "},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"REPEAT_REPORT", "regional/view.go", " || r.mustRepeatReport())", ")"},
@@ -36,10 +40,6 @@ func init() {
 		{"VOTER_MACHINES", "global/machines.go", "machines.Identifies(machines.Find(record, node), machineIDs)", "node != \"\" || machineIDs == nil"},
 		{"READ_AFTER_FENCE", "global/machines.go", "listPositions(current, state.fencedAt)", "listPositions(current, 0)"},
 		{"NO_CONTRADICTION", "global/machines.go", "!directory.Includes(current, position)", "false"},
-		{"FENCE_SUCCESSORS", "global/successors.go", "machines.IsMinority(record, mayRun)", "(mayRun != nil)"},
-		{"EVERY_CONTRADICTION", "global/successors.go", "isEnded = false // Guard EVERY_CONTRADICTION", ""},
-		{"REPORT_MACHINES", "global/successors.go", "return report.Group.GetIntact() || ", "return true || "},
-		{"APPLIED_MACHINES", "global/successors.go", "if isIntact || ", "if isIntact || true || "},
 		{"MARKER_CLOCK", "consensus/replication/marker.go", "expiresAt.Add(m.marker.memory.ClockOffset())", "expiresAt"},
 		{"ERASE_VOTERS", "global/delegation/recovery.go", "t.Directory.VoterMembers = nil", ""},
 	}...)
