@@ -86,6 +86,7 @@ func newRootCommand() *cobra.Command {
 		newNamespaceCommand(),
 		newRegionCommand(),
 		newGroupCommand(),
+		newNodeCommand(),
 		newMemberCommand(),
 		newAttestCommand(),
 		newDelegationCommand(),

@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/gateway/steering", "internal/lease/acceptor", "internal/regional/electionset", "internal/regional/lockstore"},
 	{"internal/regional/legacytable", "internal/regional/locktable"},
 	{"internal/global/delegation", "internal/observability/clusterstatus", "internal/regional/lockstate"},
-	{"internal/gateway/routing", "internal/global", "internal/regional"},
+	{"internal/cli/replacement", "internal/gateway/routing", "internal/global", "internal/regional"},
 	{"internal/gateway", "internal/observability/metrics"},
 	{"internal/gateway/rpcadapter", "internal/observability/webui"},
 	{"internal/server/httpapi"},

@@ -12,15 +12,9 @@ import (
 
 // checkConfigurations finds missed reloads. A node rejects the peers that its file omits.
 func (b *builder) checkConfigurations() {
-	var nodes []string
-	for target, status := range b.statuses {
-		if expected := b.gateway.GetTopologyHash(); expected != 0 && status.TopologyHash != 0 && status.TopologyHash != expected {
-			nodes = append(nodes, target.node)
-		}
-	}
-	if slices.Sort(nodes); len(nodes) > 0 {
+	if nodes := b.listDifferingNodes(); len(nodes) > 0 {
 		b.addWarning(SeverityWarning, "configuration_differs", b.report.Gateway,
-			fmt.Sprintf("the [[node]] tables of gateway %s differ from those of %s", b.report.Gateway, strings.Join(slices.Compact(nodes), ", ")),
+			fmt.Sprintf("the [[node]] tables of gateway %s differ from those of %s", b.report.Gateway, strings.Join(nodes, ", ")),
 			"install the current file and run `systemctl reload meridian@NODE`; a node logs why it rejects a file")
 	}
 }

@@ -76,7 +76,7 @@ func (b *builder) checkMembers(consensus Consensus, role string) {
 				fmt.Sprintf("%s %s counts in its group's quorum, but the configuration of gateway %s has no such %[1]s", role, member.Node, b.report.Gateway),
 				"remove it with `meridian member remove`, or add it to the file and reload")
 		case member.State == MemberUnreachable:
-			b.reportUnresponsiveNode(member.Node, member.Region, "restart it, or replace it with `meridian member add` and `meridian member remove`")
+			b.reportUnresponsiveNode(member.Node, member.Region, "restart it, or replace it with `meridian node replace`")
 		case consensus.Leader != "":
 			b.addWarning(SeverityWarning, "node_not_voting", member.Node,
 				fmt.Sprintf("%s %s does not vote yet (%s)", role, member.Node, member.State),

@@ -37,11 +37,13 @@ var templateFunctions = template.FuncMap{
 	"formatRoundTrip":   func(microseconds uint32) string { return fmt.Sprintf("%.1f ms", float64(microseconds)/1000) },
 	"formatElapsedTime": func(milliseconds uint64) string { return formatDuration(float64(milliseconds)) },
 	"formatMeasurement": formatMeasurement,
-	"formatAge":         func(instant time.Time) string { return max(time.Since(instant), 0).Truncate(time.Second).String() + " ago" },
-	"getLockName":       func(path string) string { return path[strings.IndexByte(path, '/')+1:] },
-	"shortenText":       shortenText,
-	"splitCommands":     splitCommands,
-	"subtract":          func(minuend, subtrahend int) int { return minuend - subtrahend },
+	"formatAge": func(instant time.Time) string {
+		return max(time.Since(instant), 0).Truncate(time.Second).String() + " ago"
+	},
+	"getLockName":   func(path string) string { return path[strings.IndexByte(path, '/')+1:] },
+	"shortenText":   shortenText,
+	"splitCommands": splitCommands,
+	"subtract":      func(minuend, subtrahend int) int { return minuend - subtrahend },
 }
 
 func formatDuration(milliseconds float64) string {
