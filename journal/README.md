@@ -87,6 +87,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Monitoring that reports outages](monitoring.md)
 - [Moves: unfreezing, and many at once](move-unfreeze-and-batches.md)
 - [Fencing MySQL and logs](mysql-and-log-fences.md)
+- [One command that replaces a machine](node-replace.md)
 - [The gRPC and HTTP adapter only answers offers](offers-in-the-adapter.md)
 - [Peers before 0.6.0 are rejected](oldest-peer-release.md)
 - [One way to start a cluster](one-bootstrap.md)
