@@ -74,5 +74,5 @@ The probable cause was one slice with a record for each session, which `append` 
 With that slice in pages, one did, at 64 ms.
 
 By reading the code, that flood has two further effects. It reaches a table's 2,097,152 tombstones within a minute, and so displaces those of other identities early. And tombstones count toward
-the group's size but toward no identity's share. A test has since confirmed the first ([known issue](../docs/known-issues/tombstone-outlasts-a-flood-of-sessions.md)).
+the group's size but toward no identity's share. A test has since confirmed the first, and [both are fixed](bugs/floods-displaced-tombstones.md).
 Rejecting new sessions at that limit would let the flood stop every new client of the namespace, which is worse than one blocked lock. A limit for each identity would need the identity in each tombstone. The second is untested.

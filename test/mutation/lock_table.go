@@ -53,7 +53,8 @@ func init() {
 		{"rollback-may-replace-cluster", "global/delegation/recovery.go", "MayReplaceCluster = true", "MayReplaceCluster = false"},
 		// Delayed and repeated commands.
 		{"table-request-id-order", "regional/locktable/sessions.go", "sender.RequestID <= record.LastRequestID", "false"},
-		{"table-tombstone", "regional/locktable/reclaim.go", "t.AppendTombstone(lockstore.GetTombstoneKey(record.ID, record.Nonce))", "_ = record"},
+		{"table-tombstone", "regional/locktable/reclaim.go", "t.AppendTombstone(lockstore.GetTombstoneKey(record.ID, record.Nonce), record.Identity)", "_ = record"},
+		{"tombstone-identity", "regional/locktable/reclaim.go", "record.Nonce), record.Identity)", "record.Nonce), 0)"},
 		{"table-locked-uses-id", "regional/locktable/acquire.go", "failure == rejectionOffered || !command.IsSingleUse", "true"},
 		{"table-rejected-release", "regional/locktable/release.go", "command.Sequence <= t.GetHold(lockIndex).RejectedReleaseSequence", "false"},
 		{"table-proclaim-sequence", "regional/locktable/release.go", "command.Sequence <= lastSequence", "false"},

@@ -16,6 +16,9 @@ func DropLaterFields(record *statepb.Record, version uint32) {
 	if version < AbandonedWaiterVersion && record.Waiter != nil {
 		record.Waiter.LastRequestId, record.Waiter.Abandoned = 0, false
 	}
+	if record.TableEnd != nil {
+		record.TableEnd.TombstoneIdentities = nil
+	}
 	if version < tombstoneVersion && record.TableEnd != nil {
 		record.TableEnd.FirstTombstoneIndex, record.TableEnd.Tombstones = 0, nil
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
+// maxTombstoneCount is the number of tombstones above which format 5 drops the oldest.
+const maxTombstoneCount = 1 << 21
+
 // closeBudget bounds the work that closing a session does in its own command.
 const closeBudget = 1024
 
@@ -36,7 +39,8 @@ func (t *Table) ReclaimSessions(isUrgent bool, budget int) int {
 			continue
 		}
 		if record := t.Sessions.Get(index); *t.version >= tombstoneVersion {
-			t.AppendTombstone(lockstore.GetTombstoneKey(record.ID, record.Nonce))
+			t.AppendTombstone(lockstore.GetTombstoneKey(record.ID, record.Nonce), 0)
+			t.DropTombstones(max(t.Tombstones.GetEndIndex(), maxTombstoneCount) - maxTombstoneCount)
 		}
 		t.DeleteSession(index)
 	}

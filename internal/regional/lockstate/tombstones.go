@@ -1,14 +1,20 @@
 package lockstate
 
 import (
+	"time"
+
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
-// A table keeps its latest minTombstoneCount tombstones, whatever their age.
-const minTombstoneCount = 1024
+const (
+	// A table keeps its latest minTombstoneCount tombstones, whatever their age.
+	minTombstoneCount = 1024
+	// trimInterval separates the commands that each drop one slice, so that 400,000 tombstones can end per second.
+	trimInterval = 20 * time.Millisecond
+)
 
 // tombstoneAges is what one replica knows about the ages of a table's tombstones.
 type tombstoneAges struct {
@@ -30,7 +36,7 @@ func (t *Table) appendTrimCommand(commands []*statepb.Command, now clock.Instant
 		t.scheduleScan(ages.nextExpiryTime)
 		return commands
 	}
-	t.scheduleScan(now.Add(scanInterval))
+	t.scheduleScan(now.Add(trimInterval))
 	return append(commands, &statepb.Command{Kind: &statepb.Command_TrimTombstones{TrimTombstones: &statepb.TombstoneTrim{
 		Namespace: t.Namespace.Name, TableId: t.Namespace.TableId, FirstIndex: min(ages.expiredIndex, t.Tombstones.FirstIndex+lockstore.TombstoneSliceSize),
 	}}})

@@ -90,3 +90,38 @@ func TestTrimDropsOnlyTheTombstonesBelowItsIndex(t *testing.T) {
 	require.Equal(t, statusExpired, destination.acquire(2, "a").Status)
 	require.Equal(t, statusOK, destination.acquire(1, "a").Status)
 }
+
+func TestTombstoneOutlastsAFloodOfSessions(t *testing.T) {
+	const floodSessionCount = 1 << 21
+	f := newFixture(t)
+	delayed := buildAcquire(1, true, "a")
+	f.buildBatch(delayed)
+	f.closeSessions(1, 1)
+	for key := range uint64(floodSessionCount) {
+		f.getTable().AppendTombstone(1<<63|key, f.identity+1) // As the reclamation of another identity's session does.
+	}
+	require.Equal(t, statusExpired, f.write(delayed).Status)
+}
+
+func TestFloodOfSessionsRejectsOnlyItsIdentityUntilItsTombstonesExpire(t *testing.T) {
+	const floodIdentity, otherIdentity, floodSessionCount = 7, 8, testGroupSize / 48
+	f := newFixture(t)
+	f.state.capacity.MaxSize, f.identity = testGroupSize, floodIdentity
+	for id := range uint64(floodSessionCount) {
+		f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, SessionId: 100 + id})
+		f.reclaim(10)
+	}
+	var err error
+	f.state, err = Restore(encodeSnapshot(t, f.state), f.context.Now)
+	require.NoError(t, err)
+	f.state.capacity.MaxSize = testGroupSize
+	require.Contains(t, f.acquire(1, "a").Message, "have reached its share")
+	f.identity = otherIdentity
+	require.Equal(t, statusOK, f.acquire(2, "b").Status)
+
+	for range 3 * protocol.TombstoneRetention / scanInterval {
+		f.apply(f.advanceClock(scanInterval)...)
+	}
+	f.identity = floodIdentity
+	require.Equal(t, statusOK, f.acquire(3, "c").Status)
+}

@@ -10,9 +10,11 @@ import (
 const (
 	sessionOverhead = 112
 	lockOverhead    = 48
-	tombstoneSize   = 16
 	holdSize        = 48
 	senderOverhead  = 40
+	// tombstoneSize covers a tombstone's memory too, because only the shares limit their number.
+	tombstoneSize          = 48
+	anonymousTombstoneSize = 16
 
 	// An identity may grow until it has shareFactor times the bytes that are free, over all
 	// of the group's namespaces. So one alone can use three quarters of the group, and each

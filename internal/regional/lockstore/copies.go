@@ -123,7 +123,7 @@ func (t *Store) loadCopiedRecord(record *statepb.Record) error {
 		t.Revision = max(t.Revision, protocol.Token(record.TableEnd.Revision))
 		for _, key := range record.TableEnd.Tombstones {
 			if !t.Tombstones.ContainsKey(key) {
-				t.AppendTombstone(key)
+				t.AppendTombstone(key, 0)
 			}
 		}
 		t.DropTombstones(max(t.Tombstones.GetEndIndex(), maxCopiedTombstones) - maxCopiedTombstones)

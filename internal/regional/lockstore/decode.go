@@ -296,9 +296,6 @@ func (t *Store) loadEnd(encoded *statepb.TableEnd) error {
 		indexes, isQueued[index] = append(indexes, index), true
 	}
 	t.Revision, t.UrgentSessions, t.RemainingSessions = protocol.Token(encoded.Revision), slices.Clip(indexes[:urgentCount]), indexes[urgentCount:]
-	t.DropTombstones(encoded.FirstTombstoneIndex)
-	for _, key := range encoded.Tombstones {
-		t.AppendTombstone(key)
-	}
+	t.loadTombstones(encoded)
 	return nil
 }

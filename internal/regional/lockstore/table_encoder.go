@@ -16,7 +16,7 @@ type TableEncoder struct {
 	// If localRegion is not 0, the encoder writes only the records of remote sessions (copies.go).
 	localRegion protocol.RegionID
 	// These three are nil until the first write, which may be on another thread.
-	tombstones [][]uint64
+	tombstones []*statepb.TableEnd
 	lockOrder  []LockSlot
 	sections   []encoderSection
 	// These are reused for each record of their kind.
@@ -85,7 +85,7 @@ func (e *TableEncoder) writeHeader(writer *RecordWriter, _ int) {
 }
 
 func (e *TableEncoder) writeTombstones(writer *RecordWriter, index int) {
-	writer.WriteRecord(&statepb.Record{TableEnd: &statepb.TableEnd{FirstTombstoneIndex: e.capture.tombstones.FirstIndex, Tombstones: e.tombstones[index]}})
+	writer.WriteRecord(&statepb.Record{TableEnd: e.tombstones[index]})
 }
 
 func (e *TableEncoder) writeRemovedLock(writer *RecordWriter, index int) {

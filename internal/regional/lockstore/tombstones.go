@@ -2,16 +2,18 @@ package lockstore
 
 // A session's first commands carry an attach, so a delayed copy of one would create the session
 // again after its record is deleted. A tombstone rejects such copies for longer than gateways and
-// agents keep a request (docs/design/session-safety.md).
+// agents keep a request (docs/design/session-safety.md). It counts toward the share of the
+// session's identity, so a flood of sessions is rejected instead of displacing younger tombstones.
 
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 )
 
 const (
-	// maxTombstoneCount is part of the rules for applying an entry.
-	maxTombstoneCount = 1 << 21
 	// TombstoneSliceSize bounds the tombstones of one record, and those that one command drops.
 	TombstoneSliceSize = ChunkSize / 8
 )
@@ -21,6 +23,8 @@ const (
 type tombstoneList struct {
 	FirstIndex uint64
 	Keys       []uint64
+	// identities has the identity of each key. It is 0 for a tombstone of format 5, or of a secondary's copy.
+	identities []uint64
 }
 
 func (l *tombstoneList) GetEndIndex() uint64 { return l.FirstIndex + uint64(len(l.Keys)) }
@@ -45,32 +49,57 @@ func (s *TombstoneSet) ContainsKey(key uint64) bool {
 	return isPresent
 }
 
-// AppendTombstone drops the oldest tombstone if the table has the most that it may have.
-func (t *Store) AppendTombstone(key uint64) {
+// AppendTombstone charges the tombstone to identity, unless that is 0.
+func (t *Store) AppendTombstone(key uint64, identity protocol.IdentityID) {
 	s := &t.Tombstones
-	if len(s.Keys) == maxTombstoneCount {
-		t.DropTombstones(s.FirstIndex + 1)
-	}
 	if s.KeySet == nil {
 		s.KeySet = map[uint64]struct{}{}
 	}
-	s.Keys, s.KeySet[key] = append(s.Keys, key), struct{}{}
-	t.addTotalSize(tombstoneSize)
+	s.Keys, s.identities, s.KeySet[key] = append(s.Keys, key), append(s.identities, uint64(identity)), struct{}{}
+	t.addTombstoneSize(identity, 1)
+}
+
+// addTombstoneSize takes a count of 1 or -1.
+func (t *Store) addTombstoneSize(identity protocol.IdentityID, count int) {
+	if identity == 0 {
+		t.addTotalSize(count * anonymousTombstoneSize)
+	} else {
+		t.addIdentitySize(identity, count*tombstoneSize)
+	}
 }
 
 // DropTombstones drops those below FirstIndex.
 func (t *Store) DropTombstones(firstIndex uint64) {
 	s := &t.Tombstones
 	count := s.countBelow(firstIndex)
-	for _, key := range s.Keys[:count] {
+	for i, key := range s.Keys[:count] {
 		delete(s.KeySet, key)
+		t.addTombstoneSize(protocol.IdentityID(s.identities[i]), -1)
 	}
-	s.Keys, s.FirstIndex = s.Keys[count:], max(s.FirstIndex, firstIndex)
-	t.addTotalSize(-count * tombstoneSize)
+	s.Keys, s.identities, s.FirstIndex = s.Keys[count:], s.identities[count:], max(s.FirstIndex, firstIndex)
 }
 
-// listNewTombstones returns the tombstones that e.base lacks, one slice for each record.
-func (e *TableEncoder) listNewTombstones() [][]uint64 {
+func (t *Store) loadTombstones(encoded *statepb.TableEnd) {
+	t.DropTombstones(encoded.FirstTombstoneIndex)
+	for i, key := range encoded.Tombstones {
+		var identity protocol.IdentityID
+		if i < len(encoded.TombstoneIdentities) {
+			identity = protocol.IdentityID(encoded.TombstoneIdentities[i])
+		}
+		t.AppendTombstone(key, identity)
+	}
+}
+
+// listNewTombstones returns the records of the tombstones that e.base lacks.
+func (e *TableEncoder) listNewTombstones() (records []*statepb.TableEnd) {
 	current := &e.capture.tombstones
-	return slices.Collect(slices.Chunk(current.Keys[current.countBelow(e.base.tombstones.GetEndIndex()):], TombstoneSliceSize))
+	for start := current.countBelow(e.base.tombstones.GetEndIndex()); start < len(current.Keys); start += TombstoneSliceSize {
+		end := min(start+TombstoneSliceSize, len(current.Keys))
+		record := &statepb.TableEnd{FirstTombstoneIndex: current.FirstIndex, Tombstones: current.Keys[start:end]}
+		if current.identities != nil && slices.Max(current.identities[start:end]) != 0 { // The capture for a copy has none.
+			record.TombstoneIdentities = current.identities[start:end]
+		}
+		records = append(records, record)
+	}
+	return records
 }

@@ -46,7 +46,7 @@ func (t *Table) Reclaim(isUrgent bool, budget int) int {
 			continue
 		}
 		record := t.Sessions.Get(index)
-		t.AppendTombstone(lockstore.GetTombstoneKey(record.ID, record.Nonce))
+		t.AppendTombstone(lockstore.GetTombstoneKey(record.ID, record.Nonce), record.Identity)
 		t.DeleteSession(index)
 	}
 	return budget

@@ -2446,6 +2446,8 @@ type TableEnd struct {
 	// destination with an earlier version skips unknown fields, but not an unknown record.
 	FirstTombstoneIndex uint64   `protobuf:"varint,110,opt,name=first_tombstone_index,json=firstTombstoneIndex,proto3" json:"first_tombstone_index,omitempty"`
 	Tombstones          []uint64 `protobuf:"fixed64,111,rep,packed,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// The identity toward whose share each of tombstones counts, or 0. Empty if all are 0. From version 6.
+	TombstoneIdentities []uint64 `protobuf:"fixed64,112,rep,packed,name=tombstone_identities,json=tombstoneIdentities,proto3" json:"tombstone_identities,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2511,6 +2513,13 @@ func (x *TableEnd) GetFirstTombstoneIndex() uint64 {
 func (x *TableEnd) GetTombstones() []uint64 {
 	if x != nil {
 		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *TableEnd) GetTombstoneIdentities() []uint64 {
+	if x != nil {
+		return x.TombstoneIdentities
 	}
 	return nil
 }
@@ -2736,7 +2745,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"connection\x18\x0e \x01(\x06R\n" +
 	"connection\x12\x12\n" +
 	"\x04mode\x18\x0f \x01(\rR\x04mode\x12\x1b\n" +
-	"\tstart_age\x18\x10 \x01(\rR\bstartAge\"\xdc\x01\n" +
+	"\tstart_age\x18\x10 \x01(\rR\bstartAge\"\x8f\x02\n" +
 	"\bTableEnd\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
 	"\x12urgent_session_ids\x18\x02 \x03(\x06R\x10urgentSessionIds\x122\n" +
@@ -2744,7 +2753,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x15first_tombstone_index\x18n \x01(\x04R\x13firstTombstoneIndex\x12\x1e\n" +
 	"\n" +
 	"tombstones\x18o \x03(\x06R\n" +
-	"tombstones*V\n" +
+	"tombstones\x121\n" +
+	"\x14tombstone_identities\x18p \x03(\x06R\x13tombstoneIdentities*V\n" +
 	"\tTermEvent\x12\x1a\n" +
 	"\x16TERM_EVENT_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12TERM_EVENT_STARTED\x10\x01\x12\x15\n" +

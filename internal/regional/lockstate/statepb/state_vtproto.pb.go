@@ -841,6 +841,11 @@ func (m *TableEnd) CloneVT() *TableEnd {
 		copy(tmpContainer, rhs)
 		r.Tombstones = tmpContainer
 	}
+	if rhs := m.TombstoneIdentities; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TombstoneIdentities = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2268,6 +2273,15 @@ func (this *TableEnd) EqualVT(that *TableEnd) bool {
 	}
 	for i, vx := range this.Tombstones {
 		vy := that.Tombstones[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.TombstoneIdentities) != len(that.TombstoneIdentities) {
+		return false
+	}
+	for i, vx := range this.TombstoneIdentities {
+		vy := that.TombstoneIdentities[i]
 		if vx != vy {
 			return false
 		}
@@ -4578,6 +4592,17 @@ func (m *TableEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TombstoneIdentities) > 0 {
+		for iNdEx := len(m.TombstoneIdentities) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TombstoneIdentities[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TombstoneIdentities)*8))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.Tombstones) > 0 {
 		for iNdEx := len(m.Tombstones) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -5645,6 +5670,9 @@ func (m *TableEnd) SizeVT() (n int) {
 	}
 	if len(m.Tombstones) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Tombstones)*8)) + len(m.Tombstones)*8
+	}
+	if len(m.TombstoneIdentities) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.TombstoneIdentities)*8)) + len(m.TombstoneIdentities)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10946,6 +10974,58 @@ func (m *TableEnd) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+			}
+		case 112:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.TombstoneIdentities = append(m.TombstoneIdentities, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TombstoneIdentities) == 0 {
+					m.TombstoneIdentities = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.TombstoneIdentities = append(m.TombstoneIdentities, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneIdentities", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -16285,6 +16365,58 @@ func (m *TableEnd) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+			}
+		case 112:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.TombstoneIdentities = append(m.TombstoneIdentities, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TombstoneIdentities) == 0 {
+					m.TombstoneIdentities = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.TombstoneIdentities = append(m.TombstoneIdentities, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneIdentities", wireType)
 			}
 		default:
 			iNdEx = preIndex
