@@ -26,7 +26,7 @@ With a tenth of the load those cores were saturated, with a local p99 of 5.8 s b
 | Stalls of 2 s and 3% loss on all of the owner's links, for 100 s | No term was lost. Without the overrun, the remote electors had lost 975 in 90 s |
 
 **Costs.** Without a copy, a takeover takes 13 s where it took 5 s. A leader in a second lost region is replaced after 17 s, because its activated session gets a full TTL. The residual validity would
-suffice for a session that never renews again, and save 4 s; that is not built. The availability oracle failed 8 of 100 seeds, in which a remote command waited for a lost secondary. It now requires that secondary's replacement within 6.5 s instead. A maximum TTL of at most the lease's duration restores the earlier behavior.
+suffice for a session that never renews again, and save 4 s; that [was built later](holders-in-a-second-lost-region.md). The availability oracle failed 8 of 100 seeds, in which a remote command waited for a lost secondary. It now requires that secondary's replacement within 6.5 s instead. A maximum TTL of at most the lease's duration restores the earlier behavior.
 
 **Wrong guesses.** The model first kept the ID at every unguarded end, because "no guard" and "omit no guard" were both 0. That showed only as searches that did not finish.
 The guard that keeps a whole TTL during the residual validity needs a TTL of three ticks: with two, the overrun equals the lease. I expected a counterexample for ending the ID at a recovery, an attestation and a removal.

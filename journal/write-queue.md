@@ -75,4 +75,3 @@ With that slice in pages, one did, at 64 ms.
 
 By reading the code, that flood has two further effects. It reaches a table's 2,097,152 tombstones within a minute, and so displaces those of other identities early. And tombstones count toward
 the group's size but toward no identity's share. A test has since confirmed the first, and [both are fixed](bugs/floods-displaced-tombstones.md).
-Rejecting new sessions at that limit would let the flood stop every new client of the namespace, which is worse than one blocked lock. A limit for each identity would need the identity in each tombstone. The second is untested.

@@ -49,7 +49,7 @@ secondary COPY_REVISION           1 0 1 5 2
 secondary ACKNOWLEDGEMENT_ID      2 0 2 0 2
 secondary COMPLETION_ID           1 0 2 0 2
 secondary ACTIVATE_COMPLETE       1 0 1 0 2
-secondary ACTIVATION_FULL_TTL     1 0 1 0 2
+secondary ACTIVATION_RESIDUAL     1 0 1 0 2
 secondary SECONDARY_WAITS         1 0 2 0 2
 secondary SECONDARY_OVERRUN       1 1 1 0 2
 secondary SHORT_EXPIRY_CLEARED    1 0 1 0 3

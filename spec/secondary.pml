@@ -22,7 +22,7 @@
 #define ACKNOWLEDGEMENT_ID      9
 #define COMPLETION_ID           10
 #define ACTIVATE_COMPLETE       11
-#define ACTIVATION_FULL_TTL     12
+#define ACTIVATION_RESIDUAL     12
 #define SECONDARY_WAITS         13
 #define SECONDARY_OVERRUN       14
 #define SHORT_EXPIRY_CLEARED    15
@@ -150,7 +150,7 @@ inline apply_directory() {
      :: table_source == copied_table -> SELF.holder = SELF.copy.holder; SELF.token = SELF.copy.token
      :: else
      fi;
-     SELF.session_timer = (SELF.holder != NONE && (OMIT != ACTIVATION_FULL_TTL || table_source == moved_table) -> TTL : 0)
+     SELF.session_timer = (SELF.holder == NONE -> 0 : (table_source == moved_table -> TTL : (OMIT == ACTIVATION_RESIDUAL -> 0 : residual_timer)))
   :: else
   fi;
   SELF.is_suspended = SELF.table_id != 0 && is_suspended;

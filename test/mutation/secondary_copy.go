@@ -9,10 +9,12 @@ func init() {
 	safetyMutations = append(safetyMutations, []mutation{
 		{"DELAY_RESPONSES", "regional/lockstate/state.go", "!table.awaitsSecondary() || !table.delayResponse(c)", "true"},
 		{"DELAY_EVENTS", "regional/lockstate/notify.go", "dependency > t.getReleasedIndex()", "false"},
+		{"ACTIVATION_RESIDUAL", copies, "directory.GetResidualRemainder(namespace.ResidualValidity), now)", "0, now)"},
 		{"DELAY_READS", delays, "return t.getLockDependency(request.Name)", "return 0"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"STALL_NEEDS_LEASE", "regional/secondary.go", "now.Sub(copies.connectedAt) < maxLeaseSilence", "false"},
+		{"activation-backdates-holders", copies, "if record.LockCount > 0 {", "if record.LockCount > 0 && false {"},
 		{"stall-is-reported", "regional/secondary.go", "now.Add(-secondaryTimeout)", "0"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{

@@ -21,6 +21,7 @@ func init() {
 		Scenario{"takeover-during-stall-of-secondary", runTakeoverDuringStallOfSecondary},
 		Scenario{"takeover-of-owner-that-only-sends", runTakeoverOfOwnerThatOnlySends},
 		Scenario{"loss-of-owner-and-secondary", runLossOfOwnerAndSecondary},
+		Scenario{"loss-of-owner-and-holder", runLossOfOwnerAndHolder},
 		Scenario{"loss-of-secondary-then-owner", runLossOfSecondaryThenOwner},
 		Scenario{"takeover-after-failback", runTakeoverAfterFailback},
 		Scenario{"secondary-under-stalls", runSecondaryUnderStalls},
@@ -206,6 +207,22 @@ func runLossOfOwnerAndSecondary(s *simulation) {
 	s.runFor(14 * time.Second)
 	s.expectGranted(waiter)
 	s.runFor(fastScriptTTL)
+	s.finishScript()
+}
+
+// runLossOfOwnerAndHolder cuts off the owner together with the region of a remote holder, which it renews until its lease ends.
+//
+// Expected: the lock has its next holder within 14.5 s, and not before that holder's deadline.
+func runLossOfOwnerAndHolder(s *simulation) {
+	s.startFastScript("fast", true)
+	secondary := s.waitForCompleteCopy()
+	second := s.drawOtherRegion("a", secondary)
+	s.holdLock(second, fastScriptTTL)
+	waiter := s.queueWaiter(s.drawOtherRegion("a", second), scriptLock)
+	s.runFor(s.random.drawDuration(0, 3*time.Second))
+	s.isolateNodes(s.selectRegion("a").with(s.selectRegion(second)))
+	s.runFor(14500 * time.Millisecond)
+	s.expectGranted(waiter)
 	s.finishScript()
 }
 

@@ -173,8 +173,8 @@ func (s *State) hasActivatedCopy(namespace *meridianv1.Namespace) bool {
 	return held != nil && held.secondaryID == namespace.ActivatedSecondaryId && held.complete != nil && !held.complete.isCorrupt
 }
 
-// activateCopy requires hasActivatedCopy. The table gives every session a full TTL. It is new to the
-// local sessions of the lost owner, whose tombstones and minimum holds it lacks.
+// activateCopy requires hasActivatedCopy. The table is new to the local sessions
+// of the lost owner, whose tombstones and minimum holds it lacks.
 func (s *State) activateCopy(namespace *meridianv1.Namespace, now clock.Instant) *Table {
 	version := s.copies[namespace.Name].complete
 	s.dropCopy(namespace.Name)
@@ -185,9 +185,21 @@ func (s *State) activateCopy(namespace *meridianv1.Namespace, now clock.Instant)
 	table.transferTimes = transferTimes{importedAt: now, arrivedAt: now}
 	floor, _ := directory.GetTokenRange(namespace)
 	table.Namespace, table.Revision = namespace, max(table.Revision, floor)
+	table.backdateHolders(directory.GetResidualRemainder(namespace.ResidualValidity), now) // Guard ACTIVATION_RESIDUAL.
 	table.current.records.Activate()
 	table.sendNotifications(s.context)
 	return table
+}
+
+// backdateHolders counts each holder of an activated copy as renewed so long ago that validity is left of its TTL.
+// No deadline from an earlier owner may outlast validity. The age omits the drift, whose bound may differ between replicas.
+func (t *Table) backdateHolders(validity time.Duration, now clock.Instant) {
+	for index, record := range t.Sessions.Iterate(0, t.Sessions.GetCapacity()) {
+		if record.LockCount > 0 {
+			known, renewedAt := t.liveness.get(index), now.Add(min(validity-t.getTTL(index), 0))
+			known.renewedAt, known.recordedAt = renewedAt, renewedAt
+		}
+	}
 }
 
 // encodeCopyStart returns the record that precedes version in a snapshot.

@@ -32,7 +32,7 @@ func TestActivationKeepsRemoteGrantsAndQueues(t *testing.T) {
 	require.Equal(t, statusQueued, owner.write(repeatAcquire(second)).Status)
 	require.Greater(t, owner.write(repeatAcquire(first)).Token, int64(activatedTokenFloor))
 
-	owner.apply(owner.advanceClock(testTTL - time.Second)...)
+	owner.apply(owner.advanceClock(overrunMilliseconds * time.Millisecond)...)
 	require.Greater(t, owner.read(buildRenewal(1, remote.Incarnation)).Renewals[0], shownCount+1<<31)
 }
 
@@ -48,8 +48,21 @@ func TestSessionOfTheSecondarysRegionBecomesLocal(t *testing.T) {
 	held := f.complete(fromRemote, buildAcquire(1, false, "a"))
 	owner := f.takeOver()
 	owner.getTable().Namespace.LeaseOverrunMs = overrunMilliseconds
-	require.Empty(t, owner.advanceClock(testTTL-time.Second), "it keeps the deadline that it got as a remote session")
+	require.Empty(t, owner.advanceClock(overrunMilliseconds*time.Millisecond), "it keeps the deadline that it got as a remote session")
 	require.EqualValues(t, fastLeaseMilliseconds, owner.read(buildRenewal(1, held.Incarnation)).ValidityMs)
+}
+
+func TestActivatedHolderExpiresAfterTheResidualValidityUnlessItRenews(t *testing.T) {
+	f := newCopyFixture(t)
+	f.complete(fromRemote, buildAcquire(1, false, "silent"))
+	renewing := f.complete(fromRemote, buildAcquire(2, false, "renewing"))
+	owner := f.takeOver()
+	owner.read(buildRenewal(2, renewing.Incarnation))
+	require.Empty(t, owner.advanceClock(owner.context.Drift.Stretch(overrunMilliseconds*time.Millisecond)))
+	owner.apply(owner.advanceClock(time.Second)...)
+	owner.reclaim(10)
+	require.False(t, owner.getLock("silent").Held)
+	require.True(t, owner.getLock("renewing").Held)
 }
 
 func TestActivationKeepsRemoteMinimumHoldsAndOutlastsLocalOnes(t *testing.T) {
