@@ -2,7 +2,7 @@
 
 Each proof gives two executions. In the first, a test expects some nodes to grant or to keep a lock. In the second, the same action gives two holders or a lower token. Those nodes have the same disks, markers, files,
 hardware IDs and messages in both, so they act alike. The second execution uses only faults that Meridian must survive: unbounded delays, splits, disks that return to an image at a reboot, and nodes that move to other machines.
-These are arguments by one author, and only the named scenarios were run.
+These are arguments by one author, and only the named scenarios were run. [A review](review-of-recovery-limits.md) accepted some of them.
 
 ## Locks that are on every running disk
 

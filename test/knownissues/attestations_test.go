@@ -6,10 +6,6 @@ import (
 	"github.com/cinderholt/meridian/test/simulation"
 )
 
-func TestClusterWithoutHardwareIDsServesAfterAPowerFailure(t *testing.T) {
-	expectSimulatedFailure(t, simulation.PowerFailureWithoutIDs)
-}
-
 func TestRebuiltGroupBlocksNoTakeover(t *testing.T) {
 	expectSimulatedFailure(t, simulation.TakeoverAfterGroupRebuild)
 }

@@ -142,17 +142,6 @@ func allowLocks(identity string) func(*config.Config) {
 	}
 }
 
-// isGrantedWithin reports whether the free lock at path is granted before timeout.
-func (c *testCluster) isGrantedWithin(path string, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(c.ctx, timeout)
-	defer cancel()
-	_, err := c.newSession().Acquire(ctx, path, client.WithWaitForAvailability())
-	if err != nil {
-		require.ErrorIs(c.t, err, context.DeadlineExceeded)
-	}
-	return err == nil
-}
-
 // isHeldFor reports whether grant stays valid for duration.
 func isHeldFor(grant *client.Grant, duration time.Duration) bool {
 	select {

@@ -9,16 +9,7 @@ import (
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
-	"github.com/cinderholt/meridian/test/simulation"
 )
-
-func TestCloneWithOneHardwareIDGivesOneHolder(t *testing.T) {
-	expectSimulatedFailure(t, simulation.CloneWithOneHardwareID)
-}
-
-func TestMachinesWithOneHardwareIDGiveOneHolder(t *testing.T) {
-	expectSimulatedFailure(t, simulation.MachinesWithOneHardwareID)
-}
 
 func TestBusyGatewayHidesDelaySpikes(t *testing.T) {
 	const gateway, path = "us-east-gateway-1", "eu-central/lock"

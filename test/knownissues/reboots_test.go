@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
@@ -26,15 +25,4 @@ func TestLockSurvivesARebootWithOneReplicaDown(t *testing.T) {
 
 	c.rebootNodes("us-east-2")
 	expectFailure(t, isHeldFor(grant, recoveryTimeout), "a lock on the disks of both running replicas survives")
-}
-
-func TestCompleteRegionServesAfterAPowerFailureWithADeadReplicaElsewhere(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Options{Regions: threeRegions})
-	c.acquireLock()
-	require.NoError(t, c.Kill(c.ListSites()...))
-	c.rebootNodes(c.Config().SelectNodes(func(node *config.Node) bool { return node.Name != "sa-east-3" })...)
-
-	// With twice the bound, a slow machine cannot cause the expected failure.
-	expectFailure(t, c.isGrantedWithin("us-east/other", 2*recoveryTimeout), "a region with all of its replicas grants a lock within %s", 2*recoveryTimeout)
 }

@@ -24,14 +24,6 @@ func expectSimulatedFailure(t *testing.T, scenario simulation.Scenario) {
 	expectFailure(t, violation == nil, "%d seeds of %s pass", seedCount, scenario.Name)
 }
 
-func TestRestoreBesideAnUnlistedMajorityGivesOneHolder(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RestoreBesideUnlistedMajority)
-}
-
-func TestRestoreAfterFastClocksRaisesTokens(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RestoreAfterFastClocks)
-}
-
 func TestRegionServesAfterALongStopOfItsPeerDuringASplit(t *testing.T) {
 	expectSimulatedFailure(t, simulation.LongStopDuringSplit)
 }

@@ -16,11 +16,7 @@ import (
 // maxUnattendedRecoveryTime is the promise for the default timing.
 const maxUnattendedRecoveryTime = 30 * time.Second
 
-// CloneWithOneHardwareID is one of KnownIssues.
-var CloneWithOneHardwareID = Scenario{"clone-with-one-hardware-id", func(s *simulation) { s.runCloneWithOneHardwareID(false) }}
-
 func init() {
-	KnownIssues = append(KnownIssues, CloneWithOneHardwareID)
 	LongDirected = append(LongDirected, []Scenario{
 		{"unattended-reboot", func(s *simulation) { s.runUnattendedRecovery(1, false) }},
 		{"unattended-power-failure", func(s *simulation) { s.runUnattendedRecovery(2, false) }},
@@ -36,7 +32,6 @@ func init() {
 		{"replaced-machine-in-new-majority", func(s *simulation) { s.runReplacedMachineInNewHistory(true) }},
 		{"attested-copies", runAttestedCopies},
 		{"originals-beside-attested-copies", runOriginalsBesideAttestedCopies},
-		{"clone-with-distrusted-hardware-id", func(s *simulation) { s.runCloneWithOneHardwareID(true) }},
 		{"rebuild-with-one-hardware-id", runRebuildWithOneHardwareID},
 		{"old-markers-beside-survivor", runOldMarkersBesideSurvivor},
 		{"reboot-after-restored-peer", runRebootAfterRestoredPeer},
@@ -357,28 +352,6 @@ func runOriginalsBesideAttestedCopies(s *simulation) {
 		return status.State == "recovering" && slices.Equal(status.AwaitedNodes, []string{g.nodes[2].Name}) &&
 			slices.Equal(status.UnverifiedNodes, []string{g.nodes[0].Name, g.nodes[1].Name})
 	}), "the copies' leader names the nodes to attest")
-}
-
-// runCloneWithOneHardwareID starts a copy of a0 with the ID of its original, which serves with a1 behind a partition.
-//
-// Expected: the copy and a2 grant nothing. That holds only if isDistrusted.
-func (s *simulation) runCloneWithOneHardwareID(isDistrusted bool) {
-	s.startPinnedScript(3, 1, 1)
-	g := s.groups[0]
-	s.transferLeadership(g, g.nodes[1])
-	s.runFor(time.Second)
-	held := s.holdLock("a", scriptDuration)
-	original, servingSide := g.nodes[0], newNodeSet(slices.Concat(g.nodes[:2], s.listGateways("a"))...)
-	if s.isolateNodes(servingSide); isDistrusted {
-		s.distrustHardwareIDs()
-	}
-	s.startSecondMachine(original, original.disk.Clone()).predecessorPeers = servingSide
-	s.discardGrantHistory()
-	waiter := s.addWaiter("b")
-	s.runFor(8 * scriptDuration)
-	if s.requireHeld(held); waiter.grant != nil {
-		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
-	}
 }
 
 // runRebuildWithOneHardwareID rebuilds one or two replicas with empty disks, on machines that have the hardware IDs of

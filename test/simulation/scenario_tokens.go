@@ -10,6 +10,7 @@ func init() {
 	Directed = append(Directed,
 		Scenario{"move-after-setback-in-recovery", runMoveAfterSetbackInRecovery},
 		Scenario{"token-range-after-clock-setback", func(s *simulation) { s.runMoveOfTokenRange(true) }},
+		Scenario{"token-range-without-setback", func(s *simulation) { s.runMoveOfTokenRange(false) }},
 	)
 }
 
