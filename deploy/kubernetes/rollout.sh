@@ -4,6 +4,7 @@
 # Replaces the release's outdated server pods, one at a time. It evicts them, so the disruption
 # budget rejects a step while another server is down. It can be interrupted and run again.
 # It fails if a pod stays Terminating for TERMINATION_TIMEOUT_SECONDS (default 300).
+# A server that keeps exiting is deleted despite the budget, at the latest after CRASH_TIMEOUT_SECONDS (default 300).
 set -euo pipefail
 
 if (($# < 2)); then
@@ -18,15 +19,18 @@ kubectl_with_timeout=("${kubectl[@]}" --request-timeout 3s)
 server_selector="app.kubernetes.io/name=meridian,app.kubernetes.io/instance=$release,app.kubernetes.io/component=server"
 # A ReplicaSet keeps the pods that a kubelet has ended for good.
 get_pods=("${kubectl[@]}" get pods --field-selector 'status.phase!=Failed,status.phase!=Succeeded')
-termination_timeout=${TERMINATION_TIMEOUT_SECONDS:-300}
-if [[ ! $termination_timeout =~ ^[1-9][0-9]*$ ]]; then
-	echo "TERMINATION_TIMEOUT_SECONDS ($termination_timeout) must be a positive integer" >&2
-	exit 64
-fi
+for variable in TERMINATION_TIMEOUT_SECONDS CRASH_TIMEOUT_SECONDS; do
+	if [[ ! ${!variable:-300} =~ ^[1-9][0-9]*$ ]]; then
+		echo "$variable (${!variable}) must be a positive integer" >&2
+		exit 64
+	fi
+done
+termination_timeout=${TERMINATION_TIMEOUT_SECONDS:-300} crash_timeout=${CRASH_TIMEOUT_SECONDS:-300}
 terminating_pod=
 terminating_since=0
+crashing_uid=
+crashing_since=0
 last_message=
-has_printed_advice=
 
 print_progress() {
 	[[ $1 == "$last_message" ]] || echo "$1"
@@ -113,22 +117,39 @@ read_replica_sets() {
 	done <<<"$states"
 }
 
+# Sets crashing_uid and crashing_since to the first of crashing_pods. A server stays selected through its restarts, until it is ready.
+track_crashing_pod() {
+	if [[ -z $crashing_uid ]] || ! grep -q "^ready=False [^ ]* $crashing_uid " <<<"$outdated_pods"; then
+		read -r _ _ crashing_uid _ <<<"$crashing_pods"
+		crashing_since=$SECONDS
+	fi
+}
+
+# Succeeds if one of crashing_pods may be deleted to try a revision that no pod has yet. If that cannot start, a server
+# that might have recovered is lost. So either no other server may depend on it, or it must have had crash_timeout to recover.
+may_try_revision() {
+	local crashing_count
+	crashing_count=$(wc -l <<<"$crashing_pods")
+	(($(grep -c ',$' <<<"$outdated_pods") == replica_count)) || return 1
+	if [[ $crashing_pods == *" $crashing_uid "* ]] && ((SECONDS - crashing_since >= crash_timeout)); then
+		crashing_pods=$(grep " $crashing_uid " <<<"$crashing_pods")
+	else
+		((available_count + crashing_count == replica_count)) && probe_ready_servers >/dev/null
+	fi
+}
+
 while true; do
 	check_terminating_pods
 	read_replica_sets
 	outdated_pods=$(list_outdated_pods "$revisions")
 	read -r readiness pod uid pod_state <<<"$outdated_pods"
 	remove_pod=evict_pod
-	# The budget rejects the eviction of a server that keeps exiting if another is down. That server may
-	# recover, so it is deleted only for a revision that is known to start, or if every server keeps exiting.
-	if crashing_pods=$(grep ' CrashLoopBackOff,$' <<<"$outdated_pods"); then
-		if (($(wc -l <<<"$crashing_pods") == replica_count)) || probe_revision "$revisions"; then
-			read -r readiness pod uid pod_state <<<"$crashing_pods"
-			remove_pod=delete_pod
-		elif [[ -z $has_printed_advice ]]; then
-			has_printed_advice=1
-			echo "an outdated server keeps exiting; if the rollout stays blocked and that server cannot recover, delete its pod"
-		fi
+	# The budget rejects the eviction of a server that keeps exiting if another is down.
+	crashing_pods=$(grep ' CrashLoopBackOff,$' <<<"$outdated_pods") || true
+	track_crashing_pod
+	if [[ -n $crashing_pods ]] && { may_try_revision || probe_revision "$revisions"; }; then
+		read -r readiness pod uid pod_state <<<"$crashing_pods"
+		remove_pod=delete_pod
 	fi
 
 	if [[ -z $is_state_current ]]; then

@@ -5,9 +5,11 @@ An independent model-run test of `rollout.sh` upgraded three servers to an image
 
 It now bypasses the budget only if the new revision has pods and all of their servers answer, as after a rollback. If every pod is in `CrashLoopBackOff`, it deletes one, to try the revision.
 
-Cost: if several pods keep exiting, but not all, and none has the new revision, an operator must delete the first. The script says so.
-`TestHelmRolloutReplacesCrashingPodsWithoutAnOperator` is the expected failure.
+If several pods keep exiting, but not all, and none has the new revision, an operator at first had to delete one. The script now does that at once if every other server is ready and answers,
+because those have a leader without it. Otherwise it gives the pod 5 minutes to recover, which is the kubelet's longest delay between restarts.
 
-Failed: deleting that first pod automatically. In another independent test, with a machine down and an image that could not be pulled, the region stayed down again.
+Cost: a server that would have recovered after that is replaced by a revision that may not start, which then needs a rollback. A trial pod without the volume was not built, because it shows only that the image can be pulled.
 
-Tests: `TestHelmRolloutReplacesSeveralPodsThatCannotStart` and `TestHelmRolloutReplacesOnePodIfNoneCanStart`.
+Failed: deleting that first pod unconditionally. In another independent test, with a machine down and an image that could not be pulled, the region stayed down again.
+
+Tests: `TestHelmRolloutReplacesSeveralPodsThatCannotStart`, `TestHelmRolloutReplacesOnePodIfNoneCanStart`, `TestHelmRolloutReplacesCrashingPodsWithoutAnOperator` and `TestHelmRolloutReplacesOneCrashingPodOfAMajorityAfterATimeout`.

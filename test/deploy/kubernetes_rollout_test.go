@@ -114,6 +114,33 @@ func TestHelmRolloutReplacesOnePodIfNoneCanStart(t *testing.T) {
 	r.requireTerminatingPods("us-east-1")
 }
 
+func TestHelmRolloutReplacesCrashingPodsWithoutAnOperator(t *testing.T) {
+	t.Parallel()
+	r := createOutdatedPods(t, "True")
+	for _, server := range r.pods[3:] {
+		r.setReadiness(server, "False")
+		r.setPodStatus(server, crashLoopStatus)
+	}
+	r.waitForHealthyCount(3)
+	startProcess(t, r.newCommand("bash rollout.sh meridian us-east"))
+	r.requireTerminatingPods("us-east-4")
+}
+
+// The other servers have no leader, so they depend on the recovery of the crashing ones.
+func TestHelmRolloutReplacesOneCrashingPodOfAMajorityAfterATimeout(t *testing.T) {
+	t.Parallel()
+	const crashTimeout = 3 * time.Second
+	r := createOutdatedPods(t, "False")
+	for _, server := range r.pods[2:] {
+		r.setPodStatus(server, crashLoopStatus)
+	}
+	startedAt := time.Now()
+	startProcess(t, r.newCommand(fmt.Sprintf("env CRASH_TIMEOUT_SECONDS=%.0f bash rollout.sh meridian us-east", crashTimeout.Seconds())))
+	r.waitForTerminatingPods("us-east-3")
+	require.Greater(t, time.Since(startedAt), crashTimeout-time.Second, "the script counts whole seconds")
+	r.requireTerminatingPods("us-east-3")
+}
+
 // No kubelet completes the deletions, as on a failed machine.
 func TestHelmRolloutFailsIfAPodStaysTerminating(t *testing.T) {
 	t.Parallel()
