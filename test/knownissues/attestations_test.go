@@ -13,3 +13,7 @@ func TestRebuiltGroupBlocksNoTakeover(t *testing.T) {
 func TestPinnedNamespaceServesAfterALateAttestationOfTheRestoredReplica(t *testing.T) {
 	expectSimulatedFailure(t, simulation.LateAttestationOfRestoredReplica)
 }
+
+func TestUnrecordedGroupRecoversFromAPowerFailureDuringARejoin(t *testing.T) {
+	expectSimulatedFailure(t, simulation.RejoinOfUnrecordedGroup)
+}
