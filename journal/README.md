@@ -54,6 +54,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [A history of grants that costs the loop one append](grant-history.md)
 - [Growing to ten times the peak under load](growth-under-load.md)
 - [The history checker](history-checker.md)
+- [Holders in a second lost region](holders-in-a-second-lost-region.md)
 - [The host agent](host-agent.md)
 - [gRPC and HTTP/JSON over a protocol that assumes a stateful client](http-adapter.md)
 - [Planning only what has changed, and waves of crashes](incremental-planner.md)
@@ -117,6 +118,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [A replaced store gives way, and an earlier log stops nobody](replaced-stores.md)
 - [Residual validity, and TTLs that outlast the lease](residual-validity.md)
 - [Two restores that gave two holders](restored-markers-and-memberships.md)
+- [Which recovery issues became limits](review-of-recovery-limits.md)
 - [Fencing an S3-compatible store](s3-fence.md)
 - [Safety review of the servers and the client core](safety-review.md)
 - [Scenarios, and what they changed in renewals, planned stops and moves](scenarios.md)

@@ -65,6 +65,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The Go fence failed for a role without PL/pgSQL](fence-needed-plpgsql.md)
 - [A role with no right on the fence stopped all fenced writes](fence-stopped-by-another-role.md)
 - [The fences failed on ordinary PostgreSQL set-ups](fences-on-ordinary-postgres-setups.md)
+- [A flood of sessions displaced other identities' tombstones](floods-displaced-tombstones.md)
 - [Floods outside flow control ended other identities' locks](floods-outside-flow-control.md)
 - [A forced release after a move reported "not held"](forced-release-reported-not-held.md)
 - [A history accepted the cursor of another](foreign-history-cursor.md)
@@ -148,7 +149,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A planned stop of a gateway skips its live HTTP waiters](planned-stop-skips-http-waiters.md)
 - [Pods that are recreated on other machines lose their locks, and elect no leader](pods-on-other-machines.md)
 - [An election poll could name another identity's session](poll-names-foreign-session.md)
-- [A power failure during a rejoin needs an attestation (open)](power-failure-during-a-rejoin.md)
+- [A power failure during a rejoin needed an attestation](power-failure-during-a-rejoin.md)
 - [A prefix watch never started on a slow link](prefix-watch-never-starts.md)
 - [The command line of 0.5.0 reported an aborted deletion as done](previous-cli-reports-aborted-deletion.md)
 - [A move's source renewed a session that was closed at the next owner](previous-owner-renewed-a-closed-session.md)
