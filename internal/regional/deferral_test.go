@@ -17,7 +17,8 @@ const holderSessionID = 1
 // contendedLeader owns a namespace in which holderSessionID holds the lock "hot".
 type contendedLeader struct {
 	*soleLeader
-	lastID uint64
+	lastID            uint64
+	acceptsEarlyReply bool
 }
 
 func startContendedLeader(t *testing.T) *contendedLeader {
@@ -40,7 +41,8 @@ func newAcquire(sessionID uint64, name string) *meridianv1.Request {
 func (l *contendedLeader) receiveRequest(request *meridianv1.Request) {
 	l.lastID++
 	request.Id, request.Namespace, request.Attach = l.lastID, "orders", &meridianv1.Attach{Nonce: 1, TtlMs: 10_000}
-	l.receiveBatch(&peerpb.Batch{Id: l.lastID, Segments: protocol.AppendSegment(nil, protocol.Segment{Connection: 1, Items: protocol.AppendItem(nil, request)})})
+	segments := protocol.AppendSegment(nil, protocol.Segment{Connection: 1, Items: protocol.AppendItem(nil, request)})
+	l.receiveBatch(&peerpb.Batch{Id: l.lastID, Segments: segments, AcceptsEarlyReply: l.acceptsEarlyReply})
 	l.replica.Flush()
 }
 

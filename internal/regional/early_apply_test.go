@@ -28,6 +28,17 @@ func TestLeaderAppliesARequestDuringItsSyncAndAnswersAfterIt(t *testing.T) {
 	require.Equal(t, []uint64{2}, leader.takeAnsweredIDs())
 }
 
+func TestReplyOfASyncedEntryPrecedesTheNextApply(t *testing.T) {
+	leader := startContendedLeader(t)
+	var lockCounts []int
+	leader.acceptsEarlyReply = true
+	leader.onEarlyReply = func() { lockCounts = append(lockCounts, leader.replica.state.Tables()[0].LockCount()) }
+	leader.receiveRequest(newAcquire(2, "first"))
+	leader.receiveRequest(newAcquire(3, "second")) // It waits for the first one's sync.
+	leader.runEvents()
+	require.Equal(t, []int{2, 3}, lockCounts)
+}
+
 func TestDirectoryIsAppliedOnlyAfterItsCommit(t *testing.T) {
 	leader := startContendedLeader(t)
 	leader.queueView(func(*meridianv1.Namespace) {})

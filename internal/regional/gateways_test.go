@@ -26,6 +26,8 @@ type soleLeader struct {
 	copyMessageCount int
 	// timePerReading advances the clock whenever it is read.
 	timePerReading time.Duration
+	// onEarlyReply may be nil.
+	onEarlyReply func()
 }
 
 func startSoleLeader(t *testing.T) *soleLeader {
@@ -51,6 +53,9 @@ func (l *soleLeader) Send(envelope *peerpb.Envelope) {
 	}
 	if info := envelope.GetLeaderInfo(); info != nil {
 		l.info = info
+	}
+	if envelope.GetEarlyReply() != nil && l.onEarlyReply != nil {
+		l.onEarlyReply()
 	}
 	l.answeredIDs = append(l.answeredIDs, envelope.GetBatchReply().GetBatchIds()...)
 }
