@@ -328,3 +328,16 @@ func TestEveryPartKeepsTheRegionAndNamesItsBatch(t *testing.T) {
 		require.True(t, expected.EqualVT(part), "part %d is {%v}", index, part)
 	}
 }
+
+func TestRemoteWriteDoesNotPassWaitingOnes(t *testing.T) {
+	f := newQueueFixture()
+	f.isRemote, f.isLogBehind = true, true
+	f.addBatch(false, 1, 10)
+	f.isLogBehind = false
+	f.addBatch(false, 1, 20)
+	require.Empty(t, f.pending)
+
+	var order []protocol.ConnectionID
+	f.applyEntry(t, func(connection protocol.ConnectionID, _ *meridianv1.Request) { order = append(order, connection) }, func(uint64) {})
+	require.Equal(t, []protocol.ConnectionID{10, 20}, order)
+}
