@@ -94,6 +94,9 @@ Alternating runs at a tenth of the peak on five busy CPUs, with three faults eac
 
 The gap depends only on the election, so its difference shows the noise. The price is that a gateway which stalls for 150 to 250 ms now loses its active clients, until steering returns them.
 
+**Each slow answer used to replace the busy timeout, also with a shorter one.** With 12,000 clients and all servers starved on five CPUs, the setup of `renewals-steady` made 84,000 dials that the old connection's answer then canceled.
+Keeping the longest timeout for its 5 s left 39,000, in one run each. The setup's new connections fell from 132,000 to 85,000; 0.6.0 had 99,000 without standbys. Redirects that fail, about 9,000, are the next largest part.
+
 ## Slow endpoints
 
 A pass waited for all lookups, so one name that never resolved delayed each reconnection by 5 s. It now waits 50 ms, and reads the known addresses again before each attempt. Not waiting at all would dial

@@ -11,6 +11,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/cpucache"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/protocol/multipath"
 )
 
 // Core is the state machine whose requests a Link carries. clientcore.Core documents the methods.
@@ -110,7 +111,11 @@ func (l *Link) Flush() clock.Instant {
 	if l.core.HasOutput() {
 		l.startWrite(l.connection)
 	}
-	return min(l.connection.liveness.getNextDeadline(), l.connection.sequence.NextDeadline())
+	deadline := min(l.connection.liveness.getNextDeadline(), l.connection.sequence.NextDeadline())
+	if l.core.HasOutput() { // The writer goroutine may start the sequence's timer, and no Flush follows that.
+		deadline = min(deadline, l.core.Now().Add(multipath.RepeatDelay))
+	}
+	return deadline
 }
 
 // HandOffOutput leaves the core's output to the writer goroutine, so that the next Flush

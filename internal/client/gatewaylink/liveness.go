@@ -19,8 +19,8 @@ const (
 	minPingTimeout = 150 * time.Millisecond
 	// standbyPingTimeout replaces minPingTimeout for the activation of a standby, which costs no handshake.
 	standbyPingTimeout = 50 * time.Millisecond
-	maxPingTimeout = 2 * time.Second
-	busyDuration   = 5 * time.Second
+	maxPingTimeout     = 2 * time.Second
+	busyDuration       = 5 * time.Second
 	// disconnectTimeout is the further inactivity after which the connection is
 	// closed although no new one has answered.
 	disconnectTimeout = 4 * time.Second
@@ -87,8 +87,9 @@ func (l *liveness) recordReceive(now clock.Instant, hasAnswer, isResponseExpecte
 }
 
 func (l *liveness) finishPing(now clock.Instant) {
-	if timeout := 2 * now.Sub(l.pingedAt); timeout > standbyPingTimeout {
-		l.busyPingTimeout, l.busyUntil = min(timeout, maxPingTimeout), now.Add(busyDuration)
+	timeout := min(2*now.Sub(l.pingedAt), maxPingTimeout)
+	if timeout > standbyPingTimeout && (timeout >= l.busyPingTimeout || now >= l.busyUntil) {
+		l.busyPingTimeout, l.busyUntil = timeout, now.Add(busyDuration)
 	}
 	if l.cancelDial != nil {
 		l.cancelDial()

@@ -9,9 +9,9 @@ import (
 const (
 	// RetransmissionTimeout is half of TCP's least on Linux. A shorter one would add traffic to an overload.
 	RetransmissionTimeout = 100 * time.Millisecond
-	// repeatDelay is the part of that timeout after which both ends repeat their retained bytes in a datagram.
+	// RepeatDelay is the part of that timeout after which both ends repeat their retained bytes in a datagram.
 	// It exceeds the two ticks for which a renewal may wait.
-	repeatDelay = 45 * time.Millisecond
+	RepeatDelay = 45 * time.Millisecond
 	// The delay between failed probes doubles from RetransmissionTimeout, and a suspension from minSuspension.
 	minSuspension = time.Second
 	maxBackoff    = time.Minute
@@ -86,7 +86,7 @@ func (c *ClientEnd) NextDeadline() clock.Instant {
 }
 
 func (c *ClientEnd) getRepeatTime() clock.Instant {
-	return c.deadline.Add(repeatDelay - RetransmissionTimeout)
+	return c.deadline.Add(RepeatDelay - RetransmissionTimeout)
 }
 
 // TakeRepeat returns a datagram that repairs a loss in either direction, or nil if none is due.

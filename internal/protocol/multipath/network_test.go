@@ -288,8 +288,8 @@ func TestLossIsRepairedBeforeTheTimeout(t *testing.T) {
 		for range 100 {
 			n.sendRequest(meridianv1.Operation_OPERATION_ACQUIRE, 0)
 			n.runFor(3 * RetransmissionTimeout)
-			isRepaired := slices.Max(slices.Concat(n.requests.delays, n.responses.delays)) >= repeatDelay/2
-			if n.countDelaysAbove(repeatDelay+2*maxDelay) > 0 {
+			isRepaired := slices.Max(slices.Concat(n.requests.delays, n.responses.delays)) >= RepeatDelay/2
+			if n.countDelaysAbove(RepeatDelay+2*maxDelay) > 0 {
 				timeoutCount++
 			} else if isRepaired {
 				repairedCount++
@@ -302,7 +302,7 @@ func TestLossIsRepairedBeforeTheTimeout(t *testing.T) {
 func TestSlowResponsesCauseOneRepeat(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.runAcquires(time.Second)
-	n.requests.faults.delay, n.requests.datagramCount = (repeatDelay+RetransmissionTimeout)/2, 0
+	n.requests.faults.delay, n.requests.datagramCount = (RepeatDelay+RetransmissionTimeout)/2, 0
 	const requestCount = 10
 	for range requestCount {
 		n.sendRequest(meridianv1.Operation_OPERATION_ACQUIRE, 0)
@@ -377,7 +377,7 @@ func TestPipelinedRequestsExceedTheWindowAndTakeTheStream(t *testing.T) {
 func TestRepeatDoesNotOvertakeTheStream(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.runAcquires(time.Second)
-	n.requests.faults.loss, n.requests.streamIdleAt = 1, n.now.Add((repeatDelay+RetransmissionTimeout)/2)
+	n.requests.faults.loss, n.requests.streamIdleAt = 1, n.now.Add((RepeatDelay+RetransmissionTimeout)/2)
 	n.sendRequest(meridianv1.Operation_OPERATION_ACQUIRE, 0)
 	n.sendRequest(meridianv1.Operation_OPERATION_ACQUIRE, MaxItemsSize)
 	n.requests.faults.loss = 0

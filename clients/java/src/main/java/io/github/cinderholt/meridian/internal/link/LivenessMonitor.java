@@ -94,9 +94,10 @@ final class LivenessMonitor {
     if (pushedTicks >= ANSWER_TIMEOUT_TICKS) {
       return;
     }
-    int doubledDelayTicks = 2 * (unresponsiveTicks - PING_TICKS + 1);
-    if (doubledDelayTicks > MIN_TIMEOUT_TICKS) {
-      timeoutTicks = Math.min(doubledDelayTicks, MAX_TIMEOUT_TICKS);
+    int doubledDelayTicks = Math.min(2 * (unresponsiveTicks - PING_TICKS + 1), MAX_TIMEOUT_TICKS);
+    if (doubledDelayTicks > MIN_TIMEOUT_TICKS
+        && (doubledDelayTicks >= timeoutTicks || BootClock.now() >= busyUntil)) {
+      timeoutTicks = doubledDelayTicks;
       busyUntil = BootClock.now() + BUSY_DURATION_MS;
     }
     unresponsiveTicks = isIdle ? 0 : -1; // The current tick does not count.
