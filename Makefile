@@ -21,7 +21,7 @@ RACE_PACKAGES := ./client ./fence $(addprefix ./fence/,grpcfence httpfence pgfen
 .NOTPARALLEL:
 .PHONY: build lint generate indexes pgo-profile release bench-build bench-compare bench-scenarios check-faults simulate mutation
 .PHONY: test-quick test-merge test
-.PHONY: $(addprefix test-,unit spec race smoke e2e faults rehearsal conformance known-issues packaging kubelock s3fence bench)
+.PHONY: $(addprefix test-,unit spec race smoke e2e faults operations conformance known-issues packaging kubelock s3fence bench)
 
 build:
 	go build -o bin/meridian ./cmd/meridian
@@ -39,7 +39,7 @@ test: build clients-build
 	@scripts/run-lanes.sh \
 		'6 test-e2e test-faults test-bench test-spec' \
 		'5 clients-test test-conformance test-known-issues test-packaging test-kubelock test-race' \
-		'5 test-unit test-rehearsal test-s3fence'
+		'5 test-unit test-operations test-s3fence'
 
 test-unit:
 	@go test $(TEST_FLAGS) $(UNIT_PACKAGES)
@@ -59,7 +59,7 @@ test-e2e test-conformance: test-%:
 	go test $(CLUSTER_TEST_FLAGS) ./test/$*
 
 test-faults:
-	go test $(CLUSTER_TEST_FLAGS) -skip TestRehearsal ./test/faults
+	go test $(CLUSTER_TEST_FLAGS) -skip TestOperationsUnderLoad ./test/faults
 
 test-known-issues:
 	go test $(CLUSTER_TEST_FLAGS) ./test/knownissues
@@ -77,8 +77,8 @@ test-s3fence: build
 test-bench:
 	cd bench && go test $(CLUSTER_TEST_FLAGS) ./...
 
-test-rehearsal:
-	go test $(CLUSTER_TEST_FLAGS) -run TestRehearsal ./test/faults
+test-operations:
+	go test $(CLUSTER_TEST_FLAGS) -run TestOperationsUnderLoad ./test/faults
 
 # Each package runs its tests on all CPUs, so more than two would starve each other's servers.
 test-race:

@@ -11,7 +11,7 @@ export recovery_parameters='FAULTS ELECTIONS ENTRIES MOVES'
 export revocation_parameters='TTL'
 export history_parameters='FOUNDERS FAULTS HISTORIES CHANGES'
 export renewals_parameters='RENEWALS'
-export fence_parameters='VALIDITY'
+export barrier_parameters='VALIDITY'
 export duplicates_parameters='JOINS RECOVERIES'
 export machines_parameters='HISTORIES CHANGES'
 export voters_parameters=''
@@ -125,7 +125,7 @@ voters EVERY_GROUP
 voters INTACT_GROUPS
 voters VOTER_MACHINES
 voters NO_CONTRADICTION
-voters READ_AFTER_FENCE
+voters READ_AFTER_BARRIER
 successors 0                     0
 successors 0                     1
 successors ACK_AFTER_READ        0
@@ -160,19 +160,19 @@ renewals RECORD_ALL       2
 renewals AGE_MAJORITY     2
 renewals AGE_BEFORE_QUERY 2
 renewals AGE_TERM         2
-fence 0                 1
-fence FENCE_TIMELINE    1
-fence FENCE_ACTIVATION  1
-fence FENCE_INSTANT     1
-fence FENCE_EVERY_NODE  1
-fence FENCE_REPORT      1
-fence FENCE_AGE_QUORUM  1
-fence FENCE_REPLICA_SET 1
-fence FENCE_VOTER_AGE   1
-fence FENCE_CHALLENGE   1
-fence MARKER_EXPIRY     1
-fence FENCE_KEPT        1
-fence COMPLETE_FILE     1
+barrier 0                   1
+barrier BARRIER_TIMELINE    1
+barrier BARRIER_ACTIVATION  1
+barrier BARRIER_INSTANT     1
+barrier BARRIER_EVERY_NODE  1
+barrier BARRIER_REPORT      1
+barrier BARRIER_AGE_QUORUM  1
+barrier BARRIER_REPLICA_SET 1
+barrier BARRIER_VOTER_AGE   1
+barrier BARRIER_CHALLENGE   1
+barrier MARKER_EXPIRY       1
+barrier BARRIER_KEPT        1
+barrier COMPLETE_FILE       1
 queue 0                   3
 queue OFFER_WITHOUT_TOKEN 3
 queue OWN_ACQUIRE         3
@@ -245,8 +245,8 @@ restore APPLY_DESCENDANT 4
 restore KEEP_INTACT      4
 restore KEEP_RUNNING     4
 restore FROZEN_UNRESPONSIVE    4
-restore FENCE_UNREGISTERED 4
-restore FENCE_EVERY_GROUP  4
+restore BARRIER_UNREGISTERED 4
+restore BARRIER_EVERY_GROUP  4
 delegation 0                    2 2 4 0 0 1
 delegation 0                    1 1 4 0 0 1
 delegation 0                    2 1 4 1 0 0
@@ -324,7 +324,7 @@ inheritance 0 5 2 1
 residual 0 2 1 1 0 1
 residual 0 2 1 1 1 1
 machines 0 3 6
-fence 0 2
+barrier 0 2
 history 0 7 4 2 0
 history 0 7 3 2 2
 history 0 3 2 2 3

@@ -58,8 +58,8 @@ hidden int is_unproven;
 #define FOLLOWS(n) (HAS(active_nodes, n) && disks[n].term == SELF.term && disks[n].timeline == SELF.term && disks[n].index == SELF.index)
 #define FOLLOWERS (FOLLOWS(0) | FOLLOWS(1) << 1 | FOLLOWS(2) << 2)
 #define CAN_COMMIT (HAS(leaders, self) && IS_MAJORITY(FOLLOWERS, SELF.voters))
-#define IS_UNFENCED(n) (HAS(active_nodes & SELF.recorded, n) && disks[n].term != SELF.term)
-#define HAS_FENCED_RECORD (2 * (IS_UNFENCED(0) + IS_UNFENCED(1) + IS_UNFENCED(2)) < COUNT(SELF.recorded))
+#define IS_UNBARRED(n) (HAS(active_nodes & SELF.recorded, n) && disks[n].term != SELF.term)
+#define HAS_BARRED_RECORD (2 * (IS_UNBARRED(0) + IS_UNBARRED(1) + IS_UNBARRED(2)) < COUNT(SELF.recorded))
 #define IS_REGISTERED (SELF.registered == SELF.history)
 #define IS_BEHIND(a, b) (disks[a].timeline < disks[b].timeline || disks[a].timeline == disks[b].timeline && disks[a].index < disks[b].index)
 #define SUPPORTS(n) (!HAS(quorum, n) || HAS(active_nodes, n) && !IS_BEHIND(self, n))
@@ -202,7 +202,7 @@ end:
     }
   :: d_step { /* The wait for earlier grants starts now, so no other history may grant from here on. */
       CAN_COMMIT && !IS_REGISTERED && SELF.registered == registered && (SELF.recorded == recorded || !GUARD(RECORD_CONFIRMED)) &&
-      (IS_MAJORITY(FOLLOWERS, SELF.recorded) || HAS_FENCED_RECORD || !GUARD(RECORDED_MAJORITY)) ->
+      (IS_MAJORITY(FOLLOWERS, SELF.recorded) || HAS_BARRED_RECORD || !GUARD(RECORDED_MAJORITY)) ->
       registered = SELF.history
     }
   :: d_step { /* Grant. */

@@ -28,9 +28,9 @@
 #define ADMITS(h, machine) (named[h] == ANY || named[h] == (machine))
 #define HAS_FIRST(h, guard) (IN(0, h) && GUARD(guard, ADMITS(h, 0)) || IN(3, h) && GUARD(guard, ADMITS(h, 3)))
 #define CAN_COMMIT(h) (HAS_FIRST(h, COUNT_NAMED) + IN(1, h) + IN(2, h) >= 2)
-#define IS_FENCED(machine, h) (history[machine] == 0 || IN(machine, h))
-#define IS_FIRST_FENCED(h) (GUARD(PENDING_COUNTS_NOT, !view_pending[h]) && IS_FENCED(view[h], h))
-#define HAS_FENCED_MACHINES(h) (IS_FIRST_FENCED(h) + IS_FENCED(1, h) + IS_FENCED(2, h) >= 2)
+#define IS_BARRED(machine, h) (history[machine] == 0 || IN(machine, h))
+#define IS_FIRST_BARRED(h) (GUARD(PENDING_COUNTS_NOT, !view_pending[h]) && IS_BARRED(view[h], h))
+#define HAS_BARRED_MACHINES(h) (IS_FIRST_BARRED(h) + IS_BARRED(1, h) + IS_BARRED(2, h) >= 2)
 /* Such a history serves, or its replicas act as acceptors. */
 #define ACTS(h) ((view_history[h] == (h) || is_waiting[h]) && CAN_COMMIT(h))
 
@@ -70,10 +70,10 @@ active proctype group() {
        :: CAN_COMMIT(h) && view_index[h] != record_index ->
           view[h] = record; view_pending[h] = is_pending; view_index[h] = record_index; view_history[h] = registered;
           is_waiting[h] = false
-       :: CAN_COMMIT(h) && view_index[h] != 0 && (view_history[h] == h || HAS_FENCED_MACHINES(h)) -> named[h] = view[h]
+       :: CAN_COMMIT(h) && view_index[h] != 0 && (view_history[h] == h || HAS_BARRED_MACHINES(h)) -> named[h] = view[h]
        /* The wait counts once a linearizable read has confirmed the view. */
        :: CAN_COMMIT(h) && view_index[h] == record_index && view_history[h] != h &&
-            GUARD(MACHINE_WAIT, HAS_FENCED_MACHINES(h) && GUARD(NAME_BEFORE_WAIT, named[h] == view[h])) ->
+            GUARD(MACHINE_WAIT, HAS_BARRED_MACHINES(h) && GUARD(NAME_BEFORE_WAIT, named[h] == view[h])) ->
           is_waiting[h] = true; registration_index[h] = view_index[h]
        :: registration_index[h] == record_index && record_index < CHANGES -> registered = h; record_index++
        /* The registered leader asks for either machine. */

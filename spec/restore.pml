@@ -17,8 +17,8 @@
 #define KEEP_INTACT      8
 #define KEEP_RUNNING     9
 #define FROZEN_UNRESPONSIVE    10
-#define FENCE_UNREGISTERED 11
-#define FENCE_EVERY_GROUP  12
+#define BARRIER_UNREGISTERED 11
+#define BARRIER_EVERY_GROUP  12
 
 #ifndef OMIT
 #define OMIT 0
@@ -33,7 +33,7 @@
 #define MAX_VALIDITY 2
 #define BACKUP_DURATION 1
 
-mtype = { serving, verifying, fencing };
+mtype = { serving, verifying, barrier };
 
 typedef Directory {
   byte ancestors = 1; /* A bit for each ancestor, and for the directory itself. */
@@ -51,7 +51,7 @@ byte head;
 #define VIEW(g) directories[view[g]]
 #define DESCENDS(later, earlier) ((directories[later].ancestors >> earlier) & 1)
 #define HAS_ALL_REPORTS (reported[0] && reported[1])
-#define IS_FROZEN (HEAD.phase == verifying || HEAD.phase == fencing && !HAS_ALL_REPORTS)
+#define IS_FROZEN (HEAD.phase == verifying || HEAD.phase == barrier && !HAS_ALL_REPORTS)
 
 /* The groups. */
 byte view[2];
@@ -63,10 +63,10 @@ bool destroyed[2];
 bool reported[2], reported_intact[2], reported_running[2];
 byte waited;
 /* Each group's own measurement of the wait. */
-byte fenced[2];
-#define IS_FENCED(g) (!destroyed[g] && (!registered[g] || view[g] == head && HEAD.phase == fencing || OMIT == FENCE_UNREGISTERED))
-#define HAS_FENCED(g) (fenced[g] == MAX_VALIDITY)
-#define HAS_WAITED (waited >= (OMIT == COMPILED_WAIT -> BACKUP_DURATION : MAX_VALIDITY) || HAS_ALL_REPORTS && HAS_FENCED(1) && GUARD(FENCE_EVERY_GROUP, HAS_FENCED(0)))
+byte barred[2];
+#define IS_BARRED(g) (!destroyed[g] && (!registered[g] || view[g] == head && HEAD.phase == barrier || OMIT == BARRIER_UNREGISTERED))
+#define HAS_BARRED(g) (barred[g] == MAX_VALIDITY)
+#define HAS_WAITED (waited >= (OMIT == COMPILED_WAIT -> BACKUP_DURATION : MAX_VALIDITY) || HAS_ALL_REPORTS && HAS_BARRED(1) && GUARD(BARRIER_EVERY_GROUP, HAS_BARRED(0)))
 
 /* The holder of the one lock, and the wall clock in units of token ranges. */
 byte validity, holder_table, holder_range = 1;
@@ -85,12 +85,12 @@ inline add_directory(parent, next_phase) {
   reported_intact[0] = false; reported_intact[1] = false;
   reported_running[0] = false; reported_running[1] = false;
   waited = 0;
-  fenced[0] = fenced[0] * IS_FENCED(0); fenced[1] = fenced[1] * IS_FENCED(1)
+  barred[0] = barred[0] * IS_BARRED(0); barred[1] = barred[1] * IS_BARRED(1)
 }
 
 /* The backup is the first directory. */
 inline start_log() {
-  add_directory(0, fencing);
+  add_directory(0, barrier);
   HEAD.ancestors = 1 << head;
   HEAD.root = head;
   HEAD.owner = NONE
@@ -150,9 +150,9 @@ end:
   :: atomic { /* Resume a timed-out lease, with acceptors that know only the present log. */
        !running[g] && view[g] == head && GUARD(FROZEN_UNRESPONSIVE, !IS_FROZEN) -> running[g] = true
      }
-  :: atomic { !registered[g] && view[g] == head && !IS_FROZEN && HEAD.owner != g -> registered[g] = true; fenced[g] = fenced[g] * IS_FENCED(g) }
+  :: atomic { !registered[g] && view[g] == head && !IS_FROZEN && HEAD.owner != g -> registered[g] = true; barred[g] = barred[g] * IS_BARRED(g) }
   :: atomic { /* Restore the group's disks. Its own recovery detects that, and its measurement was in memory. */
-       registered[g] -> select_directory(d); view[g] = d; registered[g] = false; fenced[g] = 0; d = 0
+       registered[g] -> select_directory(d); view[g] = d; registered[g] = false; barred[g] = 0; d = 0
      }
   :: atomic { !destroyed[g] -> destroyed[g] = true }
   od
@@ -165,10 +165,10 @@ end:
   do
   :: atomic { /* Time passes. Ranges do not outrun the wall clock by a whole wait. */
        validity = (validity > 0 -> validity - 1 : 0);
-       fenced[0] = (IS_FENCED(0) -> fenced[0] + !HAS_FENCED(0) : 0);
-       fenced[1] = (IS_FENCED(1) -> fenced[1] + !HAS_FENCED(1) : 0);
+       barred[0] = (IS_BARRED(0) -> barred[0] + !HAS_BARRED(0) : 0);
+       barred[1] = (IS_BARRED(1) -> barred[1] + !HAS_BARRED(1) : 0);
        if
-       :: HEAD.phase == fencing && GUARD(ALL_REPORTED, HAS_ALL_REPORTS) && waited < MAX_VALIDITY -> waited++
+       :: HEAD.phase == barrier && GUARD(ALL_REPORTED, HAS_ALL_REPORTS) && waited < MAX_VALIDITY -> waited++
        :: else
        fi
      }
@@ -188,13 +188,13 @@ end:
        :: reported_intact[0] && reported_intact[1] && HEAD.owner != NONE -> add_directory(head, serving)
        :: else ->
           keeps_owner = HEAD.owner != NONE && reported_running[HEAD.owner];
-          add_directory(head, fencing);
+          add_directory(head, barrier);
           HEAD.owner = (keeps_owner -> HEAD.owner : NONE);
           keeps_owner = false
        fi
      }
   :: atomic {
-       count < DIRECTORIES && HEAD.phase == fencing && HAS_WAITED ->
+       count < DIRECTORIES && HEAD.phase == barrier && HAS_WAITED ->
        wall_clock = highest_range;
        if
        :: HEAD.owner != NONE -> add_directory(head, serving)

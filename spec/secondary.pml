@@ -280,7 +280,7 @@ end:
        IS_OWNER && SELF.table_id == table_id && SELF.is_deleting && SELF.session_timer == 0 && residual_timer == 0 ->
        start_table(_pid, empty_table); END_SECONDARY(DELETION_ENDS_SECONDARY)
      }
-  :: d_step { /* Every group has applied a fencing round, which then outlasts every deadline. */
+  :: d_step { /* Every group has applied a barrier round, which then outlasts every deadline. */
        HAS_DELETIONS && table_group == _pid && PEER.table_id == 0 && table_count < TABLES ->
        table_group = NONE; is_suspended = true; residual_timer = TTL; END_SECONDARY(NO_GUARD); apply_directory()
      }

@@ -35,7 +35,7 @@ func getMarginLimit(response *meridianv1.AdminResponse, name string) time.Durati
 	case namespace.GetMaxTtlMs() != 0:
 		return directory.GetMaxTTL(current, namespace)
 	case current.GetVersion() < directory.FastPolicyVersion:
-		return min(timing.Duration, time.Duration(maxTTLPerValidity*float64(clock.Drift(response.GetMaxClockDrift()).Shrink(timing.Duration))))
+		return min(timing.Duration, time.Duration(maxTTLPerValidity*float64(clock.Drift(response.GetMaxClockDrift()).SubtractMargin(timing.Duration))))
 	default:
 		return timing.Duration
 	}

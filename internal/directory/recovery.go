@@ -48,9 +48,9 @@ func MergeRecovery(recovery, other *meridianv1.Recovery) {
 	}
 }
 
-// OutlastDirectory makes recovery cover every grant that previous allows or awaits.
+// RaiseRecoveryBounds makes recovery cover every grant that previous allows or awaits.
 // previous is a backup, a group's view, or the directory that recovery starts from.
-func OutlastDirectory(recovery *meridianv1.Recovery, previous *meridianv1.Directory) {
+func RaiseRecoveryBounds(recovery *meridianv1.Recovery, previous *meridianv1.Directory) {
 	unfinished := previous.GetRecovery()
 	MergeRecovery(recovery, &meridianv1.Recovery{
 		WaitMs:     max(previous.GetLongestDurationMs(), unfinished.GetWaitMs()),

@@ -54,7 +54,7 @@ func (t LeaseTiming) WithTerms(terms *meridianv1.LeaseTerms) LeaseTiming {
 
 // GetLongestWait returns how long a grantor waits to outlast every renewal of the lease, and every client deadline from it.
 func (t LeaseTiming) GetLongestWait(drift clock.Drift) time.Duration {
-	return drift.Stretch(t.LongestDuration)
+	return drift.AddMargin(t.LongestDuration)
 }
 
 // GetRenewalInterval returns how often a group renews the lease. A fast lease without

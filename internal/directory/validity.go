@@ -64,7 +64,7 @@ func GetTableGroup(namespace *meridianv1.Namespace) string {
 func DescribeResidualWait(namespace *meridianv1.Namespace, drift clock.Drift) string {
 	residual := namespace.ResidualValidity
 	description := fmt.Sprintf("earlier holders may still have their locks, so it serves again in about %s",
-		drift.Stretch(GetResidualRemainder(residual)).Round(time.Second))
+		drift.AddMargin(GetResidualRemainder(residual)).Round(time.Second))
 	if residual.SourceGroup != "" {
 		description += fmt.Sprintf(", counted from when group %s has answered or lost its lease", residual.SourceGroup)
 	}

@@ -221,7 +221,7 @@ func (c *testCluster) reportRecovery() (isRecovering bool) {
 	}
 	recovery := leader.voter.Directory().GetRecovery()
 	for _, group := range slices.DeleteFunc(directory.ListAwaitedGroups(recovery), directory.IsPlaceholderGroup) {
-		report := &peerpb.RecoveryReport{Recovery: recovery, Group: group, FencedNodes: c.config.ListReplicas(group.Name), Challenge: leader.voter.leader.getReportChallenge()}
+		report := &peerpb.RecoveryReport{Recovery: recovery, Group: group, BarredNodes: c.config.ListReplicas(group.Name), Challenge: leader.voter.leader.getReportChallenge()}
 		c.nodes[group.Name].Send(&peerpb.Envelope{To: leader.name, Body: &peerpb.Envelope_RecoveryReport{RecoveryReport: report}})
 	}
 	return recovery != nil

@@ -24,7 +24,7 @@ const (
 func (l *leader) receiveAcceptorReport(envelope *peerpb.Envelope) {
 	report := envelope.GetAcceptorReport()
 	sender, isAcceptor := acceptor.IdentifySender(l.environment.Config(), envelope)
-	for _, node := range report.GetRecoveryFence().GetUnlistedNodes() {
+	for _, node := range report.GetRecoveryBarrier().GetUnlistedNodes() {
 		if isAcceptor && envelope.From != l.environment.Node().Name { // Its own report would renew the observation forever.
 			l.observeSender(decodeUnlistedSender(node))
 		}

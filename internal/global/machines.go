@@ -6,7 +6,7 @@ package global
 // history of some group has applied the directory that records it, or the first change.
 //
 // So if every group is intact and has applied nothing that this log lacks, the record in this log is good enough:
-// a fenced majority of its machines has ended every earlier history. Missing voters then need no attestation.
+// a barred majority of its machines has ended every earlier history. Missing voters then need no attestation.
 // spec/voters.pml is the model.
 
 import (
@@ -108,9 +108,9 @@ type voterRecord struct {
 	// directoryIndex is that of a directory with the record that has recordIndex. No later one is needed to apply it.
 	recordIndex    uint64
 	directoryIndex protocol.DirectoryIndex
-	// waitingSince is when an unproven leader first lacked the evidence for its round, and fencedAt is the first
-	// instant at which it knew a fenced majority of the recorded machines.
-	waitingSince, fencedAt clock.Instant
+	// waitingSince is when an unproven leader first lacked the evidence for its round, and barredAt is the first
+	// instant at which it knew a barred majority of the recorded machines.
+	waitingSince, barredAt clock.Instant
 	successors             successorState
 }
 
@@ -127,28 +127,28 @@ func (l *leader) hasEndedEarlierHistories(now clock.Instant) bool {
 	if !machines.HasUniqueMachine(current.VoterMembers) || !l.environment.Config().TrustsHardwareIDs() {
 		return false
 	}
-	if state.fencedAt == 0 {
-		if !l.hasFencedMachines(now) { // Guard VOTER_MACHINES
+	if state.barredAt == 0 {
+		if !l.hasBarredMachines(now) { // Guard VOTER_MACHINES
 			return false
 		}
-		state.fencedAt = now
+		state.barredAt = now
 	}
 	l.views.query(l.environment)
-	positions := l.views.listPositions(current, state.fencedAt) // Guard READ_AFTER_FENCE
+	positions := l.views.listPositions(current, state.barredAt) // Guard READ_AFTER_BARRIER
 	isLost := func(position directory.Position) bool { return !directory.Includes(current, position) }
 	return len(positions) > 0 && !slices.ContainsFunc(positions, isLost) // Guard NO_CONTRADICTION
 }
 
-func (l *leader) hasFencedMachines(now clock.Instant) bool {
-	l.member.QueryFences(now)
-	record, fencedCount := l.Directory().VoterMembers, 0
-	for node, machineIDs := range l.member.ListFencedMachines(now) {
+func (l *leader) hasBarredMachines(now clock.Instant) bool {
+	l.member.QueryBarriers(now)
+	record, barredCount := l.Directory().VoterMembers, 0
+	for node, machineIDs := range l.member.ListBarredMachines(now) {
 		if machines.Identifies(machines.Find(record, node), machineIDs) {
-			fencedCount++
+			barredCount++
 		}
 	}
 	// The earlier history's voters are the recorded ones, or differ from them by one.
-	return 2*fencedCount > len(record.Nodes)
+	return 2*barredCount > len(record.Nodes)
 }
 
 // addUnaccountedNodes names the nodes for whose attestation an unproven leader waits.

@@ -24,8 +24,8 @@ func TestUnprovenLeaderStartsItsRoundOnlyWithEvidence(t *testing.T) {
 		"a group answers only before the election": func(c *testCluster, envelope *peerpb.Envelope) bool {
 			return envelope.GetViewReply() == nil || envelope.From != "e" || c.findLeader() == nil
 		},
-		"the fenced voters run on other machines": func(_ *testCluster, envelope *peerpb.Envelope) bool {
-			if reply := envelope.GetReplication().GetFenceReply(); reply != nil {
+		"the barred voters run on other machines": func(_ *testCluster, envelope *peerpb.Envelope) bool {
+			if reply := envelope.GetReplication().GetBarrierReply(); reply != nil {
 				reply.MachineIds = []uint64{machines.HashHardwareID("other")}
 			}
 			return true

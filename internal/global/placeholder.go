@@ -3,7 +3,7 @@ package global
 // A stored log below format version 4 cannot record unlisted nodes, but it stays frozen while its round awaits a group.
 // So a leader that knows of an unlisted node starts a round that also awaits directory.PlaceholderGroup.
 //
-// Invariant: only the leader that has started a round reports the placeholder in its fencing round, after
+// Invariant: only the leader that has started a round reports the placeholder in its barrier round, after
 // every real group, and once the grants of the unlisted nodes have expired.
 
 import (
@@ -45,7 +45,7 @@ func (l *leader) syncPlaceholder(now clock.Instant) {
 	case !l.hasAdoptedUnlistedNodes || !l.needsPlaceholder(now):
 	case !l.hasPlaceholder() || !l.hasStartedRound: // An earlier leader's file may have omitted nodes that this one lists.
 		l.proposeCommand(l.newTermStart(true))
-	case l.awaitsOnlyPlaceholder() && (recovery.Verifying || l.mayFinishRecovery(now)): // The fencing round awaits it again.
+	case l.awaitsOnlyPlaceholder() && (recovery.Verifying || l.mayFinishRecovery(now)): // The barrier round awaits it again.
 		report := &peerpb.RecoveryReport{Group: newPlaceholderGroup(), Recovery: &meridianv1.Recovery{Id: recovery.Id}}
 		l.proposeCommand(&delegation.Command{Action: &delegation.Command_RecoveryReport{RecoveryReport: report}})
 	}

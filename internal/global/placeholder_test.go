@@ -56,7 +56,7 @@ func TestVersion3LogRestartsTheWaitForAnUnlistedNodeAfterAnElection(t *testing.T
 	require.Nil(t, c.findLeader().voter.Directory().Recovery)
 }
 
-func TestVersion3LogNeedsNewFencingQuorumsAfterAnElection(t *testing.T) {
+func TestVersion3LogNeedsNewBarrierQuorumsAfterAnElection(t *testing.T) {
 	c := startVersion3Recovery(t)
 	leader := c.findLeader().voter.leader
 	leader.receiveRecoveryReport(&peerpb.RecoveryReport{Group: &meridianv1.RecoveryGroup{Name: "a", Intact: true}, Recovery: leader.Directory().Recovery})
@@ -87,16 +87,16 @@ func TestRestoreInheritsNoPlaceholder(t *testing.T) {
 	require.False(t, leader.hasPlaceholder(), "the backup added it")
 
 	survivingView := leader.Directory().Recovery.CloneVT()
-	directory.OutlastDirectory(survivingView, backup)
+	directory.RaiseRecoveryBounds(survivingView, backup)
 	leader.receiveRecoveryReport(&peerpb.RecoveryReport{
-		Group: &meridianv1.RecoveryGroup{Name: "a"}, Recovery: survivingView, FencedNodes: []string{"a"}, Challenge: leader.getReportChallenge(),
+		Group: &meridianv1.RecoveryGroup{Name: "a"}, Recovery: survivingView, BarredNodes: []string{"a"}, Challenge: leader.getReportChallenge(),
 	})
 	c.runFor(time.Second)
 	require.True(t, directory.FindRecoveryGroup(leader.Directory().Recovery, "a").Reported)
 	require.False(t, leader.hasPlaceholder(), "the report added it")
 
 	c.runRecoveryFor(2*protocol.MaxDelegationDuration, "unlisted")
-	c.runRecoveryFor(c.config.Timing.MaxClockDrift.Stretch(protocol.MaxDelegationDuration))
+	c.runRecoveryFor(c.config.Timing.MaxClockDrift.AddMargin(protocol.MaxDelegationDuration))
 	require.NotNil(t, leader.Directory().Recovery, "a grant of the unlisted node may be valid")
 	c.runRecoveryFor(10 * time.Second)
 	require.Nil(t, leader.Directory().Recovery)

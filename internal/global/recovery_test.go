@@ -57,7 +57,7 @@ func TestIndexOfALostEntryDoesNotProveThatAShorterDurationIsApplied(t *testing.T
 func TestReportFromBeforeAChangeOfReplicasIsRejected(t *testing.T) {
 	c := startCluster(t)
 	leader := c.findLeader().voter.leader
-	report := &peerpb.RecoveryReport{Group: &meridianv1.RecoveryGroup{Name: "a"}, FencedNodes: []string{"a"}, Challenge: leader.getReportChallenge()}
+	report := &peerpb.RecoveryReport{Group: &meridianv1.RecoveryGroup{Name: "a"}, BarredNodes: []string{"a"}, Challenge: leader.getReportChallenge()}
 	c.addVoterNode("witness-3", "site")
 	require.True(t, leader.hasReportQuorum(report))
 	reloaded := *c.config
@@ -67,7 +67,7 @@ func TestReportFromBeforeAChangeOfReplicasIsRejected(t *testing.T) {
 	require.False(t, leader.hasReportQuorum(report))
 }
 
-func TestExpiredAttestationCountsOnlyAfterAFencingQuorumOfTheSameRecovery(t *testing.T) {
+func TestExpiredAttestationCountsOnlyAfterABarrierQuorumOfTheSameRecovery(t *testing.T) {
 	c := startCluster(t)
 	leader := c.findLeader().voter.leader
 	leader.proposeCommand(leader.newTermStart(true))

@@ -39,7 +39,7 @@ func (s stateMachine) Apply(index uint64, data []byte) {
 	s.raiseWallClockBaseline(command.WallClock, now)
 	s.recordMedian(command.WallClock)
 	if result.Rejection == nil {
-		s.recordFencingQuorum(command)
+		s.recordBarrierQuorum(command)
 	}
 	s.forgetUnlistedNodes(command.GetStartTerm().GetUnproven())
 	if s.Directory() != previous {
@@ -92,7 +92,7 @@ func (s stateMachine) replaceState(data []byte) error {
 		return err
 	}
 	s.promises.RequireCatchUp() // After a rollback of the majority, the snapshot may lack applied entries.
-	clear(s.fencedByAttestation)
+	clear(s.barredByAttestation)
 	s.transfers = latestTransfers{map[string]transfer{}, transfer{state.Directory.Index, s.environment.Now()}}
 	s.promises.InstallSnapshot(state, s.environment.Now())
 	s.publication.history.Record(s.Directory())

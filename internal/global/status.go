@@ -45,7 +45,7 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 		Counters:             counters,
 	}
 	if v.leader != nil {
-		status.UnfencedNodes = v.leader.listUnfencedNodes()
+		status.UnfencedNodes = v.leader.listUnbarredNodes()
 		state, now := v.promises.State(), v.environment.Now()
 		v.leader.addUnaccountedNodes(status, now)
 		status.Failbacks = v.leader.coordinator.ListFailbacks(state, v.environment.Config(), now)

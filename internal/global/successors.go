@@ -3,7 +3,7 @@ package global
 // Every name of a group, or of the voters, may answer from a machine that has since been replaced, with an older disk.
 // Its successors may then still run behind a split. A recovery erases the records of machines, which alone show them.
 //
-// Invariant: a recovery proceeds only after a majority of the machines in each such record was fenced or attested.
+// Invariant: a recovery proceeds only after a majority of the machines in each such record was barred or attested.
 // Successors of replicas would otherwise grant beside the next owner. Successors of voters would attract a group
 // that has rebooted, and give it lower tokens.
 
@@ -53,7 +53,7 @@ func (l *leader) hasEndedRecordedHistories(report *peerpb.RecoveryReport) bool {
 	}
 	record := directory.FindGroup(l.Directory(), name).GetMembers()
 	return report.Group.GetIntact() || // Guard REPORT_MACHINES
-		l.checkRecord(recordKey{subject: name}, record, getFencedMachines(report))
+		l.checkRecord(recordKey{subject: name}, record, getBarredMachines(report))
 }
 
 // mayReplaceLog reports whether a contradiction may start a new log. Every group follows that without contradicting
@@ -64,11 +64,11 @@ func (l *leader) mayReplaceLog() bool {
 	maps.DeleteFunc(contradictions, func(_ string, report *peerpb.RecoveryReport) bool {
 		return report.Contradicted == nil || !directory.Includes(current, directory.GetPosition(report.Contradicted))
 	})
-	l.member.QueryFences(now)
+	l.member.QueryBarriers(now)
 	isEnded := true
 	for _, source := range slices.Sorted(maps.Keys(contradictions)) {
 		record := contradictions[source].VoterMembers
-		isEnded = l.checkRecord(recordKey{source: source}, record, l.member.ListFencedMachines(now)) && isEnded
+		isEnded = l.checkRecord(recordKey{source: source}, record, l.member.ListBarredMachines(now)) && isEnded
 	}
 	if !current.Recovery.GetVerifying() {
 		return isEnded
@@ -84,7 +84,7 @@ func (l *leader) mayReplaceLog() bool {
 		if isIntact || group.GetReported() && source == "" { // Guard APPLIED_MACHINES
 			continue
 		}
-		isEnded = l.checkRecord(recordKey{source, name}, record, getFencedMachines(reports[name])) && isEnded
+		isEnded = l.checkRecord(recordKey{source, name}, record, getBarredMachines(reports[name])) && isEnded
 	}
 	return isEnded
 }
@@ -105,16 +105,16 @@ func findLatestRecord(
 	return source, latest
 }
 
-func getFencedMachines(report *peerpb.RecoveryReport) map[string][]uint64 {
-	fenced := map[string][]uint64{}
-	for _, entry := range report.GetFencedMachines() {
-		fenced[entry.Node] = append(fenced[entry.Node], entry.Id)
+func getBarredMachines(report *peerpb.RecoveryReport) map[string][]uint64 {
+	barred := map[string][]uint64{}
+	for _, entry := range report.GetBarredMachines() {
+		barred[entry.Node] = append(barred[entry.Node], entry.Id)
 	}
-	return fenced
+	return barred
 }
 
-// checkRecord reports whether a majority of record has been in fenced, on its machines, or attested.
-func (l *leader) checkRecord(key recordKey, record *meridianv1.GroupMembers, fenced map[string][]uint64) bool {
+// checkRecord reports whether a majority of record has been in barred, on its machines, or attested.
+func (l *leader) checkRecord(key recordKey, record *meridianv1.GroupMembers, barred map[string][]uint64) bool {
 	if !machines.HasUniqueMachine(record) {
 		return true // Only names identify these nodes, and the recovery accounts for every name.
 	}
@@ -125,9 +125,9 @@ func (l *leader) checkRecord(key recordKey, record *meridianv1.GroupMembers, fen
 	check := checks[key]
 	check.awaited, check.unverified, check.checkedAt = nil, nil, now
 	for _, node := range record.Nodes {
-		switch machineIDs, isFenced := fenced[node]; {
+		switch machineIDs, isBarred := barred[node]; {
 		case l.member.IsAttested(node):
-		case !isFenced:
+		case !isBarred:
 			check.awaited = append(check.awaited, node)
 		case !machines.Covers(machines.Find(record, node), machineIDs):
 			check.unverified = append(check.unverified, node)
@@ -136,7 +136,7 @@ func (l *leader) checkRecord(key recordKey, record *meridianv1.GroupMembers, fen
 	mayRun := func(node string) bool {
 		return slices.Contains(check.awaited, node) || slices.Contains(check.unverified, node)
 	}
-	check.isEnded = check.isEnded || machines.IsMinority(record, mayRun) // Guard FENCE_SUCCESSORS
+	check.isEnded = check.isEnded || machines.IsMinority(record, mayRun) // Guard BARRIER_SUCCESSORS
 	return check.isEnded
 }
 
@@ -144,7 +144,7 @@ func (l *leader) checkRecord(key recordKey, record *meridianv1.GroupMembers, fen
 func (l *leader) addSuccessors(status *meridianv1.NodeStatus, now clock.Instant) {
 	var awaited, unverified []string
 	for _, check := range l.voterRecord.successors.checks {
-		if !check.isEnded && now.Sub(check.startedAt) >= vouchingTimeout && now.Sub(check.checkedAt) < replication.MaxFenceAge {
+		if !check.isEnded && now.Sub(check.startedAt) >= vouchingTimeout && now.Sub(check.checkedAt) < replication.MaxBarrierAge {
 			awaited, unverified = append(awaited, check.awaited...), append(unverified, check.unverified...)
 		}
 	}

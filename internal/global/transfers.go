@@ -28,7 +28,7 @@ type latestTransfers struct {
 // mayHaveTransferredHolders reports whether an entry that is proposed now could find group as the owner of holders whose deadlines
 // are from another group. The group has outwaited the transfers up to expiredIndex itself, so a voter's restart delays nothing.
 func (l *leader) mayHaveTransferredHolders(group string, expiredIndex uint64) bool {
-	wait := l.environment.Config().Timing.MaxClockDrift.Stretch(clock.FromMilliseconds(l.Directory().LongestDurationMs))
+	wait := l.environment.Config().Timing.MaxClockDrift.AddMargin(clock.FromMilliseconds(l.Directory().LongestDurationMs))
 	latest := cmp.Or(l.transfers.byDestination[group], l.transfers.inSnapshot)
 	isRecent := latest.index > expiredIndex && l.environment.Now().Sub(latest.appliedAt) < wait
 	return !l.hasStartedTerm() || !l.promises.State().HasResidualValidity() && slices.ContainsFunc(l.Directory().Namespaces, func(namespace *meridianv1.Namespace) bool {

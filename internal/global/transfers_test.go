@@ -18,7 +18,7 @@ func TestHistoryWaitsForPendingAndRecentTransfersInFormat4(t *testing.T) {
 		c.nodes[name].voter.promises.State().Version = 4
 	}
 	requireFullWait := func() {
-		c.runFor(c.config.Timing.MaxClockDrift.Stretch(c.config.Timing.DelegationDuration) - time.Second)
+		c.runFor(c.config.Timing.MaxClockDrift.AddMargin(c.config.Timing.DelegationDuration) - time.Second)
 		require.True(t, leader.mayHaveTransferredHolders("b", 0))
 		require.False(t, leader.mayHaveTransferredHolders("c", 0))
 		require.False(t, leader.mayHaveTransferredHolders("b", leader.Directory().Index), "the group has outwaited the transfer")

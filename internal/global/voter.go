@@ -70,7 +70,7 @@ type Voter struct {
 	awaitsUnlistedConnections bool
 	// hasRepeatedRound is set if a group may have registered beside such a node, so that being intact proves nothing.
 	hasRepeatedRound    bool
-	fencedByAttestation map[replicaID]bool
+	barredByAttestation map[replicaID]bool
 	recoveryTimer       delegation.RecoveryTimer
 	views               groupViews
 }
@@ -78,7 +78,7 @@ type Voter struct {
 // Open starts the voter from its data directory.
 func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter, error) {
 	node := environment.Node()
-	v := &Voter{environment: environment, counters: newCounters(), unlistedUntil: map[unlistedSender]clock.Instant{}, fencedByAttestation: map[replicaID]bool{}}
+	v := &Voter{environment: environment, counters: newCounters(), unlistedUntil: map[unlistedSender]clock.Instant{}, barredByAttestation: map[replicaID]bool{}}
 	v.promises = delegation.NewPromiseTable(node.Name, func() clock.Drift { return environment.Config().Timing.MaxClockDrift }, environment.Now())
 	v.publication.lacksDeltas = map[string]bool{}
 	v.sampleWallClock() // Sets the baseline.
@@ -191,7 +191,7 @@ func (v *Voter) Flush() {
 	}
 	v.publishDirectory()
 	if leader, now := v.member.Leader(), v.environment.Now(); v.acceptor.IsReportDue(leader, now) {
-		v.acceptor.SendReport(leader, &peerpb.AcceptorReport{RecoveryFence: v.describeRecoveryFence(now)}, now)
+		v.acceptor.SendReport(leader, &peerpb.AcceptorReport{RecoveryBarrier: v.describeRecoveryBarrier(now)}, now)
 	}
 	// The second flush sends the proposals that follow from what the first applied.
 	if v.leader != nil {

@@ -29,7 +29,7 @@ func TestTakeoverAndFailback(t *testing.T) {
 			c.isolateNodes(lost, "voter-"+lost)
 			elapsed := c.runUntil(time.Minute, func() bool { return c.findNamespace(others[0], lost).Group != lost })
 			t.Logf("takeover after %s of simulated time", elapsed)
-			promised := c.config.Timing.MaxClockDrift.Stretch(c.config.Timing.DelegationDuration)
+			promised := c.config.Timing.MaxClockDrift.AddMargin(c.config.Timing.DelegationDuration)
 			require.Greater(t, elapsed, promised-time.Second)
 			require.Less(t, elapsed, promised+3*time.Second)
 			require.EqualValues(t, 2, c.findNamespace(others[0], lost).Epoch)

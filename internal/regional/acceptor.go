@@ -55,11 +55,11 @@ func (r *Replica) tickAcceptor(now clock.Instant) {
 		// The terms name the replicas of another log, which may still run and renew leases.
 	case r.leadership != nil && r.isRegistered(): // Guard RECORD_REGISTERED
 		host.SendReport(host.globalLeader, &peerpb.AcceptorReport{
-			Members: r.describeMembers(), RoundTrips: r.leases.roundTrips.listRoundTrips(), RecoveryFence: r.describeRecoveryFence(now),
+			Members: r.describeMembers(), RoundTrips: r.leases.roundTrips.listRoundTrips(), RecoveryBarrier: r.describeRecoveryBarrier(now),
 			SupportsFastLease: r.supportsFastLease(), RenewedLeases: r.listRenewedLeases(),
 		}, now)
 	case host.IsNamed():
-		host.SendReport(host.globalLeader, &peerpb.AcceptorReport{RecoveryFence: r.describeRecoveryFence(now)}, now)
+		host.SendReport(host.globalLeader, &peerpb.AcceptorReport{RecoveryBarrier: r.describeRecoveryBarrier(now)}, now)
 	}
 }
 

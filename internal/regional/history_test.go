@@ -52,8 +52,8 @@ func TestGroupStaysWithinOneChangeOfItsRecordedVoters(t *testing.T) {
 	}
 }
 
-// measureFencingRound returns whether the age of a new round includes the 15 s before interrupt.
-func measureFencingRound(t *testing.T, registeredHistoryID uint64, interrupt func(*viewTestNode)) bool {
+// measureBarrierRound returns whether the age of a new round includes the 15 s before interrupt.
+func measureBarrierRound(t *testing.T, registeredHistoryID uint64, interrupt func(*viewTestNode)) bool {
 	n, current := startViewTestNode(t)
 	current.Recovery = &meridianv1.Recovery{Id: 6, Verifying: true}
 	for range 3 {
@@ -63,14 +63,14 @@ func measureFencingRound(t *testing.T, registeredHistoryID uint64, interrupt fun
 	current = current.CloneVT()
 	current.Recovery = &meridianv1.Recovery{Id: 7}
 	n.pushGroupChange(current, func(*meridianv1.Group) {})
-	return n.replica.describeRecoveryFence(n.now).AgeMs > clock.ToMilliseconds(10*time.Second)
+	return n.replica.describeRecoveryBarrier(n.now).AgeMs > clock.ToMilliseconds(10*time.Second)
 }
 
-func TestFencingRoundCountsEarlierTimeOnlyWhileTheGroupWasUnregisteredAndFenced(t *testing.T) {
-	require.True(t, measureFencingRound(t, 1, func(*viewTestNode) {}))
-	require.False(t, measureFencingRound(t, 0, func(*viewTestNode) {}), "registered")
-	require.False(t, measureFencingRound(t, 1, func(n *viewTestNode) { n.now = n.now.Add(time.Minute) }), "paused")
-	require.False(t, measureFencingRound(t, 1, func(n *viewTestNode) {
+func TestBarrierRoundCountsEarlierTimeOnlyWhileTheGroupWasUnregisteredAndBarred(t *testing.T) {
+	require.True(t, measureBarrierRound(t, 1, func(*viewTestNode) {}))
+	require.False(t, measureBarrierRound(t, 0, func(*viewTestNode) {}), "registered")
+	require.False(t, measureBarrierRound(t, 1, func(n *viewTestNode) { n.now = n.now.Add(time.Minute) }), "paused")
+	require.False(t, measureBarrierRound(t, 1, func(n *viewTestNode) {
 		n.config.Nodes[0].AdditionalGroups = []string{"west"}
 	}), "reloaded")
 }

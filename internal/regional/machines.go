@@ -1,7 +1,7 @@
 package regional
 
 // The directory records each voter's machine (package machines), and the registered history counts no other.
-// So a majority of those machines that is fenced at one instant has ended that history, whatever their disks
+// So a majority of those machines that is barred at one instant has ended that history, whatever their disks
 // contain, and whatever the silent replicas do. A new history needs that evidence before its wait starts, which
 // also precedes its acceptors and its registration. It first names the same machines, so that the next can end it.
 
@@ -21,7 +21,7 @@ import (
 const (
 	// maxRecordAge is how long a confirmed directory permits the start of a new history.
 	maxRecordAge = 2 * time.Second
-	// machineQuorumTimeout is how long a new leader collects fences before it asks for an attestation instead.
+	// machineQuorumTimeout is how long a new leader collects the replies of barred nodes before it asks for an attestation instead.
 	machineQuorumTimeout = time.Second
 )
 
@@ -50,60 +50,60 @@ func (r *Replica) nameMachines(now clock.Instant) {
 		r.member.HasNamedMachines(r.getRecord()) {
 		return
 	}
-	if r.isRegistered() || r.hasFencedMachines(now) {
+	if r.isRegistered() || r.hasBarredMachines(now) {
 		r.member.NameMachines(r.getRecord())
 	}
 }
 
-// listUnfencedMachines returns the recorded voters that were not fenced on their machines at one recent instant.
-func (r *Replica) listUnfencedMachines(now clock.Instant) []string {
-	r.member.QueryFences(now)
-	record, fenced := r.getRecord(), r.member.ListFencedMachines(now)
+// listUnbarredMachines returns the recorded voters that were not barred on their machines at one recent instant.
+func (r *Replica) listUnbarredMachines(now clock.Instant) []string {
+	r.member.QueryBarriers(now)
+	record, barred := r.getRecord(), r.member.ListBarredMachines(now)
 	return slices.DeleteFunc(slices.Clone(record.GetNodes()), func(node string) bool {
-		machineIDs, isFenced := fenced[node]
-		return isFenced && machines.Covers(machines.Find(record, node), machineIDs)
+		machineIDs, isBarred := barred[node]
+		return isBarred && machines.Covers(machines.Find(record, node), machineIDs)
 	})
 }
 
-// hasFencedMachines is true of a record without machines, for which the start of the history has accounted for every node.
-func (r *Replica) hasFencedMachines(now clock.Instant) bool {
+// hasBarredMachines is true of a record without machines, for which the start of the history has accounted for every node.
+func (r *Replica) hasBarredMachines(now clock.Instant) bool {
 	record := r.getRecord()
-	return len(record.GetMachines()) == 0 || 2*len(r.listUnfencedMachines(now)) < len(record.Nodes)
+	return len(record.GetMachines()) == 0 || 2*len(r.listUnbarredMachines(now)) < len(record.Nodes)
 }
 
 // hasMachineQuorum reports whether this history has ended the earlier ones, and counts only the recorded machines.
 func (r *Replica) hasMachineQuorum(now clock.Instant) bool {
 	record := r.getRecord()
 	return len(record.GetMachines()) == 0 ||
-		r.hasFencedMachines(now) && r.member.HasNamedMachines(record) // Guard NAME_BEFORE_WAIT
+		r.hasBarredMachines(now) && r.member.HasNamedMachines(record) // Guard NAME_BEFORE_WAIT
 }
 
 // listBlockingMachines returns the voters for whose attestation the leader of a new history waits.
 func (r *Replica) listBlockingMachines(now clock.Instant) []string {
 	isReplacing := r.leadership != nil && !r.isRegistered() && r.state.Group().GetLogId() == r.state.LogID()
-	if !isReplacing || r.fence.since != 0 || now.Sub(r.leadership.startedAt) < machineQuorumTimeout ||
-		r.hasFencedMachines(now) {
+	if !isReplacing || r.barrier.since != 0 || now.Sub(r.leadership.startedAt) < machineQuorumTimeout ||
+		r.hasBarredMachines(now) {
 		return nil
 	}
-	return r.listUnfencedMachines(now)
+	return r.listUnbarredMachines(now)
 }
 
 // addMachineQuorum follows getHistoryAge.
 func (r *Replica) addMachineQuorum(registration *peerpb.LogRegistration, now clock.Instant) {
 	if record := r.getRecord(); len(record.GetMachines()) > 0 {
 		registration.MembersIndex, registration.UnfencedNodes = record.Index, r.listBlockingMachines(now)
-		registration.HasMachineQuorum = r.fence.since != 0 || r.hasMachineQuorum(now)
+		registration.HasMachineQuorum = r.barrier.since != 0 || r.hasMachineQuorum(now)
 	}
 }
 
-// addUnfencedMachines tells the voters that answer from another machine from those that are silent.
-func (r *Replica) addUnfencedMachines(status *meridianv1.NodeStatus, now clock.Instant) {
+// addUnbarredMachines tells the voters that answer from another machine from those that are silent.
+func (r *Replica) addUnbarredMachines(status *meridianv1.NodeStatus, now clock.Instant) {
 	if r.state.View().Recovery != nil {
 		return // The recovery erases the machines of this group.
 	}
 	var awaited, unverified []string
 	for _, node := range r.listBlockingMachines(now) {
-		if slices.Contains(r.member.ListFencedNodes(now), node) {
+		if slices.Contains(r.member.ListBarredNodes(now), node) {
 			unverified = append(unverified, node)
 		} else {
 			awaited = append(awaited, node)
@@ -122,10 +122,10 @@ func (r *Replica) describeContradiction(current *meridianv1.Directory) *peerpb.R
 	return report
 }
 
-func (r *Replica) describeFencedMachines(now clock.Instant) (entries []*meridianv1.RecordedMachine) {
-	fenced := r.member.ListFencedMachines(now)
-	for _, node := range r.member.ListFencedNodes(now) {
-		for _, id := range fenced[node] {
+func (r *Replica) describeBarredMachines(now clock.Instant) (entries []*meridianv1.RecordedMachine) {
+	barred := r.member.ListBarredMachines(now)
+	for _, node := range r.member.ListBarredNodes(now) {
+		for _, id := range barred[node] {
 			entries = append(entries, &meridianv1.RecordedMachine{Node: node, Id: id})
 		}
 	}

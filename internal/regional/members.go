@@ -47,7 +47,7 @@ func (r *Replica) mayChangeVoters(node string) bool {
 	return slices.Contains(recorded, node) && !slices.Contains(r.member.ListVoters(), node)
 }
 
-// checkRemainingVoters rejects a removal that would leave a sole voter, if a fencing quorum could omit it.
+// checkRemainingVoters rejects a removal that would leave a sole voter, if a barrier quorum could omit it.
 func (r *Replica) checkRemainingVoters(removedNode string) error {
 	members, configured := r.member.Membership().GetNodes(), r.environment.Config().ListReplicas(r.group)
 	remaining := slices.DeleteFunc(r.member.ListVoters(), func(node string) bool { return node == removedNode || !slices.Contains(members, node) })
@@ -70,15 +70,15 @@ func (r *Replica) describeMembers() *meridianv1.GroupMembers {
 }
 
 // hasRecordedMajority reports whether a majority of the recorded voters has durably joined
-// this log's history, or is fenced.
+// this log's history, or is barred.
 func (r *Replica) hasRecordedMajority() bool {
 	if r.countUnrecordedChanges() == 0 {
 		return true // They have committed its first entry.
 	}
-	recorded, fenced := r.state.Group().Members.Nodes, r.listFencedNodes(r.environment.Now())
+	recorded, barred := r.state.Group().Members.Nodes, r.listBarredNodes(r.environment.Now())
 	countRest := func(matches func(string) bool) int { return len(slices.DeleteFunc(slices.Clone(recorded), matches)) }
 	return 2*countRest(r.member.HasAcknowledgedTerm) < len(recorded) ||
-		2*countRest(func(node string) bool { return slices.Contains(fenced, node) }) < len(recorded)
+		2*countRest(func(node string) bool { return slices.Contains(barred, node) }) < len(recorded)
 }
 
 // mayReportRecovery reports whether, without any attestation, no other replicas can be
@@ -92,8 +92,8 @@ func (r *Replica) listBlockingVoters() []string {
 		return nil
 	}
 	now, recorded := r.environment.Now(), r.state.Group().Members.Nodes
-	fenced := r.listFencedNodes(now)
-	blocking := slices.DeleteFunc(slices.Clone(recorded), func(node string) bool { return slices.Contains(fenced, node) || r.member.IsStopped(node, now) })
+	barred := r.listBarredNodes(now)
+	blocking := slices.DeleteFunc(slices.Clone(recorded), func(node string) bool { return slices.Contains(barred, node) || r.member.IsStopped(node, now) })
 	if 2*len(blocking) < len(recorded) {
 		return nil
 	}

@@ -68,7 +68,7 @@ func (r *Replica) getStatusPage(page *meridianv1.NamespacePage) *meridianv1.Node
 		},
 	}
 	status.WaitDurations, status.HoldDurations = r.state.DescribeDurations()
-	r.addUnfencedMachines(status, context.Now)
+	r.addUnbarredMachines(status, context.Now)
 	r.member.AddCounters(status.Counters)
 	r.acceptor.AddCounters(status.Counters)
 	for _, lease := range r.state.Group().GetLeases() {

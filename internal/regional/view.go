@@ -90,7 +90,7 @@ func (r *Replica) isAwaitedByRecovery() bool {
 }
 
 // mustRepeatReport is true of a group that has reported as not intact, until the verifying round ends. Another group's
-// contradiction may bring a later record of its machines, and only the leader that got the report knows which are fenced.
+// contradiction may bring a later record of its machines, and only the leader that got the report knows which are barred.
 func (r *Replica) mustRepeatReport() bool {
 	view := r.state.View()
 	group := directory.FindRecoveryGroup(view.Recovery, r.group)
@@ -112,9 +112,9 @@ func (r *Replica) sendRecoveryReport(report *peerpb.RecoveryReport) {
 	if now.Sub(view.reportedAt) < reportInterval {
 		return
 	}
-	view.reportedAt, report.FencedNodes, report.Challenge = now, r.listFencedNodes(now), r.acceptor.reportChallenge
+	view.reportedAt, report.BarredNodes, report.Challenge = now, r.listBarredNodes(now), r.acceptor.reportChallenge
 	report.Group = &meridianv1.RecoveryGroup{Name: r.group, Intact: r.isRegistered() && (report.Contradicted != nil || r.mayReportRecovery())}
-	report.FencedMachines, report.SupportsFastLease = r.describeFencedMachines(now), r.supportsFastLease()
+	report.BarredMachines, report.SupportsFastLease = r.describeBarredMachines(now), r.supportsFastLease()
 	for _, lease := range r.state.Group().GetLeases() {
 		if r.getLeaseRemainder(lease.Policy, now) > 0 {
 			report.Group.RunningPolicies = append(report.Group.RunningPolicies, lease.Policy)

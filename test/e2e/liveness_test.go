@@ -63,7 +63,7 @@ func testFrozenHolderUnderLeaderChanges(t *testing.T, c *testCluster) {
 	}
 	result := receiveValue(t, waiter) // The grant can precede the end of recoverNodes.
 	result.requireGrant(t)
-	regrantDelay := result.returnedAt.Sub(frozenAt) - c.Config().Timing.MaxClockDrift.Stretch(client.DefaultTTL)
+	regrantDelay := result.returnedAt.Sub(frozenAt) - c.Config().Timing.MaxClockDrift.AddMargin(client.DefaultTTL)
 	t.Logf("the lock was regranted %s after TTL + drift", regrantDelay)
 	require.Less(t, regrantDelay, maxRegrantDelay)
 	require.NoError(t, liveGrant.Context().Err())

@@ -3,12 +3,12 @@ package main
 // A name in upper case is a guard of spec/machines.pml or spec/voters.pml, or of the code alone.
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
-		{"MACHINE_WAIT", "regional/machines.go", "r.hasFencedMachines(now) && r.member.HasNamedMachines(record)", "true"},
-		{"NAME_BEFORE_WAIT", "regional/machines.go", "r.hasFencedMachines(now) && r.member.HasNamedMachines(record)", "r.hasFencedMachines(now)"},
+		{"MACHINE_WAIT", "regional/machines.go", "r.hasBarredMachines(now) && r.member.HasNamedMachines(record)", "true"},
+		{"NAME_BEFORE_WAIT", "regional/machines.go", "r.hasBarredMachines(now) && r.member.HasNamedMachines(record)", "r.hasBarredMachines(now)"},
 		{"SAME_STORE", "consensus/recovery/machines.go", "m.findMember(hasStore) != nil", "(m.findMember(hasStore) != nil || true)"},
 		{"MACHINE_SETTING", "consensus/replication/machines.go", " && m.environment.Config().TrustsHardwareIDs() {", " {"},
 		{"GROUP_APPLIES", "global/machines.go", "l.reports.IsAppliedByAGroup(current, state.directoryIndex)", "true"},
-		{"FENCE_SUCCESSORS", "global/successors.go", "machines.IsMinority(record, mayRun)", "(mayRun != nil)"},
+		{"BARRIER_SUCCESSORS", "global/successors.go", "machines.IsMinority(record, mayRun)", "(mayRun != nil)"},
 		{"EVERY_CONTRADICTION", "global/successors.go", "isEnded = false // Guard EVERY_CONTRADICTION", ""},
 		{"REPORT_MACHINES", "global/successors.go", "return report.Group.GetIntact() || ", "return true || "},
 		{"APPLIED_MACHINES", "global/successors.go", "if isIntact || ", "if isIntact || true || "},
@@ -38,7 +38,7 @@ func init() {
 		{"ERASE_ATTESTED", "global/delegation/machines.go", " && !isAttested(node)", " && false"},
 		{"VOUCH_BEFORE_ROUND", "global/recovery.go", "!l.hasEndedEarlierHistories(l.environment.Now())", "false"},
 		{"VOTER_MACHINES", "global/machines.go", "machines.Identifies(machines.Find(record, node), machineIDs)", "node != \"\" || machineIDs == nil"},
-		{"READ_AFTER_FENCE", "global/machines.go", "listPositions(current, state.fencedAt)", "listPositions(current, 0)"},
+		{"READ_AFTER_BARRIER", "global/machines.go", "listPositions(current, state.barredAt)", "listPositions(current, 0)"},
 		{"NO_CONTRADICTION", "global/machines.go", "!directory.Includes(current, position)", "false"},
 		{"MARKER_CLOCK", "consensus/replication/marker.go", "expiresAt.Add(m.marker.memory.ClockOffset())", "expiresAt"},
 		{"ERASE_VOTERS", "global/delegation/recovery.go", "t.Directory.VoterMembers = nil", ""},

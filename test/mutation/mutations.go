@@ -30,8 +30,8 @@ var safetyMutations = []mutation{
 
 	// Sessions and reads.
 	{"read-index", "regional/batches.go", "r.member.ReadIndex(func(", "func(done func(bool)) { done(true) }(func("},
-	{"session-expiry-wait", "regional/lockstate/liveness.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index) / 2"},
-	{"session-drift-stretch", "regional/lockstate/liveness.go", "drift.Stretch(t.getTTL(index))", "t.getTTL(index)"},
+	{"session-expiry-wait", "regional/lockstate/liveness.go", "drift.AddMargin(t.getTTL(index))", "t.getTTL(index) / 2"},
+	{"session-drift-stretch", "regional/lockstate/liveness.go", "drift.AddMargin(t.getTTL(index))", "t.getTTL(index)"},
 	{"new-leader-full-ttl", "regional/lockstate/renewals.go", "known.recordRenewal(now)", ""},
 	{"RENEWAL_SHARED", "regional/renewals.go", "return id, r.leadership.renewals.attachments", "return id, nil"},
 	{"ATTACHMENT_RECEIVED", "consensus/replication/attachments.go", "message.Context = nil", ""},
@@ -47,9 +47,9 @@ var safetyMutations = []mutation{
 	{"CLIENT_DEADLINE_CAP", "regional/lockstate/call.go", "min(t.Sessions.Get(index).TTLMilliseconds, t.getSessionValidity(index, c))", "t.Sessions.Get(index).TTLMilliseconds"},
 	{"renewal-deadline-cap", "regional/lockstate/renewals.go", "t.getSessionValidity(index, c)", "c.view.DurationMs"},
 	{"lease-from-send-time", "regional/leases.go", "clock.Instant(reply.SentAt)", "r.environment.Now()"},
-	{"share-of-remainder", "regional/replica.go", "min(remainder, protocol", "min(context.Drift.Stretch(remainder), protocol"},
+	{"share-of-remainder", "regional/replica.go", "min(remainder, protocol", "min(context.Drift.AddMargin(remainder), protocol"},
 	{"renewal-quorum", "lease/quorum/quorum.go", "int(terms.GetRenewalQuorum())", "max(int(terms.GetRenewalQuorum())-1, 1)"},
-	{"promise-drift-stretch", "lease/acceptor/promises.go", "p.getDrift().Stretch(timing.Duration)", "timing.Duration"},
+	{"promise-drift-stretch", "lease/acceptor/promises.go", "p.getDrift().AddMargin(timing.Duration)", "timing.Duration"},
 	{"ACK_UNREVOKED", "lease/acceptor/promises.go", "lease.Revoked && !p.mayExtendRevokedLease(id, now) { // Guard", "false { // Guard"},
 	{"ACK_EPOCH", "lease/acceptor/promises.go", "lease := directory.FindLease(group, requested.GetPolicy())",
 		"lease := directory.FindLease(group, requested.GetPolicy()).CloneVT(); lease.Epoch = requested.Epoch"},
@@ -92,7 +92,7 @@ var livenessMutations = []mutation{
 // unitTestMutations remove a guard against a message order that scenarios produce
 // rarely or never. The tests of the guard's package must fail instead.
 var unitTestMutations = []mutation{
-	{"validation-drift-shrink", "regional/lockstate/liveness.go", "max(t.getLeastTTL(index)-", "max(clock.Drift(0.1).Stretch(t.getLeastTTL(index))-"},
+	{"validation-drift-shrink", "regional/lockstate/liveness.go", "max(t.getLeastTTL(index)-", "max(clock.Drift(0.1).AddMargin(t.getLeastTTL(index))-"},
 	{"deadline-from-send-time", "client/clientcore/namespace_session.go", "max(a.deadline, sentAt.Add(", "max(a.deadline, c.now.Add("},
 	{"request-id-order", "regional/legacytable/commands.go", "request.Id <= owner.LastRequestID", "false"},
 	{"FREEZE_ONCE", "regional/lockstate/freeze.go", "table.AbandonedMoveID = protocol.MoveID(step.MoveId)", ""},

@@ -43,7 +43,7 @@ func init() {
 
 		// Residual validity replaces these from global format 5 on, which the simulator always has.
 		{"registration-after-transfer", "global/transfers.go", "namespace.Imported && isRecent", "false && isRecent"},
-		{"expired-transfers-index", "regional/history.go", "now.Sub(importedAt)", "now.Sub(min(importedAt, r.fence.since))"},
+		{"expired-transfers-index", "regional/history.go", "now.Sub(importedAt)", "now.Sub(min(importedAt, r.barrier.since))"},
 		{"CONFIRM_BY_VOTER", "global/delegation/plan_takeover.go", "return p.reports.hasConfirmed(getAcceptorID(voter),", "return true || p.reports.hasConfirmed(getAcceptorID(voter),"},
 		{"TRANSFER_PROMISE", "global/delegation/promises.go", "p.PromiseLease(directory.LeaseID(id), now)", "_ = id"},
 		{"TRANSFER_UNREVOKED", "global/delegation/moves.go", "return s.checkUnrevoked(getOwnerLease(namespace), getDestinationLease(namespace))", "return nil"},

@@ -4,8 +4,8 @@ package main
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
 		{"MARKER_TERM", "consensus/replication/marker.go", "state.Term == writtenTerm", "(state.Term == writtenTerm || true)"},
-		{"FENCE_REPORT", "global/recovery.go", "len(unfenced) == 0", "len(unfenced) <= 2"},
-		{"FENCE_AGE_QUORUM", "regional/recovery_fence.go", "!slices.Contains(fenced, node)", "!slices.Contains(fenced, node) && false"},
+		{"BARRIER_REPORT", "global/recovery.go", "len(unbarred) == 0", "len(unbarred) <= 2"},
+		{"BARRIER_AGE_QUORUM", "regional/recovery_barrier.go", "!slices.Contains(barred, node)", "!slices.Contains(barred, node) && false"},
 		{"sole-voter", "regional/members.go", "len(remaining) == 1", "false"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
@@ -15,9 +15,9 @@ func init() {
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"RESTART_PROMISE", "lease/acceptor/promises.go", "p.PromiseEveryLease(now) // Guard RESTART", "// Guard RESTART"},
-		{"FENCE_TIMELINE", "consensus/replication/fence.go", "reply.HasMarker && !isInTimeline", "false && !isInTimeline"},
-		{"FENCE_REPLICA_SET", "global/delegation/recovery_wait.go", "fence.ReplicaSetHash == replicaSetHash", "replicaSetHash != 0"},
-		{"FENCE_VOTER_AGE", "global/delegation/recovery_wait.go", `getFenceEnd("")`, "clock.Instant(0)"},
+		{"BARRIER_TIMELINE", "consensus/replication/barrier.go", "reply.HasMarker && !isInTimeline", "false && !isInTimeline"},
+		{"BARRIER_REPLICA_SET", "global/delegation/recovery_wait.go", "barrier.ReplicaSetHash == replicaSetHash", "replicaSetHash != 0"},
+		{"BARRIER_VOTER_AGE", "global/delegation/recovery_wait.go", `getBarrierEnd("")`, "clock.Instant(0)"},
 		{"configured-majority", "consensus/recovery/attestation.go", "m.hasConfiguredMajority(local, now) &&", "true &&"},
 		{"stopped-preferred-leader", "consensus/recovery/abandoned.go", "slices.Contains(m.preferredLeaders, node) && ", ""},
 		{"term-adoption", "consensus/raftadapter/node.go", "if term > n.hardState.Term || n.hardState.Vote == 0 {", "if false {"},
@@ -42,16 +42,16 @@ func init() {
 		{"abandoned-report", "consensus/recovery/machine.go", "m.recoverFromAbandonedReport(local, now)", ""},
 		{"unresponsive-reported-voter", "consensus/recovery/abandoned.go", "!member.IsLearner && ", "false && "},
 		{"PROOF_MAJORITY", "consensus/recovery/history.go", "!m.getNewestMembership(local).HasMajority(hasProof)", "m.getNewestMembership(local).HasMajority(func(node string) bool { return !hasProof(node) })"},
-		{"FENCE_CHALLENGE", "global/recovery.go", " + uint64(l.replicaSet.since)", ""},
-		{"FENCE_ACTIVATION", "consensus/replication/fence.go", " && reply.ActivationId == interval.activationID", ""},
-		{"FENCE_INSTANT", "consensus/replication/fence.go", "instant < intervals[node].since || ", ""},
-		{"age-per-replica-set", "regional/recovery_fence.go", "nodes, since: now}", "nodes, since: cmp.Or(r.quorumFence.since, now)}"},
+		{"BARRIER_CHALLENGE", "global/recovery.go", " + uint64(l.replicaSet.since)", ""},
+		{"BARRIER_ACTIVATION", "consensus/replication/barrier.go", " && reply.ActivationId == interval.activationID", ""},
+		{"BARRIER_INSTANT", "consensus/replication/barrier.go", "instant < intervals[node].since || ", ""},
+		{"age-per-replica-set", "regional/recovery_barrier.go", "nodes, since: now}", "nodes, since: cmp.Or(r.quorumBarrier.since, now)}"},
 		{"token-margin", "global/delegation/recovery.go", "+t.getTokenMargin()", ""},
-		{"fence-of-round", "global/delegation/recovery_wait.go", " && fence.RecoveryId == recovery.GetId()", ""},
-		{"fence-of-attested-group", "global/delegation/recovery_wait.go", "range state.Directory.Groups", "range state.Directory.Groups[:0]"},
-		{"fence-after-verification", "regional/recovery_fence.go", "cmp.Or(r.fence.since, now)", "cmp.Or(r.fence.since, 1)"},
+		{"barrier-of-round", "global/delegation/recovery_wait.go", " && barrier.RecoveryId == recovery.GetId()", ""},
+		{"barrier-of-attested-group", "global/delegation/recovery_wait.go", "range state.Directory.Groups", "range state.Directory.Groups[:0]"},
+		{"barrier-after-verification", "regional/recovery_barrier.go", "cmp.Or(r.barrier.since, now)", "cmp.Or(r.barrier.since, 1)"},
 		{"rejected-marker", "consensus/replication/marker.go", "returned.\n\t\tm.marker.storeValue()", "returned."},
-		{"wait-per-history", "regional/history.go", "case key == r.fence.key:", "case r.fence.since != 0:"},
+		{"wait-per-history", "regional/history.go", "case key == r.barrier.key:", "case r.barrier.since != 0:"},
 		{"RECORD_CONFIRMED", "regional/history.go", "!r.directory.IsConfirmedSince(since)", "false"},
 		{"one-unrecorded-change", "regional/members.go", "return r.countUnrecordedChanges() == 0", "return true"},
 		{"RECORD_BEFORE_SERVING", "regional/replica.go", " && r.countUnrecordedChanges() <= 1", ""},

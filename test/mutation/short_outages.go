@@ -4,7 +4,7 @@ package main
 func init() {
 	const abandonment, routing = "regional/lockstate/abandonment.go", "gateway/routing/"
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"ABANDONMENT_LEAD", abandonment, "c.Drift.Stretch(protocol.MaxAbandonmentLead)", "0"},
+		{"ABANDONMENT_LEAD", abandonment, "c.Drift.AddMargin(protocol.MaxAbandonmentLead)", "0"},
 		{"ABANDONMENT_KEEPS_VALIDATIONS", abandonment, "max(countedAt, known.validatedAt)", "countedAt"},
 		{"LATE_RENEWAL_NO_VALIDITY", "regional/lockstate/renewals.go", "c.response.Renewals[i] = 0, ", "c.response.Renewals[i] = c.leaseMilliseconds, "},
 		{"abandonment-of-own-identity", abandonment, " || t.Sessions.Get(index).Identity != c.identity", ""},

@@ -27,10 +27,10 @@ func (s *simulation) waitUntil(check func() error) {
 		}
 		if round := s.directory.GetRecovery(); round != nil && !round.Verifying {
 			drift := s.timing.MaxClockDrift
-			recoveryWait = drift.Stretch(drift.Stretch(protocol.MaxDelegationDuration))
+			recoveryWait = drift.AddMargin(drift.AddMargin(protocol.MaxDelegationDuration))
 		}
 		if s.directory.GetLongPrefixValidity() != nil && s.namespacePrefix == protocol.LongPrefix {
-			recoveryWait = s.timing.MaxClockDrift.Stretch(s.timing.MaxClockDrift.Stretch(protocol.MaxLongTTL + protocol.MaxDelegationDuration))
+			recoveryWait = s.timing.MaxClockDrift.AddMargin(s.timing.MaxClockDrift.AddMargin(protocol.MaxLongTTL + protocol.MaxDelegationDuration))
 		}
 		if s.now-startedAt > s.livenessTimeout+recoveryWait {
 			s.failCheck(checkLiveness, "after %s, %v", s.livenessTimeout+recoveryWait, err)

@@ -296,5 +296,5 @@ func (s *simulation) getPromiseTimeOf(duration time.Duration) time.Duration {
 	for _, n := range s.nodes {
 		rate = min(rate, n.clock.rate)
 	}
-	return time.Duration(float64(s.timing.MaxClockDrift.Stretch(duration)) / rate)
+	return time.Duration(float64(s.timing.MaxClockDrift.AddMargin(duration)) / rate)
 }

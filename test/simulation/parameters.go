@@ -101,7 +101,7 @@ func drawParameters(random generator) parameters {
 	}
 	drift := drawItem[clock.Drift](random, 0.001, 0.1, 0.1, 0.3)
 	// The shortest lease must outlast the round trips that pass it on to a client.
-	p.wanDelay = min(random.drawLogDuration(4*time.Millisecond, 125*time.Millisecond), drift.Shrink(protocol.MinSessionTTL)/12)
+	p.wanDelay = min(random.drawLogDuration(4*time.Millisecond, 125*time.Millisecond), drift.SubtractMargin(protocol.MinSessionTTL)/12)
 	p.timing = config.Timing{
 		MaxClockDrift:           drift,
 		DelegationDuration:      drawDelegationDuration(random),

@@ -66,7 +66,7 @@ func (f *electionFleet) requireLeadersWithin(timeout time.Duration, event string
 func runFrozenWaitersAfterMove(s *simulation) {
 	s.configureScript(3, 1)
 	s.startScript()
-	maxHandoverDelay := s.timing.MaxClockDrift.Stretch(500 * time.Millisecond)
+	maxHandoverDelay := s.timing.MaxClockDrift.AddMargin(500 * time.Millisecond)
 	held, frozenCount := s.holdLock("a", scriptDuration), 30
 	waiters := s.queueWaiters(frozenCount+1, func(g *grant) { held = g })
 	for _, waiter := range waiters[:frozenCount] {

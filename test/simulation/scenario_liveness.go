@@ -24,7 +24,7 @@ func runDeadHolderUnderElections(s *simulation) {
 	held.client.isStopped = true
 	s.requestLock("b", scriptDuration, func(*grant) { isRegranted = true })
 	drift := s.timing.MaxClockDrift
-	maxWait := drift.Stretch(drift.Stretch(scriptDuration) + scriptDuration/protocol.RenewalsPerTTL + 300*time.Millisecond)
+	maxWait := drift.AddMargin(drift.AddMargin(scriptDuration) + scriptDuration/protocol.RenewalsPerTTL + 300*time.Millisecond)
 	s.scheduleAfter(maxWait, func() {
 		if !isRegranted {
 			s.failCheck(checkLiveness, "%s was not replaced within %s of its client's death", held, maxWait)
@@ -52,9 +52,9 @@ func runFrozenWaiters(s *simulation) {
 		waiter.isStopped = true
 	}
 	successor := s.addWaiter("b")
-	s.runFor(s.timing.MaxClockDrift.Stretch(maxHandoverDelay))
+	s.runFor(s.timing.MaxClockDrift.AddMargin(maxHandoverDelay))
 	s.releaseLock(held)
-	s.runFor(s.timing.MaxClockDrift.Stretch(maxHandoverDelay))
+	s.runFor(s.timing.MaxClockDrift.AddMargin(maxHandoverDelay))
 	if successor.grant == nil {
 		s.failCheck(checkLiveness, "frozen waiters delayed the successor of %s by more than %s", held, maxHandoverDelay)
 	}

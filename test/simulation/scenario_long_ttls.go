@@ -50,7 +50,7 @@ func (s *simulation) runRandomLongTTLs() {
 	}
 	// A residual validity can follow a dead holder's session, or the renewals by a move's source.
 	drift := s.timing.MaxClockDrift
-	s.livenessTimeout += 2 * drift.Stretch(drift.Stretch(s.maxTTL))
+	s.livenessTimeout += 2 * drift.AddMargin(drift.AddMargin(s.maxTTL))
 	s.startRandomRun()
 	s.faultsEndAt += s.maxTTL
 	s.startLongHolders()
@@ -66,13 +66,13 @@ func (s *simulation) runRandomLongTTLs() {
 func (s *simulation) cutOwnerBeyondItsLease() {
 	owner := directory.FindGroup(s.directory, directory.FindNamespace(s.directory, s.drawNamespace()).GetGroup())
 	cuts := s.isolateNodes(s.selectRegion(cmp.Or(owner.GetRegion(), s.drawRegion())))
-	duration := s.timing.MaxClockDrift.Stretch(s.timing.DelegationDuration+s.random.drawDuration(0, s.maxTTL)) + 2*time.Second
+	duration := s.timing.MaxClockDrift.AddMargin(s.timing.DelegationDuration+s.random.drawDuration(0, s.maxTTL)) + 2*time.Second
 	s.scheduleAfter(min(duration, s.faultsEndAt-s.now), func() { s.removeRules(cuts...) })
 }
 
 func (s *simulation) runRandomLongMistakes() {
 	s.useLongPrefix(drawItem(s.random, 2*time.Minute, protocol.MaxLongTTL))
-	s.livenessTimeout += s.timing.MaxClockDrift.Stretch(s.timing.MaxClockDrift.Stretch(s.maxTTL))
+	s.livenessTimeout += s.timing.MaxClockDrift.AddMargin(s.timing.MaxClockDrift.AddMargin(s.maxTTL))
 	s.runRandomMistakes()
 }
 
@@ -136,7 +136,7 @@ func runTakeoverOfLongHolder(s *simulation) {
 	s.waitForCondition("another group owns the namespace", func() bool {
 		return slices.Contains([]string{"b", "c"}, directory.FindNamespace(s.directory, longNamespace).Group)
 	})
-	timeout := time.Duration(float64(drift.Stretch(s.maxTTL))/float64(1-drift)) + 2*time.Second
+	timeout := time.Duration(float64(drift.AddMargin(s.maxTTL))/float64(1-drift)) + 2*time.Second
 	s.expectCondition(s.now-cutAt < timeout, "the takeover (%s) takes less than %s", s.now-cutAt, timeout)
 	s.finishAfterNextGrant(held)
 }

@@ -79,7 +79,7 @@ func (s *simulation) waitForMachines() {
 func (s *simulation) requireWithin(limit time.Duration, description string, step func()) {
 	startedAt := s.now
 	step()
-	if elapsed := s.now - startedAt; elapsed > s.timing.MaxClockDrift.Stretch(limit) {
+	if elapsed := s.now - startedAt; elapsed > s.timing.MaxClockDrift.AddMargin(limit) {
 		s.failCheck(checkLiveness, "%s took %s, expected at most %s", description, elapsed, limit)
 	}
 }

@@ -173,7 +173,7 @@ func runAbandonedMove(s *simulation) {
 func runAbortCauses(s *simulation) {
 	s.configureScript(1, 1, 1)
 	s.startScript()
-	for index, obstacle := range []struct {
+	for index, stall := range []struct {
 		sender nodeSet
 		kinds  kindSet
 		cause  meridianv1.AbortCause
@@ -183,12 +183,12 @@ func runAbortCauses(s *simulation) {
 		{allNodes, kindDirectory, meridianv1.AbortCause_ABORT_CAUSE_SOURCE_UNRESPONSIVE},
 		{s.selectRegion("b"), kindImportReply | kindLeaseRequest, meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING},
 	} {
-		dropped := s.dropMessages(obstacle.sender, allNodes, obstacle.kinds)
+		dropped := s.dropMessages(stall.sender, allNodes, stall.kinds)
 		s.runFor(4 * exchangeTime) // The last announcement of the global leader becomes too old.
 		s.startMove("b")
 		s.waitForCondition("the move is aborted", func() bool { return int(s.getScriptNamespace().LastAbort.GetCount()) == index+1 })
-		if cause := s.getScriptNamespace().LastAbort.Cause; cause != obstacle.cause {
-			s.failCheck(checkLiveness, "the move was aborted with %s, expected %s", cause, obstacle.cause)
+		if cause := s.getScriptNamespace().LastAbort.Cause; cause != stall.cause {
+			s.failCheck(checkLiveness, "the move was aborted with %s, expected %s", cause, stall.cause)
 		}
 		s.removeRules(dropped)
 		s.runFor(scriptDuration)

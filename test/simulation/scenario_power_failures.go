@@ -26,7 +26,7 @@ func runPartialPowerFailure(s *simulation) {
 	}
 	restartedAt := s.now
 	s.holdLock("d", probeTTL)
-	elapsed, limit := s.now-restartedAt, s.timing.MaxClockDrift.Stretch(maxRecoveryTime)
+	elapsed, limit := s.now-restartedAt, s.timing.MaxClockDrift.AddMargin(maxRecoveryTime)
 	s.finishScript()
 	if elapsed > limit {
 		s.failCheck(checkLiveness, "the first grant took %s, expected at most %s", elapsed, limit)

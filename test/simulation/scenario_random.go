@@ -23,7 +23,7 @@ func (s *simulation) startRandomRun() { s.startRandomRunFor(0) }
 func (s *simulation) startRandomRunFor(extension time.Duration) {
 	// defaultLivenessTimeout includes the expiry of a lease or a session of up to scriptDuration.
 	drift := s.timing.MaxClockDrift
-	s.livenessTimeout += drift.Stretch(drift.Stretch(max(s.timing.DelegationDuration-scriptDuration, 0)))
+	s.livenessTimeout += drift.AddMargin(drift.AddMargin(max(s.timing.DelegationDuration-scriptDuration, 0)))
 	if s.hasBootstrapFaults {
 		s.startBootstrap()
 	} else {

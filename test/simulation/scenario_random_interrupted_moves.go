@@ -25,7 +25,7 @@ func (s *simulation) runRandomInterruptedMoves() {
 	s.hidesGroupUpgrades = s.policies[0] != "fast" && s.random.drawBool(0.2)
 	s.timing.DelegationDuration, s.maxTTL = drawDelegationDuration(s.random), s.drawMaxTTL()
 	drift := s.timing.MaxClockDrift
-	s.livenessTimeout += 2 * drift.Stretch(drift.Stretch(longestInterruptedTTL))
+	s.livenessTimeout += 2 * drift.AddMargin(drift.AddMargin(longestInterruptedTTL))
 	s.startRandomRun()
 	s.faultsEndAt += 3 * longestInterruptedTTL
 	s.startLongHolders()

@@ -19,8 +19,8 @@ var backgroundFaultNames = []string{
 	"kill", "power loss", "node pause", "wall clock jump", "region cut", "message delay", "namespace move", "namespace deletion", "policy change",
 }
 
-// carelessOperator keeps every backup and disk image, and may use any of them at any time.
-type carelessOperator struct {
+// operatorFaultInjector keeps every backup and disk image, and may use any of them at any time.
+type operatorFaultInjector struct {
 	*simulation
 	backups []*meridianv1.Directory
 	images  []clusterImage
@@ -39,7 +39,7 @@ func (s *simulation) runRandomMistakes() {
 	if s.random.drawBool(0.1) {
 		s.attestLiveRegionDestroyed(s.drawRegion())
 	}
-	o := &carelessOperator{simulation: s, backups: []*meridianv1.Directory{nil}}
+	o := &operatorFaultInjector{simulation: s, backups: []*meridianv1.Directory{nil}}
 	for range 1 + s.random.IntN(3) {
 		o.saveBackupAndImage()
 		o.changeCluster()
@@ -52,7 +52,7 @@ func (s *simulation) runRandomMistakes() {
 
 // saveBackupAndImage counts an image as part of the preceding init if a group has never had a leader.
 // That group's log has no ID, so a restore of the image initializes the group again.
-func (o *carelessOperator) saveBackupAndImage() {
+func (o *operatorFaultInjector) saveBackupAndImage() {
 	followsInit := o.firstCurrentImage == len(o.images)
 	o.backups, o.images = append(o.backups, o.directory), append(o.images, o.saveClusterImage())
 	if followsInit && slices.ContainsFunc(o.groups, lacksLog) {
@@ -70,7 +70,7 @@ func lacksLog(g *group) bool {
 }
 
 // changeCluster makes the backups and images outdated.
-func (o *carelessOperator) changeCluster() {
+func (o *operatorFaultInjector) changeCluster() {
 	if o.random.drawBool(0.3) {
 		o.setDuration(drawItem(o.random, drawDelegationDuration(o.random), longestDuration/4, longestDuration))
 	}
@@ -82,7 +82,7 @@ func (o *carelessOperator) changeCluster() {
 }
 
 // drawForgottenNodes returns no node, unless an event with probability occurs.
-func (o *carelessOperator) drawForgottenNodes(probability float64) nodeSet {
+func (o *operatorFaultInjector) drawForgottenNodes(probability float64) nodeSet {
 	if !o.random.drawBool(probability) {
 		return 0
 	}
@@ -90,7 +90,7 @@ func (o *carelessOperator) drawForgottenNodes(probability float64) nodeSet {
 		^newNodeSet(o.global.nodes...), newNodeSet(o.selectNodes((*node).IsGateway)...), nodeSet(o.random.Uint64()))
 }
 
-func (o *carelessOperator) restoreWithMistakes() {
+func (o *operatorFaultInjector) restoreWithMistakes() {
 	plan := restorePlan{
 		backup:           drawItem(o.random, o.backups...),
 		leftRunning:      o.drawForgottenNodes(0.3),
@@ -113,13 +113,13 @@ func (o *carelessOperator) restoreWithMistakes() {
 	o.firstCurrentImage = len(o.images)
 }
 
-func (o *carelessOperator) reinitializeMembers() {
+func (o *operatorFaultInjector) reinitializeMembers() {
 	g := drawItem(o.random, o.global, drawItem(o.random, o.groups...))
 	o.reinitializeNodes(drawSubset(o.random, g.nodes, drawItem(o.random, 0.6, 1)), drawItem(o.random, o.backups...))
 	o.firstCurrentImage = len(o.images)
 }
 
-func (o *carelessOperator) rollBackMajority() {
+func (o *operatorFaultInjector) rollBackMajority() {
 	g := drawItem(o.random, o.global, drawItem(o.random, o.groups...), o.groups[0])
 	imageIndex := drawItem(o.random, len(o.images)-1, o.random.IntN(len(o.images)))
 	// Disks from both sides of an init need not form a cluster.
@@ -135,7 +135,7 @@ func (o *carelessOperator) rollBackMajority() {
 // the longest permitted lease.
 func (s *simulation) getRecoveryTime() time.Duration {
 	drift := s.timing.MaxClockDrift
-	return time.Duration(float64(drift.Stretch(longestDuration))/float64(1-drift)) + 10*time.Second
+	return time.Duration(float64(drift.AddMargin(longestDuration))/float64(1-drift)) + 10*time.Second
 }
 
 // startLongHolders makes one client in each region contend for one lock of each

@@ -25,7 +25,7 @@ func (s *simulation) useSecondaries() {
 	s.witnessCount = max(s.witnessCount, 3-len(s.groupSizes))
 	// A residual validity can follow a dead holder's session, or the renewals by a move's source.
 	drift := s.timing.MaxClockDrift
-	s.livenessTimeout += 2 * drift.Stretch(drift.Stretch(s.maxTTL))
+	s.livenessTimeout += 2 * drift.AddMargin(drift.AddMargin(s.maxTTL))
 }
 
 func (s *simulation) runRandomSecondaries() {

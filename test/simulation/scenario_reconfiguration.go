@@ -11,8 +11,8 @@ import (
 // directedReconfigurations change configuration files and partitions during a global recovery.
 var directedReconfigurations = []Scenario{
 	{"reload-after-rollback", runReloadAfterRollback},
-	{"reload-during-fence", runReloadDuringFence},
-	{"restart-during-fence", runRestartDuringFence},
+	{"reload-during-barrier", runReloadDuringBarrier},
+	{"restart-during-barrier", runRestartDuringBarrier},
 	{"removal-of-second-voter", runRemovalOfSecondVoter},
 	{"voter-reboot-with-replicas-down", runVoterRebootWithReplicasDown},
 	{"reboot-after-unrecorded-removal", runRebootAfterUnrecordedRemoval},
@@ -117,15 +117,15 @@ func runRestoredFoundersAfterHealing(s *simulation) {
 	s.addRemoteContendersFor(2 * scriptDuration)
 }
 
-// runReloadDuringFence deletes serving replicas from the configuration of running voters.
+// runReloadDuringBarrier deletes serving replicas from the configuration of running voters.
 //
 // Expected: the recovery waits again, so no contender is granted the lock beside the holder.
-func runReloadDuringFence(s *simulation) { s.deleteServingMembers(func(*node) {}) }
+func runReloadDuringBarrier(s *simulation) { s.deleteServingMembers(func(*node) {}) }
 
-// runRestartDuringFence also restarts or reboots those voters.
+// runRestartDuringBarrier also restarts or reboots those voters.
 //
 // Expected: the recovery waits again, so no contender is granted the lock beside the holder.
-func runRestartDuringFence(s *simulation) {
+func runRestartDuringBarrier(s *simulation) {
 	s.deleteServingMembers(drawItem(s.random, func(n *node) { n.kill(s.now) }, func(n *node) { s.rebootNodes(n) }))
 }
 
@@ -135,7 +135,7 @@ func (s *simulation) deleteServingMembers(restartVoter func(*node)) {
 	s.restoreFoundersBehindPartition()
 	founding := s.groups[0].nodes[0].config
 	reloadConfig(slices.Concat(s.groups[1].nodes, s.groups[2].nodes), founding)
-	s.runFor(s.timing.MaxClockDrift.Stretch(protocol.MaxValidity) + 2*scriptDuration)
+	s.runFor(s.timing.MaxClockDrift.AddMargin(protocol.MaxValidity) + 2*scriptDuration)
 	for _, n := range s.groups[0].nodes[2:] {
 		n.destroy()
 	}
@@ -184,7 +184,7 @@ func runBackupWithStoppedReplica(s *simulation) {
 
 // runRemovalOfSecondVoter removes two of three configured replicas.
 //
-// Expected: the second removal is rejected, because a fencing quorum could omit a sole voter.
+// Expected: the second removal is rejected, because a barrier quorum could omit a sole voter.
 func runRemovalOfSecondVoter(s *simulation) {
 	s.configureScript(3, 1, 1)
 	s.startScript()
@@ -199,7 +199,7 @@ func runRemovalOfSecondVoter(s *simulation) {
 
 // runVoterRebootWithReplicasDown reboots the voters while two of a running group's five replicas are destroyed.
 //
-// Expected: the global log recovers without a fencing quorum, and the holder keeps the lock.
+// Expected: the global log recovers without a barrier quorum, and the holder keeps the lock.
 func runVoterRebootWithReplicasDown(s *simulation) {
 	s.configureScript(5, 1, 1)
 	s.startScript()

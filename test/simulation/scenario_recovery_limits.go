@@ -20,9 +20,9 @@ func init() {
 	}...)
 }
 
-// expectFencedOverlap follows a broken assumption, after which region b cannot know of held. Its grant
-// must have a higher token, so that a fence rejects the earlier holder. The general checks do not apply.
-func (s *simulation) expectFencedOverlap(held *grant) {
+// expectBarredOverlap follows a broken assumption, after which region b cannot know of held. Its grant
+// must have a higher token, so that a barrier rejects the earlier holder. The general checks do not apply.
+func (s *simulation) expectBarredOverlap(held *grant) {
 	delete(s.namespaces, scriptNamespace)
 	next := s.waitForGrant(s.addWaiter("b"))
 	s.expectCondition(next.token > held.token, "%s has a higher token than %s", next, held)
@@ -59,7 +59,7 @@ func runPowerFailureWithoutIDs(s *simulation) {
 func runRestoreBesideUnlistedMajority(s *simulation) {
 	held, servingSide := s.restoreBesideUnlistedReplica()
 	s.isolateNodes(servingSide)
-	s.expectFencedOverlap(held)
+	s.expectBarredOverlap(held)
 }
 
 // holdLockBehindPartition cuts off two of the three replicas of group a, which keep renewing the grant.
@@ -86,7 +86,7 @@ func (s *simulation) startClones(count int, servingSide nodeSet) {
 func (s *simulation) runClonesWithOneHardwareID(count int) {
 	held, servingSide := s.holdLockBehindPartition()
 	s.startClones(count, servingSide)
-	s.expectFencedOverlap(held)
+	s.expectBarredOverlap(held)
 }
 
 // runCloneWithDistrustedHardwareID starts one clone in a cluster with recover_by_machines = false.
@@ -127,7 +127,7 @@ func (s *simulation) runFalseAttestation(areVotersRebooted bool) {
 	}
 	s.runFor(2 * scriptDuration)
 	if s.attestStopped(replacement); areVotersRebooted {
-		s.expectFencedOverlap(held)
+		s.expectBarredOverlap(held)
 	} else {
 		s.expectOnlyHolder(held, s.getRecoveryTime())
 	}

@@ -20,7 +20,7 @@ func runDeadHolderUnderRestarts(s *simulation) {
 	held, isRegranted := s.holdLock("a", ttl), false
 	held.client.isStopped = true
 	s.requestLock("b", ttl, func(*grant) { isRegranted = true })
-	maxWait := s.timing.MaxClockDrift.Stretch(ttl+4*s.timing.RegionalElectionTimeout) * 10 / 9
+	maxWait := s.timing.MaxClockDrift.AddMargin(ttl+4*s.timing.RegionalElectionTimeout) * 10 / 9
 	s.scheduleAfter(maxWait, func() {
 		if !isRegranted {
 			s.failCheck(checkLiveness, "%s was not replaced within %s of its client's death", held, maxWait)

@@ -9,7 +9,7 @@ func (s *simulation) yieldToRestoredReplica() (waiter *lockRequest, restored *no
 	g := s.groups[0]
 	restored, replacement := g.nodes[0], g.getSpare()
 	reloadConfig(s.selectNodes(func(n *node) bool { return n != restored }), s.config)
-	replies := s.dropMessages(newNodeSet(restored), newNodeSet(replacement), allKinds) // A restart of its recovery would fence it.
+	replies := s.dropMessages(newNodeSet(restored), newNodeSet(replacement), allKinds) // A restart of its recovery would bar it.
 	s.separateNodes(newNodeSet(s.listGateways("a")...), ^servingSide, allKinds)
 	waiter = s.addWaiter("b")
 	s.moveOperator("b")

@@ -37,7 +37,7 @@ func (s *simulation) runCutOfHolder(isOneWay bool) {
 		s.healNetwork()
 	}
 	drift := s.timing.MaxClockDrift
-	s.runFor(drift.Stretch(drift.Stretch(ttl+protocol.MaxAbandonmentLead) - ttl + 4*exchangeTime))
+	s.runFor(drift.AddMargin(drift.AddMargin(ttl+protocol.MaxAbandonmentLead) - ttl + 4*exchangeTime))
 	s.expectGranted(waiter)
 	s.finishScript()
 }

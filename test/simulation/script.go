@@ -54,7 +54,7 @@ func (s *simulation) startGroupScript(replicaCount int) (g *group, leader *node,
 
 func (s *simulation) waitForPromiseExpiry() {
 	drift := s.timing.MaxClockDrift
-	s.runFor(drift.Stretch(drift.Stretch(scriptDuration)) + time.Second/2)
+	s.runFor(drift.AddMargin(drift.AddMargin(scriptDuration)) + time.Second/2)
 }
 
 // finishScript ends every fault, and expects the complete recovery of the cluster.

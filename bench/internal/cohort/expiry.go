@@ -139,7 +139,7 @@ func (m *massExpiry) killClient(clientIndex int, lockIndexes []int) (latest time
 }
 
 func (m *massExpiry) getExpiryTime(deadline time.Time) time.Time {
-	return deadline.Add(clock.Drift(m.MaxClockDrift).Stretch(m.SessionTTL) - m.SessionTTL)
+	return deadline.Add(clock.Drift(m.MaxClockDrift).AddMargin(m.SessionTTL) - m.SessionTTL)
 }
 
 func (m *massExpiry) inspectOverdueLocks(ctx context.Context, lockIndexes []int) {

@@ -24,7 +24,7 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	}
 	t.extraWorkerCount = workerCount - 1
 	// A session dies up to one renewal interval after its last renewal.
-	expiryWait := t.cluster.Config().Timing.MaxClockDrift.Stretch(client.DefaultTTL)
+	expiryWait := t.cluster.Config().Timing.MaxClockDrift.AddMargin(client.DefaultTTL)
 	firstExpiry, lastExpiry := baseline+expiryWait-client.DefaultTTL/5, baseline+spread+expiryWait
 	var script func() error
 	regrantTarget := maxRegrantDelay

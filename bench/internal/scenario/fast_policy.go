@@ -107,7 +107,7 @@ func runFastSlowLink(ctx context.Context, t *trial) error {
 // runGlobalFleet calls measure once every region has electors, and the promises from the voters' start have expired.
 func (t *trial) runGlobalFleet(ctx context.Context, globalLeaderRegion string, measure func(*electionFleet) error) error {
 	timing := t.cluster.Config().Timing
-	promisesEndAt := time.Now().Add(timing.MaxClockDrift.Stretch(timing.DelegationDuration))
+	promisesEndAt := time.Now().Add(timing.MaxClockDrift.AddMargin(timing.DelegationDuration))
 	return t.runElectionFleet(0, func(f *electionFleet) error {
 		f.environments, f.regions = nil, t.cluster.ListRegions()
 		for _, region := range f.regions {

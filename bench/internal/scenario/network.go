@@ -16,7 +16,7 @@ func runRegionLoss(ctx context.Context, t *trial) error {
 		}
 	}
 	timing := t.cluster.Config().Timing
-	takeoverLimit := timing.MaxClockDrift.Stretch(timing.DelegationDuration) + 3*time.Second
+	takeoverLimit := timing.MaxClockDrift.AddMargin(timing.DelegationDuration) + 3*time.Second
 	duration := (baseline + takeoverLimit + 4*time.Second).Truncate(time.Second)
 	measured, err := t.runLoad(ctx, duration, []string{"--allow-loss=" + hotRegion}, func() error {
 		defer t.cluster.Heal()

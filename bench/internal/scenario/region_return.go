@@ -12,7 +12,7 @@ import (
 func runRegionReturn(ctx context.Context, t *trial) error {
 	const observation = 25 * time.Second
 	timing := t.cluster.Config().Timing
-	healOffset := (baseline + timing.MaxClockDrift.Stretch(timing.DelegationDuration) + 5*time.Second).Truncate(time.Second)
+	healOffset := (baseline + timing.MaxClockDrift.AddMargin(timing.DelegationDuration) + 5*time.Second).Truncate(time.Second)
 	duration := healOffset + observation
 	var usage serverUsage
 	measured, err := t.runLoad(ctx, duration, []string{"--allow-loss=" + hotRegion}, func() (err error) {

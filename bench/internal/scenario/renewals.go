@@ -99,7 +99,7 @@ func (t *trial) awaitStableLeaders(ctx context.Context, initial clusterSample) e
 	}
 	timing := t.cluster.Config().Timing
 	for _, sample := range initial {
-		load.SleepUntil(ctx, sample.sampledAt.Add(timing.MaxClockDrift.Stretch(timing.DelegationDuration)))
+		load.SleepUntil(ctx, sample.sampledAt.Add(timing.MaxClockDrift.AddMargin(timing.DelegationDuration)))
 	}
 	return err
 }

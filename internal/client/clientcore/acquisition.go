@@ -57,7 +57,7 @@ func (s *Session) Acquire(acquisition *Acquisition, done Handler) {
 	c, a := s.core, acquisition
 	a.call = call{core: c, operation: a, done: done}
 	if s.isClosed {
-		a.finish(ErrClosed)
+		a.completeCall(ErrClosed)
 		return
 	}
 	if !c.admitCall(&a.call) {
@@ -76,17 +76,17 @@ func (s *Session) Acquire(acquisition *Acquisition, done Handler) {
 // the background. It does nothing if the acquisition already has a result.
 func (a *Acquisition) Cancel(cause error) {
 	if a.phase == phaseAcquiring {
-		a.abandon(cause, a.sendCount > 0)
+		a.failAcquisition(cause, a.sendCount > 0)
 	}
 }
 
-// abandon fails the acquisition with cause. needsCancel says that the server may
+// failAcquisition fails the acquisition with cause. needsCancel says that the server may
 // have queued or granted it.
-func (a *Acquisition) abandon(cause error, needsCancel bool) {
+func (a *Acquisition) failAcquisition(cause error, needsCancel bool) {
 	a.endedSession = nil
 	if !needsCancel {
 		a.setPhase(phaseInactive)
-		a.finish(cause)
+		a.completeCall(cause)
 		return
 	}
 	a.setPhase(phaseCanceling)
@@ -106,7 +106,7 @@ func (a *Acquisition) setPhase(next phase) {
 func (a *Acquisition) acceptGrant(granted *meridianv1.Response) {
 	a.token, a.slot, a.Value = granted.Token, uint16(granted.Slot), nil
 	a.setPhase(phaseHeld)
-	a.finish(nil)
+	a.completeCall(nil)
 	a.namespaceSession.grants.moveToBack(&a.call)
 }
 
@@ -144,7 +144,7 @@ func (a *Acquisition) handleResponse(response *meridianv1.Response) {
 	case a.phase == phaseReleasing:
 		a.handleReleaseResponse(response)
 	case a.phase == phaseCanceling:
-		a.abandon(nil, false)
+		a.failAcquisition(nil, false)
 	case response.Status == meridianv1.Status_STATUS_OK && a.namespaceSession.isNearlyExpired(response.ValidityMs):
 		a.core.transmit(&a.call)
 	case response.Status == meridianv1.Status_STATUS_OK:
@@ -152,12 +152,12 @@ func (a *Acquisition) handleResponse(response *meridianv1.Response) {
 	case response.Status == meridianv1.Status_STATUS_QUEUED:
 		a.wasQueued = true
 		a.unschedule()
-		a.park()
+		a.suspendTimeout()
 	default:
 		// LOCKED covers all transmissions. Any other rejection covers only the last, and
 		// one from the owner only the copy of it that a gateway happened to deliver.
 		mayHaveCopies := a.sendCount > 1 || response.Status == meridianv1.Status_STATUS_INVALID_ARGUMENT
-		a.abandon(GetResponseError(response), response.Status != meridianv1.Status_STATUS_LOCKED && mayHaveCopies)
+		a.failAcquisition(GetResponseError(response), response.Status != meridianv1.Status_STATUS_LOCKED && mayHaveCopies)
 	}
 }
 
@@ -205,7 +205,7 @@ func (a *Acquisition) handleNamespaceSessionEnd(cause error) {
 	case phaseReleasing:
 		a.finishRelease(cause)
 	default:
-		a.abandon(nil, false)
+		a.failAcquisition(nil, false)
 	}
 }
 

@@ -33,7 +33,7 @@ func (a *adminAction) handleResponse(response *meridianv1.Response) {
 	case response.Admin.GetTicketExpired():
 		a.startStep(true, 0)
 	case !isOK && ticket == 0 && a.mayHaveOtherCopies():
-		a.finish(newUnknownOutcomeError(GetResponseError(response)))
+		a.completeCall(newUnknownOutcomeError(GetResponseError(response)))
 	default:
 		a.Query.handleResponse(response)
 	}

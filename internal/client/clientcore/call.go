@@ -91,7 +91,7 @@ func (c *Core) admitCall(call *call) bool {
 		err = wrapInvalidArgument(protocol.ValidateRequest(request))
 	}
 	if err != nil {
-		call.finish(err)
+		call.completeCall(err)
 	}
 	return err == nil
 }
@@ -220,8 +220,8 @@ func (c *call) unschedule() {
 	c.unlink(coreLink)
 }
 
-// park makes c wait for the server without a timeout.
-func (c *call) park() {
+// suspendTimeout makes c wait for the server without a timeout.
+func (c *call) suspendTimeout() {
 	c.backoffStep = 0
 	c.core.parked.moveToBack(c)
 }
@@ -232,8 +232,8 @@ func (c *call) report(err error) {
 	c.done = nil
 }
 
-// finish reports err and removes c from all lists.
-func (c *call) finish(err error) {
+// completeCall reports err and removes c from all lists.
+func (c *call) completeCall(err error) {
 	c.unschedule()
 	c.unlink(namespaceSessionLink)
 	c.report(err)

@@ -16,7 +16,7 @@ func (a *namespaceSession) deferCleanup(cleanup *Acquisition) (shouldRetry bool)
 		return true
 	}
 	cleanup.unschedule()
-	cleanup.park()
+	cleanup.suspendTimeout()
 	return false
 }
 
@@ -32,7 +32,7 @@ func isRejectedUnexecuted(status meridianv1.Status) bool {
 func (a *namespaceSession) parkRejectedCleanup(cleanup *Acquisition) {
 	a.hasRejectedCleanups = true
 	cleanup.unschedule()
-	cleanup.park()
+	cleanup.suspendTimeout()
 }
 
 // resumeCleanups sends the parked cleanups.

@@ -22,7 +22,7 @@ func (c *Core) Close(done Handler) {
 	c.isClosed = true
 	for _, call := range c.listCalls() {
 		if call.namespaceSession == nil {
-			call.finish(ErrClosed)
+			call.completeCall(ErrClosed)
 		}
 	}
 	group, namespaceSessions := newCloseGroup(done), c.listNamespaceSessions()
@@ -87,7 +87,7 @@ func (c *Core) startClosure(a *namespaceSession) {
 	for _, call := range a.commands.collect() {
 		// CLOSE_SESSION does the work of CANCEL. A release still gets its own result.
 		if acquisition := call.operation.(*Acquisition); acquisition.phase != phaseReleasing {
-			acquisition.abandon(ErrClosed, false)
+			acquisition.failAcquisition(ErrClosed, false)
 		}
 	}
 	if a.deadline == clock.Never { // Nothing was ever sent.
@@ -128,7 +128,7 @@ func (c *closure) handleUnavailable(error) bool {
 }
 
 func (c *closure) handleNamespaceSessionEnd(cause error) {
-	c.finish(nil)
+	c.completeCall(nil)
 	if errors.Is(cause, errDeadlinePassed) {
 		c.reportToGroups(errCloseUnanswered)
 	} else {

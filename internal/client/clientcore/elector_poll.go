@@ -123,7 +123,7 @@ func (p *electorPoll) handleResponse(response *meridianv1.Response) {
 	case isForeignSession(response): // The namespace session ends at its next renewal.
 		p.scheduleNext(rejectedPollDelay)
 	case err != nil && (!p.hasJoined || !errors.Is(err, ErrFailedPrecondition)):
-		p.finish(err)
+		p.completeCall(err)
 	case p.hasSentLeaving && e.workCount == 0:
 		e.Stop(nil)
 	case err != nil && !bytes.Equal(p.digest, p.acceptedDigest):

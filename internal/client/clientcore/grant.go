@@ -96,7 +96,7 @@ func (a *Acquisition) handleReleaseResponse(response *meridianv1.Response) {
 func (a *Acquisition) finishRelease(err error) {
 	a.releaseErr = err
 	a.setPhase(phaseInactive)
-	a.finish(err)
+	a.completeCall(err)
 }
 
 // loseGrant ends the grant without sending a release.
@@ -113,7 +113,7 @@ func (a *Acquisition) endGrant(cause error) {
 	}
 	if a.election != nil {
 		for _, proclamation := range a.election.proclamations {
-			proclamation.finish(cause)
+			proclamation.completeCall(cause)
 		}
 		a.election.proclamations = nil
 	}

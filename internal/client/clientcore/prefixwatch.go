@@ -36,7 +36,7 @@ func (w *PrefixWatch) sendPoll() {
 	}
 	isConnected := w.core.disconnectCause == nil
 	if w.core.watches.addWatch(&w.watchCall); isConnected {
-		w.park() // The watch monitor detects a poll that does not reach the gateway.
+		w.suspendTimeout() // The watch monitor detects a poll that does not reach the gateway.
 	}
 	if !isConnected || w.core.watches.isLagging {
 		w.recordInterruption()
@@ -49,7 +49,7 @@ func (w *PrefixWatch) buildRequest() *meridianv1.Request {
 
 func (w *PrefixWatch) handleResponse(response *meridianv1.Response) {
 	if err := GetResponseError(response); err != nil {
-		w.finish(err)
+		w.completeCall(err)
 		return
 	}
 	update, wasStale := response.PrefixUpdate, w.isStale
@@ -57,10 +57,10 @@ func (w *PrefixWatch) handleResponse(response *meridianv1.Response) {
 	case update != nil:
 		update.Stale = w.isStale
 		w.Update, w.cursor, w.revision, w.isComplete = update, update.Cursor, update.Revision, update.Complete
-		w.finish(nil)
+		w.completeCall(nil)
 	case w.isEstablished && w.isStale != wasStale:
 		w.Update = w.buildEmptyUpdate()
-		w.finish(nil)
+		w.completeCall(nil)
 	default:
 		w.sendPoll()
 	}

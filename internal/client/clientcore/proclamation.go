@@ -40,9 +40,9 @@ func (a *Acquisition) Proclaim(proclamation *Proclamation, done Handler) {
 	p.call, p.grant = call{core: a.core, operation: p, done: done, namespaceSession: a.namespaceSession}, a
 	switch {
 	case a.phase != phaseHeld:
-		p.finish(a.endCause)
+		p.completeCall(a.endCause)
 	case len(election.proclamations) >= maxQueuedProclamations:
-		p.finish(fmt.Errorf("%w: the grant has reached its limit of %d unfinished proclamations", ErrResourceExhausted, maxQueuedProclamations))
+		p.completeCall(fmt.Errorf("%w: the grant has reached its limit of %d unfinished proclamations", ErrResourceExhausted, maxQueuedProclamations))
 	case a.core.admitCall(&p.call):
 		// The call joins no list of the namespace session: it ends with its grant.
 		election.proclamations = append(election.proclamations, p)
@@ -63,7 +63,7 @@ func (p *Proclamation) dequeue(err error) {
 	if index < 0 {
 		return
 	}
-	p.finish(err)
+	p.completeCall(err)
 	election.proclamations = slices.Delete(election.proclamations, index, index+1)
 	if index == 0 && len(election.proclamations) > 0 {
 		p.core.transmit(&election.proclamations[0].call)

@@ -41,7 +41,7 @@ func (c *Core) StartQuery(query *Query, done Handler) {
 }
 
 // Cancel fails the query with cause, unless it has a result.
-func (q *Query) Cancel(cause error) { q.finish(cause) }
+func (q *Query) Cancel(cause error) { q.completeCall(cause) }
 
 func (q *Query) buildRequest() *meridianv1.Request { return q.Request }
 
@@ -55,12 +55,12 @@ func (q *Query) handleResponse(response *meridianv1.Response) {
 	if q.Request.ElectionMove != nil && response.Status == meridianv1.Status_STATUS_FAILED_PRECONDITION && q.sendCount > 1 {
 		err = newUnknownOutcomeError(err)
 	}
-	q.finish(err)
+	q.completeCall(err)
 }
 
 func (q *Query) handleUnavailable(err error) bool {
 	if !q.WaitForAvailability {
-		q.finish(err)
+		q.completeCall(err)
 	}
 	return q.WaitForAvailability
 }

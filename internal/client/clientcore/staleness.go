@@ -72,7 +72,7 @@ func (w *watchCall) recordInterruption() {
 // retryOrFinish implements operation.handleUnavailable.
 func (w *watchCall) retryOrFinish(err error, waitsForAvailability bool) (shouldRetry bool) {
 	if shouldRetry = w.isEstablished || waitsForAvailability; !shouldRetry {
-		w.finish(err)
+		w.completeCall(err)
 	}
 	return shouldRetry
 }
@@ -80,7 +80,7 @@ func (w *watchCall) retryOrFinish(err error, waitsForAvailability bool) (shouldR
 // Cancel ends the watch with cause, unless it has ended.
 func (w *watchCall) Cancel(cause error) {
 	w.sendUnwatch()
-	w.finish(cause)
+	w.completeCall(cause)
 }
 
 // sendUnwatch ends the watch that the latest transmission may have made.

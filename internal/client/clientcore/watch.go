@@ -79,14 +79,14 @@ func (w *Watch) buildRequest() *meridianv1.Request {
 
 func (w *Watch) handleResponse(response *meridianv1.Response) {
 	if err := GetResponseError(response); err != nil {
-		w.finish(err)
+		w.completeCall(err)
 		return
 	}
 	if response.State != nil && response.State.Revision >= w.latest.GetRevision() {
 		w.latest = response.State
 	}
 	if w.acceptResponse(response); w.isEstablished {
-		w.park()
+		w.suspendTimeout()
 		w.core.watches.addWatch(&w.watchCall)
 		w.signalChange()
 	}

@@ -195,7 +195,7 @@ func TestBurstOfHeartbeatResponsesCausesOneAppend(t *testing.T) {
 func TestMemberCastsNoVoteInAnAdoptedTerm(t *testing.T) {
 	for _, adoptedTerm := range []uint64{1, testTerm} {
 		n := startNode(3)
-		n.Abstain(1, raftlog.Term(adoptedTerm), 1)
+		n.RestartWithoutVote(1, raftlog.Term(adoptedTerm), 1)
 		for _, term := range []uint64{adoptedTerm, adoptedTerm + 1} {
 			n.receive(MessageVote, 2, &peerpb.RaftMessage{Term: term, LogTerm: 1, Index: 1})
 			n.syncOnce()

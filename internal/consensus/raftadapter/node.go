@@ -165,9 +165,9 @@ func (n *Node) Restart() {
 	n.updateSoftState(raft.SoftState{})
 }
 
-// Abstain restarts the node as the member memberID with the commit index commit,
+// RestartWithoutVote restarts the node as the member memberID with the commit index commit,
 // and rules out a new vote in any term up to term.
-func (n *Node) Abstain(memberID uint64, term raftlog.Term, commit raftlog.Index) {
+func (n *Node) RestartWithoutVote(memberID uint64, term raftlog.Term, commit raftlog.Index) {
 	if term > n.hardState.Term || n.hardState.Vote == 0 {
 		n.hardState.Term, n.hardState.Vote = max(term, n.hardState.Term), ReservedMemberID
 	}
@@ -176,7 +176,7 @@ func (n *Node) Abstain(memberID uint64, term raftlog.Term, commit raftlog.Index)
 	n.Restart()
 }
 
-// LowerTerm forgets the terms above term and above the last entry's. The caller then calls Abstain.
+// LowerTerm forgets the terms above term and above the last entry's. The caller then calls RestartWithoutVote.
 func (n *Node) LowerTerm(term raftlog.Term) {
 	n.hardState.Term, n.hardState.Vote = max(term, n.LastPosition().Term), ReservedMemberID
 }

@@ -56,15 +56,15 @@ func (m *Machine) isStoreReplaced(local Local, node string, joinID uint64) bool 
 		membership.findMember(func(member Member) bool { return member.getJoinID() == joinID }) == nil // Guard REPLACED_STORE
 }
 
-// disownReplacedStore must precede this member's own rejoin, whose entry overwrites the evidence.
-func (m *Machine) disownReplacedStore(local *Local) {
+// markReplacedStoreForeign must precede this member's own rejoin, whose entry overwrites the evidence.
+func (m *Machine) markReplacedStoreForeign(local *Local) {
 	hasOtherMachine := local.HasOtherMachine ||
 		!m.getNewestMembership(*local).hasJoinedWith(m.options.Node, local.MachineIDs, local.getStoreID())
 	isRecorded := local.IsStoreForeign && local.HasOtherMachine == hasOtherMachine
 	if !m.hasMarker && !isRecorded && m.isStoreReplaced(*local, m.options.Node, local.getJoinID()) &&
 		(m.joinRequestID == 0 || m.isStoreReplaced(*local, m.options.Node, m.joinRequestID)) {
 		local.IsStoreForeign, local.HasOtherMachine = true, hasOtherMachine
-		m.addAction(DisownStore{hasOtherMachine})
+		m.addAction(MarkStoreForeign{hasOtherMachine})
 	}
 }
 

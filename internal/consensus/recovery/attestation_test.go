@@ -94,16 +94,16 @@ func TestCopiedStoreRecoversOnlyThroughARejoinEntry(t *testing.T) {
 	require.True(t, m.IsHistoryProven())
 }
 
-func TestOnlyTheRejoinOfAnotherProcessDisownsAStore(t *testing.T) {
+func TestOnlyTheRejoinOfAnotherProcessMarksAStoreForeign(t *testing.T) {
 	m := newTestMember("a", "b", "c")
 	m.rejoin(laterPosition, laterPosition.Term)
-	require.Empty(t, listActions[DisownStore](m))
+	require.Empty(t, listActions[MarkStoreForeign](m))
 
 	m = newTestMember("a", "b", "c")
 	membership := Membership{Index: laterPosition.Index, Members: slices.Clone(m.local.Membership.Members)}
 	membership.Members[0].RejoinRequestID = minJoinRequestID
 	m.receiveReply("b", func(reply *Reply) { reply.Membership, reply.Committed.Position = membership, laterPosition })
-	require.Len(t, listActions[DisownStore](m), 1)
+	require.Len(t, listActions[MarkStoreForeign](m), 1)
 }
 
 func TestMemberDoesNotWaitForAnElectionThatNeedsAnEmptyLog(t *testing.T) {

@@ -213,8 +213,8 @@ type LowerTerm struct{ Term raftlog.Term }
 // DiscardStore replaces the member's store with an empty one, and its Machine with a new one.
 type DiscardStore struct{}
 
-// DisownStore durably sets Local.IsStoreForeign and Local.HasOtherMachine, before any later SendJoinRequest.
-type DisownStore struct{ HasOtherMachine bool }
+// MarkStoreForeign durably sets Local.IsStoreForeign and Local.HasOtherMachine, before any later SendJoinRequest.
+type MarkStoreForeign struct{ HasOtherMachine bool }
 
 // AbandonCampaign ends a campaign, which may have counted a superseded member's vote.
 type AbandonCampaign struct{}
@@ -222,15 +222,15 @@ type AbandonCampaign struct{}
 // ReportDuplicate reports that Witness has had a query from another process with this node's name.
 type ReportDuplicate struct{ Witness string }
 
-func (LowerTerm) isAction()       {}
-func (DiscardStore) isAction()    {}
-func (DisownStore) isAction()     {}
-func (SaveMarker) isAction()      {}
-func (Deactivate) isAction()      {}
-func (AbandonCampaign) isAction() {}
-func (ReportDuplicate) isAction() {}
-func (SendQuery) isAction()       {}
-func (SendReply) isAction()       {}
-func (SendJoinRequest) isAction() {}
-func (Activate) isAction()        {}
-func (AdoptCommit) isAction()     {}
+func (LowerTerm) isAction()        {}
+func (DiscardStore) isAction()     {}
+func (MarkStoreForeign) isAction() {}
+func (SaveMarker) isAction()       {}
+func (Deactivate) isAction()       {}
+func (AbandonCampaign) isAction()  {}
+func (ReportDuplicate) isAction()  {}
+func (SendQuery) isAction()        {}
+func (SendReply) isAction()        {}
+func (SendJoinRequest) isAction()  {}
+func (Activate) isAction()         {}
+func (AdoptCommit) isAction()      {}

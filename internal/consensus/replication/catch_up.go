@@ -15,7 +15,7 @@ func (m *Member) resumeCatchUp() {
 	position := raftlog.NewPosition(entry.GetTerm(), entry.GetIndex())
 	m.marker.isResumingCatchUp = entry != nil && m.node.HasEntry(position) && state.Commit <= position.Index && raftlog.Term(entry.CommitTerm) <= state.Term
 	if m.marker.isResumingCatchUp && state.Commit < position.Index {
-		m.node.Abstain(state.MemberID, state.Term, position.Index)
+		m.node.RestartWithoutVote(state.MemberID, state.Term, position.Index)
 	}
 }
 

@@ -139,7 +139,7 @@ type Member struct {
 	sender      snapshotSender
 	receiver    snapshotReceiver
 	changes     changeState
-	fences      fenceState
+	barriers    barrierState
 	conflicts   foundingConflicts
 	hardware    hardwareState
 	machines    machineState

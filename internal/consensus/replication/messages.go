@@ -40,10 +40,10 @@ func (m *Member) Receive(from string, message *peerpb.ReplicationMessage) {
 		m.receiveRecoveryQuery(from, body.RecoveryQuery)
 	case *peerpb.ReplicationMessage_RecoveryReply:
 		m.receiveRecoveryReply(from, body.RecoveryReply)
-	case *peerpb.ReplicationMessage_FenceQuery:
-		m.answerFenceQuery(from, body.FenceQuery)
-	case *peerpb.ReplicationMessage_FenceReply:
-		m.receiveFenceReply(from, body.FenceReply)
+	case *peerpb.ReplicationMessage_BarrierQuery:
+		m.answerBarrierQuery(from, body.BarrierQuery)
+	case *peerpb.ReplicationMessage_BarrierReply:
+		m.receiveBarrierReply(from, body.BarrierReply)
 	case *peerpb.ReplicationMessage_JoinRequest:
 		m.receiveJoinRequest(from, body.JoinRequest)
 	case *peerpb.ReplicationMessage_SnapshotChunkRequest:

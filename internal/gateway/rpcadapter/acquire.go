@@ -87,8 +87,8 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 			return nil, err
 		case err == nil && response.Status == meridianv1.Status_STATUS_OK:
 			// The caller sent its request before receivedAt, so its clock had advanced
-			// by at least Shrink(elapsed) at this transmission.
-			validity := s.getDrift().Shrink(elapsed) + clock.FromMilliseconds(response.ValidityMs)
+			// by at least SubtractMargin(elapsed) at this transmission.
+			validity := s.getDrift().SubtractMargin(elapsed) + clock.FromMilliseconds(response.ValidityMs)
 			return &meridianv1.AcquireResponse{
 				Token: response.Token, Slot: response.Slot, ValidityMs: clock.ToMilliseconds(validity), AcquireId: w.request.AcquireId,
 			}, nil

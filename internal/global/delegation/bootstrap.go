@@ -53,7 +53,7 @@ func NewState(cfg *config.Config, previous *meridianv1.Directory) (*State, error
 	}
 	// The first leader completes this with startLog, because founders cannot draw one random ID.
 	t.Directory.Recovery = &meridianv1.Recovery{TokenFloor: int64(getGenerationLimit(generation))}
-	directory.OutlastDirectory(t.Directory.Recovery, previous)
+	directory.RaiseRecoveryBounds(t.Directory.Recovery, previous)
 	if previous != nil {
 		t.Directory.Recovery = directory.OmitPlaceholderGroup(t.Directory.Recovery)
 		t.Directory.Recovery.WaitMs = max(t.Directory.Recovery.WaitMs, getMaxValidity(firstVersion)) // The replaced cluster may run any release.

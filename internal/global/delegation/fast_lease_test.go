@@ -11,7 +11,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-var fastPromiseDuration = testDrift.Stretch(directory.DefaultFastDuration)
+var fastPromiseDuration = testDrift.AddMargin(directory.DefaultFastDuration)
 
 // newFastFixture gives each group a fast lease, and group a the fast namespace "fast".
 func newFastFixture(t testing.TB) *fixture {
@@ -82,7 +82,7 @@ func TestLongestFastDurationCoversEveryRunningLease(t *testing.T) {
 
 	f.runFor(2 * promiseDuration)
 	require.EqualValues(t, 2000, f.state.Directory.LongestFastDurationMs)
-	f.requireFastTakeoverAfter(testDrift.Stretch(2 * time.Second))
+	f.requireFastTakeoverAfter(testDrift.AddMargin(2 * time.Second))
 }
 
 func TestFastDurationNeverExceedsTheDelegationDuration(t *testing.T) {

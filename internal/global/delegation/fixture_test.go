@@ -23,7 +23,7 @@ import (
 const (
 	testDrift    clock.Drift = 0.1
 	testDuration             = 9 * time.Second
-	// promiseDuration is testDrift.Stretch(testDuration), to the millisecond.
+	// promiseDuration is testDrift.AddMargin(testDuration), to the millisecond.
 	promiseDuration = 11 * time.Second
 	testHoldDown    = 20 * time.Second
 )

@@ -21,7 +21,7 @@ func (f *fixture) restartLog() {
 
 func (f *fixture) requireOrdinaryRecoveryWait() {
 	f.t.Helper()
-	f.requireAssignmentAfter("a", testDrift.Stretch(protocol.MaxValidity))
+	f.requireAssignmentAfter("a", testDrift.AddMargin(protocol.MaxValidity))
 }
 
 func TestRecoveryOutlastsLongHoldersOfKnownAndUnknownNamespaces(t *testing.T) {
@@ -34,7 +34,7 @@ func TestRecoveryOutlastsLongHoldersOfKnownAndUnknownNamespaces(t *testing.T) {
 	require.Empty(t, f.findNamespace("long.lost").Group)
 	require.NotEmpty(t, f.findNamespace("longer").Group)
 
-	f.requireAssignmentAfter(longName, testDrift.Stretch(protocol.MaxLongTTL-protocol.MaxValidity)-3*ReportInterval)
+	f.requireAssignmentAfter(longName, testDrift.AddMargin(protocol.MaxLongTTL-protocol.MaxValidity)-3*ReportInterval)
 	require.NotEmpty(t, f.findNamespace("long.lost").Group)
 	f.requireAdminSuccess(`create_namespace {name: "long.later" region: "a"}`)
 	require.NotEmpty(t, f.findNamespace("long.later").Group)
@@ -53,7 +53,7 @@ func TestRecoveryInFormat4OutlastsLongHolders(t *testing.T) {
 	f.useFormat4()
 	f.requireAdminSuccess(`create_namespace {name: "long.job" region: "a"}`)
 	f.restartLog()
-	f.requireAssignmentAfter(longName, testDrift.Stretch(protocol.MaxLongTTL))
+	f.requireAssignmentAfter(longName, testDrift.AddMargin(protocol.MaxLongTTL))
 }
 
 func TestRecoveryInFormat4DelaysTheCreationOfLongNamespaces(t *testing.T) {
@@ -65,5 +65,5 @@ func TestRecoveryInFormat4DelaysTheCreationOfLongNamespaces(t *testing.T) {
 
 	require.Nil(t, f.commitAction(&Command_Upgrade{Upgrade: 5}))
 	f.requireAdminSuccess(`create_namespace {name: "long.job" region: "a"}`)
-	f.requireAssignmentAfter(longName, testDrift.Stretch(protocol.MaxLongTTL-protocol.MaxValidity))
+	f.requireAssignmentAfter(longName, testDrift.AddMargin(protocol.MaxLongTTL-protocol.MaxValidity))
 }

@@ -26,7 +26,7 @@ func lacksMachineQuorum(group *meridianv1.Group, registration *peerpb.LogRegistr
 }
 
 // PlanMachineErasure returns the command that lets a new history register on other machines than the recorded ones,
-// or nil. Those of a majority must be fenced or attested. The erasure is logged while the attestation lasts, so
+// or nil. Those of a majority must be barred or attested. The erasure is logged while the attestation lasts, so
 // machines that start again later find no record that would vouch for them.
 func (s *State) PlanMachineErasure(registration *peerpb.LogRegistration, isAttested func(node string) bool) *Command {
 	group := directory.FindGroup(s.Directory, registration.Group)

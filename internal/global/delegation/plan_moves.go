@@ -45,8 +45,8 @@ type moveAttempt struct {
 	moveID        protocol.MoveID
 	count         uint32
 	lastPendingAt clock.Instant
-	// obstacle is the cause of the move's abort if it times out.
-	obstacle meridianv1.AbortCause
+	// stallCause is the cause of the move's abort if it times out.
+	stallCause meridianv1.AbortCause
 }
 
 // computeBackoff doubles base for each failure after the first.
@@ -100,9 +100,9 @@ func (c *Coordinator) ObserveCopyProgress(sourceGroup string, now clock.Instant)
 }
 
 // ObserveStall records why the source of a move makes no progress.
-func (c *Coordinator) ObserveStall(namespace string, moveID protocol.MoveID, obstacle meridianv1.AbortCause) {
+func (c *Coordinator) ObserveStall(namespace string, moveID protocol.MoveID, stallCause meridianv1.AbortCause) {
 	if attempt, found := c.moveAttempts[namespace]; found && attempt.moveID == moveID {
-		attempt.obstacle = obstacle
+		attempt.stallCause = stallCause
 		c.moveAttempts[namespace] = attempt
 	}
 }
@@ -114,14 +114,14 @@ func (p *planner) superviseMove(namespace *meridianv1.Namespace, owners *placeme
 	p.pendingMoves.observeKey(key, p.now)
 	attempt := p.moveAttempts[namespace.Name]
 	if attempt.moveID != moveID {
-		attempt = moveAttempt{moveID: moveID, count: attempt.count + 1, obstacle: meridianv1.AbortCause_ABORT_CAUSE_SOURCE_UNRESPONSIVE}
+		attempt = moveAttempt{moveID: moveID, count: attempt.count + 1, stallCause: meridianv1.AbortCause_ABORT_CAUSE_SOURCE_UNRESPONSIVE}
 	}
 	attempt.epoch, attempt.lastPendingAt = protocol.NamespaceEpoch(namespace.Epoch), p.now
 	p.moveAttempts[namespace.Name] = attempt
 
 	hasLostDestination := p.HasCollectedReports(p.now) && !owners.isRenewing[getDestinationLease(namespace)]
 	hasTimedOut := p.pendingMoves.hasHeld(key, moveTimeout, p.now) && p.now.Sub(p.copyProgressAt[namespace.Group]) >= moveTimeout
-	cause := attempt.obstacle
+	cause := attempt.stallCause
 	if hasLostDestination {
 		cause = meridianv1.AbortCause_ABORT_CAUSE_DESTINATION_NOT_RENEWING
 	}

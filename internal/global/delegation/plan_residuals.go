@@ -39,7 +39,7 @@ type residualObservation struct {
 
 // getElapsed needs no correction for a sum of intervals on several clocks, because the drift bound holds for each.
 func (t residualTimer) getElapsed(drift clock.Drift, now clock.Instant) time.Duration {
-	return max(t.first.elapsed+drift.Shrink(now.Sub(t.first.observedAt)), t.latest.elapsed+drift.Shrink(now.Sub(t.latest.observedAt)))
+	return max(t.first.elapsed+drift.SubtractMargin(now.Sub(t.first.observedAt)), t.latest.elapsed+drift.SubtractMargin(now.Sub(t.latest.observedAt)))
 }
 
 func (s *State) iterateResiduals() iter.Seq[*meridianv1.ResidualValidity] {

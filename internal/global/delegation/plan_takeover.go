@@ -129,7 +129,7 @@ func (p *planner) isAttestationEffective(destroyed conditionTimer[string], name 
 
 func (p *planner) countExpiry(group *meridianv1.Group) uint32 {
 	if _, found := p.outages[group.Name]; !found {
-		wait := p.timing.MaxClockDrift.Stretch(clock.FromMilliseconds(p.state.Directory.DurationMs))
+		wait := p.timing.MaxClockDrift.AddMargin(clock.FromMilliseconds(p.state.Directory.DurationMs))
 		p.outages[group.Name] = outage{lapseCount: group.LapseCount + 1, endsAt: p.now.Add(wait)}
 	}
 	return p.outages[group.Name].lapseCount

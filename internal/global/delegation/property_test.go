@@ -267,7 +267,7 @@ func (h *history) runGroup(name string) {
 }
 
 func (h *history) computeHolderDeadline(milliseconds uint32) clock.Instant {
-	return h.now.Add(testDrift.Stretch(clock.FromMilliseconds(milliseconds)))
+	return h.now.Add(testDrift.AddMargin(clock.FromMilliseconds(milliseconds)))
 }
 
 func (h *history) renewLeases(group *meridianv1.Group, id quorum.AcceptorID, promises *acceptor.Promises) {
@@ -290,7 +290,7 @@ func (h *history) serveNamespace(namespace *meridianv1.Namespace) {
 	}
 	if deadline > h.now {
 		require.Greater(h.t, namespace.Epoch, h.endedEpochs[namespace.Name], "group %s served an ended epoch of %s", namespace.Group, namespace.Name)
-		deadline = deadline.Add(testDrift.Stretch(clock.FromMilliseconds(namespace.LeaseOverrunMs)))
+		deadline = deadline.Add(testDrift.AddMargin(clock.FromMilliseconds(namespace.LeaseOverrunMs)))
 		h.holderDeadlines[namespace.Name] = max(h.holderDeadlines[namespace.Name], deadline)
 	}
 }

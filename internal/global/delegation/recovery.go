@@ -17,7 +17,7 @@ package delegation
 //     only if that group is intact and its lease is still running: the expiry of the
 //     lease would have needed an acceptor that now contradicts the log or is unresponsive.
 //
-// A fencing round follows whenever namespaces have lost their owners. It also awaits the
+// A barrier round follows whenever namespaces have lost their owners. It also awaits the
 // groups that only the configuration file lists. After the last report no unknown grant
 // can be extended, so the leader waits for the longest validity (recovery_wait.go). It then
 // assigns empty tables, with tokens from the wall clock.
@@ -31,7 +31,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// lastingAttestationVersion is the first format version in which an attestation also covers the next fencing round.
+// lastingAttestationVersion is the first format version in which an attestation also covers the next barrier round.
 const lastingAttestationVersion = 3
 
 // hasLogID is false from init until the first leader has drawn the log's ID.
@@ -86,7 +86,7 @@ func (t *transition) startRound(isVerifying bool) {
 	if !isVerifying && t.Version >= lastingAttestationVersion {
 		recovery.Groups = t.listAttestedGroups()
 	}
-	directory.OutlastDirectory(recovery, t.Directory)
+	directory.RaiseRecoveryBounds(recovery, t.Directory)
 	if !isVerifying {
 		directory.MergeRecovery(recovery, &meridianv1.Recovery{Groups: t.ConfiguredGroups})
 	}
@@ -180,7 +180,7 @@ func (t *transition) concludeVerification() {
 	}
 	for _, group := range t.Directory.Groups {
 		if !directory.FindRecoveryGroup(recovery, group.Name).GetIntact() {
-			eraseMachines(group) // Lost entries may have changed them. The fencing quorum has ended its histories.
+			eraseMachines(group) // Lost entries may have changed them. The barrier quorum has ended its histories.
 		}
 	}
 	t.clearOwners(func(namespace *meridianv1.Namespace) bool {

@@ -15,7 +15,7 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-var recoveryWait = testDrift.Stretch(protocol.MaxDelegationDuration)
+var recoveryWait = testDrift.AddMargin(protocol.MaxDelegationDuration)
 
 func (f *fixture) startTerm(isUnproven bool) {
 	f.changeLeader()
@@ -81,7 +81,7 @@ func TestNewLogWaitsForEveryGroupAndThenForEveryGrant(t *testing.T) {
 func TestNewLogOutlastsWhatASurvivorReports(t *testing.T) {
 	f := newFixture(t).initializeAgain(&meridianv1.Directory{}, "a")
 	known := f.state.Directory.Recovery.CloneVT()
-	directory.OutlastDirectory(known, &meridianv1.Directory{
+	directory.RaiseRecoveryBounds(known, &meridianv1.Directory{
 		LongestDurationMs: 120_000, TokenLimit: maxWallClock, Groups: []*meridianv1.Group{{Name: "z", Region: "z"}},
 	})
 	require.Nil(t, f.commitAction(newRecoveryReport(known, "a")))
@@ -181,7 +181,7 @@ func TestContradictedLogStartsAgainOnce(t *testing.T) {
 	require.NotNil(t, f.commitAction(contradiction))
 }
 
-func TestOnlyAFencingRoundAwaitsConfiguredGroups(t *testing.T) {
+func TestOnlyABarrierRoundAwaitsConfiguredGroups(t *testing.T) {
 	for _, isIntact := range []bool{true, false} {
 		f := newFixture(t)
 		start := &StartTermCommand{Term: 9, BranchId: 9, Unproven: true, ConfiguredGroups: []*meridianv1.RecoveryGroup{{Name: "z", Region: "z"}}}
@@ -278,7 +278,7 @@ func TestOnlyTheFirstRoundWithoutAPredecessorHasNoWait(t *testing.T) {
 		f.startTerm(test.isUnproven)
 		for f.state.IsFrozen() {
 			reported := f.state.Directory.Recovery.CloneVT()
-			directory.OutlastDirectory(reported, &meridianv1.Directory{TokenLimit: test.reportedLimit})
+			directory.RaiseRecoveryBounds(reported, &meridianv1.Directory{TokenLimit: test.reportedLimit})
 			require.Nil(t, f.commitAction(newRecoveryReport(reported, "a")))
 		}
 		f.runFor(time.Second)

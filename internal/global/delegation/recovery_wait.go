@@ -1,6 +1,6 @@
 package delegation
 
-// A fencing round must outlast the grants and the tokens that the log does not know of.
+// A barrier round must outlast the grants and the tokens that the log does not know of.
 //
 // Each group measures for how long it has been unable to extend such a grant. So the wait
 // overlaps that of a group whose own history is unproven, and outlasts a global election.
@@ -34,7 +34,7 @@ func getMaxValidity(version uint32) uint32 {
 	return clock.ToMilliseconds(protocol.MaxValidity)
 }
 
-// RecoveryTimer has the instant since which a voter has applied every report of a fencing round.
+// RecoveryTimer has the instant since which a voter has applied every report of a barrier round.
 type RecoveryTimer struct {
 	isRunning bool
 	id        uint64
@@ -85,33 +85,33 @@ func (c *Coordinator) GetRecoveryRemainder(state *State, cfg *config.Config, now
 	}
 	validity := state.GetRecoveryWait()
 	drift, replicaSetHash := cfg.Timing.MaxClockDrift, cfg.HashReplicaSet()
-	// getFenceEnd returns the earliest end that an acceptor of group has measured, or clock.Never.
-	getFenceEnd := func(group string) clock.Instant {
+	// getBarrierEnd returns the earliest end that an acceptor of group has measured, or clock.Never.
+	getBarrierEnd := func(group string) clock.Instant {
 		end := clock.Never
 		for sender, entry := range c.reports.reports {
-			fence := entry.report.GetRecoveryFence()
-			if sender.Group == group && fence != nil && fence.RecoveryId == recovery.GetId() &&
-				fence.ReplicaSetHash == replicaSetHash { // Guard FENCE_REPLICA_SET.
-				end = min(end, entry.receivedAt.Add(drift.Stretch(max(validity-clock.FromMilliseconds(fence.AgeMs), 0))))
+			barrier := entry.report.GetRecoveryBarrier()
+			if sender.Group == group && barrier != nil && barrier.RecoveryId == recovery.GetId() &&
+				barrier.ReplicaSetHash == replicaSetHash { // Guard BARRIER_REPLICA_SET.
+				end = min(end, entry.receivedAt.Add(drift.AddMargin(max(validity-clock.FromMilliseconds(barrier.AgeMs), 0))))
 			}
 		}
 		return end
 	}
-	measuredEnd := getFenceEnd("") // Guard FENCE_VOTER_AGE: a voter's acceptor has no group.
+	measuredEnd := getBarrierEnd("") // Guard BARRIER_VOTER_AGE: a voter's acceptor has no group.
 	for _, group := range recovery.GetGroups() {
-		measuredEnd = max(measuredEnd, getFenceEnd(group.Name))
+		measuredEnd = max(measuredEnd, getBarrierEnd(group.Name))
 	}
 	// A round omits a group that was attested before it. No other group's measurement covers that one.
 	for _, group := range state.Directory.Groups {
-		measuredEnd = max(measuredEnd, getFenceEnd(group.Name))
+		measuredEnd = max(measuredEnd, getBarrierEnd(group.Name))
 	}
 	// Another voter may have applied the last report long before this one led.
 	for sender, entry := range c.reports.reports {
-		if fence := entry.report.GetRecoveryFence(); sender.Group == "" && fence.GetCompletedAgeMs() > 0 && fence.GetRecoveryId() == round.id {
-			measuredEnd = min(measuredEnd, entry.receivedAt.Add(drift.Stretch(max(validity-clock.FromMilliseconds(fence.CompletedAgeMs), 0))))
+		if barrier := entry.report.GetRecoveryBarrier(); sender.Group == "" && barrier.GetCompletedAgeMs() > 0 && barrier.GetRecoveryId() == round.id {
+			measuredEnd = min(measuredEnd, entry.receivedAt.Add(drift.AddMargin(max(validity-clock.FromMilliseconds(barrier.CompletedAgeMs), 0))))
 		}
 	}
-	return max(min(round.since.Add(drift.Stretch(validity)), measuredEnd).Sub(now), 0)
+	return max(min(round.since.Add(drift.AddMargin(validity)), measuredEnd).Sub(now), 0)
 }
 
 // getTokenMargin returns by how much the first token after a recovery must exceed the wall

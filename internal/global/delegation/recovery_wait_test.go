@@ -15,58 +15,58 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-var shortRecoveryWait = testDrift.Stretch(protocol.MaxValidity)
+var shortRecoveryWait = testDrift.AddMargin(protocol.MaxValidity)
 
-// cutClusterPower completes the verifying and the fencing round, with no group intact.
+// cutClusterPower completes the verifying and the barrier round, with no group intact.
 func (f *fixture) cutClusterPower() {
 	for f.startTerm(true); f.state.IsFrozen(); {
 		f.reportRecovery(nil, directory.ListAwaitedGroups(f.state.Directory.Recovery)[0].Name)
 	}
 }
 
-func (f *fixture) reportFence(sender quorum.AcceptorID, recoveryID uint64, age time.Duration) time.Duration {
-	fence := &peerpb.RecoveryFence{RecoveryId: recoveryID, AgeMs: clock.ToMilliseconds(age), ReplicaSetHash: f.config.HashReplicaSet()}
-	f.coordinator.reports.Record(sender, &peerpb.AcceptorReport{RecoveryFence: fence}, f.now)
+func (f *fixture) reportBarrier(sender quorum.AcceptorID, recoveryID uint64, age time.Duration) time.Duration {
+	barrier := &peerpb.RecoveryBarrier{RecoveryId: recoveryID, AgeMs: clock.ToMilliseconds(age), ReplicaSetHash: f.config.HashReplicaSet()}
+	f.coordinator.reports.Record(sender, &peerpb.AcceptorReport{RecoveryBarrier: barrier}, f.now)
 	return f.coordinator.GetRecoveryRemainder(f.state, f.config, f.now)
 }
 
-// reportFences returns the remainder of the wait after each of groups, and a voter, has reported age.
-func (f *fixture) reportFences(recoveryID uint64, age time.Duration, groups ...string) time.Duration {
+// reportBarriers returns the remainder of the wait after each of groups, and a voter, has reported age.
+func (f *fixture) reportBarriers(recoveryID uint64, age time.Duration, groups ...string) time.Duration {
 	for _, group := range groups {
-		f.reportFence(getReplicaID(group), recoveryID, age)
+		f.reportBarrier(getReplicaID(group), recoveryID, age)
 	}
-	return f.reportFence(quorum.AcceptorID{Node: "voter"}, recoveryID, age)
+	return f.reportBarrier(quorum.AcceptorID{Node: "voter"}, recoveryID, age)
 }
 
-func TestWaitCountsFromTheLatestFenceOfAnyGroup(t *testing.T) {
+func TestWaitCountsFromTheLatestBarrierOfAnyGroup(t *testing.T) {
 	f := newFixture(t)
 	f.cutClusterPower()
 	f.runFor(time.Second)
 	id := f.state.Directory.Recovery.Id
-	full := f.reportFences(id, 0)
-	require.Equal(t, full, f.reportFences(id, time.Hour, "a", "b", "c", "d"))
-	require.Equal(t, full, f.reportFences(id+1, time.Hour, "e"))
-	require.Equal(t, testDrift.Stretch(time.Second), f.reportFences(id, protocol.MaxValidity-time.Second, "e"))
+	full := f.reportBarriers(id, 0)
+	require.Equal(t, full, f.reportBarriers(id, time.Hour, "a", "b", "c", "d"))
+	require.Equal(t, full, f.reportBarriers(id+1, time.Hour, "e"))
+	require.Equal(t, testDrift.AddMargin(time.Second), f.reportBarriers(id, protocol.MaxValidity-time.Second, "e"))
 }
 
-func TestFenceCountsOnlyForTheReplicasThatAVoterHasHadAsLong(t *testing.T) {
+func TestBarrierCountsOnlyForTheReplicasThatAVoterHasHadAsLong(t *testing.T) {
 	f := newFixture(t)
 	f.cutClusterPower()
 	f.runFor(time.Second)
 	id, groups := f.state.Directory.Recovery.Id, []string{"a", "b", "c", "d", "e"}
-	require.Zero(t, f.reportFences(id, time.Hour, groups...))
-	require.Greater(t, f.reportFence(quorum.AcceptorID{Node: "voter"}, id, 0), protocol.MaxValidity)
+	require.Zero(t, f.reportBarriers(id, time.Hour, groups...))
+	require.Greater(t, f.reportBarrier(quorum.AcceptorID{Node: "voter"}, id, 0), protocol.MaxValidity)
 
 	f.config.Nodes = append(f.config.Nodes, config.Node{Name: "added", Region: "a", Group: "a"})
-	require.Greater(t, f.reportFences(id, time.Hour, groups[1:]...), protocol.MaxValidity)
+	require.Greater(t, f.reportBarriers(id, time.Hour, groups[1:]...), protocol.MaxValidity)
 }
 
-func TestFencesDoNotShortenTheWaitForAnAttestedGroup(t *testing.T) {
+func TestBarriersDoNotShortenTheWaitForAnAttestedGroup(t *testing.T) {
 	f := newFixture(t)
 	f.requireAdminSuccess(`attest_destroyed {group: "e"}`)
 	f.cutClusterPower()
 	f.runFor(time.Second)
-	require.Greater(t, f.reportFences(f.state.Directory.Recovery.Id, time.Hour, "a", "b", "c", "d"), protocol.MaxValidity)
+	require.Greater(t, f.reportBarriers(f.state.Directory.Recovery.Id, time.Hour, "a", "b", "c", "d"), protocol.MaxValidity)
 }
 
 func TestLogOfAnEarlierFormatWaitsForItsLongerValidity(t *testing.T) {
@@ -141,12 +141,12 @@ func TestWaitCountsFromAnyVotersCompletionOfTheRound(t *testing.T) {
 	f.cutClusterPower()
 	f.runFor(time.Second)
 	reportCompletion := func(sender quorum.AcceptorID, recoveryID uint64) time.Duration {
-		fence := &peerpb.RecoveryFence{RecoveryId: recoveryID, CompletedAgeMs: clock.ToMilliseconds(protocol.MaxValidity - time.Second)}
-		f.coordinator.reports.Record(sender, &peerpb.AcceptorReport{RecoveryFence: fence}, f.now)
+		barrier := &peerpb.RecoveryBarrier{RecoveryId: recoveryID, CompletedAgeMs: clock.ToMilliseconds(protocol.MaxValidity - time.Second)}
+		f.coordinator.reports.Record(sender, &peerpb.AcceptorReport{RecoveryBarrier: barrier}, f.now)
 		return f.coordinator.GetRecoveryRemainder(f.state, f.config, f.now)
 	}
 	id, voter := f.state.Directory.Recovery.Id, quorum.AcceptorID{Node: "voter"}
 	require.Greater(t, reportCompletion(getReplicaID("a"), id), protocol.MaxValidity)
 	require.Greater(t, reportCompletion(voter, id+1), protocol.MaxValidity)
-	require.Equal(t, testDrift.Stretch(time.Second), reportCompletion(voter, id))
+	require.Equal(t, testDrift.AddMargin(time.Second), reportCompletion(voter, id))
 }

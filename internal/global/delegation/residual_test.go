@@ -60,7 +60,7 @@ func (f *fixture) requireAssignmentAfter(name string, delay time.Duration) {
 }
 
 // getSuspendedWait is the rest of the wait in newSuspendedFixture, which returns about a second after the expiry.
-func getSuspendedWait() time.Duration { return testDrift.Stretch(longOverrun) - time.Second/2 }
+func getSuspendedWait() time.Duration { return testDrift.AddMargin(longOverrun) - time.Second/2 }
 
 func TestTakeoverOutlastsTheMaxTTLOfOneNamespace(t *testing.T) {
 	f := newSuspendedFixture(t)
@@ -137,7 +137,7 @@ func TestNewHistoryOutlastsTheMaxTTL(t *testing.T) {
 	f.registerFirstLog("a")
 	f.registerNewHistory("a")
 	require.Equal(t, "a", f.findNamespace("a").Group)
-	f.requireAssignmentAfter(longName, testDrift.Stretch(longOverrun))
+	f.requireAssignmentAfter(longName, testDrift.AddMargin(longOverrun))
 	require.Equal(t, "a", f.findNamespace(longName).Group)
 }
 
@@ -153,7 +153,7 @@ func TestRestartsOfEveryVoterRepeatLittleOfTheWait(t *testing.T) {
 	f := newSuspendedFixture(t)
 	for range 4 {
 		f.changeLeader()
-		f.runFor(testDrift.Stretch(longOverrun) / 3)
+		f.runFor(testDrift.AddMargin(longOverrun) / 3)
 	}
 	require.NotEmpty(t, f.findNamespace(longName).Group)
 }
@@ -175,7 +175,7 @@ func TestLoweredMaxTTLKeepsTheLongerResidualValidity(t *testing.T) {
 		f.releaseOwnership(longName)
 	}
 	require.Zero(t, f.findNamespace(longName).LeaseOverrunMs)
-	f.requireTransitionAfter(testDrift.Stretch(longMaxTTL), func() bool { return f.findNamespace(longName).ResidualValidity == nil })
+	f.requireTransitionAfter(testDrift.AddMargin(longMaxTTL), func() bool { return f.findNamespace(longName).ResidualValidity == nil })
 }
 
 func TestUpgradeCoversEarlierTransfers(t *testing.T) {
@@ -245,7 +245,7 @@ func TestResidualValidityOutlastsTheOverrunOfALostSource(t *testing.T) {
 	f.releaseOwnership(longName)
 	f.runFor(2 * promiseDuration)
 	f.stoppedGroups = []string{"a"}
-	f.runFor(testDrift.Stretch(longMaxTTL) - time.Second)
+	f.runFor(testDrift.AddMargin(longMaxTTL) - time.Second)
 	require.False(t, directory.AwaitsSource(f.findNamespace(longName)))
 	require.NotNil(t, f.findNamespace(longName).ResidualValidity)
 }

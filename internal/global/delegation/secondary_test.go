@@ -46,7 +46,7 @@ func (f *fixture) newCopyCompletion() isCommand_Action {
 func (f *fixture) requireEmptyTableAfterOverrun() {
 	f.t.Helper()
 	require.Empty(f.t, f.findNamespace("fast").Group)
-	f.requireTransitionAfter(testDrift.Stretch(secondaryOverrun)-time.Second, func() bool { return f.findNamespace("fast").Group != "" })
+	f.requireTransitionAfter(testDrift.AddMargin(secondaryOverrun)-time.Second, func() bool { return f.findNamespace("fast").Group != "" })
 	namespace := f.findNamespace("fast")
 	require.False(f.t, namespace.Imported)
 	require.Zero(f.t, namespace.ActivatedSecondaryId)
@@ -68,7 +68,7 @@ func TestTakeoverActivatesTheCompleteCopy(t *testing.T) {
 
 	f.assignSecondary("d")
 	require.Nil(t, f.findNamespace("fast").Secondary, "a new copy would lack local sessions with deadlines from group a")
-	f.runFor(testDrift.Stretch(secondaryOverrun))
+	f.runFor(testDrift.AddMargin(secondaryOverrun))
 	f.assignSecondary("d")
 	require.Equal(t, "d", f.findNamespace("fast").Secondary.GetGroup())
 }

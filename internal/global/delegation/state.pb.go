@@ -45,7 +45,7 @@ type State struct {
 	// From the latest StartTermCommand.
 	LeaderTerm uint64 `protobuf:"varint,9,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	BranchId   uint64 `protobuf:"fixed64,10,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
-	// During a verifying round: the further groups that a fencing round would await.
+	// During a verifying round: the further groups that a barrier round would await.
 	ConfiguredGroups []*v1.RecoveryGroup `protobuf:"bytes,11,rep,name=configured_groups,json=configuredGroups,proto3" json:"configured_groups,omitempty"`
 	// Each is sorted by duration. From version 2.
 	RoundTrips []*GroupRoundTrips `protobuf:"bytes,60,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
@@ -1664,7 +1664,7 @@ type SetMembersCommand struct {
 	Groups []*v1.Group `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The next Directory.voter_members, if set.
 	VoterMembers *v1.GroupMembers `protobuf:"bytes,60,opt,name=voter_members,json=voterMembers,proto3" json:"voter_members,omitempty"`
-	// An operator's attestation has replaced the fence of these groups' machines. Each sets only name and members.index.
+	// An operator's attestation has replaced the barrier of these groups' machines. Each sets only name and members.index.
 	AttestedGroups []*v1.Group `protobuf:"bytes,61,rep,name=attested_groups,json=attestedGroups,proto3" json:"attested_groups,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

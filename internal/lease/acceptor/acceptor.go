@@ -159,7 +159,7 @@ func (a *Acceptor) IsReportDue(globalLeader string, now clock.Instant) bool {
 func (a *Acceptor) SendReport(globalLeader string, ofHost *peerpb.AcceptorReport, now clock.Instant) {
 	a.coverPredecessors(now)
 	report := a.BuildReport(now)
-	report.Members, report.RoundTrips, report.RecoveryFence = ofHost.GetMembers(), ofHost.GetRoundTrips(), ofHost.GetRecoveryFence()
+	report.Members, report.RoundTrips, report.RecoveryBarrier = ofHost.GetMembers(), ofHost.GetRoundTrips(), ofHost.GetRecoveryBarrier()
 	report.SupportsFastLease, report.RenewedLeases = ofHost.GetSupportsFastLease(), ofHost.GetRenewedLeases()
 	a.reportedTo, a.reportedAt = globalLeader, now
 	a.environment.Send(&peerpb.Envelope{To: globalLeader, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_AcceptorReport{AcceptorReport: report}})

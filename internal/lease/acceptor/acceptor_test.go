@@ -21,7 +21,7 @@ const (
 	leaseDuration             = 9 * time.Second
 )
 
-var promiseDuration = testDrift.Stretch(leaseDuration)
+var promiseDuration = testDrift.AddMargin(leaseDuration)
 
 // fixture hosts the acceptor of replica "peer", and is its environment and its log.
 // Group "owner" has the only lease.

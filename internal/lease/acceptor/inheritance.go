@@ -149,6 +149,6 @@ func (p *Promises) addGrant(reply *peerpb.LeaseReply, group string, grant *peerp
 		reply.Leases = append(reply.Leases, grant)
 		return
 	}
-	grant.MaxRequestAgeMs = clock.ToMilliseconds(p.getDrift().Shrink(age))
+	grant.MaxRequestAgeMs = clock.ToMilliseconds(p.getDrift().SubtractMargin(age))
 	reply.RestrictedLeases = append(reply.RestrictedLeases, grant)
 }

@@ -58,7 +58,7 @@ func (f *fixture) answerQuery() []*peerpb.PromiseBound {
 func (f *fixture) requireRestriction(t *testing.T, age time.Duration) {
 	t.Helper()
 	require.False(t, f.renewLease(), "an owner of release 0.6.0 counts the acknowledgement")
-	require.Equal(t, clock.ToMilliseconds(testDrift.Shrink(age)), f.GetLastSent().GetLeaseReply().RestrictedLeases[0].MaxRequestAgeMs)
+	require.Equal(t, clock.ToMilliseconds(testDrift.SubtractMargin(age)), f.GetLastSent().GetLeaseReply().RestrictedLeases[0].MaxRequestAgeMs)
 }
 
 func TestRestartedAcceptorInheritsTheLatestPromiseOfItsPeers(t *testing.T) {

@@ -210,7 +210,7 @@ func (p *Promises) promiseGrant(id directory.LeaseID, lease *meridianv1.Lease, n
 	if now >= entry.renewingUntil {
 		p.reportChangesAt = 0
 	}
-	entry.acknowledgedUntil = max(entry.acknowledgedUntil, now.Add(p.getDrift().Stretch(timing.Duration)))
+	entry.acknowledgedUntil = max(entry.acknowledgedUntil, now.Add(p.getDrift().AddMargin(timing.Duration)))
 	entry.deadline = max(entry.deadline, entry.acknowledgedUntil)
 	entry.isInterrupted, entry.acknowledgedAt = !p.isCaughtUp, now // Guard EXTEND_INTERRUPTS.
 	entry.renewingUntil = now.Add(timing.GetRenewingPeriod())

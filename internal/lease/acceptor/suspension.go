@@ -21,7 +21,7 @@ const revocationTimeout = 2 * time.Second
 // The promise may be from the previous terms, whose allowance for drift is less if the duration has risen.
 func (p *Promises) getLapseInstant(lease *meridianv1.Lease, deadline clock.Instant) clock.Instant {
 	duration := clock.FromMilliseconds(min(lease.Terms.GetDurationMs(), cmp.Or(lease.PreviousTerms, lease.Terms).GetDurationMs()))
-	return deadline.Add(duration - p.getDrift().Stretch(duration))
+	return deadline.Add(duration - p.getDrift().AddMargin(duration))
 }
 
 // SuspendRenewals ignores a suspension unless the lease has lapsed here too, so that a delayed one stops no owner.

@@ -40,7 +40,7 @@ func (b *builder) describeResidualValidity(namespace *meridianv1.Namespace) *Res
 
 // getWaitMilliseconds returns how long a server waits to outlast validity.
 func (b *builder) getWaitMilliseconds(validity time.Duration) uint32 {
-	return clock.ToMilliseconds(b.drift.Stretch(validity))
+	return clock.ToMilliseconds(b.drift.AddMargin(validity))
 }
 
 // checkResidualValidity omits a source that has a leader, which confirms a move within a second.

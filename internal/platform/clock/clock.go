@@ -27,15 +27,15 @@ func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - e
 // Drift bounds the rate error of every clock: 0.1 allows 10% fast or slow.
 type Drift float64
 
-// Stretch returns how long a grantor must wait on its own clock to be sure that
+// AddMargin returns how long a grantor must wait on its own clock to be sure that
 // duration has elapsed on the holder's clock.
-func (d Drift) Stretch(duration time.Duration) time.Duration {
+func (d Drift) AddMargin(duration time.Duration) time.Duration {
 	return time.Duration(math.Ceil(float64(duration) * float64((1+d)/(1-d))))
 }
 
-// Shrink returns how long a holder may count on its own clock without
-// outlasting duration on the grantor's clock. It is the inverse of Stretch.
-func (d Drift) Shrink(duration time.Duration) time.Duration {
+// SubtractMargin returns how long a holder may count on its own clock without
+// outlasting duration on the grantor's clock. It is the inverse of AddMargin.
+func (d Drift) SubtractMargin(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration) * float64((1-d)/(1+d)))
 }
 

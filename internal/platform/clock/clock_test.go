@@ -26,8 +26,8 @@ func TestSlowHolderExpiresWithFastGrantor(t *testing.T) {
 	for range 10_000 {
 		rate, duration := random.Float64()/2, time.Duration(random.Int64N(int64(time.Hour)))
 		for _, lease := range []struct{ holder, grantor time.Duration }{
-			{duration, Drift(rate).Stretch(duration)},
-			{Drift(rate).Shrink(duration), duration},
+			{duration, Drift(rate).AddMargin(duration)},
+			{Drift(rate).SubtractMargin(duration), duration},
 		} {
 			realMargin := float64(lease.grantor)/(1+rate) - float64(lease.holder)/(1-rate)
 			require.Greater(t, realMargin, -tolerance, "rate %v, duration %v", rate, duration)
@@ -37,8 +37,8 @@ func TestSlowHolderExpiresWithFastGrantor(t *testing.T) {
 }
 
 func TestZeroDriftChangesNothing(t *testing.T) {
-	require.Equal(t, time.Second, Drift(0).Stretch(time.Second))
-	require.Equal(t, time.Second, Drift(0).Shrink(time.Second))
+	require.Equal(t, time.Second, Drift(0).AddMargin(time.Second))
+	require.Equal(t, time.Second, Drift(0).SubtractMargin(time.Second))
 }
 
 func TestMillisecondsRoundDownAndClamp(t *testing.T) {

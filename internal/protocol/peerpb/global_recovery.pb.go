@@ -291,15 +291,15 @@ type RecoveryReport struct {
 	// Set instead of recovery: the group has applied entries that this directory lacks.
 	Contradicted *DirectoryPosition `protobuf:"bytes,3,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
 	// The nodes that can serve no other history of the group. The global log does not store it.
-	FencedNodes []string `protobuf:"bytes,120,rep,name=fenced_nodes,json=fencedNodes,proto3" json:"fenced_nodes,omitempty"`
+	BarredNodes []string `protobuf:"bytes,120,rep,name=barred_nodes,json=barredNodes,proto3" json:"barred_nodes,omitempty"`
 	// The last LeaderInfo.report_challenge. The global log does not store it either.
 	Challenge uint64 `protobuf:"fixed64,121,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// Set with contradicted: the voters' machines in the directory that the group has applied. It is not stored either.
 	VoterMembers *v1.GroupMembers `protobuf:"bytes,122,opt,name=voter_members,json=voterMembers,proto3" json:"voter_members,omitempty"`
 	// Set with contradicted: the name and members of each group in that directory. Not stored.
 	AppliedGroups []*v1.Group `protobuf:"bytes,123,rep,name=applied_groups,json=appliedGroups,proto3" json:"applied_groups,omitempty"`
-	// One entry for each ID of the machine of each of fenced_nodes. Not stored.
-	FencedMachines []*v1.RecordedMachine `protobuf:"bytes,124,rep,name=fenced_machines,json=fencedMachines,proto3" json:"fenced_machines,omitempty"`
+	// One entry for each ID of the machine of each of barred_nodes. Not stored.
+	BarredMachines []*v1.RecordedMachine `protobuf:"bytes,124,rep,name=barred_machines,json=barredMachines,proto3" json:"barred_machines,omitempty"`
 	// As in AcceptorReport.
 	SupportsFastLease bool `protobuf:"varint,90,opt,name=supports_fast_lease,json=supportsFastLease,proto3" json:"supports_fast_lease,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -357,9 +357,9 @@ func (x *RecoveryReport) GetContradicted() *DirectoryPosition {
 	return nil
 }
 
-func (x *RecoveryReport) GetFencedNodes() []string {
+func (x *RecoveryReport) GetBarredNodes() []string {
 	if x != nil {
-		return x.FencedNodes
+		return x.BarredNodes
 	}
 	return nil
 }
@@ -385,9 +385,9 @@ func (x *RecoveryReport) GetAppliedGroups() []*v1.Group {
 	return nil
 }
 
-func (x *RecoveryReport) GetFencedMachines() []*v1.RecordedMachine {
+func (x *RecoveryReport) GetBarredMachines() []*v1.RecordedMachine {
 	if x != nil {
-		return x.FencedMachines
+		return x.BarredMachines
 	}
 	return nil
 }
@@ -399,8 +399,8 @@ func (x *RecoveryReport) GetSupportsFastLease() bool {
 	return false
 }
 
-// RecoveryFence is a measurement of the wait of a fencing round.
-type RecoveryFence struct {
+// RecoveryBarrier is a measurement of the wait of a barrier round.
+type RecoveryBarrier struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RecoveryId uint64                 `protobuf:"fixed64,1,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	// A time on every client's clock. From a replica: for this long, its group has extended no grant of a
@@ -416,20 +416,20 @@ type RecoveryFence struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecoveryFence) Reset() {
-	*x = RecoveryFence{}
+func (x *RecoveryBarrier) Reset() {
+	*x = RecoveryBarrier{}
 	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecoveryFence) String() string {
+func (x *RecoveryBarrier) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecoveryFence) ProtoMessage() {}
+func (*RecoveryBarrier) ProtoMessage() {}
 
-func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
+func (x *RecoveryBarrier) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_peerpb_global_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -441,40 +441,40 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
-func (*RecoveryFence) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecoveryBarrier.ProtoReflect.Descriptor instead.
+func (*RecoveryBarrier) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_peerpb_global_recovery_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *RecoveryFence) GetRecoveryId() uint64 {
+func (x *RecoveryBarrier) GetRecoveryId() uint64 {
 	if x != nil {
 		return x.RecoveryId
 	}
 	return 0
 }
 
-func (x *RecoveryFence) GetAgeMs() uint32 {
+func (x *RecoveryBarrier) GetAgeMs() uint32 {
 	if x != nil {
 		return x.AgeMs
 	}
 	return 0
 }
 
-func (x *RecoveryFence) GetReplicaSetHash() uint64 {
+func (x *RecoveryBarrier) GetReplicaSetHash() uint64 {
 	if x != nil {
 		return x.ReplicaSetHash
 	}
 	return 0
 }
 
-func (x *RecoveryFence) GetCompletedAgeMs() uint32 {
+func (x *RecoveryBarrier) GetCompletedAgeMs() uint32 {
 	if x != nil {
 		return x.CompletedAgeMs
 	}
 	return 0
 }
 
-func (x *RecoveryFence) GetUnlistedNodes() []*UnlistedNode {
+func (x *RecoveryBarrier) GetUnlistedNodes() []*UnlistedNode {
 	if x != nil {
 		return x.UnlistedNodes
 	}
@@ -775,13 +775,13 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\v2\x1a.meridian.v1.RecoveryGroupR\x05group\x121\n" +
 	"\brecovery\x18\x02 \x01(\v2\x15.meridian.v1.RecoveryR\brecovery\x12D\n" +
 	"\fcontradicted\x18\x03 \x01(\v2 .meridian.peer.DirectoryPositionR\fcontradicted\x12!\n" +
-	"\ffenced_nodes\x18x \x03(\tR\vfencedNodes\x12\x1c\n" +
+	"\fbarred_nodes\x18x \x03(\tR\vbarredNodes\x12\x1c\n" +
 	"\tchallenge\x18y \x01(\x06R\tchallenge\x12>\n" +
 	"\rvoter_members\x18z \x01(\v2\x19.meridian.v1.GroupMembersR\fvoterMembers\x129\n" +
 	"\x0eapplied_groups\x18{ \x03(\v2\x12.meridian.v1.GroupR\rappliedGroups\x12E\n" +
-	"\x0ffenced_machines\x18| \x03(\v2\x1c.meridian.v1.RecordedMachineR\x0efencedMachines\x12.\n" +
-	"\x13supports_fast_lease\x18Z \x01(\bR\x11supportsFastLease\"\xe5\x01\n" +
-	"\rRecoveryFence\x12\x1f\n" +
+	"\x0fbarred_machines\x18| \x03(\v2\x1c.meridian.v1.RecordedMachineR\x0ebarredMachines\x12.\n" +
+	"\x13supports_fast_lease\x18Z \x01(\bR\x11supportsFastLease\"\xe7\x01\n" +
+	"\x0fRecoveryBarrier\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
 	"recoveryId\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12(\n" +
@@ -823,7 +823,7 @@ var file_internal_protocol_peerpb_global_recovery_proto_goTypes = []any{
 	(*Challenge)(nil),             // 2: meridian.peer.Challenge
 	(*DirectoryConfirmation)(nil), // 3: meridian.peer.DirectoryConfirmation
 	(*RecoveryReport)(nil),        // 4: meridian.peer.RecoveryReport
-	(*RecoveryFence)(nil),         // 5: meridian.peer.RecoveryFence
+	(*RecoveryBarrier)(nil),       // 5: meridian.peer.RecoveryBarrier
 	(*UnlistedNode)(nil),          // 6: meridian.peer.UnlistedNode
 	(*WallClockQuery)(nil),        // 7: meridian.peer.WallClockQuery
 	(*WallClockReply)(nil),        // 8: meridian.peer.WallClockReply
@@ -849,8 +849,8 @@ var file_internal_protocol_peerpb_global_recovery_proto_depIdxs = []int32{
 	0,  // 9: meridian.peer.RecoveryReport.contradicted:type_name -> meridian.peer.DirectoryPosition
 	14, // 10: meridian.peer.RecoveryReport.voter_members:type_name -> meridian.v1.GroupMembers
 	15, // 11: meridian.peer.RecoveryReport.applied_groups:type_name -> meridian.v1.Group
-	16, // 12: meridian.peer.RecoveryReport.fenced_machines:type_name -> meridian.v1.RecordedMachine
-	6,  // 13: meridian.peer.RecoveryFence.unlisted_nodes:type_name -> meridian.peer.UnlistedNode
+	16, // 12: meridian.peer.RecoveryReport.barred_machines:type_name -> meridian.v1.RecordedMachine
+	6,  // 13: meridian.peer.RecoveryBarrier.unlisted_nodes:type_name -> meridian.peer.UnlistedNode
 	2,  // 14: meridian.peer.WallClockQuery.challenge:type_name -> meridian.peer.Challenge
 	2,  // 15: meridian.peer.WallClockReply.challenge:type_name -> meridian.peer.Challenge
 	2,  // 16: meridian.peer.ViewQuery.challenge:type_name -> meridian.peer.Challenge

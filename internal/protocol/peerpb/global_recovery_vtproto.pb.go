@@ -143,10 +143,10 @@ func (m *RecoveryReport) CloneVT() *RecoveryReport {
 			r.Recovery = proto.Clone(rhs).(*v1.Recovery)
 		}
 	}
-	if rhs := m.FencedNodes; rhs != nil {
+	if rhs := m.BarredNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
-		r.FencedNodes = tmpContainer
+		r.BarredNodes = tmpContainer
 	}
 	if rhs := m.VoterMembers; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.GroupMembers }); ok {
@@ -166,7 +166,7 @@ func (m *RecoveryReport) CloneVT() *RecoveryReport {
 		}
 		r.AppliedGroups = tmpContainer
 	}
-	if rhs := m.FencedMachines; rhs != nil {
+	if rhs := m.BarredMachines; rhs != nil {
 		tmpContainer := make([]*v1.RecordedMachine, len(rhs))
 		for k, v := range rhs {
 			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.RecordedMachine }); ok {
@@ -175,7 +175,7 @@ func (m *RecoveryReport) CloneVT() *RecoveryReport {
 				tmpContainer[k] = proto.Clone(v).(*v1.RecordedMachine)
 			}
 		}
-		r.FencedMachines = tmpContainer
+		r.BarredMachines = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -188,11 +188,11 @@ func (m *RecoveryReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RecoveryFence) CloneVT() *RecoveryFence {
+func (m *RecoveryBarrier) CloneVT() *RecoveryBarrier {
 	if m == nil {
-		return (*RecoveryFence)(nil)
+		return (*RecoveryBarrier)(nil)
 	}
-	r := new(RecoveryFence)
+	r := new(RecoveryBarrier)
 	r.RecoveryId = m.RecoveryId
 	r.AgeMs = m.AgeMs
 	r.ReplicaSetHash = m.ReplicaSetHash
@@ -211,7 +211,7 @@ func (m *RecoveryFence) CloneVT() *RecoveryFence {
 	return r
 }
 
-func (m *RecoveryFence) CloneMessageVT() proto.Message {
+func (m *RecoveryBarrier) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -462,11 +462,11 @@ func (this *RecoveryReport) EqualVT(that *RecoveryReport) bool {
 	if this.SupportsFastLease != that.SupportsFastLease {
 		return false
 	}
-	if len(this.FencedNodes) != len(that.FencedNodes) {
+	if len(this.BarredNodes) != len(that.BarredNodes) {
 		return false
 	}
-	for i, vx := range this.FencedNodes {
-		vy := that.FencedNodes[i]
+	for i, vx := range this.BarredNodes {
+		vy := that.BarredNodes[i]
 		if vx != vy {
 			return false
 		}
@@ -502,11 +502,11 @@ func (this *RecoveryReport) EqualVT(that *RecoveryReport) bool {
 			}
 		}
 	}
-	if len(this.FencedMachines) != len(that.FencedMachines) {
+	if len(this.BarredMachines) != len(that.BarredMachines) {
 		return false
 	}
-	for i, vx := range this.FencedMachines {
-		vy := that.FencedMachines[i]
+	for i, vx := range this.BarredMachines {
+		vy := that.BarredMachines[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &v1.RecordedMachine{}
@@ -535,7 +535,7 @@ func (this *RecoveryReport) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *RecoveryFence) EqualVT(that *RecoveryFence) bool {
+func (this *RecoveryBarrier) EqualVT(that *RecoveryBarrier) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -573,8 +573,8 @@ func (this *RecoveryFence) EqualVT(that *RecoveryFence) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *RecoveryFence) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RecoveryFence)
+func (this *RecoveryBarrier) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RecoveryBarrier)
 	if !ok {
 		return false
 	}
@@ -989,9 +989,9 @@ func (m *RecoveryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.FencedMachines) > 0 {
-		for iNdEx := len(m.FencedMachines) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.FencedMachines[iNdEx]).(interface {
+	if len(m.BarredMachines) > 0 {
+		for iNdEx := len(m.BarredMachines) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.BarredMachines[iNdEx]).(interface {
 				MarshalToSizedBufferVT([]byte) (int, error)
 			}); ok {
 				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -1001,7 +1001,7 @@ func (m *RecoveryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 				i -= size
 				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			} else {
-				encoded, err := proto.Marshal(m.FencedMachines[iNdEx])
+				encoded, err := proto.Marshal(m.BarredMachines[iNdEx])
 				if err != nil {
 					return 0, err
 				}
@@ -1073,11 +1073,11 @@ func (m *RecoveryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc9
 	}
-	if len(m.FencedNodes) > 0 {
-		for iNdEx := len(m.FencedNodes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.FencedNodes[iNdEx])
-			copy(dAtA[i:], m.FencedNodes[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FencedNodes[iNdEx])))
+	if len(m.BarredNodes) > 0 {
+		for iNdEx := len(m.BarredNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.BarredNodes[iNdEx])
+			copy(dAtA[i:], m.BarredNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BarredNodes[iNdEx])))
 			i--
 			dAtA[i] = 0x7
 			i--
@@ -1153,7 +1153,7 @@ func (m *RecoveryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RecoveryFence) MarshalVT() (dAtA []byte, err error) {
+func (m *RecoveryBarrier) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1166,12 +1166,12 @@ func (m *RecoveryFence) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RecoveryFence) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RecoveryBarrier) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RecoveryFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RecoveryBarrier) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1605,8 +1605,8 @@ func (m *RecoveryReport) SizeVT() (n int) {
 	if m.SupportsFastLease {
 		n += 3
 	}
-	if len(m.FencedNodes) > 0 {
-		for _, s := range m.FencedNodes {
+	if len(m.BarredNodes) > 0 {
+		for _, s := range m.BarredNodes {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1636,8 +1636,8 @@ func (m *RecoveryReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.FencedMachines) > 0 {
-		for _, e := range m.FencedMachines {
+	if len(m.BarredMachines) > 0 {
+		for _, e := range m.BarredMachines {
 			if size, ok := interface{}(e).(interface {
 				SizeVT() int
 			}); ok {
@@ -1652,7 +1652,7 @@ func (m *RecoveryReport) SizeVT() (n int) {
 	return n
 }
 
-func (m *RecoveryFence) SizeVT() (n int) {
+func (m *RecoveryBarrier) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2512,7 +2512,7 @@ func (m *RecoveryReport) UnmarshalVT(dAtA []byte) error {
 			m.SupportsFastLease = bool(v != 0)
 		case 120:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FencedNodes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarredNodes", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -2540,7 +2540,7 @@ func (m *RecoveryReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FencedNodes = append(m.FencedNodes, string(dAtA[iNdEx:postIndex]))
+			m.BarredNodes = append(m.BarredNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 121:
 			if wireType != 1 {
@@ -2640,7 +2640,7 @@ func (m *RecoveryReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 124:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FencedMachines", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarredMachines", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2667,15 +2667,15 @@ func (m *RecoveryReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FencedMachines = append(m.FencedMachines, &v1.RecordedMachine{})
-			if unmarshal, ok := interface{}(m.FencedMachines[len(m.FencedMachines)-1]).(interface {
+			m.BarredMachines = append(m.BarredMachines, &v1.RecordedMachine{})
+			if unmarshal, ok := interface{}(m.BarredMachines[len(m.BarredMachines)-1]).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FencedMachines[len(m.FencedMachines)-1]); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.BarredMachines[len(m.BarredMachines)-1]); err != nil {
 					return err
 				}
 			}
@@ -2702,7 +2702,7 @@ func (m *RecoveryReport) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RecoveryFence) UnmarshalVT(dAtA []byte) error {
+func (m *RecoveryBarrier) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2725,10 +2725,10 @@ func (m *RecoveryFence) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RecoveryFence: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecoveryBarrier: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecoveryFence: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecoveryBarrier: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4151,7 +4151,7 @@ func (m *RecoveryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.SupportsFastLease = bool(v != 0)
 		case 120:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FencedNodes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarredNodes", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -4183,7 +4183,7 @@ func (m *RecoveryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.FencedNodes = append(m.FencedNodes, stringValue)
+			m.BarredNodes = append(m.BarredNodes, stringValue)
 			iNdEx = postIndex
 		case 121:
 			if wireType != 1 {
@@ -4283,7 +4283,7 @@ func (m *RecoveryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 124:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FencedMachines", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarredMachines", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4310,15 +4310,15 @@ func (m *RecoveryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FencedMachines = append(m.FencedMachines, &v1.RecordedMachine{})
-			if unmarshal, ok := interface{}(m.FencedMachines[len(m.FencedMachines)-1]).(interface {
+			m.BarredMachines = append(m.BarredMachines, &v1.RecordedMachine{})
+			if unmarshal, ok := interface{}(m.BarredMachines[len(m.BarredMachines)-1]).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FencedMachines[len(m.FencedMachines)-1]); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.BarredMachines[len(m.BarredMachines)-1]); err != nil {
 					return err
 				}
 			}
@@ -4345,7 +4345,7 @@ func (m *RecoveryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RecoveryFence) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RecoveryBarrier) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4368,10 +4368,10 @@ func (m *RecoveryFence) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RecoveryFence: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecoveryBarrier: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecoveryFence: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecoveryBarrier: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -194,7 +194,7 @@ const (
 	// The owner still serves, and its first copy for move_id has made progress.
 	// This restarts the move's timeout, and is not logged.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_COPYING NamespaceReportKind = 3
-	// move_id makes no progress, because of obstacle. This is not logged.
+	// move_id makes no progress, because of stall_cause. This is not logged.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_STALLED NamespaceReportKind = 150
 	// The owner found a lock at the freeze of a deletion with Move.requires_no_locks, and serves on.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_IN_USE NamespaceReportKind = 170
@@ -2253,8 +2253,8 @@ type AcceptorReport struct {
 	// Set by the leader of a regional group.
 	Members    *v1.GroupMembers `protobuf:"bytes,22,opt,name=members,proto3" json:"members,omitempty"`
 	RoundTrips []*RoundTrip     `protobuf:"bytes,60,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
-	// Set by an acceptor that has applied a fencing round.
-	RecoveryFence *RecoveryFence `protobuf:"bytes,120,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
+	// Set by an acceptor that has applied a barrier round.
+	RecoveryBarrier *RecoveryBarrier `protobuf:"bytes,120,opt,name=recovery_barrier,json=recoveryBarrier,proto3" json:"recovery_barrier,omitempty"`
 	// Set with members: the group's format version lets it have a lease with POLICY_FAST.
 	SupportsFastLease bool `protobuf:"varint,90,opt,name=supports_fast_lease,json=supportsFastLease,proto3" json:"supports_fast_lease,omitempty"`
 	// Set with members: the epochs of the group's own leases that a renewal quorum has promised.
@@ -2328,9 +2328,9 @@ func (x *AcceptorReport) GetRoundTrips() []*RoundTrip {
 	return nil
 }
 
-func (x *AcceptorReport) GetRecoveryFence() *RecoveryFence {
+func (x *AcceptorReport) GetRecoveryBarrier() *RecoveryBarrier {
 	if x != nil {
-		return x.RecoveryFence
+		return x.RecoveryBarrier
 	}
 	return nil
 }
@@ -2640,7 +2640,7 @@ type NamespaceReport struct {
 	Namespace     string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	MoveId        uint64                 `protobuf:"varint,5,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
-	Obstacle      v1.AbortCause          `protobuf:"varint,150,opt,name=obstacle,proto3,enum=meridian.v1.AbortCause" json:"obstacle,omitempty"`
+	StallCause    v1.AbortCause          `protobuf:"varint,150,opt,name=stall_cause,json=stallCause,proto3,enum=meridian.v1.AbortCause" json:"stall_cause,omitempty"`
 	SecondaryId   uint64                 `protobuf:"fixed64,210,opt,name=secondary_id,json=secondaryId,proto3" json:"secondary_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2711,9 +2711,9 @@ func (x *NamespaceReport) GetMoveId() uint64 {
 	return 0
 }
 
-func (x *NamespaceReport) GetObstacle() v1.AbortCause {
+func (x *NamespaceReport) GetStallCause() v1.AbortCause {
 	if x != nil {
-		return x.Obstacle
+		return x.StallCause
 	}
 	return v1.AbortCause(0)
 }
@@ -2742,7 +2742,7 @@ type LogRegistration struct {
 	MembersIndex uint64 `protobuf:"varint,60,opt,name=members_index,json=membersIndex,proto3" json:"members_index,omitempty"`
 	// A majority of the recorded machines has left every earlier history, and this one counts no other machine.
 	HasMachineQuorum bool `protobuf:"varint,61,opt,name=has_machine_quorum,json=hasMachineQuorum,proto3" json:"has_machine_quorum,omitempty"`
-	// Otherwise, after a delay: the recorded voters that are not fenced on their machines.
+	// Otherwise, after a delay: the recorded voters that are not barred on their machines.
 	UnfencedNodes []string `protobuf:"bytes,62,rep,name=unfenced_nodes,json=unfencedNodes,proto3" json:"unfenced_nodes,omitempty"`
 	// The format version of the group's log, or 0 from release 0.6.0. The global log does not store it.
 	FormatVersion uint32 `protobuf:"varint,8,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -3403,15 +3403,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vduration_ms\x18\x03 \x01(\rR\n" +
 	"durationMs\x12,\n" +
-	"\x12max_request_age_ms\x18\xdc\x01 \x01(\rR\x0fmaxRequestAgeMs\"\xbf\x03\n" +
+	"\x12max_request_age_ms\x18\xdc\x01 \x01(\rR\x0fmaxRequestAgeMs\"\xc5\x03\n" +
 	"\x0eAcceptorReport\x128\n" +
 	"\bpromises\x18\x01 \x03(\v2\x1c.meridian.peer.PromiseReportR\bpromises\x12\"\n" +
 	"\rglobal_log_id\x18\x14 \x01(\x06R\vglobalLogId\x12'\n" +
 	"\x0fdirectory_index\x18\x15 \x01(\x04R\x0edirectoryIndex\x123\n" +
 	"\amembers\x18\x16 \x01(\v2\x19.meridian.v1.GroupMembersR\amembers\x129\n" +
 	"\vround_trips\x18< \x03(\v2\x18.meridian.peer.RoundTripR\n" +
-	"roundTrips\x12C\n" +
-	"\x0erecovery_fence\x18x \x01(\v2\x1c.meridian.peer.RecoveryFenceR\rrecoveryFence\x12.\n" +
+	"roundTrips\x12I\n" +
+	"\x10recovery_barrier\x18x \x01(\v2\x1e.meridian.peer.RecoveryBarrierR\x0frecoveryBarrier\x12.\n" +
 	"\x13supports_fast_lease\x18Z \x01(\bR\x11supportsFastLease\x12A\n" +
 	"\x0erenewed_leases\x18\xdc\x01 \x03(\v2\x19.meridian.peer.LeaseGrantR\rrenewedLeases\"D\n" +
 	"\tRoundTrip\x12\x16\n" +
@@ -3437,14 +3437,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"namespaces\"S\n" +
 	"\rNamespaceLoad\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x13requests_per_second\x18\x02 \x01(\rR\x11requestsPerSecond\"\x86\x02\n" +
+	"\x13requests_per_second\x18\x02 \x01(\rR\x11requestsPerSecond\"\x8b\x02\n" +
 	"\x0fNamespaceReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".meridian.peer.NamespaceReportKindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\amove_id\x18\x05 \x01(\x04R\x06moveId\x124\n" +
-	"\bobstacle\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\bobstacle\x12\"\n" +
+	"\amove_id\x18\x05 \x01(\x04R\x06moveId\x129\n" +
+	"\vstall_cause\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\n" +
+	"stallCause\x12\"\n" +
 	"\fsecondary_id\x18\xd2\x01 \x01(\x06R\vsecondaryId\"\xb4\x03\n" +
 	"\x0fLogRegistration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x15\n" +
@@ -3588,7 +3589,7 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*Challenge)(nil),             // 54: meridian.peer.Challenge
 	(v1.Policy)(0),                // 55: meridian.v1.Policy
 	(*v1.GroupMembers)(nil),       // 56: meridian.v1.GroupMembers
-	(*RecoveryFence)(nil),         // 57: meridian.peer.RecoveryFence
+	(*RecoveryBarrier)(nil),       // 57: meridian.peer.RecoveryBarrier
 	(v1.AbortCause)(0),            // 58: meridian.v1.AbortCause
 	(*v1.AdminRequest)(nil),       // 59: meridian.v1.AdminRequest
 	(*v1.Response)(nil),           // 60: meridian.v1.Response
@@ -3657,12 +3658,12 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	21, // 60: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
 	56, // 61: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
 	20, // 62: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	57, // 63: meridian.peer.AcceptorReport.recovery_fence:type_name -> meridian.peer.RecoveryFence
+	57, // 63: meridian.peer.AcceptorReport.recovery_barrier:type_name -> meridian.peer.RecoveryBarrier
 	18, // 64: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
 	55, // 65: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
 	23, // 66: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
 	3,  // 67: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	58, // 68: meridian.peer.NamespaceReport.obstacle:type_name -> meridian.v1.AbortCause
+	58, // 68: meridian.peer.NamespaceReport.stall_cause:type_name -> meridian.v1.AbortCause
 	59, // 69: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
 	53, // 70: meridian.peer.AdminCall.known_directory:type_name -> meridian.peer.DirectoryPosition
 	60, // 71: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response

@@ -811,7 +811,7 @@ func (m *AcceptorReport) CloneVT() *AcceptorReport {
 	r := new(AcceptorReport)
 	r.GlobalLogId = m.GlobalLogId
 	r.DirectoryIndex = m.DirectoryIndex
-	r.RecoveryFence = m.RecoveryFence.CloneVT()
+	r.RecoveryBarrier = m.RecoveryBarrier.CloneVT()
 	r.SupportsFastLease = m.SupportsFastLease
 	if rhs := m.Promises; rhs != nil {
 		tmpContainer := make([]*PromiseReport, len(rhs))
@@ -948,7 +948,7 @@ func (m *NamespaceReport) CloneVT() *NamespaceReport {
 	r.Namespace = m.Namespace
 	r.Epoch = m.Epoch
 	r.MoveId = m.MoveId
-	r.Obstacle = m.Obstacle
+	r.StallCause = m.StallCause
 	r.SecondaryId = m.SecondaryId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2816,7 +2816,7 @@ func (this *AcceptorReport) EqualVT(that *AcceptorReport) bool {
 	if this.SupportsFastLease != that.SupportsFastLease {
 		return false
 	}
-	if !this.RecoveryFence.EqualVT(that.RecoveryFence) {
+	if !this.RecoveryBarrier.EqualVT(that.RecoveryBarrier) {
 		return false
 	}
 	if len(this.RenewedLeases) != len(that.RenewedLeases) {
@@ -2993,7 +2993,7 @@ func (this *NamespaceReport) EqualVT(that *NamespaceReport) bool {
 	if this.MoveId != that.MoveId {
 		return false
 	}
-	if this.Obstacle != that.Obstacle {
+	if this.StallCause != that.StallCause {
 		return false
 	}
 	if this.SecondaryId != that.SecondaryId {
@@ -5589,8 +5589,8 @@ func (m *AcceptorReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
-	if m.RecoveryFence != nil {
-		size, err := m.RecoveryFence.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RecoveryBarrier != nil {
+		size, err := m.RecoveryBarrier.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -5985,8 +5985,8 @@ func (m *NamespaceReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x91
 	}
-	if m.Obstacle != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Obstacle))
+	if m.StallCause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallCause))
 		i--
 		dAtA[i] = 0x9
 		i--
@@ -7580,8 +7580,8 @@ func (m *AcceptorReport) SizeVT() (n int) {
 	if m.SupportsFastLease {
 		n += 3
 	}
-	if m.RecoveryFence != nil {
-		l = m.RecoveryFence.SizeVT()
+	if m.RecoveryBarrier != nil {
+		l = m.RecoveryBarrier.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.RenewedLeases) > 0 {
@@ -7711,8 +7711,8 @@ func (m *NamespaceReport) SizeVT() (n int) {
 	if m.MoveId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveId))
 	}
-	if m.Obstacle != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Obstacle))
+	if m.StallCause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StallCause))
 	}
 	if m.SecondaryId != 0 {
 		n += 10
@@ -12553,7 +12553,7 @@ func (m *AcceptorReport) UnmarshalVT(dAtA []byte) error {
 			m.SupportsFastLease = bool(v != 0)
 		case 120:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryFence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryBarrier", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12580,10 +12580,10 @@ func (m *AcceptorReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.RecoveryFence == nil {
-				m.RecoveryFence = &RecoveryFence{}
+			if m.RecoveryBarrier == nil {
+				m.RecoveryBarrier = &RecoveryBarrier{}
 			}
-			if err := m.RecoveryFence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RecoveryBarrier.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -13364,9 +13364,9 @@ func (m *NamespaceReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 150:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Obstacle", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StallCause", wireType)
 			}
-			m.Obstacle = 0
+			m.StallCause = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13376,7 +13376,7 @@ func (m *NamespaceReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Obstacle |= v1.AbortCause(b&0x7F) << shift
+				m.StallCause |= v1.AbortCause(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19192,7 +19192,7 @@ func (m *AcceptorReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.SupportsFastLease = bool(v != 0)
 		case 120:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryFence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryBarrier", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -19219,10 +19219,10 @@ func (m *AcceptorReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.RecoveryFence == nil {
-				m.RecoveryFence = &RecoveryFence{}
+			if m.RecoveryBarrier == nil {
+				m.RecoveryBarrier = &RecoveryBarrier{}
 			}
-			if err := m.RecoveryFence.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RecoveryBarrier.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -20023,9 +20023,9 @@ func (m *NamespaceReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 150:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Obstacle", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StallCause", wireType)
 			}
-			m.Obstacle = 0
+			m.StallCause = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -20035,7 +20035,7 @@ func (m *NamespaceReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Obstacle |= v1.AbortCause(b&0x7F) << shift
+				m.StallCause |= v1.AbortCause(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

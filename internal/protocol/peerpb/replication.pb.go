@@ -88,8 +88,8 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_JoinRequest
 	//	*ReplicationMessage_SnapshotChunkRequest
 	//	*ReplicationMessage_SnapshotChunk
-	//	*ReplicationMessage_FenceQuery
-	//	*ReplicationMessage_FenceReply
+	//	*ReplicationMessage_BarrierQuery
+	//	*ReplicationMessage_BarrierReply
 	Body          isReplicationMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -193,19 +193,19 @@ func (x *ReplicationMessage) GetSnapshotChunk() *SnapshotChunk {
 	return nil
 }
 
-func (x *ReplicationMessage) GetFenceQuery() *FenceQuery {
+func (x *ReplicationMessage) GetBarrierQuery() *BarrierQuery {
 	if x != nil {
-		if x, ok := x.Body.(*ReplicationMessage_FenceQuery); ok {
-			return x.FenceQuery
+		if x, ok := x.Body.(*ReplicationMessage_BarrierQuery); ok {
+			return x.BarrierQuery
 		}
 	}
 	return nil
 }
 
-func (x *ReplicationMessage) GetFenceReply() *FenceReply {
+func (x *ReplicationMessage) GetBarrierReply() *BarrierReply {
 	if x != nil {
-		if x, ok := x.Body.(*ReplicationMessage_FenceReply); ok {
-			return x.FenceReply
+		if x, ok := x.Body.(*ReplicationMessage_BarrierReply); ok {
+			return x.BarrierReply
 		}
 	}
 	return nil
@@ -240,12 +240,12 @@ type ReplicationMessage_SnapshotChunk struct {
 	SnapshotChunk *SnapshotChunk `protobuf:"bytes,7,opt,name=snapshot_chunk,json=snapshotChunk,proto3,oneof"`
 }
 
-type ReplicationMessage_FenceQuery struct {
-	FenceQuery *FenceQuery `protobuf:"bytes,120,opt,name=fence_query,json=fenceQuery,proto3,oneof"`
+type ReplicationMessage_BarrierQuery struct {
+	BarrierQuery *BarrierQuery `protobuf:"bytes,120,opt,name=barrier_query,json=barrierQuery,proto3,oneof"`
 }
 
-type ReplicationMessage_FenceReply struct {
-	FenceReply *FenceReply `protobuf:"bytes,121,opt,name=fence_reply,json=fenceReply,proto3,oneof"`
+type ReplicationMessage_BarrierReply struct {
+	BarrierReply *BarrierReply `protobuf:"bytes,121,opt,name=barrier_reply,json=barrierReply,proto3,oneof"`
 }
 
 func (*ReplicationMessage_Raft) isReplicationMessage_Body() {}
@@ -260,9 +260,9 @@ func (*ReplicationMessage_SnapshotChunkRequest) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_SnapshotChunk) isReplicationMessage_Body() {}
 
-func (*ReplicationMessage_FenceQuery) isReplicationMessage_Body() {}
+func (*ReplicationMessage_BarrierQuery) isReplicationMessage_Body() {}
 
-func (*ReplicationMessage_FenceReply) isReplicationMessage_Body() {}
+func (*ReplicationMessage_BarrierReply) isReplicationMessage_Body() {}
 
 // RaftMessage mirrors the Raft library's message, without its allocation per
 // field, and keeps the wire format independent of the library's version.
@@ -1610,8 +1610,8 @@ func (x *Member) GetStoreId() uint64 {
 	return 0
 }
 
-// FenceQuery asks a configured node which history it can still take part in.
-type FenceQuery struct {
+// BarrierQuery asks a configured node which history it can still take part in.
+type BarrierQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Identifies the start of the sender, whose clock sent_at is from.
 	BootId        uint64 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
@@ -1620,20 +1620,20 @@ type FenceQuery struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FenceQuery) Reset() {
-	*x = FenceQuery{}
+func (x *BarrierQuery) Reset() {
+	*x = BarrierQuery{}
 	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FenceQuery) String() string {
+func (x *BarrierQuery) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FenceQuery) ProtoMessage() {}
+func (*BarrierQuery) ProtoMessage() {}
 
-func (x *FenceQuery) ProtoReflect() protoreflect.Message {
+func (x *BarrierQuery) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1645,28 +1645,28 @@ func (x *FenceQuery) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FenceQuery.ProtoReflect.Descriptor instead.
-func (*FenceQuery) Descriptor() ([]byte, []int) {
+// Deprecated: Use BarrierQuery.ProtoReflect.Descriptor instead.
+func (*BarrierQuery) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *FenceQuery) GetBootId() uint64 {
+func (x *BarrierQuery) GetBootId() uint64 {
 	if x != nil {
 		return x.BootId
 	}
 	return 0
 }
 
-func (x *FenceQuery) GetSentAt() int64 {
+func (x *BarrierQuery) GetSentAt() int64 {
 	if x != nil {
 		return x.SentAt
 	}
 	return 0
 }
 
-type FenceReply struct {
+type BarrierReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Query *FenceQuery            `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	Query *BarrierQuery          `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	// Changes whenever the sender starts or recovers.
 	ActivationId uint64 `protobuf:"fixed64,2,opt,name=activation_id,json=activationId,proto3" json:"activation_id,omitempty"`
 	HasMarker    bool   `protobuf:"varint,3,opt,name=has_marker,json=hasMarker,proto3" json:"has_marker,omitempty"`
@@ -1679,20 +1679,20 @@ type FenceReply struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FenceReply) Reset() {
-	*x = FenceReply{}
+func (x *BarrierReply) Reset() {
+	*x = BarrierReply{}
 	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FenceReply) String() string {
+func (x *BarrierReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FenceReply) ProtoMessage() {}
+func (*BarrierReply) ProtoMessage() {}
 
-func (x *FenceReply) ProtoReflect() protoreflect.Message {
+func (x *BarrierReply) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_peerpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1704,54 +1704,54 @@ func (x *FenceReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FenceReply.ProtoReflect.Descriptor instead.
-func (*FenceReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use BarrierReply.ProtoReflect.Descriptor instead.
+func (*BarrierReply) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_peerpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *FenceReply) GetQuery() *FenceQuery {
+func (x *BarrierReply) GetQuery() *BarrierQuery {
 	if x != nil {
 		return x.Query
 	}
 	return nil
 }
 
-func (x *FenceReply) GetActivationId() uint64 {
+func (x *BarrierReply) GetActivationId() uint64 {
 	if x != nil {
 		return x.ActivationId
 	}
 	return 0
 }
 
-func (x *FenceReply) GetHasMarker() bool {
+func (x *BarrierReply) GetHasMarker() bool {
 	if x != nil {
 		return x.HasMarker
 	}
 	return false
 }
 
-func (x *FenceReply) GetSyncedTerm() uint64 {
+func (x *BarrierReply) GetSyncedTerm() uint64 {
 	if x != nil {
 		return x.SyncedTerm
 	}
 	return 0
 }
 
-func (x *FenceReply) GetLineage() uint64 {
+func (x *BarrierReply) GetLineage() uint64 {
 	if x != nil {
 		return x.Lineage
 	}
 	return 0
 }
 
-func (x *FenceReply) GetTokenLimit() int64 {
+func (x *BarrierReply) GetTokenLimit() int64 {
 	if x != nil {
 		return x.TokenLimit
 	}
 	return 0
 }
 
-func (x *FenceReply) GetMachineIds() []uint64 {
+func (x *BarrierReply) GetMachineIds() []uint64 {
 	if x != nil {
 		return x.MachineIds
 	}
@@ -1762,7 +1762,7 @@ var File_internal_protocol_peerpb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\n" +
-	"*internal/protocol/peerpb/replication.proto\x12\rmeridian.peer\"\xcc\x04\n" +
+	"*internal/protocol/peerpb/replication.proto\x12\rmeridian.peer\"\xd8\x04\n" +
 	"\x12ReplicationMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x120\n" +
 	"\x04raft\x18\x02 \x01(\v2\x1a.meridian.peer.RaftMessageH\x00R\x04raft\x12E\n" +
@@ -1770,11 +1770,9 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\x0erecovery_reply\x18\x04 \x01(\v2\x1c.meridian.peer.RecoveryReplyH\x00R\rrecoveryReply\x12?\n" +
 	"\fjoin_request\x18\x05 \x01(\v2\x1a.meridian.peer.JoinRequestH\x00R\vjoinRequest\x12T\n" +
 	"\x16snapshot_chunk_request\x18\x06 \x01(\v2\x1c.meridian.peer.SnapshotChunkH\x00R\x14snapshotChunkRequest\x12E\n" +
-	"\x0esnapshot_chunk\x18\a \x01(\v2\x1c.meridian.peer.SnapshotChunkH\x00R\rsnapshotChunk\x12<\n" +
-	"\vfence_query\x18x \x01(\v2\x19.meridian.peer.FenceQueryH\x00R\n" +
-	"fenceQuery\x12<\n" +
-	"\vfence_reply\x18y \x01(\v2\x19.meridian.peer.FenceReplyH\x00R\n" +
-	"fenceReplyB\x06\n" +
+	"\x0esnapshot_chunk\x18\a \x01(\v2\x1c.meridian.peer.SnapshotChunkH\x00R\rsnapshotChunk\x12B\n" +
+	"\rbarrier_query\x18x \x01(\v2\x1b.meridian.peer.BarrierQueryH\x00R\fbarrierQuery\x12B\n" +
+	"\rbarrier_reply\x18y \x01(\v2\x1b.meridian.peer.BarrierReplyH\x00R\fbarrierReplyB\x06\n" +
 	"\x04body\"\xbe\x06\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x0e\n" +
@@ -1911,14 +1909,12 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"rejoinTerm\x12\x1d\n" +
 	"\n" +
 	"machine_id\x18< \x01(\x06R\tmachineId\x12\x19\n" +
-	"\bstore_id\x18= \x01(\x04R\astoreId\">\n" +
-	"\n" +
-	"FenceQuery\x12\x17\n" +
+	"\bstore_id\x18= \x01(\x04R\astoreId\"@\n" +
+	"\fBarrierQuery\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
-	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\xfe\x01\n" +
-	"\n" +
-	"FenceReply\x12/\n" +
-	"\x05query\x18\x01 \x01(\v2\x19.meridian.peer.FenceQueryR\x05query\x12#\n" +
+	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\"\x82\x02\n" +
+	"\fBarrierReply\x121\n" +
+	"\x05query\x18\x01 \x01(\v2\x1b.meridian.peer.BarrierQueryR\x05query\x12#\n" +
 	"\ractivation_id\x18\x02 \x01(\x06R\factivationId\x12\x1d\n" +
 	"\n" +
 	"has_marker\x18\x03 \x01(\bR\thasMarker\x12\x1f\n" +
@@ -1967,8 +1963,8 @@ var file_internal_protocol_peerpb_replication_proto_goTypes = []any{
 	(*JoinRequest)(nil),        // 13: meridian.peer.JoinRequest
 	(*Membership)(nil),         // 14: meridian.peer.Membership
 	(*Member)(nil),             // 15: meridian.peer.Member
-	(*FenceQuery)(nil),         // 16: meridian.peer.FenceQuery
-	(*FenceReply)(nil),         // 17: meridian.peer.FenceReply
+	(*BarrierQuery)(nil),       // 16: meridian.peer.BarrierQuery
+	(*BarrierReply)(nil),       // 17: meridian.peer.BarrierReply
 }
 var file_internal_protocol_peerpb_replication_proto_depIdxs = []int32{
 	2,  // 0: meridian.peer.ReplicationMessage.raft:type_name -> meridian.peer.RaftMessage
@@ -1977,8 +1973,8 @@ var file_internal_protocol_peerpb_replication_proto_depIdxs = []int32{
 	13, // 3: meridian.peer.ReplicationMessage.join_request:type_name -> meridian.peer.JoinRequest
 	8,  // 4: meridian.peer.ReplicationMessage.snapshot_chunk_request:type_name -> meridian.peer.SnapshotChunk
 	8,  // 5: meridian.peer.ReplicationMessage.snapshot_chunk:type_name -> meridian.peer.SnapshotChunk
-	16, // 6: meridian.peer.ReplicationMessage.fence_query:type_name -> meridian.peer.FenceQuery
-	17, // 7: meridian.peer.ReplicationMessage.fence_reply:type_name -> meridian.peer.FenceReply
+	16, // 6: meridian.peer.ReplicationMessage.barrier_query:type_name -> meridian.peer.BarrierQuery
+	17, // 7: meridian.peer.ReplicationMessage.barrier_reply:type_name -> meridian.peer.BarrierReply
 	6,  // 8: meridian.peer.RaftMessage.entries:type_name -> meridian.peer.RaftEntry
 	7,  // 9: meridian.peer.RaftMessage.snapshot:type_name -> meridian.peer.RaftSnapshot
 	5,  // 10: meridian.peer.RaftMessage.incarnations:type_name -> meridian.peer.Incarnation
@@ -1992,7 +1988,7 @@ var file_internal_protocol_peerpb_replication_proto_depIdxs = []int32{
 	5,  // 18: meridian.peer.Marker.incarnations:type_name -> meridian.peer.Incarnation
 	12, // 19: meridian.peer.Marker.caught_up:type_name -> meridian.peer.CommittedEntry
 	15, // 20: meridian.peer.Membership.members:type_name -> meridian.peer.Member
-	16, // 21: meridian.peer.FenceReply.query:type_name -> meridian.peer.FenceQuery
+	16, // 21: meridian.peer.BarrierReply.query:type_name -> meridian.peer.BarrierQuery
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -2012,8 +2008,8 @@ func file_internal_protocol_peerpb_replication_proto_init() {
 		(*ReplicationMessage_JoinRequest)(nil),
 		(*ReplicationMessage_SnapshotChunkRequest)(nil),
 		(*ReplicationMessage_SnapshotChunk)(nil),
-		(*ReplicationMessage_FenceQuery)(nil),
-		(*ReplicationMessage_FenceReply)(nil),
+		(*ReplicationMessage_BarrierQuery)(nil),
+		(*ReplicationMessage_BarrierReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -97,21 +97,21 @@ func (m *ReplicationMessage_SnapshotChunk) CloneVT() isReplicationMessage_Body {
 	return r
 }
 
-func (m *ReplicationMessage_FenceQuery) CloneVT() isReplicationMessage_Body {
+func (m *ReplicationMessage_BarrierQuery) CloneVT() isReplicationMessage_Body {
 	if m == nil {
-		return (*ReplicationMessage_FenceQuery)(nil)
+		return (*ReplicationMessage_BarrierQuery)(nil)
 	}
-	r := new(ReplicationMessage_FenceQuery)
-	r.FenceQuery = m.FenceQuery.CloneVT()
+	r := new(ReplicationMessage_BarrierQuery)
+	r.BarrierQuery = m.BarrierQuery.CloneVT()
 	return r
 }
 
-func (m *ReplicationMessage_FenceReply) CloneVT() isReplicationMessage_Body {
+func (m *ReplicationMessage_BarrierReply) CloneVT() isReplicationMessage_Body {
 	if m == nil {
-		return (*ReplicationMessage_FenceReply)(nil)
+		return (*ReplicationMessage_BarrierReply)(nil)
 	}
-	r := new(ReplicationMessage_FenceReply)
-	r.FenceReply = m.FenceReply.CloneVT()
+	r := new(ReplicationMessage_BarrierReply)
+	r.BarrierReply = m.BarrierReply.CloneVT()
 	return r
 }
 
@@ -525,11 +525,11 @@ func (m *Member) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *FenceQuery) CloneVT() *FenceQuery {
+func (m *BarrierQuery) CloneVT() *BarrierQuery {
 	if m == nil {
-		return (*FenceQuery)(nil)
+		return (*BarrierQuery)(nil)
 	}
-	r := new(FenceQuery)
+	r := new(BarrierQuery)
 	r.BootId = m.BootId
 	r.SentAt = m.SentAt
 	if len(m.unknownFields) > 0 {
@@ -539,15 +539,15 @@ func (m *FenceQuery) CloneVT() *FenceQuery {
 	return r
 }
 
-func (m *FenceQuery) CloneMessageVT() proto.Message {
+func (m *BarrierQuery) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *FenceReply) CloneVT() *FenceReply {
+func (m *BarrierReply) CloneVT() *BarrierReply {
 	if m == nil {
-		return (*FenceReply)(nil)
+		return (*BarrierReply)(nil)
 	}
-	r := new(FenceReply)
+	r := new(BarrierReply)
 	r.Query = m.Query.CloneVT()
 	r.ActivationId = m.ActivationId
 	r.HasMarker = m.HasMarker
@@ -566,7 +566,7 @@ func (m *FenceReply) CloneVT() *FenceReply {
 	return r
 }
 
-func (m *FenceReply) CloneMessageVT() proto.Message {
+func (m *BarrierReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -751,8 +751,8 @@ func (this *ReplicationMessage_SnapshotChunk) EqualVT(thatIface isReplicationMes
 	return true
 }
 
-func (this *ReplicationMessage_FenceQuery) EqualVT(thatIface isReplicationMessage_Body) bool {
-	that, ok := thatIface.(*ReplicationMessage_FenceQuery)
+func (this *ReplicationMessage_BarrierQuery) EqualVT(thatIface isReplicationMessage_Body) bool {
+	that, ok := thatIface.(*ReplicationMessage_BarrierQuery)
 	if !ok {
 		return false
 	}
@@ -762,12 +762,12 @@ func (this *ReplicationMessage_FenceQuery) EqualVT(thatIface isReplicationMessag
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.FenceQuery, that.FenceQuery; p != q {
+	if p, q := this.BarrierQuery, that.BarrierQuery; p != q {
 		if p == nil {
-			p = &FenceQuery{}
+			p = &BarrierQuery{}
 		}
 		if q == nil {
-			q = &FenceQuery{}
+			q = &BarrierQuery{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -776,8 +776,8 @@ func (this *ReplicationMessage_FenceQuery) EqualVT(thatIface isReplicationMessag
 	return true
 }
 
-func (this *ReplicationMessage_FenceReply) EqualVT(thatIface isReplicationMessage_Body) bool {
-	that, ok := thatIface.(*ReplicationMessage_FenceReply)
+func (this *ReplicationMessage_BarrierReply) EqualVT(thatIface isReplicationMessage_Body) bool {
+	that, ok := thatIface.(*ReplicationMessage_BarrierReply)
 	if !ok {
 		return false
 	}
@@ -787,12 +787,12 @@ func (this *ReplicationMessage_FenceReply) EqualVT(thatIface isReplicationMessag
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.FenceReply, that.FenceReply; p != q {
+	if p, q := this.BarrierReply, that.BarrierReply; p != q {
 		if p == nil {
-			p = &FenceReply{}
+			p = &BarrierReply{}
 		}
 		if q == nil {
-			q = &FenceReply{}
+			q = &BarrierReply{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1451,7 +1451,7 @@ func (this *Member) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *FenceQuery) EqualVT(that *FenceQuery) bool {
+func (this *BarrierQuery) EqualVT(that *BarrierQuery) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1466,14 +1466,14 @@ func (this *FenceQuery) EqualVT(that *FenceQuery) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *FenceQuery) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*FenceQuery)
+func (this *BarrierQuery) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BarrierQuery)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *FenceReply) EqualVT(that *FenceReply) bool {
+func (this *BarrierReply) EqualVT(that *BarrierReply) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1509,8 +1509,8 @@ func (this *FenceReply) EqualVT(that *FenceReply) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *FenceReply) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*FenceReply)
+func (this *BarrierReply) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BarrierReply)
 	if !ok {
 		return false
 	}
@@ -1703,15 +1703,15 @@ func (m *ReplicationMessage_SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ReplicationMessage_FenceQuery) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReplicationMessage_BarrierQuery) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReplicationMessage_FenceQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReplicationMessage_BarrierQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.FenceQuery != nil {
-		size, err := m.FenceQuery.MarshalToSizedBufferVT(dAtA[:i])
+	if m.BarrierQuery != nil {
+		size, err := m.BarrierQuery.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1730,15 +1730,15 @@ func (m *ReplicationMessage_FenceQuery) MarshalToSizedBufferVT(dAtA []byte) (int
 	}
 	return len(dAtA) - i, nil
 }
-func (m *ReplicationMessage_FenceReply) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReplicationMessage_BarrierReply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReplicationMessage_FenceReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReplicationMessage_BarrierReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.FenceReply != nil {
-		size, err := m.FenceReply.MarshalToSizedBufferVT(dAtA[:i])
+	if m.BarrierReply != nil {
+		size, err := m.BarrierReply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2930,7 +2930,7 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *FenceQuery) MarshalVT() (dAtA []byte, err error) {
+func (m *BarrierQuery) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2943,12 +2943,12 @@ func (m *FenceQuery) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FenceQuery) MarshalToVT(dAtA []byte) (int, error) {
+func (m *BarrierQuery) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *FenceQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *BarrierQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2974,7 +2974,7 @@ func (m *FenceQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *FenceReply) MarshalVT() (dAtA []byte, err error) {
+func (m *BarrierReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2987,12 +2987,12 @@ func (m *FenceReply) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FenceReply) MarshalToVT(dAtA []byte) (int, error) {
+func (m *BarrierReply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *FenceReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *BarrierReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3161,28 +3161,28 @@ func (m *ReplicationMessage_SnapshotChunk) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *ReplicationMessage_FenceQuery) SizeVT() (n int) {
+func (m *ReplicationMessage_BarrierQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.FenceQuery != nil {
-		l = m.FenceQuery.SizeVT()
+	if m.BarrierQuery != nil {
+		l = m.BarrierQuery.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
 	}
 	return n
 }
-func (m *ReplicationMessage_FenceReply) SizeVT() (n int) {
+func (m *ReplicationMessage_BarrierReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.FenceReply != nil {
-		l = m.FenceReply.SizeVT()
+	if m.BarrierReply != nil {
+		l = m.BarrierReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -3666,7 +3666,7 @@ func (m *Member) SizeVT() (n int) {
 	return n
 }
 
-func (m *FenceQuery) SizeVT() (n int) {
+func (m *BarrierQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3682,7 +3682,7 @@ func (m *FenceQuery) SizeVT() (n int) {
 	return n
 }
 
-func (m *FenceReply) SizeVT() (n int) {
+func (m *BarrierReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -4023,7 +4023,7 @@ func (m *ReplicationMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 120:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FenceQuery", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4050,21 +4050,21 @@ func (m *ReplicationMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*ReplicationMessage_FenceQuery); ok {
-				if err := oneof.FenceQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*ReplicationMessage_BarrierQuery); ok {
+				if err := oneof.BarrierQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &FenceQuery{}
+				v := &BarrierQuery{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &ReplicationMessage_FenceQuery{FenceQuery: v}
+				m.Body = &ReplicationMessage_BarrierQuery{BarrierQuery: v}
 			}
 			iNdEx = postIndex
 		case 121:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FenceReply", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierReply", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4091,16 +4091,16 @@ func (m *ReplicationMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*ReplicationMessage_FenceReply); ok {
-				if err := oneof.FenceReply.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*ReplicationMessage_BarrierReply); ok {
+				if err := oneof.BarrierReply.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &FenceReply{}
+				v := &BarrierReply{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &ReplicationMessage_FenceReply{FenceReply: v}
+				m.Body = &ReplicationMessage_BarrierReply{BarrierReply: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -7079,7 +7079,7 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FenceQuery) UnmarshalVT(dAtA []byte) error {
+func (m *BarrierQuery) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7102,10 +7102,10 @@ func (m *FenceQuery) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FenceQuery: wiretype end group for non-group")
+			return fmt.Errorf("proto: BarrierQuery: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FenceQuery: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: BarrierQuery: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7159,7 +7159,7 @@ func (m *FenceQuery) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FenceReply) UnmarshalVT(dAtA []byte) error {
+func (m *BarrierReply) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7182,10 +7182,10 @@ func (m *FenceReply) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FenceReply: wiretype end group for non-group")
+			return fmt.Errorf("proto: BarrierReply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FenceReply: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: BarrierReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7218,7 +7218,7 @@ func (m *FenceReply) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Query == nil {
-				m.Query = &FenceQuery{}
+				m.Query = &BarrierQuery{}
 			}
 			if err := m.Query.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7689,7 +7689,7 @@ func (m *ReplicationMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 120:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FenceQuery", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierQuery", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7716,21 +7716,21 @@ func (m *ReplicationMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*ReplicationMessage_FenceQuery); ok {
-				if err := oneof.FenceQuery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*ReplicationMessage_BarrierQuery); ok {
+				if err := oneof.BarrierQuery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &FenceQuery{}
+				v := &BarrierQuery{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &ReplicationMessage_FenceQuery{FenceQuery: v}
+				m.Body = &ReplicationMessage_BarrierQuery{BarrierQuery: v}
 			}
 			iNdEx = postIndex
 		case 121:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FenceReply", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BarrierReply", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7757,16 +7757,16 @@ func (m *ReplicationMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*ReplicationMessage_FenceReply); ok {
-				if err := oneof.FenceReply.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*ReplicationMessage_BarrierReply); ok {
+				if err := oneof.BarrierReply.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &FenceReply{}
+				v := &BarrierReply{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &ReplicationMessage_FenceReply{FenceReply: v}
+				m.Body = &ReplicationMessage_BarrierReply{BarrierReply: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -10748,7 +10748,7 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FenceQuery) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *BarrierQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10771,10 +10771,10 @@ func (m *FenceQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FenceQuery: wiretype end group for non-group")
+			return fmt.Errorf("proto: BarrierQuery: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FenceQuery: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: BarrierQuery: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -10828,7 +10828,7 @@ func (m *FenceQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FenceReply) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *BarrierReply) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10851,10 +10851,10 @@ func (m *FenceReply) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FenceReply: wiretype end group for non-group")
+			return fmt.Errorf("proto: BarrierReply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FenceReply: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: BarrierReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -10887,7 +10887,7 @@ func (m *FenceReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Query == nil {
-				m.Query = &FenceQuery{}
+				m.Query = &BarrierQuery{}
 			}
 			if err := m.Query.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err

@@ -50,7 +50,7 @@ func (s *set) isPassDue(now clock.Instant) bool {
 		(s.isUrgent || now >= s.nextTimeoutAt || now.Sub(s.plannedAt) >= min(s.getInterval(now, s.hasHandovers), s.getSweepInterval()))
 }
 
-func (p *pass) publishAssignments() {
+func (p *planningRound) publishAssignments() {
 	for _, m := range p.members {
 		m.isInHandover, m.nextAssignment = false, &meridianv1.ElectionAssignment{}
 	}
@@ -69,7 +69,7 @@ func (p *pass) publishAssignments() {
 }
 
 // publishAssignment adds the campaigns and the version to next.
-func (p *pass) publishAssignment(m *member, next *meridianv1.ElectionAssignment) {
+func (p *planningRound) publishAssignment(m *member, next *meridianv1.ElectionAssignment) {
 	if next.CampaignIndexes, next.Version = m.campaignIndexes, m.assignment.GetVersion(); next.EqualVT(m.assignment) {
 		return
 	}
@@ -80,7 +80,7 @@ func (p *pass) publishAssignment(m *member, next *meridianv1.ElectionAssignment)
 }
 
 // requestPoll starts the responseTimeout of m, unless its poll is already due or is being answered.
-func (p *pass) requestPoll(m *member) {
+func (p *planningRound) requestPoll(m *member) {
 	if m.pollDueAt > p.now {
 		m.pollDueAt = p.now
 		p.table.RequestPoll(m.sender, m.id)
@@ -89,7 +89,7 @@ func (p *pass) requestPoll(m *member) {
 
 // addHandover asks the holder to stop only once the target is queued, and has shown that it
 // is alive since it was chosen. The election then has no leader for one commit.
-func (p *pass) addHandover(e *election, isDelayed bool) {
+func (p *planningRound) addHandover(e *election, isDelayed bool) {
 	p.hasHandovers = true
 	if e.target != nil {
 		if e.target.isInHandover = true; e.target.polledAt <= e.targetedAt {
@@ -111,7 +111,7 @@ func (p *pass) addHandover(e *election, isDelayed bool) {
 	e.holder.nextAssignment.Handovers = append(e.holder.nextAssignment.Handovers, &meridianv1.ElectionHandover{Index: index, Successor: successor})
 }
 
-func (p *pass) hasLateCandidate(e *election) bool {
+func (p *planningRound) hasLateCandidate(e *election) bool {
 	return slices.ContainsFunc(e.listings, func(l listing) bool { return p.now < l.catalog.awaitedUntil })
 }
 

@@ -15,16 +15,16 @@ const (
 	maxMoveCost = 8
 )
 
-// donor is a member with the elections that balanceLoads has not examined yet.
-type donor struct {
+// transferSource is a member with the elections that balanceLoads has not examined yet.
+type transferSource struct {
 	*member
 	elections []*election
 	isListed  bool
 }
 
 // balanceLoads is step 3. Each move raises the leader's rank, or leaves the recipient below
-// the donor's former load, so the moves end.
-func (p *pass) balanceLoads() {
+// the source's former load, so the moves end.
+func (p *planningRound) balanceLoads() {
 	if !p.needsBalancing || !p.hasBudget() {
 		return
 	}
@@ -32,20 +32,20 @@ func (p *pass) balanceLoads() {
 	// Elections beyond an even share would move again once such a member may take them.
 	p.isShareReserved = slices.ContainsFunc(p.members, func(m *member) bool { return m.isAvailable && !m.isFailing() && !m.hasAllowance() })
 	// Stopping only after a move lets every pass make progress.
-	for donors := p.listDonors(); len(donors) > 0 && (p.hasBudget() || !p.needsBalancing); {
-		p.comparisonCount += len(donors)
-		busiest := slices.MaxFunc(donors, func(a, b *donor) int {
+	for sources := p.listTransferSources(); len(sources) > 0 && (p.hasBudget() || !p.needsBalancing); {
+		p.comparisonCount += len(sources)
+		busiest := slices.MaxFunc(sources, func(a, b *transferSource) int {
 			return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.load*b.weight, b.load*a.weight))
 		})
 		if !p.mayDonate(busiest.member, p.findBestOfAll()) || !p.moveOneElection(busiest) {
-			donors = slices.DeleteFunc(donors, func(d *donor) bool { return d == busiest })
+			sources = slices.DeleteFunc(sources, func(d *transferSource) bool { return d == busiest })
 		}
 	}
 	p.mayMoveAll = p.mayMoveAll && p.needsBalancing
 }
 
 // findBestOfAll returns the best recipient of an optional move, whatever its list.
-func (p *pass) findBestOfAll() (best *member) {
+func (p *planningRound) findBestOfAll() (best *member) {
 	p.comparisonCount += len(p.catalogs)
 	for _, c := range p.catalogs {
 		best = p.chooseRecipient(best, p.findBestMember(c, optionalMove))
@@ -53,18 +53,18 @@ func (p *pass) findBestOfAll() (best *member) {
 	return best
 }
 
-func (p *pass) listDonors() (donors []*donor) {
+func (p *planningRound) listTransferSources() (sources []*transferSource) {
 	best := p.findBestOfAll()
 	for _, m := range p.members {
 		if p.mayDonate(m, best) {
-			donors = append(donors, &donor{member: m})
+			sources = append(sources, &transferSource{member: m})
 		}
 	}
-	return donors
+	return sources
 }
 
 // listMovableElections returns those whose target is m, in the order of their cost.
-func (p *pass) listMovableElections(m *member) []*election {
+func (p *planningRound) listMovableElections(m *member) []*election {
 	p.comparisonCount += len(m.targets)
 	var electionsByCost [maxMoveCost + 1][]*election
 	for _, e := range m.targets {
@@ -85,7 +85,7 @@ func (e *election) getMoveCost() int {
 	return min(frequentMoveCount+e.moveCount+countIf(e.holder != e.target), maxMoveCost)
 }
 
-func (p *pass) moveOneElection(d *donor) (hasMoved bool) {
+func (p *planningRound) moveOneElection(d *transferSource) (hasMoved bool) {
 	if !d.isListed {
 		d.isListed, d.elections = true, p.listMovableElections(d.member)
 	}
@@ -101,7 +101,7 @@ func (p *pass) moveOneElection(d *donor) (hasMoved bool) {
 }
 
 // mayDonate reports whether a move from d to recipient, which may be nil, improves the plan.
-func (p *pass) mayDonate(d, recipient *member) bool {
+func (p *planningRound) mayDonate(d, recipient *member) bool {
 	if recipient == nil || recipient.rank < d.rank || !d.isAvailable || d.load == 0 {
 		return false
 	}
@@ -110,6 +110,6 @@ func (p *pass) mayDonate(d, recipient *member) bool {
 }
 
 func exceedsTolerance(d, recipient *member) bool {
-	donorLoad := d.load * recipient.weight
-	return (recipient.load+1)*d.weight < donorLoad && (100+tolerancePercent)*recipient.load*d.weight < 100*donorLoad
+	sourceLoad := d.load * recipient.weight
+	return (recipient.load+1)*d.weight < sourceLoad && (100+tolerancePercent)*recipient.load*d.weight < 100*sourceLoad
 }

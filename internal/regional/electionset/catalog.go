@@ -136,7 +136,7 @@ func (s *set) addCatalog(owner protocol.IdentityID, poll *meridianv1.ElectionSet
 }
 
 // markRelistedElections finds the elections that some, but not all, of the changing catalogs list.
-func (p *pass) markRelistedElections() {
+func (p *planningRound) markRelistedElections() {
 	changingCount := 0
 	for _, c := range p.catalogs {
 		changingCount += countIf(c.isInChange)

@@ -23,7 +23,7 @@ func (s *set) requestFailover(now clock.Instant) {
 }
 
 func (s *set) runFailoverPass(now clock.Instant, table Table) (cooldown time.Duration) {
-	p := pass{set: s, now: now, table: table}
+	p := planningRound{set: s, now: now, table: table}
 	p.updateAvailability()
 	p.updateEvenShare()
 	for _, m := range s.members {
@@ -40,7 +40,7 @@ func (s *set) runFailoverPass(now clock.Instant, table Table) (cooldown time.Dur
 	return p.getCooldown()
 }
 
-func (p *pass) replaceTarget(e *election) {
+func (p *planningRound) replaceTarget(e *election) {
 	switch standbyIndex := slices.IndexFunc(e.campaigners[:], e.acceptsLeader); {
 	case e.holder != nil && !e.holder.hasEnded:
 		p.setTarget(e, e.holder, p.now) // The next regular pass checks whether it may stay.

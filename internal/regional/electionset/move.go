@@ -62,7 +62,7 @@ func (r *Registry) findSuccessor(now clock.Instant, table Table, request *meridi
 	var lock Lock
 	lockName := protocol.JoinElectionName(request.Name, move.Election)
 	table.ReadLock(lockName, &lock)
-	holder, p := s.findSessionMember(lock.SessionID), pass{set: s, now: now, table: table}
+	holder, p := s.findSessionMember(lock.SessionID), planningRound{set: s, now: now, table: table}
 	if holder == nil {
 		return nil, fmt.Errorf("the holder of %q is no responsive member of election set %q", lockName, request.Name)
 	}
@@ -74,7 +74,7 @@ func (r *Registry) findSuccessor(now clock.Instant, table Table, request *meridi
 }
 
 // chooseSuccessor returns a target other than holder.
-func (p *pass) chooseSuccessor(holder *member, move *meridianv1.ElectionMove) (*member, error) {
+func (p *planningRound) chooseSuccessor(holder *member, move *meridianv1.ElectionMove) (*member, error) {
 	e := p.electionsByName[move.Election]
 	if e == nil {
 		return nil, fmt.Errorf("no member lists election %q", move.Election)
@@ -97,7 +97,7 @@ func (p *pass) chooseSuccessor(holder *member, move *meridianv1.ElectionMove) (*
 }
 
 // addRevocations returns the tokens whose revocation is not due yet. Their holders must not be asked to hand over either.
-func (p *pass) addRevocations() (delayedTokens []int64) {
+func (p *planningRound) addRevocations() (delayedTokens []int64) {
 	for _, revoked := range p.table.ListRevocations() {
 		if !p.checkTimeout(revoked.NotBefore) {
 			delayedTokens = append(delayedTokens, revoked.Token)

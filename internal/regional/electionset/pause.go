@@ -26,7 +26,7 @@ type vacancy struct {
 }
 
 // observeVacancies must follow observeLocks.
-func (p *pass) observeVacancies() {
+func (p *planningRound) observeVacancies() {
 	for _, m := range p.members {
 		v, leaderCount := &m.vacancy, int(m.leaderCount)
 		// Later handovers do not extend a vacancy.
@@ -41,6 +41,6 @@ func (p *pass) observeVacancies() {
 }
 
 // isHandoverPaused reports whether the holder of e, which has a lock and has not been asked to stop, may keep it for now.
-func (p *pass) isHandoverPaused(e *election) bool {
+func (p *planningRound) isHandoverPaused(e *election) bool {
 	return e.stoppingToken != e.token && !e.isPinned && e.acceptsLeader(e.holder) && !p.checkTimeout(p.pausedUntil)
 }

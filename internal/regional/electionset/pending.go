@@ -24,7 +24,7 @@ func (m *member) markCampaigns() {
 	}
 }
 
-func (p *pass) markChangedMembers() {
+func (p *planningRound) markChangedMembers() {
 	for _, m := range p.members {
 		if m.hasChanged {
 			m.hasChanged = false
@@ -39,7 +39,7 @@ func (s *set) getSweepInterval() time.Duration {
 }
 
 // advanceSweep takes the time since the previous pass.
-func (p *pass) advanceSweep(elapsed time.Duration) {
+func (p *planningRound) advanceSweep(elapsed time.Duration) {
 	for range (time.Duration(len(p.elections))*min(elapsed, idleInterval) + idleInterval - 1) / idleInterval {
 		p.sweepIndex = (p.sweepIndex + 1) % len(p.elections)
 		p.markElection(p.elections[p.sweepIndex])
@@ -47,7 +47,7 @@ func (p *pass) advanceSweep(elapsed time.Duration) {
 }
 
 // removeSettledElections must follow publishAssignments.
-func (p *pass) removeSettledElections() {
+func (p *planningRound) removeSettledElections() {
 	p.pending = slices.DeleteFunc(p.pending, func(e *election) bool {
 		hasStandby := e.hasPlannedWaiters() && e.standbyVersion == p.standbyVersion
 		e.isPending = e.holder == nil || e.holder != e.target || !hasStandby || e.isFailingRepeatedly()

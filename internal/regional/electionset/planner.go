@@ -20,7 +20,7 @@ import (
 // maxComparisonsPerPass bounds the choices of one pass to about 1 ms. The next continues.
 const maxComparisonsPerPass = 1 << 18
 
-type pass struct {
+type planningRound struct {
 	*set
 	now             clock.Instant
 	table           Table
@@ -39,7 +39,7 @@ type pass struct {
 
 // runPass returns the delay that the pass adds to later ones of the same identity.
 func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
-	p := pass{set: s, now: now, table: table}
+	p := planningRound{set: s, now: now, table: table}
 	if len(s.members) > 0 { // Otherwise the elections are kept for operators.
 		p.markRelistedElections()
 		p.scannedCount += s.removeUnusedCatalogs()
@@ -57,17 +57,17 @@ func (s *set) runPass(now clock.Instant, table Table) (cooldown time.Duration) {
 
 // followsTakeover reports whether the set started right after a takeover. Its unknown holders are former standbys that
 // have just won. No earlier plan is left to preserve, and elections whose leader and standby were lost are vacant.
-func (p *pass) followsTakeover() bool {
+func (p *planningRound) followsTakeover() bool {
 	takenOverAt := p.table.GetTakeoverTime()
 	return takenOverAt != 0 && p.startedAt.Sub(takenOverAt) <= recoveryDelay
 }
 
-func (p *pass) getCooldown() time.Duration {
+func (p *planningRound) getCooldown() time.Duration {
 	itemCount := len(p.members) + p.scannedCount*p.countListings()/max(len(p.elections), 1)
 	return time.Duration(itemCount)*cooldownPerItem + time.Duration(p.comparisonCount+comparisonsPerPending*len(p.pending))*cooldownPerComparison
 }
 
-func (p *pass) repairPlan() {
+func (p *planningRound) repairPlan() {
 	p.isFillingVacancies = p.followsTakeover() && !p.checkTimeout(p.startedAt.Add(recoveryDelay))
 	p.observeVacancies()
 	p.advanceProbations()
@@ -90,17 +90,17 @@ func (p *pass) repairPlan() {
 	}
 }
 
-func (p *pass) hasBudget() bool { return p.comparisonCount < maxComparisonsPerPass }
+func (p *planningRound) hasBudget() bool { return p.comparisonCount < maxComparisonsPerPass }
 
 // checkTimeout reports whether deadline has passed. If not, it schedules a pass for then.
-func (p *pass) checkTimeout(deadline clock.Instant) bool {
+func (p *planningRound) checkTimeout(deadline clock.Instant) bool {
 	if p.now < deadline {
 		p.nextTimeoutAt = min(p.nextTimeoutAt, max(deadline, p.now.Add(busyInterval)))
 	}
 	return p.now >= deadline
 }
 
-func (p *pass) updateAvailability() {
+func (p *planningRound) updateAvailability() {
 	timeout := responseTimeout + p.getGracePeriod(p.now)
 	for _, m := range p.members {
 		if isAvailable := !m.isLeaving && !m.hasEnded && p.now.Sub(m.pollDueAt) <= timeout; isAvailable != m.isAvailable {
@@ -115,7 +115,7 @@ func (p *pass) updateAvailability() {
 }
 
 // observeLocks is step 1.
-func (p *pass) observeLocks() (hasUnknownHolder bool) {
+func (p *planningRound) observeLocks() (hasUnknownHolder bool) {
 	membersBySession := make(map[uint64]*member, len(p.members))
 	for _, m := range p.members {
 		if m.unreadyCount = 0; m.sessionID != 0 {
@@ -138,7 +138,7 @@ func (p *pass) observeLocks() (hasUnknownHolder bool) {
 	return hasUnknownHolder
 }
 
-func (p *pass) recordLock(e *election, lock *Lock, membersBySession map[uint64]*member) {
+func (p *planningRound) recordLock(e *election, lock *Lock, membersBySession map[uint64]*member) {
 	previous, wasHeld := e.holder, e.isHeld
 	e.addToMemberCounts(-1)
 	e.holder, e.isHeld, e.waiters = nil, lock.SessionID != 0, e.waiters[:0]
@@ -165,7 +165,7 @@ func (p *pass) recordLock(e *election, lock *Lock, membersBySession map[uint64]*
 	e.addToMemberCounts(1)
 }
 
-func (p *pass) reviseTarget(e *election, previousHolder *member) {
+func (p *planningRound) reviseTarget(e *election, previousHolder *member) {
 	keepsTarget := e.acceptsLeader(e.target)
 	switch {
 	case e.holder == e.target && keepsTarget:
@@ -219,7 +219,7 @@ func (m *member) removeTarget(e *election) {
 }
 
 // assignTargets is step 2. The elections that have moved most choose first.
-func (p *pass) assignTargets() {
+func (p *planningRound) assignTargets() {
 	for minMoveCount := frequentMoveCount; minMoveCount >= 0; minMoveCount-- {
 		for _, e := range p.pending {
 			if e.target == nil && min(e.moveCount, frequentMoveCount) == minMoveCount && !e.hasUnknownHolder() && p.hasBudget() && p.checkRetryDue(e) {

@@ -108,7 +108,7 @@ func (m *member) recordFailure(now clock.Instant) {
 	m.startProbation(now)
 }
 
-func (p *pass) advanceProbations() {
+func (p *planningRound) advanceProbations() {
 	maps.DeleteFunc(p.histories, func(_ instanceKey, history failureHistory) bool {
 		return p.now.Sub(history.failedAt) > historyRetention
 	})
@@ -163,12 +163,12 @@ func (e *election) getAvoidance(m *member) int {
 func (e *election) isFailingRepeatedly() bool { return e.failures.count > immediateRetryCount }
 
 // checkRetryDue reports whether the backoff of e, if it has one, allows a new target.
-func (p *pass) checkRetryDue(e *election) bool {
+func (p *planningRound) checkRetryDue(e *election) bool {
 	return !e.isFailingRepeatedly() ||
 		p.checkTimeout(e.failures.failedAt.Add(minRetryDelay<<min(e.failures.count-immediateRetryCount-1, maxRetryDoublings)))
 }
 
-func (p *pass) expireElectionHistory(e *election) {
+func (p *planningRound) expireElectionHistory(e *election) {
 	quietPeriod := p.now.Sub(max(e.termSeenAt, e.failures.failedAt))
 	if e.isHeld && len(e.failures.avoidedHashes) > 0 && quietPeriod >= stableTerm {
 		e.failures, e.standbyVersion = electionFailures{}, 0

@@ -26,7 +26,7 @@ const (
 	moveKindCount
 )
 
-func (p *pass) updateEvenShare() {
+func (p *planningRound) updateEvenShare() {
 	var totalWeight int64
 	for _, m := range p.members {
 		if m.isAvailable && !m.isFailing() {
@@ -36,11 +36,13 @@ func (p *pass) updateEvenShare() {
 	p.evenShare = float64(len(p.elections)) / float64(max(totalWeight, 1))
 }
 
-func (p *pass) hasEvenShare(m *member) bool { return float64(m.load) >= p.evenShare*float64(m.weight) }
+func (p *planningRound) hasEvenShare(m *member) bool {
+	return float64(m.load) >= p.evenShare*float64(m.weight)
+}
 
 // chooseTarget sends an election that has moved recently to a member that has joined since.
 // A redeploy has already replaced that member, so the election does not move at its later steps.
-func (p *pass) chooseTarget(e *election) *member {
+func (p *planningRound) chooseTarget(e *election) *member {
 	best := p.findRecipient(e, forcedMove)
 	if best == nil || e.moveCount == 0 || !e.isHeld || best.hasJoinedDuringTerm(e) {
 		return best
@@ -53,7 +55,7 @@ func (p *pass) chooseTarget(e *election) *member {
 }
 
 // findRecipient returns nil if no candidate can take e.
-func (p *pass) findRecipient(e *election, kind moveKind) (best *member) {
+func (p *planningRound) findRecipient(e *election, kind moveKind) (best *member) {
 	for _, l := range e.listings {
 		best = p.chooseRecipient(best, p.findBestMember(l.catalog, kind))
 	}
@@ -63,7 +65,7 @@ func (p *pass) findRecipient(e *election, kind moveKind) (best *member) {
 	return p.searchRecipient(e, func(m *member) bool { return kind == forcedMove || m.hasAllowance() && e.getAvoidance(m) == 0 })
 }
 
-func (p *pass) findBestMember(c *catalog, kind moveKind) *member {
+func (p *planningRound) findBestMember(c *catalog, kind moveKind) *member {
 	if !c.isBestKnown[kind] {
 		c.best[kind], c.isBestKnown[kind] = nil, true
 		p.comparisonCount += len(c.members) / skipsPerComparison
@@ -78,7 +80,7 @@ func (p *pass) findBestMember(c *catalog, kind moveKind) *member {
 }
 
 // searchRecipient compares all available candidates of e that isAcceptable accepts, without the cache.
-func (p *pass) searchRecipient(e *election, isAcceptable func(*member) bool) (best *member) {
+func (p *planningRound) searchRecipient(e *election, isAcceptable func(*member) bool) (best *member) {
 	for _, l := range e.listings {
 		p.comparisonCount += len(l.catalog.members)
 		for _, m := range l.catalog.members {
@@ -95,14 +97,14 @@ func (p *pass) searchRecipient(e *election, isAcceptable func(*member) bool) (be
 }
 
 // chooseRecipient returns the better of two members, either of which may be nil.
-func (p *pass) chooseRecipient(best, other *member) *member {
+func (p *planningRound) chooseRecipient(best, other *member) *member {
 	if best == nil || other != nil && p.isBetterRecipient(other, best) {
 		return other
 	}
 	return best
 }
 
-func (p *pass) isBetterRecipient(m, other *member) bool {
+func (p *planningRound) isBetterRecipient(m, other *member) bool {
 	switch {
 	case m.isLastResort() != other.isLastResort():
 		return other.isLastResort()
@@ -117,7 +119,7 @@ func (p *pass) isBetterRecipient(m, other *member) bool {
 func (m *member) isLastResort() bool { return m.isFailing() && !m.hasAllowance() }
 
 // getNextShare returns the load for each unit of weight after one more election.
-func (p *pass) getNextShare(m *member) float64 {
+func (p *planningRound) getNextShare(m *member) float64 {
 	share := float64(m.load+1) / float64(m.weight)
 	// The conversions prevent a fused multiply-add, whose result differs between CPUs.
 	switch {

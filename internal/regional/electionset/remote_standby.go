@@ -9,7 +9,7 @@ import (
 )
 
 // assignRemoteStandbys follows assignStandbys, and likewise compares only the members that have changed.
-func (p *pass) assignRemoteStandbys() {
+func (p *planningRound) assignRemoteStandbys() {
 	keepsRemoteSessions := p.table.KeepsRemoteSessions()
 	for _, e := range p.pending {
 		if !keepsRemoteSessions || !isLocal(e.target) || !isLocal(e.standby) {
@@ -29,7 +29,7 @@ func isLocal(m *member) bool { return m != nil && !m.sender.IsRemote }
 
 func (e *election) isRemoteCandidate(m *member) bool { return m.sender.IsRemote && e.isCandidate(m) }
 
-func (p *pass) compareRemoteStandbys(e *election) {
+func (p *planningRound) compareRemoteStandbys(e *election) {
 	for _, l := range e.listings {
 		for _, m := range slices.Backward(l.catalog.members) {
 			if m.standbyVersion <= e.remoteStandbyVersion {

@@ -41,7 +41,7 @@ func (m *member) renewStandbyVersion() {
 }
 
 // assignStandbys is step 4. It compares only the members that have changed.
-func (p *pass) assignStandbys() {
+func (p *planningRound) assignStandbys() {
 	for _, m := range p.members {
 		if tier := m.getStandbyTier(); tier != m.standbyTier && !m.hasEnded {
 			m.standbyTier = tier
@@ -69,7 +69,7 @@ func (p *pass) assignStandbys() {
 	}
 }
 
-func (p *pass) compareStandbys(e *election) {
+func (p *planningRound) compareStandbys(e *election) {
 	// A new standby is not replaced for its tier. Otherwise the first of many new members to
 	// become proven would prepare every election.
 	sufficientTier := provenTier
@@ -110,7 +110,7 @@ func (e *election) isBetterStandby(m *member, sufficientTier int) bool {
 
 func (e *election) hashMember(m *member) uint64 { return rand.NewPCG(e.nameHash, m.hash).Uint64() }
 
-func (p *pass) selectCampaigners(e *election) campaigners {
+func (p *planningRound) selectCampaigners(e *election) campaigners {
 	// A standby that campaigned for a free election at once might win it before the target.
 	// For an election in backoff it would start the next term with no delay.
 	if e.isFailingRepeatedly() || !e.isHeld && !p.checkTimeout(e.targetedAt.Add(responseTimeout)) {
@@ -128,7 +128,7 @@ func (p *pass) selectCampaigners(e *election) campaigners {
 	return selected
 }
 
-func (p *pass) observePreparations() {
+func (p *planningRound) observePreparations() {
 	for _, m := range p.members {
 		previousCount := m.preparedCount
 		if m.preparedCount = m.heldCount + m.queuedCount; m.preparedCount > previousCount || m.preparedCount >= len(m.campaignIndexes) {
@@ -143,11 +143,13 @@ func (p *pass) observePreparations() {
 	}
 }
 
-func (p *pass) isStalled(m *member) bool { return m != nil && p.now.Sub(m.preparedAt) >= stallTimeout }
+func (p *planningRound) isStalled(m *member) bool {
+	return m != nil && p.now.Sub(m.preparedAt) >= stallTimeout
+}
 
 // selectTemporaryStandby returns a third campaigner if e depends on stalled members, or else nil. A hung
 // preparation cannot be distinguished from a long one, so members that have prepared nothing take turns of growing length.
-func (p *pass) selectTemporaryStandby(e *election) (best *member) {
+func (p *planningRound) selectTemporaryStandby(e *election) (best *member) {
 	isEligible := func(m *member) bool { return m != e.target && m != e.standby && m != e.holder && e.isCandidate(m) }
 	current, isLeaderless := e.campaigners[2], !e.isHeld && p.isStalled(e.target)
 	// A standby that has won before a stalled target was prepared leaves e without one.

@@ -14,7 +14,7 @@ import (
 
 // getRenewalPeriod returns for how long after renewedAt the session's client has a deadline, if no clock drifts.
 func (t *Table) getRenewalPeriod(index lockstore.SessionSlot, drift clock.Drift) time.Duration {
-	return drift.Shrink(t.getExpiryTime(index, drift).Sub(t.liveness.get(index).renewedAt))
+	return drift.SubtractMargin(t.getExpiryTime(index, drift).Sub(t.liveness.get(index).renewedAt))
 }
 
 // isRenewalLate reports whether the deadline has passed that the RENEW of c would extend.
@@ -33,7 +33,7 @@ func (t *Table) abandonSession(c *call) {
 		return
 	}
 	known := t.liveness.get(index)
-	deadline := c.Now.Add(c.Drift.Stretch(protocol.MaxAbandonmentLead)) // Guard ABANDONMENT_LEAD
+	deadline := c.Now.Add(c.Drift.AddMargin(protocol.MaxAbandonmentLead)) // Guard ABANDONMENT_LEAD
 	// The TTL by which it expires may fall before then. Guard ABANDONMENT_LEAST_TTL
 	countedAt := deadline.Add(-t.getLeastTTL(index))
 	// Whoever has validated a token may rely on that for up to a TTL. Guard ABANDONMENT_KEEPS_VALIDATIONS

@@ -32,7 +32,7 @@ func TestRenewalAfterTheDeadlineProlongsNoLock(t *testing.T) {
 		renewal.SingleUse = isSingleUse
 		f.advanceClock(testTTL - time.Millisecond)
 		require.NotZero(t, f.read(renewal).Renewals[0])
-		expiryTime := f.context.Now.Add(f.context.Drift.Stretch(testTTL))
+		expiryTime := f.context.Now.Add(f.context.Drift.AddMargin(testTTL))
 		f.advanceClock(testTTL + time.Millisecond)
 		if late := f.read(renewal); isSingleUse {
 			require.Zero(t, late.Renewals[0])
@@ -52,7 +52,7 @@ func TestAbandonedSessionExpiresAfterTheAllowanceForDrift(t *testing.T) {
 	f.read(buildRenewal(1, granted.Incarnation))
 	f.advanceClock(time.Second)
 	f.read(buildAbandonment(granted.Incarnation))
-	expiryTime := f.context.Now.Add(f.context.Drift.Stretch(protocol.MaxAbandonmentLead+testTTL) - testTTL)
+	expiryTime := f.context.Now.Add(f.context.Drift.AddMargin(protocol.MaxAbandonmentLead+testTTL) - testTTL)
 
 	f.read(buildRenewal(1, granted.Incarnation))
 	require.Equal(t, statusRetry, f.acquire(1, "b").Status, "a delayed command")
@@ -66,7 +66,7 @@ func TestAbandonmentKeepsTheValidityOfAValidatedToken(t *testing.T) {
 	f.advanceClock(testTTL - time.Second)
 	f.read(buildRenewal(1, granted.Incarnation))
 	validity := f.read(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_VALIDATE_TOKEN, Name: "a", Token: granted.Token}).ValidityMs
-	expiryTime := f.context.Now.Add(f.context.Drift.Stretch(clock.FromMilliseconds(validity)))
+	expiryTime := f.context.Now.Add(f.context.Drift.AddMargin(clock.FromMilliseconds(validity)))
 	f.advanceClock(time.Second)
 	f.read(buildAbandonment(granted.Incarnation))
 	f.requireExpiryAt(expiryTime)
@@ -90,7 +90,7 @@ func TestAbandonedSessionKeepsItsAllowanceAtTheEndOfTheResidualValidity(t *testi
 	f.read(buildRenewal(1, granted.Incarnation))
 	f.advanceClock(directory.DefaultFastDuration - protocol.MaxAbandonmentLead)
 	f.read(buildAbandonment(granted.Incarnation))
-	expiryTime := f.context.Now.Add(f.context.Drift.Stretch(directory.DefaultFastDuration) - directory.DefaultFastDuration + protocol.MaxAbandonmentLead)
+	expiryTime := f.context.Now.Add(f.context.Drift.AddMargin(directory.DefaultFastDuration) - directory.DefaultFastDuration + protocol.MaxAbandonmentLead)
 	f.applySettings(&meridianv1.Namespace{Policy: meridianv1.Policy_POLICY_FAST})
 	f.requireExpiryAt(expiryTime)
 }

@@ -108,5 +108,5 @@ func (s *contentionSampler) getTimeSince(revision protocol.Token, startAge locks
 	if known := &s.revisionTimes[uint64(revision)%timedRevisionCount]; known.revision == revision {
 		return max(context.Now.Sub(known.time), 0)
 	}
-	return context.Drift.Stretch(startAge.GetTimeUntil(currentAge))
+	return context.Drift.AddMargin(startAge.GetTimeUntil(currentAge))
 }

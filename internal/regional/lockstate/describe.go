@@ -91,5 +91,5 @@ func (t *Table) getMillisecondsSince(start lockstore.ShortAge) uint64 {
 	if t.current == nil {
 		return 0
 	}
-	return uint64(t.getContext().Drift.Stretch(start.GetTimeUntil(max(t.getLeaderAge(), t.Age))).Milliseconds())
+	return uint64(t.getContext().Drift.AddMargin(start.GetTimeUntil(max(t.getLeaderAge(), t.Age))).Milliseconds())
 }

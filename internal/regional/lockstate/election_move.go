@@ -112,7 +112,7 @@ func (t *Table) getValidityEnd(revoked *revokedGrant, holder lockstore.SessionSl
 
 // boundValidity takes an instant that follows every validation of a revoked grant, and the longest validity.
 func (t *Table) boundValidity(revoked *revokedGrant, validatedAt clock.Instant, ttl time.Duration) clock.Instant {
-	endTime := cmp.Or(revoked.notBefore, min(validatedAt, revoked.appliedAt).Add(t.getContext().Drift.Stretch(ttl)))
+	endTime := cmp.Or(revoked.notBefore, min(validatedAt, revoked.appliedAt).Add(t.getContext().Drift.AddMargin(ttl)))
 	if endAge := t.GetHold(t.FindLock(revoked.name)).ValidityEndAge; endAge != 0 {
 		return max(min(endTime, t.getTimeAtAge(endAge)), 1) // 0 stands for an unknown instant.
 	}

@@ -89,7 +89,7 @@ func TestCrashedSetIsReportedByTheNextLeaderOrOwner(t *testing.T) {
 			)
 			require.EqualValues(t, 2, described.ElectionSetStatus.LeaderlessCount)
 			f.runFor(
-				f.context.Drift.Stretch(electionset.FailedSetRetention) - electionset.FailedSetRetention + time.Second,
+				f.context.Drift.AddMargin(electionset.FailedSetRetention) - electionset.FailedSetRetention + time.Second,
 			)
 			require.Empty(t, f.getTable().ElectionSets())
 			require.Empty(t, f.getTable().SizesByIdentity.Flush())

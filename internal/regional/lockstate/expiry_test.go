@@ -14,7 +14,7 @@ import (
 func TestExpiryWaitsForDriftAndStopsRenewals(t *testing.T) {
 	f := newFixture(t)
 	incarnation := f.acquire(1, "a").Incarnation
-	require.Empty(t, f.advanceClock(f.context.Drift.Stretch(testTTL)-1))
+	require.Empty(t, f.advanceClock(f.context.Drift.AddMargin(testTTL)-1))
 	expiry := f.advanceClock(1)
 	require.Len(t, expiry, 1)
 
@@ -64,7 +64,7 @@ func TestWaiterThatIgnoresAProbeIsSkipped(t *testing.T) {
 	f.write(waiting.CloneVT())
 	f.acquire(4, "unrelated")
 	f.acquire(5, "unrelated")
-	require.Empty(t, f.advanceClock(f.context.Drift.Stretch(testTTL)-testTTL-probeLeadTime))
+	require.Empty(t, f.advanceClock(f.context.Drift.AddMargin(testTTL)-testTTL-probeLeadTime))
 	require.Equal(t, 2, f.resyncCount)
 
 	f.write(waiting)

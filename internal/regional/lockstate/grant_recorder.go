@@ -229,7 +229,7 @@ func (r *grantRecorder) describeGrant(record *grantlog.Record, index lockstore.L
 // estimateStart undoes the allowance for drift in the table's age.
 func (r *grantRecorder) estimateStart(index lockstore.LockSlot) int64 {
 	t := r.table
-	return t.shared.grants.wallTime - t.getContext().Drift.Stretch(t.Locks.Get(index).StartAge.GetTimeUntil(t.Age)).Microseconds()
+	return t.shared.grants.wallTime - t.getContext().Drift.AddMargin(t.Locks.Get(index).StartAge.GetTimeUntil(t.Age)).Microseconds()
 }
 
 func (r *grantRecorder) appendEvent(record *grantlog.Record) {

@@ -130,7 +130,7 @@ func (r *legacyRules) getVisibleWaiters() scannable[lockstore.Waiter] {
 func (r *legacyRules) startPlaceholderExpiry(index lockstore.LockSlot, formerHolder lockstore.SessionSlot) {
 	t, context := r.table, r.table.getContext()
 	revoked, placeholder := t.getRevokedGrant(index), t.Locks.Get(index).Holder
-	validatedAt := t.getValidityEnd(revoked, formerHolder).Add(-context.Drift.Stretch(t.getTTL(formerHolder)))
+	validatedAt := t.getValidityEnd(revoked, formerHolder).Add(-context.Drift.AddMargin(t.getTTL(formerHolder)))
 	t.resetLiveness(placeholder, context.Now)
 	known := t.liveness.get(placeholder)
 	known.renewedAt, known.validatedAt = validatedAt, validatedAt

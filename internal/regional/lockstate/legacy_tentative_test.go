@@ -164,7 +164,7 @@ func TestRenewalAnswersTheProbeBeforeAnExpiry(t *testing.T) {
 	incarnation := f.acquire(3, "a").Incarnation
 	f.acquire(4, "unrelated")
 	f.acquire(5, "unrelated")
-	require.Empty(t, f.advanceClock(f.context.Drift.Stretch(testTTL)-testTTL-probeLeadTime))
+	require.Empty(t, f.advanceClock(f.context.Drift.AddMargin(testTTL)-testTTL-probeLeadTime))
 	require.Equal(t, 2, f.resyncCount)
 
 	f.read(buildRenewal(3, incarnation))

@@ -50,7 +50,7 @@ func (s *State) StartLogClock(now clock.Instant) { s.clock.baseAt = now }
 
 // getLeaderTime returns the time for an entry that the leader proposes now.
 func (c *logClock) getLeaderTime(context *Context) time.Duration {
-	return c.baseTime + context.Drift.Shrink(context.Now.Sub(c.baseAt)).Truncate(time.Millisecond)
+	return c.baseTime + context.Drift.SubtractMargin(context.Now.Sub(c.baseAt)).Truncate(time.Millisecond)
 }
 
 // keepRunning asks for regular entries during duration.
@@ -80,7 +80,7 @@ func (t *Table) refreshAge() { t.Age = t.shared.clock.time - t.startTime }
 // getTimeAtAge returns when this leader's entries will give the table that age.
 func (t *Table) getTimeAtAge(age time.Duration) clock.Instant {
 	c := &t.shared.clock
-	return c.baseAt.Add(t.getContext().Drift.Stretch(t.startTime + age - c.baseTime + time.Millisecond))
+	return c.baseAt.Add(t.getContext().Drift.AddMargin(t.startTime + age - c.baseTime + time.Millisecond))
 }
 
 // getLeaderAge returns the age that the table has in an entry that this leader proposes now.

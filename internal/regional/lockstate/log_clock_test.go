@@ -29,7 +29,7 @@ func TestSuccessorOfALateLeaderShortensNoHold(t *testing.T) {
 
 	successor.catchUpWith(restarted)
 	successor.state.StartLeading(successor.context.Now)
-	successor.runFor(successor.context.Drift.Stretch(minHold) - time.Second)
+	successor.runFor(successor.context.Drift.AddMargin(minHold) - time.Second)
 	require.Equal(t, statusLocked, successor.write(buildAcquireWithHold(2)).Status)
 	successor.runFor(2 * time.Second)
 	require.Equal(t, statusOK, successor.write(buildAcquireWithHold(2)).Status)

@@ -124,7 +124,7 @@ func (s *State) leaveView(previous *meridianv1.Directory) {
 		s.recountCapacity()
 	}
 	if s.view.Recovery != nil {
-		directory.OutlastDirectory(s.view.Recovery, outlasted)
+		directory.RaiseRecoveryBounds(s.view.Recovery, outlasted)
 	}
 }
 

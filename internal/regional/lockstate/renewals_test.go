@@ -54,7 +54,7 @@ func (f *fixture) startTerm(voterCount int, respondents ...*fixture) {
 
 // requireSessionAge checks that the next expiry is that of sessions which were renewed expectedAge ago.
 func (f *fixture) requireSessionAge(expectedAge time.Duration) (expiredIDs []uint64) {
-	require.Empty(f.t, f.advanceClock(f.context.Drift.Stretch(testTTL)-expectedAge-1))
+	require.Empty(f.t, f.advanceClock(f.context.Drift.AddMargin(testTTL)-expectedAge-1))
 	commands := f.advanceClock(1)
 	require.Len(f.t, commands, 1)
 	return commands[0].GetExpire().SessionIds

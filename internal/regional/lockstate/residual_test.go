@@ -70,7 +70,7 @@ func TestFastHolderExpiresAfterTheLeaseDuration(t *testing.T) {
 	require.Empty(t, f.advanceClock(3*time.Second))
 	require.Equal(t, directory.DefaultFastDuration-3*time.Second, f.readValidity(token))
 
-	require.Empty(t, f.advanceClock(f.context.Drift.Stretch(directory.DefaultFastDuration)-3*time.Second-1))
+	require.Empty(t, f.advanceClock(f.context.Drift.AddMargin(directory.DefaultFastDuration)-3*time.Second-1))
 	require.Equal(t, []uint64{1}, f.advanceClock(1)[0].GetExpire().SessionIds)
 }
 

@@ -98,7 +98,7 @@ func (r *currentRules) appendValidityCommand(commands []*statepb.Command) []*sta
 		} else {
 			r.getRetentionEnd(index) // It sets revoked.notBefore.
 		}
-		endAge := t.getLeaderAge() + context.Drift.Shrink(max(revoked.notBefore.Sub(context.Now), 0))
+		endAge := t.getLeaderAge() + context.Drift.SubtractMargin(max(revoked.notBefore.Sub(context.Now), 0))
 		grants = append(grants, &statepb.Grant{
 			Name: revoked.name, Token: int64(revoked.token),
 			ValidityEndAgeMs: uint64(endAge.Milliseconds()) + 2, // Both terms are rounded down.

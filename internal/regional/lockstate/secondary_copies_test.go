@@ -58,7 +58,7 @@ func TestActivatedHolderExpiresAfterTheResidualValidityUnlessItRenews(t *testing
 	renewing := f.complete(fromRemote, buildAcquire(2, false, "renewing"))
 	owner := f.takeOver()
 	owner.read(buildRenewal(2, renewing.Incarnation))
-	require.Empty(t, owner.advanceClock(owner.context.Drift.Stretch(overrunMilliseconds*time.Millisecond)))
+	require.Empty(t, owner.advanceClock(owner.context.Drift.AddMargin(overrunMilliseconds*time.Millisecond)))
 	owner.apply(owner.advanceClock(time.Second)...)
 	owner.reclaim(10)
 	require.False(t, owner.getLock("silent").Held)
@@ -85,7 +85,7 @@ func TestActivationKeepsRemoteMinimumHoldsAndOutlastsLocalOnes(t *testing.T) {
 	require.True(t, remainder >= hold/2 && remainder < hold, remainder)
 	require.Equal(t, statusLocked, owner.write(buildAcquire(4, false, "remote")).Status)
 	require.Equal(t, statusQueued, owner.write(repeatAcquire(waiter)).Status)
-	owner.advanceClock(owner.context.Drift.Stretch(hold) + time.Second)
+	owner.advanceClock(owner.context.Drift.AddMargin(hold) + time.Second)
 	require.Equal(t, statusOK, owner.write(buildAcquire(4, false, "remote")).Status)
 	require.Equal(t, statusOK, owner.write(repeatAcquire(waiter)).Status)
 }

@@ -80,9 +80,9 @@ func TestNextOwnerOutlastsRenewalsAfterTheOwnershipRelease(t *testing.T) {
 		transferredAt, drift := destination.context.Now, destination.context.Drift
 		for _, state := range []*State{destination.state, restored} {
 			destination.state, destination.context.Now = state, transferredAt
-			require.Empty(t, destination.advanceClock(drift.Stretch(test.expectedDuration)-1), "%+v", test)
+			require.Empty(t, destination.advanceClock(drift.AddMargin(test.expectedDuration)-1), "%+v", test)
 			destination.context.Now = transferredAt
-			require.NotEmpty(t, destination.advanceClock(drift.Stretch(max(test.ttl, minTransferTTL))), "%+v", test)
+			require.NotEmpty(t, destination.advanceClock(drift.AddMargin(max(test.ttl, minTransferTTL))), "%+v", test)
 		}
 	}
 }
@@ -142,7 +142,7 @@ func TestForcedReleaseIsAcknowledgedOnlyOnceThePreviousOwnerCannotOutlastIt(t *t
 	source.freezeForMove("remote")
 	destination := source.transferTable()
 	drift := destination.context.Drift
-	for _, expectedDelay := range []time.Duration{drift.Stretch(minTransferTTL) - drift.Shrink(time.Second) + time.Millisecond, 0} {
+	for _, expectedDelay := range []time.Duration{drift.AddMargin(minTransferTTL) - drift.SubtractMargin(time.Second) + time.Millisecond, 0} {
 		response := destination.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: "lock", Token: token})
 		require.Equal(t, statusOK, response.Status)
 		require.Equal(t, clock.ToMilliseconds(expectedDelay), response.RetryAfterMs)

@@ -40,7 +40,7 @@ func TestSessionsOfManyNamespacesExpireOnTimeAndAreReclaimed(t *testing.T) {
 			request, ttlMs := buildAcquire(step, false, fmt.Sprint(step)), 1000+random.Uint32N(3000)
 			request.Namespace, request.Attach = getNumberedNamespace(random.IntN(namespaceCount)), &meridianv1.Attach{TtlMs: ttlMs}
 			require.Equal(t, statusOK, f.write(request).Status)
-			expiryTimes[step] = f.context.Now.Add(f.context.Drift.Stretch(clock.FromMilliseconds(ttlMs)))
+			expiryTimes[step] = f.context.Now.Add(f.context.Drift.AddMargin(clock.FromMilliseconds(ttlMs)))
 		}
 		for _, command := range f.advanceClock(testTick) {
 			for _, id := range command.GetExpire().GetSessionIds() {

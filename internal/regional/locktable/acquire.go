@@ -176,7 +176,7 @@ func (t *Table) startAcquisition(
 	}
 	if !isGrantable && !command.Wait {
 		t.reportRejection(sessionIndex, command.Mode)
-		return Grant{}, t.rejectFinally(sessionIndex, command, t.findObstacle(command))
+		return Grant{}, t.rejectFinally(sessionIndex, command, t.findBlockingCause(command))
 	}
 	if failure := t.checkLimits(t.Sessions.Get(sessionIndex), len(command.Names), isGrantable); failure != nil {
 		return Grant{}, failure
@@ -272,9 +272,9 @@ func (t *Table) rejectFinally(
 	return failure
 }
 
-// findObstacle returns LOCKED, or RETRY if only offers are in the way: readers see those locks as free, and they may
+// findBlockingCause returns LOCKED, or RETRY if only offers are in the way: readers see those locks as free, and they may
 // stay free.
-func (t *Table) findObstacle(command *AcquireCommand) *lockstore.Rejection {
+func (t *Table) findBlockingCause(command *AcquireCommand) *lockstore.Rejection {
 	failure := rejectionOffered
 	if remainder := t.getUnknownHold(command.MinHoldMilliseconds); remainder > 0 {
 		failure = newHoldRejection(remainder, "a takeover or a recovery may have lost a minimum hold of this length")

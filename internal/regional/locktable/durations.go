@@ -32,7 +32,7 @@ func (h *DurationHistogram) addAge(age time.Duration, drift clock.Drift) {
 		h.counts[0]++
 		return
 	}
-	duration := drift.Stretch(age)
+	duration := drift.AddMargin(age)
 	h.counts[min(bits.Len64(uint64(duration/firstDurationBound)), durationBucketCount-1)]++
 	h.sumSeconds += float64(duration) / float64(time.Second)
 }

@@ -162,8 +162,8 @@ func TestLongWaitAndWatch(t *testing.T) {
 			grant, err := awaitGrant()
 			require.NoError(t, err)
 			validity, drift := clock.FromMilliseconds(grant.ValidityMs), c.config.Timing.MaxClockDrift
-			require.GreaterOrEqual(t, validity, drift.Shrink(wait)+ttl-time.Millisecond)
-			require.LessOrEqual(t, validity, drift.Shrink(time.Since(sentAt))+ttl)
+			require.GreaterOrEqual(t, validity, drift.SubtractMargin(wait)+ttl-time.Millisecond)
+			require.LessOrEqual(t, validity, drift.SubtractMargin(time.Since(sentAt))+ttl)
 			require.True(t, stream.Receive(), stream.Err())
 			waiter.releaseLock(&meridianv1.ReleaseRequest{Session: session, Lock: lockPath, Token: grant.Token})
 		})

@@ -32,6 +32,6 @@ func TestOwnerWaitsForTheHighestClockDrift(t *testing.T) {
 		grant, err := api.startWait(t.Context(), successor, 1)()
 		require.NoError(t, err)
 		defer api.releaseLock(&meridianv1.ReleaseRequest{Session: successor, Lock: lockPath, Token: grant.Token})
-		return time.Since(sentAt) >= drift.Stretch(ttl)
+		return time.Since(sentAt) >= drift.AddMargin(ttl)
 	})
 }

@@ -22,14 +22,14 @@ const (
 	addedGroup     = "us-east-b"
 )
 
-type rehearsalStep struct {
+type operatorStep struct {
 	name string
-	run  func(*rehearsal)
+	run  func(*operatedCluster)
 }
 
-// TestRehearsal takes one cluster through its life under a checked load. The restore runs
+// TestOperationsUnderLoad takes one cluster through its life under a checked load. The restore runs
 // this release's init on every node, so the later steps use a cluster that it has created.
-func TestRehearsal(t *testing.T) {
+func TestOperationsUnderLoad(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs 27 servers for several minutes")
 	}
@@ -38,21 +38,21 @@ func TestRehearsal(t *testing.T) {
 	historyPath := filepath.Join(r.directory, "history.jsonl")
 	require.NoError(t, recordHistory(t.Context(), r.configureWorkload(), historyPath, "", func(clients *workload.Workload, _ *history.Writer) error {
 		err := clients.HoldLocksDuring(t.Context(), func() error {
-			return r.runSteps([]rehearsalStep{
-				{"upgrade", (*rehearsal).upgradeNodes},
-				{"drain", (*rehearsal).drainRegion},
-				{"add a group", (*rehearsal).addGroup},
-				{"replace a node", (*rehearsal).replaceNode},
+			return r.runSteps([]operatorStep{
+				{"upgrade", (*operatedCluster).upgradeNodes},
+				{"drain", (*operatedCluster).drainRegion},
+				{"add a group", (*operatedCluster).addGroup},
+				{"replace a node", (*operatedCluster).replaceNode},
 			})
 		})
 		if err != nil {
 			return err
 		}
-		return r.runSteps([]rehearsalStep{
-			{"back up and restore", (*rehearsal).restoreFromBackup},
-			{"take over", (*rehearsal).takeOverRegion},
-			{"fail back", (*rehearsal).failBackRegion},
-			{"move again", (*rehearsal).moveNamespace},
+		return r.runSteps([]operatorStep{
+			{"back up and restore", (*operatedCluster).restoreFromBackup},
+			{"take over", (*operatedCluster).takeOverRegion},
+			{"fail back", (*operatedCluster).failBackRegion},
+			{"move again", (*operatedCluster).moveNamespace},
 		})
 	}))
 	require.NoError(t, r.cluster.CheckProcesses())
@@ -62,7 +62,7 @@ func TestRehearsal(t *testing.T) {
 	require.NoError(t, checkFiles(t.Output(), defaultMinGrantCount, history.Options{HasOverlappingRanges: true, MinCounts: minCounts}, historyPath))
 }
 
-func (r *rehearsal) runSteps(steps []rehearsalStep) error {
+func (r *operatedCluster) runSteps(steps []operatorStep) error {
 	for _, step := range steps {
 		if !r.t.Run(step.name, func(t *testing.T) { step.run(r.bindTest(t)) }) {
 			return fmt.Errorf("the step %q failed", step.name)
@@ -71,7 +71,7 @@ func (r *rehearsal) runSteps(steps []rehearsalStep) error {
 	return nil
 }
 
-func (r *rehearsal) upgradeNodes() {
+func (r *operatedCluster) upgradeNodes() {
 	r.waitUntilHealthy()
 	require.NoError(r.t, installBinary(r.currentBinary, r.getInstalledBinary()))
 	// This order leaves every group with members of both releases for most of the upgrade.
@@ -85,13 +85,13 @@ func (r *rehearsal) upgradeNodes() {
 	r.waitUntilHealthy()
 }
 
-func (r *rehearsal) drainRegion() {
+func (r *operatedCluster) drainRegion() {
 	r.runCommand("region", "drain", drainedRegion)
 	require.NotEqual(r.t, drainedRegion, r.getServingGroup(r.t, drainedRegion))
 	r.runCommand("region", "undrain", drainedRegion)
 }
 
-func (r *rehearsal) addGroup() {
+func (r *operatedCluster) addGroup() {
 	r.changeConfig(func() error { return r.cluster.SetAdditionalGroups(r.t.Context(), operatorRegion, addedGroup) })
 	r.runCommand("group", "add", addedGroup, "--region", operatorRegion)
 	r.runCommand("namespace", "move", formatNamespace(operatorRegion), "--to-group", addedGroup)
@@ -99,7 +99,7 @@ func (r *rehearsal) addGroup() {
 }
 
 // replaceNode replaces a lost machine that was both a replica and a voter.
-func (r *rehearsal) replaceNode() {
+func (r *operatedCluster) replaceNode() {
 	const lost, replacement = drainedRegion + "-3", drainedRegion + "-6"
 	require.NoError(r.t, r.cluster.Kill(lost))
 	spec := devcluster.NodeSpec{Name: replacement, Region: drainedRegion, Group: drainedRegion, Gateway: true, Voter: true}
@@ -112,7 +112,7 @@ func (r *rehearsal) replaceNode() {
 	r.waitUntilHealthy()
 }
 
-func (r *rehearsal) restoreFromBackup() {
+func (r *operatedCluster) restoreFromBackup() {
 	backupPath, sites := filepath.Join(r.directory, "directory.backup"), r.cluster.ListSites()
 	r.runCommand("backup", backupPath)
 	require.NoError(r.t, r.cluster.Kill(sites...))
@@ -125,7 +125,7 @@ func (r *rehearsal) restoreFromBackup() {
 	r.waitForOwner(operatorRegion, addedGroup)
 }
 
-func (r *rehearsal) takeOverRegion() {
+func (r *operatedCluster) takeOverRegion() {
 	cutOff, unaffected := r.acquireLock(lostRegion, lostRegion), r.acquireLock(drainedRegion, drainedRegion)
 	require.NoError(r.t, r.cluster.Partition(lostRegion))
 	successor := r.acquireLock(operatorRegion, lostRegion)
@@ -134,14 +134,14 @@ func (r *rehearsal) takeOverRegion() {
 	require.NoError(r.t, unaffected.Release(r.t.Context()))
 }
 
-func (r *rehearsal) failBackRegion() {
+func (r *operatedCluster) failBackRegion() {
 	held := r.acquireLock(operatorRegion, lostRegion)
 	r.cluster.Heal()
 	r.waitForOwner(lostRegion, lostRegion)
 	require.NoError(r.t, held.Release(r.t.Context()))
 }
 
-func (r *rehearsal) moveNamespace() {
+func (r *operatedCluster) moveNamespace() {
 	held := r.acquireLock(operatorRegion, operatorRegion)
 	r.runCommand("namespace", "move", formatNamespace(operatorRegion), "--to", drainedRegion)
 	require.NoError(r.t, held.Release(r.t.Context()))

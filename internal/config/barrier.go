@@ -13,7 +13,7 @@ const MinFaultTolerantSize = 3
 // ListKnownReplicas returns the sorted nodes that may serve as group: those of the file, and recorded,
 // its members in the directory. Deleting a node from the file does not stop it.
 func (c *Config) ListKnownReplicas(group string, recorded []string) []string {
-	nodes := slices.Concat(c.ListReplicas(group), recorded) // Guard FENCE_RECORDED
+	nodes := slices.Concat(c.ListReplicas(group), recorded) // Guard BARRIER_RECORDED
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
 }

@@ -38,8 +38,8 @@ const (
 	serviceIdentity    = "settlement"
 )
 
-// rehearsal is the cluster of deploy/meridian.toml on one machine, and its operator.
-type rehearsal struct {
+// operatedCluster is the cluster of deploy/meridian.toml on one machine, and its operator.
+type operatedCluster struct {
 	t             *testing.T
 	cluster       *devcluster.Cluster
 	directory     string
@@ -48,22 +48,22 @@ type rehearsal struct {
 
 func formatNamespace(homeRegion string) string { return serviceIdentity + "-" + homeRegion }
 
-func (r *rehearsal) getInstalledBinary() string {
+func (r *operatedCluster) getInstalledBinary() string {
 	return filepath.Join(r.directory, "meridian-installed")
 }
 
-func (r *rehearsal) bindTest(t *testing.T) *rehearsal {
-	return &rehearsal{t, r.cluster, r.directory, r.currentBinary}
+func (r *operatedCluster) bindTest(t *testing.T) *operatedCluster {
+	return &operatedCluster{t, r.cluster, r.directory, r.currentBinary}
 }
 
 // installCluster starts the previous release with the full wait of init. Of the
 // example's settings, only the addresses, the paths and failback_hold_down differ.
-func installCluster(t *testing.T) *rehearsal {
+func installCluster(t *testing.T) *operatedCluster {
 	example, err := config.Load(filepath.Join(repositoryRoot, "deploy", "meridian.toml"))
 	require.NoError(t, err)
 	example.Timing.FailbackHoldDown = 2 * time.Second
 	regions := selectRegions(example)
-	r := &rehearsal{t: t}
+	r := &operatedCluster{t: t}
 	r.currentBinary, err = devcluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	previousBinary := clustertest.BuildPreviousRelease(t, t.TempDir())
@@ -98,7 +98,7 @@ func selectRegions(example *config.Config) []string {
 	return regions
 }
 
-func (r *rehearsal) getSettings(identity, region string) devcluster.ClientSettings {
+func (r *operatedCluster) getSettings(identity, region string) devcluster.ClientSettings {
 	settings, err := r.cluster.GetClientSettings(region)
 	require.NoError(r.t, err)
 	certificates := r.cluster.CertificateDirectory()
@@ -106,21 +106,21 @@ func (r *rehearsal) getSettings(identity, region string) devcluster.ClientSettin
 	return settings
 }
 
-func (r *rehearsal) getClientConfig(identity, region string) client.Config {
+func (r *operatedCluster) getClientConfig(identity, region string) client.Config {
 	settings := r.getSettings(identity, region)
 	tlsConfig, err := client.LoadTLS(settings.CAFile, settings.CertFile, settings.KeyFile)
 	require.NoError(r.t, err)
 	return client.Config{Endpoints: settings.Endpoints, TLS: tlsConfig}
 }
 
-func (r *rehearsal) connectClient(identity, region string) *client.Client {
+func (r *operatedCluster) connectClient(identity, region string) *client.Client {
 	connection, err := client.Connect(r.t.Context(), r.getClientConfig(identity, region))
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() { connection.Close() })
 	return connection
 }
 
-func (r *rehearsal) configureWorkload() workload.Config {
+func (r *operatedCluster) configureWorkload() workload.Config {
 	run := localRun{delegationDuration: r.cluster.Config().Timing.DelegationDuration, workload: &workload.Config{
 		Endpoints: map[string][]string{}, HTTPAddresses: map[string][]string{}, Operator: r.connectClient(operatorIdentity, operatorRegion),
 		Clock: history.NewClock(), Seed: 1, WorkerCount: 1, RecoveryTimeout: stepTimeout,
@@ -138,11 +138,11 @@ func (r *rehearsal) configureWorkload() workload.Config {
 }
 
 // runCommand runs the installed executable as the operator, requires success, and returns stdout.
-func (r *rehearsal) runCommand(arguments ...string) []byte {
+func (r *operatedCluster) runCommand(arguments ...string) []byte {
 	return r.attemptCommand(r.t, arguments...)
 }
 
-func (r *rehearsal) attemptCommand(t require.TestingT, arguments ...string) []byte {
+func (r *operatedCluster) attemptCommand(t require.TestingT, arguments ...string) []byte {
 	ctx, cancel := context.WithTimeout(r.t.Context(), stepTimeout)
 	defer cancel()
 	var stderr bytes.Buffer
@@ -155,7 +155,7 @@ func (r *rehearsal) attemptCommand(t require.TestingT, arguments ...string) []by
 
 // changeConfig calls change, which sends SIGHUP, and waits until every running node has reloaded.
 // A leader rejects a group or member that its configuration does not have yet.
-func (r *rehearsal) changeConfig(change func() error) {
+func (r *operatedCluster) changeConfig(change func() error) {
 	countReloads := func(t require.TestingT, logPath string) int {
 		log, err := os.ReadFile(logPath)
 		require.NoError(t, err)
@@ -176,23 +176,23 @@ func (r *rehearsal) changeConfig(change func() error) {
 }
 
 // acquireLock waits in clientRegion for one lock of the namespace of homeRegion, and holds it until the step ends.
-func (r *rehearsal) acquireLock(clientRegion, homeRegion string) *client.Grant {
+func (r *operatedCluster) acquireLock(clientRegion, homeRegion string) *client.Grant {
 	ctx, cancel := context.WithTimeout(r.t.Context(), stepTimeout)
 	defer cancel()
 	session, err := r.connectClient(serviceIdentity, clientRegion).NewSession()
 	require.NoError(r.t, err)
-	grant, err := session.Acquire(ctx, formatNamespace(homeRegion)+"/rehearsal", client.WithWaitForAvailability())
+	grant, err := session.Acquire(ctx, formatNamespace(homeRegion)+"/operations", client.WithWaitForAvailability())
 	require.NoError(r.t, err)
 	return grant
 }
 
-func (r *rehearsal) getStatus(t require.TestingT) (report clusterstatus.Report) {
+func (r *operatedCluster) getStatus(t require.TestingT) (report clusterstatus.Report) {
 	require.NoError(t, json.Unmarshal(r.attemptCommand(t, "status", "--json"), &report))
 	return report
 }
 
 // getServingGroup returns the group that serves the namespace of homeRegion, or "".
-func (r *rehearsal) getServingGroup(t require.TestingT, homeRegion string) string {
+func (r *operatedCluster) getServingGroup(t require.TestingT, homeRegion string) string {
 	for _, namespace := range r.getStatus(t).Namespaces {
 		if namespace.Name == formatNamespace(homeRegion) && namespace.State == clusterstatus.StateServing {
 			return namespace.Group
@@ -201,13 +201,13 @@ func (r *rehearsal) getServingGroup(t require.TestingT, homeRegion string) strin
 	return ""
 }
 
-func (r *rehearsal) waitForOwner(homeRegion, expectedGroup string) {
+func (r *operatedCluster) waitForOwner(homeRegion, expectedGroup string) {
 	require.EventuallyWithT(r.t, func(t *assert.CollectT) {
 		require.Equal(t, expectedGroup, r.getServingGroup(t, homeRegion))
 	}, stepTimeout, time.Second/2)
 }
 
-func (r *rehearsal) waitUntilHealthy() {
+func (r *operatedCluster) waitUntilHealthy() {
 	require.EventuallyWithT(r.t, func(t *assert.CollectT) {
 		report := r.getStatus(t)
 		require.True(t, report.Healthy, "warnings: %+v", report.Warnings)
@@ -215,7 +215,7 @@ func (r *rehearsal) waitUntilHealthy() {
 }
 
 // waitForLatestFormat waits for the global log's upgrade, which follows that of every group.
-func (r *rehearsal) waitForLatestFormat() {
+func (r *operatedCluster) waitForLatestFormat() {
 	operator := r.connectClient(operatorIdentity, operatorRegion)
 	require.EventuallyWithT(r.t, func(t *assert.CollectT) {
 		response, err := operator.Admin(r.t.Context(), &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{}}})
@@ -224,7 +224,7 @@ func (r *rehearsal) waitForLatestFormat() {
 	}, stepTimeout, time.Second/2)
 }
 
-func (r *rehearsal) waitUntilNodeReady(node devcluster.NodeInfo) {
+func (r *operatedCluster) waitUntilNodeReady(node devcluster.NodeInfo) {
 	transport := &http.Transport{TLSClientConfig: r.getClientConfig(monitoringIdentity, operatorRegion).TLS}
 	defer transport.CloseIdleConnections()
 	require.EventuallyWithT(r.t, func(t *assert.CollectT) {
