@@ -7,3 +7,5 @@
 - **Open.** A group whose machines were never named has neither, as `random-unattended` seed 7000049 found for a group that was not in the directory. The store would have to record each request to rejoin before it is sent.
   That needs a new file and a sync before each request, for a window of one round trip in a group that has no locks yet, so it was not built.
   `TestUnrecordedGroupRecoversFromAPowerFailureDuringARejoin` is the expected failure.
+- **Also open.** In `random-reverts` seed 7500041, a member moved an abandoned store aside, and was later reverted to an image of it while a minority was down. The guard `SAME_STORE` then asks for an attestation.
+  Without that guard, a rebuilt machine with its predecessor's hardware ID gives two holders, so it stays. `TestGroupRecoversAfterARevertToAReplacedStore` is the expected failure.

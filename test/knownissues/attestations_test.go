@@ -17,3 +17,7 @@ func TestPinnedNamespaceServesAfterALateAttestationOfTheRestoredReplica(t *testi
 func TestUnrecordedGroupRecoversFromAPowerFailureDuringARejoin(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RejoinOfUnrecordedGroup)
 }
+
+func TestGroupRecoversAfterARevertToAReplacedStore(t *testing.T) {
+	expectSimulatedFailure(t, simulation.RevertToReplacedStore)
+}

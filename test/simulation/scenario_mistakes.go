@@ -222,10 +222,10 @@ func runFalseDestruction(s *simulation) {
 }
 
 // restoreAfterFastClocks lets the cluster recover from a power failure while its wall clocks are an
-// hour fast. It then corrects them, and restores an earlier backup. It returns the last grant.
-func (s *simulation) restoreAfterFastClocks(replicaCount, notRebootedCount int, raisesGeneration bool) *grant {
+// hour fast. It then corrects them, and restores an earlier backup. One replica keeps its markers.
+func (s *simulation) restoreAfterFastClocks(raisesGeneration bool) {
 	s.livenessTimeout += 2 * time.Minute
-	s.configureScript(replicaCount, 1, 1)
+	s.configureScript(3, 1, 1)
 	s.needsWallClocks = true
 	s.startScript()
 	backup := s.directory
@@ -233,24 +233,23 @@ func (s *simulation) restoreAfterFastClocks(replicaCount, notRebootedCount int, 
 		n.wallClockError = time.Hour
 		n.cutPower(s.now + exchangeTime)
 	}
-	previous := s.waitForGrant(s.addContender("a"))
+	s.waitForGrant(s.addContender("a"))
 	s.runFor(time.Second)
 	for _, n := range s.nodes {
 		n.wallClockError = 0
 	}
-	notRebooted := newNodeSet(s.groups[0].nodes[replicaCount-notRebootedCount:]...)
+	notRebooted := newNodeSet(s.groups[0].nodes[2:]...)
 	s.restoreCluster(restorePlan{backup: backup, notRebooted: notRebooted, raisesGeneration: raisesGeneration})
 	for _, n := range s.selectNodes(allNodes.without(notRebooted).contains) {
 		n.cutPower(s.now + exchangeTime)
 	}
-	return previous
 }
 
 // runRestoreAfterFastClocksWithoutReboot empties every disk, and reboots every machine but one replica's.
 //
 // Expected: the lock's token rises.
 func runRestoreAfterFastClocksWithoutReboot(s *simulation) {
-	s.restoreAfterFastClocks(3, 1, false)
+	s.restoreAfterFastClocks(false)
 	s.waitForGrant(s.addContender("a"))
 }
 
@@ -258,7 +257,7 @@ func runRestoreAfterFastClocksWithoutReboot(s *simulation) {
 //
 // Expected: the same.
 func runRestoreAfterFastClocksWithHigherGeneration(s *simulation) {
-	s.restoreAfterFastClocks(3, 1, true)
+	s.restoreAfterFastClocks(true)
 	s.waitForGrant(s.addContender("a"))
 }
 
