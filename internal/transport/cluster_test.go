@@ -133,7 +133,7 @@ func (n *testNode) dialPeer(name string, lane peerpb.Lane) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.openStream(socket, destination, lane)
+	return n.openStream(socket, &link{peer: destination, lane: lane})
 }
 
 func newEnvelope(from, to string, lane peerpb.Lane, data []byte) *peerpb.Envelope {

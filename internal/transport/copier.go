@@ -106,6 +106,13 @@ func (c *copier) addEnvelope(envelope *peerpb.Envelope) {
 	c.updateChannel(func(now time.Time) { c.channel.AddEnvelope(envelope, now) })
 }
 
+// hasReceivedSince reports whether a datagram has arrived from the peer after since.
+func (c *copier) hasReceivedSince(since time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.channel.GetLastPacketTime().After(since)
+}
+
 func (c *copier) runTimers() {
 	c.receiveEnvelopes(c.channel.Tick)
 }

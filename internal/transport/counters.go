@@ -6,7 +6,7 @@ type counters struct {
 	sentMessages, sentBytes, writes             atomic.Uint64
 	receivedMessages, receivedBytes             atomic.Uint64
 	droppedFull, droppedStale, droppedInvalid   atomic.Uint64
-	relayed, forwarded                          atomic.Uint64
+	relayed, forwarded, copiedMessages          atomic.Uint64
 	connections, dialFailures, rejectedIncoming atomic.Uint64
 	inactivityPeriods                           atomic.Uint64
 	datagramSessions, forwardedDatagrams        atomic.Uint64
@@ -27,6 +27,7 @@ func (t *Transport) GetCounters() map[string]uint64 {
 		"transport_dropped_invalid":     c.droppedInvalid.Load(),
 		"transport_relayed_messages":    c.relayed.Load(),
 		"transport_forwarded_messages":  c.forwarded.Load(),
+		"transport_copied_messages":     c.copiedMessages.Load(),
 		"transport_dialled_connections": c.connections.Load(),
 		"transport_dial_failures":       c.dialFailures.Load(),
 		"transport_rejected_handshakes": c.rejectedIncoming.Load(),

@@ -75,7 +75,7 @@ func (l *link) runAttempt(isPrimary bool, startedAt time.Time) {
 		}
 		return
 	}
-	stream, err := l.transport.openStream(socket, l.peer, l.lane)
+	stream, err := l.transport.openStream(socket, l)
 	connection := l.finishHandshake(startedAt, stream, err)
 	if connection != nil {
 		_ = connection.run() // The link has recorded the error.

@@ -45,13 +45,14 @@ type hello struct {
 }
 
 // openStream makes the dialler's handshake on socket, and closes socket if it fails.
-func (t *Transport) openStream(socket net.Conn, p *peer, lane peerpb.Lane) (*stream, error) {
+func (t *Transport) openStream(socket net.Conn, l *link) (*stream, error) {
+	p, lane := l.peer, l.lane
 	stream := newStream(p.ctx, socket)
 	request := hello{
 		Cluster: t.cluster, Generation: t.generation, From: t.name, To: p.name, Lane: lane, IsShared: t.sharesConnectionsWith(p), ProcessID: t.processID,
 		IsGatewayOnly: t.isGatewayOnly, ExchangesRevocations: t.exchangesRevocations(),
 	}
-	if p.copier != nil && t.endpoint != nil && lane == peerpb.Lane_LANE_CONTROL {
+	if p.copier != nil && t.endpoint != nil && lane == peerpb.Lane_LANE_CONTROL && !l.isSpare {
 		stream.secret = datagram.NewSecret()
 		request.Secret = stream.secret
 	}

@@ -34,6 +34,8 @@ type link struct {
 	transport *Transport
 	peer      *peer
 	lane      peerpb.Lane
+	// isSpare is set if the link carries only copies (spares.go).
+	isSpare bool
 
 	mutex sync.Mutex
 	queue queue
@@ -254,7 +256,7 @@ func (l *link) runTimers(activity peerActivity, now time.Time) (relays []*peer) 
 	if stall -= l.transport.scheduling.getAllowance(); stall > roundTrip && l.peer.sessions.outgoing.Load() != nil {
 		l.peer.copier.reportStall(stall, roundTrip)
 	}
-	if hasChanged {
+	if hasChanged && !l.isSpare {
 		l.logInactivity(isUnresponsive, lastError)
 	}
 	return relays

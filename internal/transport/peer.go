@@ -32,8 +32,9 @@ type peer struct {
 	// listeningProcessID is the string that identifies the process last reached at address.
 	listeningProcessID atomic.Value
 	releaseProbe       releaseProbe
-	// copier is nil for a peer in the local region, which has no sessions either.
+	// copier and spares are nil for a peer in the local region, which has no sessions either.
 	copier   *copier
+	spares   *spareLinks
 	sessions sessionSet
 }
 
@@ -44,7 +45,7 @@ func (t *Transport) newPeer(node *config.Node) *peer {
 		p.links[lane] = &link{transport: t, peer: p, lane: lane, queue: queue{limits: queueLimitsByLane[lane]}}
 	}
 	if p.region != t.region {
-		p.copier = t.newCopier(p)
+		p.copier, p.spares = t.newCopier(p), t.newSpareLinks(p)
 	}
 	return p
 }
@@ -103,5 +104,8 @@ func (p *peer) maintainLinks(now time.Time) {
 		for _, relay := range link.runTimers(activity, now) {
 			link.transport.sendProbe(kindProbe, relay, p, link.lane)
 		}
+	}
+	if p.spares != nil {
+		p.spares.runTimers(p.links[peerpb.Lane_LANE_CONTROL], now)
 	}
 }

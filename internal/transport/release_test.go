@@ -76,7 +76,7 @@ func TestHandshakeNeedsRelease6(t *testing.T) {
 				hello{Cluster: "test", From: "a2", To: "a1", ProcessID: "EARLIER"})
 			socket, err = net.Dial("tcp", listener.Addr().String())
 			require.NoError(t, err)
-			_, outgoingError := local.openStream(socket, local.findPeer("a2"), dataLane)
+			_, outgoingError := local.openStream(socket, local.findPeer("a2").links[dataLane])
 			for _, err := range []error{incomingError, outgoingError} {
 				if release == "0.5.0" {
 					require.ErrorContains(t, err, `node "a2" runs a release before 0.6.0`)

@@ -31,7 +31,7 @@ type sessionSet struct {
 }
 
 // startSession opens the session of c, if it has one. The caller must call stopHandshake
-// when c ends. Where UDP is blocked the handshake lasts until then, and TCP works alone.
+// when c ends. Where UDP is blocked the handshake lasts until then, and spares.go takes over.
 func (c *connection) startSession() (stopHandshake func()) {
 	t, p, isDialler := c.link.transport, c.link.peer, c.signals == diallerSignals
 	if c.stream.secret == nil || t.endpoint == nil || p.copier == nil {

@@ -160,6 +160,9 @@ func (t *Transport) enqueueEnvelope(envelope *peerpb.Envelope, maxWaitingSize in
 		if destination.copier != nil {
 			destination.copier.addEnvelope(envelope)
 			outgoing = newMessage(kindEnvelope, envelope) // Its size now includes the sequence.
+			if envelope.Lane == peerpb.Lane_LANE_CONTROL {
+				destination.spares.copyMessage(outgoing)
+			}
 		}
 		if l := destination.links[envelope.Lane]; l.routeMessage(outgoing, maxWaitingSize) {
 			return l

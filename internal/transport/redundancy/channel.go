@@ -10,7 +10,7 @@
 //     hedges: it also sends copies through the fastest relay in a third region.
 //
 // The receiver delivers the first copy to arrive and drops the others. A link that blocks
-// datagrams therefore works as TCP alone does. journal/lossy-links.md compares the alternatives.
+// datagrams therefore still works. journal/lossy-links.md compares the alternatives.
 package redundancy
 
 import (
@@ -109,6 +109,9 @@ func (c *Channel[N]) extendActivity(now time.Time) {
 func (c *Channel[N]) isActive(now time.Time) bool {
 	return now.Before(c.activeUntil) && now.Sub(c.addedAt) < idleTimeout
 }
+
+// GetLastPacketTime returns when the peer's last packet arrived, or the zero time.
+func (c *Channel[N]) GetLastPacketTime() time.Time { return c.heardAt }
 
 // NeedsPoll reports whether Poll may have something to send.
 func (c *Channel[N]) NeedsPoll(now time.Time) bool { return c.owesAcknowledgement || c.isActive(now) }
