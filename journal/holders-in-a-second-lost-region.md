@@ -26,3 +26,8 @@ A replica that restarts still gives a full TTL, as after any restart.
 
 `spec/secondary.pml` has the guard `ACTIVATION_RESIDUAL`. The scenario `loss-of-owner-and-holder` takes too long without the rule, and has two holders without the guard.
 Two unit tests renewed a holder 9 s after the activation, when no deadline can be left. They now do so at the end of the residual validity.
+
+## Real processes
+
+One run of `fast-takeover-two-regions --scale 0.1 --load-flag=--scale=0.02` on four busy cores had no violation. The owner's elections had leaders after 5.6 s, and the second region's after 14.2 s.
+The difference is 8.6 s, and was 12.0 s. The 13.5 s above adds it to the takeover's time on a quiet machine.
