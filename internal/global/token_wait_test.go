@@ -127,7 +127,9 @@ func TestForwardStepOfAllWallClocksLengthensNoRange(t *testing.T) {
 	leader := c.findLeader()
 	leader.startVoter(leader.fs.Clone())
 	c.runFor(15 * time.Second)
+	reading := time.Unix(0, c.findLeader().voter.leader.getWallClock())
 	c.setWallClockOffsets(correctOffset)
+	require.WithinDuration(t, c.nodes["a"].WallTime(), reading, time.Minute)
 	require.Less(t, c.getTokenLead(), 18*time.Second)
 }
 
