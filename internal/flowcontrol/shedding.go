@@ -19,7 +19,7 @@ const (
 	// That ends once no request has been rejected for as long.
 	maxPriorityDelay = time.Second
 	// sheddingDelay is then the wait after which any other request is rejected, unless it is in its connection's first run.
-	sheddingDelay = 4 * actor.TickInterval
+	sheddingDelay = 3 * actor.TickInterval
 	// stallTimeout is the time without an answer after which a wait is due to a stall, such as an election.
 	stallTimeout = maxPriorityDelay / 2
 )

@@ -13,6 +13,31 @@ import (
 // minMeteredSize is the size of long entries from which a window has an apply cost.
 const minMeteredSize = 256 << 10
 
+const (
+	// A window moves loadHistory.usualCount by 1/servedSmoothing of their difference if this replica has led
+	// without a backlog, and otherwise by 1/unprovenSmoothing. A surge therefore counts for about half a minute.
+	servedSmoothing, unprovenSmoothing = 4, 32
+	surgeFactor                        = 1.25
+)
+
+// loadHistory tells a group whose load has risen from a leader that has become slow, which applies no more than before.
+type loadHistory struct {
+	// totalCount is that of the writes that the replica has applied, and usualCount averages them per window.
+	totalCount uint64
+	usualCount float64
+	isSurging  bool
+}
+
+// finishWindow takes the new totalCount. isServed says that this replica has led without a backlog.
+func (h *loadHistory) finishWindow(totalCount uint64, isServed bool) {
+	count, smoothing := float64(totalCount-min(h.totalCount, totalCount)), float64(unprovenSmoothing)
+	if isServed {
+		smoothing = servedSmoothing
+	}
+	h.totalCount, h.isSurging = totalCount, !isServed && count > surgeFactor*h.usualCount
+	h.usualCount += (count - h.usualCount) / smoothing
+}
+
 // speedMeter covers the windows of a peerdelay.Meter.
 type speedMeter struct {
 	// These are for the current window.

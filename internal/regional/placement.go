@@ -31,6 +31,8 @@ const (
 	// A saturated leader hands over only to a machine that applies the log minSaturatedSpeedup times as fast.
 	// A factor of about 1.25 is due to the responses, which only a leader encodes.
 	minSaturatedSpeedup = 1.75
+	// minSurgeSpeedup replaces it after the load has risen. A leader's own sockets then take the processors from its apply.
+	minSurgeSpeedup = 3
 	// handoverRetryDelay follows a handover that did not happen, which has paused the group too.
 	handoverRetryDelay = 10 * time.Second
 )
@@ -41,6 +43,7 @@ type placement struct {
 	member      *replication.Member
 	meter       peerdelay.Meter[*peerpb.PlacementReport]
 	speed       speedMeter
+	load        loadHistory
 	successors  successorOrder
 	// membership is that of the meter's peers.
 	membership *peerpb.Membership
@@ -77,7 +80,7 @@ func (p *placement) sendProbe(node string, probe *peerpb.DelayProbe) {
 	p.environment.Send(&peerpb.Envelope{To: node, ToRole: meridianv1.Role_ROLE_REPLICA, Body: &peerpb.Envelope_PlacementReport{PlacementReport: report}})
 }
 
-func (p *placement) tick(now clock.Instant, hasLogBacklog bool) {
+func (p *placement) tick(now clock.Instant, writeCount uint64, hasLogBacklog bool) {
 	p.speed.recordTick(now, hasLogBacklog)
 	if membership := p.member.Membership(); membership != p.membership {
 		p.membership = membership
@@ -86,6 +89,7 @@ func (p *placement) tick(now clock.Instant, hasLogBacklog bool) {
 	if p.meter.FinishWindow(now) {
 		p.isBusy = p.batchCount >= busyBatchCount && !p.isMostlyBulk()
 		p.speed.finishWindow()
+		p.load.finishWindow(writeCount, p.member.IsLeader() && !p.speed.isSaturated)
 		p.expireLeaderRecord(now)
 		p.checkLeaderSpeed(now)
 		p.rankSuccessors(now)
@@ -163,7 +167,11 @@ func (p *placement) getMaxGain(report *peerpb.PlacementReport) float64 {
 		networkDelay -= p.speed.ownDelay
 	}
 	expectedDelay := peerdelay.FromMicroseconds(report.Probe.MinRoundTripUs)*3/2 + busyMargin
-	return max(speedup/minSaturatedSpeedup, networkDelay.Seconds()/expectedDelay.Seconds())
+	minSpeedup := minSaturatedSpeedup
+	if p.load.isSurging {
+		minSpeedup = minSurgeSpeedup
+	}
+	return max(speedup/minSpeedup, networkDelay.Seconds()/expectedDelay.Seconds())
 }
 
 // isComparable reports whether node has caught up with this leader, and would lead about as fast.

@@ -22,6 +22,7 @@ func init() {
 		{"copy-of-a-started-batch", "flowcontrol/batchbacklog.go", "delete(b.unstarted, batchKey{source.Gateway, source.Id})", ""},
 		{"sparse-window-follows-the-leader", "flowcontrol/controller.go", "c.demand.IsOverloaded && ", ""},
 		{"balancing-pause", "regional/electionset/planner.go", "p.observeVacancies()", ""},
+		{"no-handover-in-a-surge", "regional/placement.go", "if p.load.isSurging {", "if false {"},
 		{"no-shedding-in-a-stall", "flowcontrol/shedding.go", "state.recoveringAt = now", ""},
 		{"shedding-keeps-a-turn", "flowcontrol/shedding.go", "if !isFirst && ", "if "},
 	}...)
