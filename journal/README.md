@@ -160,6 +160,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Waits that a move restarted or could not serve](waits-across-moves.md)
 - [Watches](watches.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [A log window from the leader's speed](window-by-service-time.md)
 - [Flow control that uses an idle leader](work-conserving-flow-control.md)
 - [A ReplicaSet and a Secret for each node](workload-per-node.md)
 - [Making the write path fast](write-path-speed.md)

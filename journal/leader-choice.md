@@ -22,6 +22,14 @@ Single windows differed by a factor of two between equal machines. The evidence 
 
 In `sessions-outlast-local-overload` and its remote variant, 37 of 40 seeds had a handover within 6 s without the rule, and none with it.
 
+### A surge
+
+[After a heal](where-the-time-goes.md#faults-in-the-second-run), equal machines still handed over twice. That leader's loop had needed 1.55 times as much wall time as CPU time, beside its own tunnel. With the 1.25 for its responses that exceeds 1.75.
+This is an inference: on one machine, `region-return` caused no handover with or without the change.
+
+A machine that becomes slow applies no more writes than before, while an overloaded one does. So the factor is 3 while a saturated leader applies a quarter more than its usual rate. That average follows within about 30 s.
+Never handing over during a surge would keep a machine that only the higher load shows to be slow. A slow rise of the load is not covered. The run's two elections without a handover remain unexplained.
+
 ## The order of campaigns
 
 The first follower campaigns at once after a leader's exit, and each further one 30 ms later. Ranks that every follower computes itself can be equal, which splits the votes. So a busy leader sends one order with its probes.

@@ -32,7 +32,22 @@ Each row includes the ones above it. Latencies are the local caller's, in remote
 | A late release sheds its identity's backlog, and shrinks the sparse window. The bulk window is at least the sparse one | 1.1 to **over 30**; 0.5 to 1.4 | 8.7; 20 | 7,000 |
 | A connection keeps its first run | 1.4 to 3.8; 0.9 to 1.4 | 8.1; 20 | 7,400 |
 
-In the kept design, the leader's report of overload shrinks the sparse window instead. Over 20 seeds of the final scenarios, the first handover takes 1.5 to 2.7 s, and the second 0.2 to 1.6 s.
+In the kept design, the leader's report of overload shrinks the sparse window instead. Over 20 seeds of the final scenarios, the first handover takes 1.5 to 2.7 s, and the second 0.2 to 1.6 s. Those runs shed after 80 ms, and the kept build does so after 60.
+
+## The heal on processes
+
+`region-return --scale 0.05 --server-cores 2`, on five CPUs of a busy machine, with the logs in memory. The new owner's replicas sleep for 700 ns per applied byte, and its leader a quarter longer, so its capacity is about the returning load.
+The runs are in this order. The other regions' p99 before the cut was 19 to 32 ms. No run had an election or lost an unrelated lock.
+
+| Build | New owner's own p99, ms | Returned operations/s | Their median in the last 15 s, s | Failed requests, thousands |
+|---|---|---|---|---|
+| Before | 205 | 7,800 | 1.4 to 2.2 | 45 |
+| The changes above | 74 | 4,300 | 0.33 to 0.36 | 98 |
+| And [the window by service time](window-by-service-time.md) | 51 | 5,500 | 0.3 | 83 |
+| Before | 254 | 7,900 | 1.2 | 46 |
+| The same as the third | 61 | 6,600 | 0.16 | 71 |
+
+**The returning clients pay for it:** they complete 17 to 30% fewer operations, and get rejections where they waited for over a second. The failures include about 4,500 a second during the cut.
 
 ## Wrong guesses
 

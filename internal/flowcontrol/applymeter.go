@@ -6,6 +6,8 @@ const (
 	// An entry takes about entryApplyTime to apply, or less, and a leader's unapplied entries together pipelineApplyTime.
 	entryApplyTime    = 5 * time.Millisecond
 	pipelineApplyTime = 80 * time.Millisecond
+	// sliceApplyTime is several times as long as the start of a pass.
+	sliceApplyTime = 125 * time.Microsecond
 	// minEntrySize keeps the fixed cost of entries small.
 	minEntrySize = 8 << 10
 	// minApplyCost is that of a fast machine, in nanoseconds per byte.
@@ -31,6 +33,9 @@ func (m *ApplyMeter) RecordApply(size int, duration time.Duration) {
 func (m *ApplyMeter) GetEntrySize() int {
 	return max(m.getSize(entryApplyTime), minEntrySize)
 }
+
+// GetSliceSize returns the bytes after which a leader with a backlog reads its other input.
+func (m *ApplyMeter) GetSliceSize() int { return max(m.getSize(sliceApplyTime), 1) }
 
 // GetPipelineSize returns the bytes that a leader's unapplied entries should have at most.
 func (m *ApplyMeter) GetPipelineSize() int { return m.getSize(pipelineApplyTime) }

@@ -75,15 +75,20 @@ func (q *WriteQueue) removeEarlierRuns(batch *peerpb.Batch) []Run {
 	return q.backlog.removeRuns(func(run *Run) bool { return connections[run.Connection] })
 }
 
-// LogWaitingWrites calls logPart for the waiting writes that the next entry may take. That has room for freeEntrySize bytes.
-func (q *WriteQueue) LogWaitingWrites(freeEntrySize int, now clock.Instant, logPart func(*peerpb.Batch)) {
+// LogWaitingWrites calls logPart for the waiting writes that the next entry may take. That has room for freeEntrySize
+// bytes. isApplyBehind says that the leader has yet to apply an entry that needs no commit for that. A further
+// one would not keep it busier, and would only be in front of the sparse writes that arrive meanwhile.
+func (q *WriteQueue) LogWaitingWrites(freeEntrySize int, isApplyBehind bool, now clock.Instant, logPart func(*peerpb.Batch)) {
 	if q.backlog.remoteCount > 0 {
 		runs, size := q.backlog.popRuns(q.remoteCredit)
 		q.remoteCredit, freeEntrySize = q.remoteCredit-size, freeEntrySize-size
 		q.logRuns(runs, false, now, logPart)
 	}
 	if q.isContended && q.backlog.bulkCount > 0 || now < q.localUntil {
-		freeEntrySize = q.window.getFreeSize()
+		if isApplyBehind {
+			return
+		}
+		freeEntrySize = min(freeEntrySize, q.window.getFreeSize())
 	}
 	runs, _ := q.backlog.popRuns(freeEntrySize)
 	q.logRuns(runs, true, now, logPart)
@@ -104,12 +109,12 @@ func (q *WriteQueue) RecordProposal(bulkSize int) LoggedEntry {
 
 // RecordApply takes an entry that was applied latency after its proposal.
 func (q *WriteQueue) RecordApply(entry LoggedEntry, latency time.Duration) {
-	q.window.recordApply(entry, latency, !q.backlog.isEmpty())
+	q.window.recordApply(entry, latency)
 }
 
 // RecordApplyTime takes the time for which the leader has applied an entry of size bytes.
 func (q *WriteQueue) RecordApplyTime(size int, duration time.Duration) {
-	q.window.recordApplyTime(size, duration)
+	q.window.speed.RecordApply(size, duration)
 }
 
 // GetBulkSize returns what part, which may be nil, takes from the window.

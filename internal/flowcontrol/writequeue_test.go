@@ -53,7 +53,7 @@ func (f *queueFixture) addBatch(hasBulk bool, requestCount int, connections ...p
 func (f *queueFixture) logPart(part *peerpb.Batch) { f.pending = append(f.pending, part) }
 
 func (f *queueFixture) proposeEntry() (parts []*peerpb.Batch, entry LoggedEntry) {
-	f.LogWaitingWrites(128<<10, f.now, f.logPart)
+	f.LogWaitingWrites(maxLogWindow, false, f.now, f.logPart)
 	parts, f.pending = f.pending, nil
 	bulkSize := 0
 	for _, part := range parts {
@@ -113,7 +113,7 @@ func TestLogIsSharedAmongIdentitiesAndThenConnections(t *testing.T) {
 }
 
 func TestEveryWriteIsLoggedOnceInOrderAndBeforeItsBatchCompletes(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(40) {
 		f, random := newQueueFixture(), rand.New(rand.NewPCG(seed, 0))
 		appliedIDs, completedIDs := map[protocol.ConnectionID]uint64{}, map[uint64]bool{}
 		applyEntry := func() {
@@ -129,6 +129,9 @@ func TestEveryWriteIsLoggedOnceInOrderAndBeforeItsBatchCompletes(t *testing.T) {
 		for range 200 {
 			f.SetDemand(Demand{IsShared: true, IsUncontended: random.IntN(20) == 0})
 			connections := []protocol.ConnectionID{protocol.ConnectionID(random.IntN(30)), protocol.ConnectionID(random.IntN(30))}
+			if f.isRemote, f.isLogBehind = seed%2 == 1 && random.IntN(2) == 0, random.IntN(2) == 0; f.isRemote {
+				connections[0], connections[1] = 30+connections[0]/2, 30+connections[1]/2
+			}
 			if f.addBatch(random.IntN(2) == 0, 1+random.IntN(300), connections[:random.IntN(3)]...); random.IntN(3) == 0 {
 				applyEntry()
 			}
@@ -226,6 +229,9 @@ func TestFloodKeepsTheLeaderBusyWithABoundedLatency(t *testing.T) {
 			for ; len(proposals) > 0 && proposals[0].appliedAt <= elapsed; proposals = proposals[1:] {
 				latency := elapsed - proposals[0].proposedAt
 				f.RecordApply(proposals[0].entry, latency)
+				if size := proposals[0].entry.bulkSize; size > 0 {
+					f.RecordApplyTime(size, time.Second*time.Duration(size)/time.Duration(model.capacity))
+				}
 				appliedSize, maxLatency = appliedSize+proposals[0].entry.bulkSize, max(maxLatency, latency)
 			}
 			for elapsed >= floodStart && f.Size() < maxLogWindow {
@@ -238,7 +244,7 @@ func TestFloodKeepsTheLeaderBusyWithABoundedLatency(t *testing.T) {
 			}
 		}
 		require.Greater(t, appliedSize, model.capacity*9/10, "%+v", model)
-		require.Less(t, maxLatency, (loadedLatencyFactor+2)*commitDelay+time.Second*2*minLogWindow/time.Duration(model.capacity), "%+v", model)
+		require.Less(t, maxLatency, 5*commitDelay+time.Second*2*minLogWindow/time.Duration(model.capacity), "%+v", model)
 	}
 }
 
@@ -272,6 +278,7 @@ func TestFollowersApplyDoesNotRaiseTheNormalLatency(t *testing.T) {
 			f.addBatch(true, 1000, 10)
 		}
 		_, entry := f.proposeEntry()
+		f.RecordApplyTime(Quantum, Quantum*timePerByte)
 		f.RecordApply(entry, commitDelay+time.Duration(previousSize+entry.bulkSize)*timePerByte)
 		previousSize = entry.bulkSize
 	}
@@ -279,7 +286,7 @@ func TestFollowersApplyDoesNotRaiseTheNormalLatency(t *testing.T) {
 }
 
 // On a busy machine any entry with bulk writes is slow, whatever its size.
-func TestLatencyThatBulkWritesDoNotCauseLeavesAMillisecondOfWork(t *testing.T) {
+func TestLatencyThatBulkWritesDoNotCauseLeavesTheWindow(t *testing.T) {
 	for _, timePerByte := range []time.Duration{15, 60} {
 		const entryCount = 2000
 		f, appliedSize := newQueueFixture(), 0
@@ -293,12 +300,12 @@ func TestLatencyThatBulkWritesDoNotCauseLeavesAMillisecondOfWork(t *testing.T) {
 			if entry.isUnloaded {
 				latency = time.Millisecond
 			}
-			f.RecordApplyTime(entry.bulkSize, time.Duration(entry.bulkSize)*timePerByte)
+			f.RecordApplyTime(Quantum, Quantum*timePerByte)
 			f.RecordApply(entry, latency)
 			appliedSize += entry.bulkSize
 		}
-		expectedSize := int(floorApplyTime / timePerByte)
-		require.InEpsilon(t, expectedSize, f.window.size, 0.15)
+		expectedSize := int(windowLatencyFactor * time.Millisecond / timePerByte)
+		require.InEpsilon(t, expectedSize, f.window.getFullSize(), 0.15)
 		require.Greater(t, appliedSize/entryCount, expectedSize/logWindowEntryCount*2/3)
 	}
 }

@@ -4,9 +4,6 @@ package regional
 // went on proposing and applying them would leave the other requests unread in its mailbox, and then log
 // those behind a full window. So such a pass applies one slice, and the next pass proposes (journal/apply-slices.md).
 
-// applySliceSize is the size of about 200 requests. Applying them takes several times as long as starting a pass.
-const applySliceSize = 16 << 10
-
 // flushMember reports whether the leader must read its mailbox before it proposes or applies more.
 func (r *Replica) flushMember() (isSliceOver bool) {
 	r.member.SetMaxFlushSize(r.applyMeter.GetPipelineSize())
@@ -14,7 +11,14 @@ func (r *Replica) flushMember() (isSliceOver bool) {
 		r.member.Flush()
 		return false
 	}
-	return r.member.FlushUpTo(applySliceSize) >= applySliceSize
+	sliceSize := r.applyMeter.GetSliceSize()
+	return r.member.FlushUpTo(sliceSize) >= sliceSize
+}
+
+// isEarlyApplyBehind reports whether the last proposal may be applied before its commit, and has not been.
+func (r *Replica) isEarlyApplyBehind() bool {
+	proposals := r.leadership.proposals
+	return len(proposals) > 0 && proposals[len(proposals)-1].mayApplyEarly && proposals[len(proposals)-1].index > uint64(r.member.GetStatePosition().Index)
 }
 
 func (r *Replica) hasLogBacklog() bool {

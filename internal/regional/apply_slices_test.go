@@ -1,10 +1,13 @@
 package regional
 
 import (
+	"bytes"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
@@ -39,4 +42,25 @@ func TestRequestOvertakesWaitingChunksAndEachPassAppliesOne(t *testing.T) {
 	}
 	require.Positive(t, answeredAtPass)
 	require.Less(t, answeredAtPass, chunkCount/4)
+}
+
+func TestWaitingWritesEnterTheLogOnlyAsTheLeaderAppliesThem(t *testing.T) {
+	leader := startContendedLeader(t)
+	replica, writes := leader.replica, &leader.replica.leadership.writes
+	for range 100 {
+		writes.RecordApply(writes.RecordProposal(0), 10*time.Millisecond)
+		writes.RecordApplyTime(LongEntrySize, time.Microsecond)
+	}
+	item := protocol.AppendItem(nil, newHolderCancellation())
+	for id := range uint64(100) {
+		segment := protocol.Segment{Connection: 2, Items: bytes.Repeat(item, 1000)}
+		leader.receiveBatch(&peerpb.Batch{Id: 100 + id, IsRemote: true, Segments: protocol.AppendSegment(nil, segment)})
+	}
+	for range 3 {
+		firstIndex := replica.member.GetStatePosition().Index
+		replica.Flush()
+		require.Positive(t, writes.Size())
+		require.Greater(t, replica.member.GetStatePosition().Index, firstIndex)
+		require.Equal(t, replica.member.GetLastProposedIndex(), replica.member.GetStatePosition().Index, "a sparse write would wait for no other entry")
+	}
 }

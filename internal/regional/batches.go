@@ -73,7 +73,7 @@ func (r *Replica) receiveWrites(batch *peerpb.Batch) {
 // queueWaitingWrites must be called before each decision to propose an entry.
 func (r *Replica) queueWaitingWrites() {
 	if writes := &r.leadership.writes; writes.Size() > 0 {
-		writes.LogWaitingWrites(r.getFullEntrySize()-r.leadership.pendingSize, r.environment.Now(), r.queueBatch)
+		writes.LogWaitingWrites(r.getFullEntrySize()-r.leadership.pendingSize, r.isEarlyApplyBehind(), r.environment.Now(), r.queueBatch)
 	}
 	r.leadership.imports.LogWaitingChunks(r.queueImportChunk)
 }

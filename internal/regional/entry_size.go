@@ -22,6 +22,23 @@ const (
 
 func (r *Replica) getFullEntrySize() int { return min(r.applyMeter.GetEntrySize(), maxFullEntrySize) }
 
+// recordApplyTime follows the apply of an entry of size bytes. proposed is nil unless this leader has proposed it.
+func (r *Replica) recordApplyTime(size int, proposed *proposal) {
+	// A small log window gives short entries, which must be able to enlarge it.
+	isLong, usesWindow := size >= LongEntrySize, proposed != nil && proposed.entry.HasBulk()
+	if !isLong && !usesWindow {
+		return
+	}
+	duration := r.environment.Now().Sub(r.context.Now)
+	if isLong {
+		r.placement.speed.recordApply(size, duration)
+		r.applyMeter.RecordApply(size, duration)
+	}
+	if proposed != nil {
+		r.leadership.writes.RecordApplyTime(size, duration)
+	}
+}
+
 // isEntryFull reports whether the pending commands fill an entry.
 func (r *Replica) isEntryFull() bool { return r.leadership.pendingSize >= r.getFullEntrySize() }
 

@@ -11,4 +11,8 @@ that many requests in flight needs about ten million answers per second. Only th
 **Fixed for clients that pause.** They waited too, because the gateway charged their accepted releases as rejections ([details](../write-queue.md#rejections)).
 For this flood, the p99 on five shared cores was 311 ms after that fix, 139 ms with an eighth of the charge, and 470 ms with no pause, in one run each.
 
+**Measured again.** On five shared cores the group nearly keeps up with this flood, and its sockets hold about 1 MB. Once rejections began, they grew to 21 MB within 3 s, of which 8.5 MB
+were in the sender's own buffers. The p99 was 0.25, 0.9 and 1.8 s in three runs. A smaller receive buffer would move the bytes to the sender, and not remove them. The gateway can bound their wait only by
+rejecting faster than any client sends, or by closing the connection, which would cost it a handshake each time and the client its releases.
+
 `TestOverloadIsRejectedPromptly` is the expected failure.

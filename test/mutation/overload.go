@@ -23,6 +23,7 @@ func init() {
 		{"sparse-window-follows-the-leader", "flowcontrol/controller.go", "c.demand.IsOverloaded && ", ""},
 		{"balancing-pause", "regional/electionset/planner.go", "p.observeVacancies()", ""},
 		{"no-handover-in-a-surge", "regional/placement.go", "if p.load.isSurging {", "if false {"},
+		{"bulk-waits-for-the-apply", "regional/batches.go", "r.isEarlyApplyBehind()", "false"},
 		{"no-shedding-in-a-stall", "flowcontrol/shedding.go", "state.recoveringAt = now", ""},
 		{"shedding-keeps-a-turn", "flowcontrol/shedding.go", "if !isFirst && ", "if "},
 	}...)
