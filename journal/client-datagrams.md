@@ -82,8 +82,15 @@ Two faults remained. A path whose datagrams were slow but never lost stayed in u
 | A slow path | Compare the mean latencies of requests on both paths; race a probe against the write to TCP that it accompanies | The race. It needs no history, and load delays both answers alike. The reply names its probe, or a late one would pass for the next probe's. A wrong verdict costs 100 ms on TCP |
 | Two losses | Repair on both paths after 100 ms; repeat in a datagram after 45 ms | The repeat. With the first, the response still depends on TCP alone, which is 0.18% of the requests. One repeat without a loss suppresses the next, so overload and remote namespaces get no more traffic |
 
-In the simulated network at 3% loss, fewer than a tenth of the lost datagrams now reach the timeout, so about 0.02% of the requests should need two repairs. **That was not measured on a real lossy link.**
-A delay of 10, 30, 80 or 300 ms affects no request after the first 5 s.
+Through a relay that drops 3% of the datagrams, 60 Go clients made 5,760 asynchronous acquires, twice for each variant. **TCP lost nothing there, so the 206 ms were not measured again.** They need a lost repair, and repairs are now 10 to 25 times rarer.
+
+| | Without the repeat | With it |
+|---|---|---|
+| p99, ms | 101, 101 | 46, 46 |
+| Acquires that reached the timeout | 100, 103 | 4, 10 |
+
+The first version set no timer for a datagram that the writer goroutine sent, so asynchronous calls had no repeat. In the simulated network, a delay of 10, 30, 80 or 300 ms affects no request after the first 5 s.
+In about one of 1,000 of its random runs, several losses delay a write by up to 140 ms instead of 115, as they did before. Restarting the timer from the last send did not remove that.
 
 The gateway's idle timeout now counts datagrams. Before, a quiet client sent every second renewal on TCP, and a busy one wrote there every 4 s. Those intervals are now 20 s, and 256 datagrams.
 

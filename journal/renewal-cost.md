@@ -59,3 +59,9 @@ The waiting calls of the HTTP adapter did send one `RENEW` each, five times a se
 The target is **missed**. A region with no clients uses 0.15 to 0.17 core, in about 2,900 thread wake-ups per second for ticks,
 heartbeats and pings. The 4,000 reads and about 4,900 writes per second on client sockets are 40% of the profile, about 0.17 core.
 Their sum is the 0.32 of perfectly synchronized renewals. Reaching 0.25 needs actors that do not tick while they are idle.
+
+## With datagrams and standbys
+
+`renewals` wraps its clients' sockets, so it measures TCP alone. `renewals-steady` has clients with default settings. Those wrote every second renewal to TCP, and each standby's `PING` woke a gateway at a time of its own.
+Renewals now [stay in datagrams](client-datagrams.md#slow-paths-and-repeats), and the Go client sends that `PING` at the instants of its aligned renewals. With 2,000 clients in one region, on busy CPUs, both together
+lowered the TCP segments above those of an idle cluster from about 2,350 to 1,600 a second. The region used 0.15 cores against 0.21 in one run each, which is within those CPUs' noise.

@@ -92,6 +92,9 @@ Alternating runs at a tenth of the peak on five busy CPUs, with three faults eac
 | Gap | 303, 279, 275; 299, 347, 358 | 269, 288, 266; 270, 287, 247 |
 | New connections in the run | 435; 509 | 595; 661 |
 
+At the peak on 32 cores, one run before had slowest acquires of 524, 557 and 442 ms, and one after had 360, 377 and 557. The host withheld 69 and 22 s, so they are not a fair pair.
+The last 557 ms were not traced. A client that has no standby yet after the previous fault still needs a handshake.
+
 The gap depends only on the election, so its difference shows the noise. The price is that a gateway which stalls for 150 to 250 ms now loses its active clients, until steering returns them.
 
 **Each slow answer used to replace the busy timeout, also with a shorter one.** With 12,000 clients and all servers starved on five CPUs, the setup of `renewals-steady` made 84,000 dials that the old connection's answer then canceled.
