@@ -98,6 +98,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Overload: refuse in the client](overload.md)
 - [Why overloaded benchmarks lost grants](overloaded-benchmarks.md)
 - [Moves that do not disturb their neighbors](paced-moves.md)
+- [Reading datagrams once for each batch, and what limits the sparse path](paced-reads.md)
 - [Liveness and relaying on peer links](peer-link-liveness.md)
 - [The write path between nodes](peer-write-path.md)
 - [The CPU of a pipelined operation](pipelined-throughput.md)
