@@ -105,6 +105,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The PostgreSQL fence uses one fixed table](postgres-fence-fixed-table.md)
 - [Fencing in PostgreSQL](postgres-fencing.md)
 - [The Raft driver](raft-driver.md)
+- [Random seeds before the release](random-seeds-before-the-release.md)
 - [Renewals and releases are exempt from the rate limit](rate-limit-exemption.md)
 - [Reconnect storms](reconnect-storms.md)
 - [Recovering by recorded machines](recorded-machines.md)
