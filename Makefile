@@ -21,7 +21,7 @@ RACE_PACKAGES := ./client ./fence $(addprefix ./fence/,grpcfence httpfence pgfen
 .NOTPARALLEL:
 .PHONY: build lint generate indexes pgo-profile release bench-build bench-compare bench-scenarios check-faults simulate mutation
 .PHONY: test-quick test-merge test
-.PHONY: $(addprefix test-,unit spec race smoke e2e faults operations conformance known-issues packaging kubelock s3fence bench)
+.PHONY: $(addprefix test-,unit spec race smoke e2e faults operations conformance known-issues packaging kubelock otel s3fence bench)
 
 build:
 	go build -o bin/meridian ./cmd/meridian
@@ -39,7 +39,7 @@ test: build clients-build
 	@scripts/run-lanes.sh \
 		'6 test-e2e test-faults test-bench test-spec' \
 		'5 clients-test test-conformance test-known-issues test-packaging test-kubelock test-race' \
-		'5 test-unit test-operations test-s3fence'
+		'5 test-unit test-operations test-s3fence test-otel'
 
 test-unit:
 	@go test $(TEST_FLAGS) $(UNIT_PACKAGES)
@@ -71,6 +71,9 @@ test-packaging:
 test-kubelock: build
 	cd clients/kubelock && MERIDIAN_BINARY=$(CURDIR)/bin/meridian go test $(TEST_FLAGS) -count 1 -parallel 32 ./...
 
+test-otel: build
+	cd clients/otelmeridian && MERIDIAN_BINARY=$(CURDIR)/bin/meridian go test $(TEST_FLAGS) -count 1 ./...
+
 test-s3fence: build
 	cd fence/s3fence && MERIDIAN_BINARY=$(CURDIR)/bin/meridian go test $(TEST_FLAGS) -count 1 ./...
 
@@ -91,6 +94,7 @@ lint: page-lint shell-lint clients-lint
 	cd bench && go vet ./... && $(TOOL) golangci-lint run --allow-parallel-runners ./...
 	cd fence/s3fence && go vet ./... && $(TOOL) golangci-lint run --allow-parallel-runners ./...
 	cd clients/kubelock && go vet ./... && $(TOOL) golangci-lint run --allow-parallel-runners ./...
+	cd clients/otelmeridian && go vet ./... && $(TOOL) golangci-lint run --allow-parallel-runners ./...
 
 PAGE := internal/observability/webui
 CHECK_TYPESCRIPT := $(filter typescript,$(CLIENT_LANGUAGES))

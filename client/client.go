@@ -20,6 +20,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/client/clientcore"
@@ -34,6 +35,8 @@ const closeTimeout = 2 * time.Second
 // between its endpoints by itself, without losing locks.
 type Client struct {
 	closeOnce func() error
+	// hasListener saves an acquisition the mutex that guards eventQueues.
+	hasListener atomic.Bool
 
 	// mutex guards the fields below, and the state of all sessions and grants.
 	mutex sync.Mutex
@@ -47,6 +50,7 @@ type Client struct {
 	timerDeadline clock.Instant
 	// grantContextCount counts the grant contexts that have not ended.
 	grantContextCount int
+	eventQueues       eventQueues
 }
 
 // Connect returns a client once one of config.Endpoints has answered. If none
@@ -93,6 +97,7 @@ func (c *Client) shutDown() error {
 	err := c.awaitCall(ctx, c.core.Close, nil)
 
 	c.beginUpdate()
+	defer c.eventQueues.waitUntilDrained()
 	defer c.endUpdate()
 	c.timer.Stop()
 	c.link.Close(ErrClosed)

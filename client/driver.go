@@ -73,6 +73,7 @@ func (c *Client) finishReceive() {
 
 // prepareConnection makes sessions name this process to a host agent, and to no gateway.
 func (c *Client) prepareConnection(isLocal bool, position protocol.DirectoryPosition) {
+	c.eventQueues.postEvent(Event{Kind: EventReconnection}) // The first connection precedes any listener.
 	c.core.SetDirectoryPosition(position)
 	c.core.SetProcess(nil)
 	if isLocal {

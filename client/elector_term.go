@@ -20,6 +20,7 @@ type term struct {
 func (c *Client) newTerm(ctx context.Context, config *ElectorConfig, election string) *term {
 	t := &term{grant: Grant{client: c}, election: election, prepare: config.Prepare, lead: config.Lead}
 	t.ctx, t.endCampaign = context.WithCancelCause(context.WithoutCancel(ctx))
+	c.observeAcquisition(ctx, &t.grant)
 	return t
 }
 

@@ -74,7 +74,7 @@ func (s *Session) Close(ctx context.Context) error {
 
 func (s *Session) acquireLocks(ctx context.Context, paths []string, wait bool, options []CallOption) (*Grant, error) {
 	for {
-		grant, err := s.newGrant(paths, wait, options)
+		grant, err := s.newGrant(ctx, paths, wait, options)
 		if err != nil {
 			return nil, err
 		}
@@ -90,7 +90,7 @@ func (s *Session) acquireLocks(ctx context.Context, paths []string, wait bool, o
 }
 
 func (s *Session) acquireLockAsync(ctx context.Context, path string, wait bool, done func(*Grant, error), options []CallOption) {
-	grant, err := s.newGrant([]string{path}, wait, options)
+	grant, err := s.newGrant(ctx, []string{path}, wait, options)
 	if err == nil {
 		err = ctx.Err()
 	}
@@ -124,11 +124,12 @@ func (h *acquireHandler) Complete(err error) {
 }
 
 // newGrant returns a Grant whose acquisition has not started.
-func (s *Session) newGrant(paths []string, wait bool, options []CallOption) (*Grant, error) {
+func (s *Session) newGrant(ctx context.Context, paths []string, wait bool, options []CallOption) (*Grant, error) {
 	if len(paths) == 0 {
 		return nil, fmt.Errorf("%w: paths must name at least one lock", ErrInvalidArgument)
 	}
 	grant := &Grant{client: s.client}
+	s.client.observeAcquisition(ctx, grant)
 	acquisition, merged := &grant.acquisition, mergeCallOptions(options)
 	acquisition.Wait, acquisition.Value, acquisition.WaitForAvailability = wait, merged.value, merged.waitForAvailability
 	if merged.minHold < 0 || merged.minHold > protocol.MaxMinHold {

@@ -37,8 +37,8 @@ var layers = [][]string{
 	{"client/meridiantest", "internal/pod", "internal/testserver"},
 	{"internal/cli"},
 	{"cmd/...", "internal/testutil/..."},
-	{"clients/kubelock"},
-	{"clients/benchmark", "clients/kubelock/example", "clients/kubelock/managerlock", "examples/...", "fence/s3fence/example", "scripts/...", "test/..."},
+	{"clients/kubelock", "clients/otelmeridian"},
+	{"clients/benchmark", "clients/kubelock/example", "clients/kubelock/managerlock", "clients/otelmeridian/example", "examples/...", "fence/s3fence/example", "scripts/...", "test/..."},
 	{"bench/..."},
 }
 

@@ -35,6 +35,8 @@ type Acquisition struct {
 	// WaitForAvailability retries instead of reporting ErrUnavailable or
 	// ErrResourceExhausted. It also applies to the grant's commands.
 	WaitForAvailability bool
+	// Observer may be nil.
+	Observer Observer
 
 	phase     phase
 	wasQueued bool
@@ -63,6 +65,9 @@ func (s *Session) Acquire(acquisition *Acquisition, done Handler) {
 	if !c.admitCall(&a.call) {
 		return
 	}
+	if a.Observer != nil {
+		a.Observer.ObserveStart()
+	}
 	c.lastAcquireID++
 	a.acquireID, a.phase = c.lastAcquireID, phaseAcquiring
 	if a.Wait {
@@ -84,6 +89,9 @@ func (a *Acquisition) Cancel(cause error) {
 // have queued or granted it.
 func (a *Acquisition) failAcquisition(cause error, needsCancel bool) {
 	a.endedSession = nil
+	if a.Observer != nil && a.phase == phaseAcquiring {
+		a.Observer.ObserveResult(cause)
+	}
 	if !needsCancel {
 		a.setPhase(phaseInactive)
 		a.completeCall(cause)
@@ -106,6 +114,9 @@ func (a *Acquisition) setPhase(next phase) {
 func (a *Acquisition) acceptGrant(granted *meridianv1.Response) {
 	a.token, a.slot, a.Value = granted.Token, uint16(granted.Slot), nil
 	a.setPhase(phaseHeld)
+	if a.Observer != nil {
+		a.Observer.ObserveResult(nil)
+	}
 	a.completeCall(nil)
 	a.namespaceSession.grants.moveToBack(&a.call)
 }

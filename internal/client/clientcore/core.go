@@ -90,6 +90,7 @@ type Core struct {
 	electors []*Elector
 	// revocationDueAt is at most the earliest deadline of the electors' revoked grants.
 	revocationDueAt clock.Instant
+	renewalHook     func(namespace string, lowestRemaining time.Duration)
 }
 
 // New returns a core that has no connection yet. Session IDs come from random.

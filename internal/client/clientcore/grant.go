@@ -111,6 +111,9 @@ func (a *Acquisition) endGrant(cause error) {
 		a.endHook(cause)
 		a.endHook = nil
 	}
+	if a.Observer != nil && a.phase == phaseHeld { // A close ends a revoked grant again.
+		a.Observer.ObserveEnd(cause)
+	}
 	if a.election != nil {
 		for _, proclamation := range a.election.proclamations {
 			proclamation.completeCall(cause)

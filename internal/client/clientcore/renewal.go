@@ -90,12 +90,14 @@ func (c *Core) sendDueRenewals(shard *namespaceSessionShard) {
 		}
 	}
 	slices.SortStableFunc(due, func(a, b *namespaceSession) int { return strings.Compare(a.namespace, b.namespace) })
-	for len(due) > 0 && c.disconnectCause == nil {
+	for len(due) > 0 {
 		count := 1
 		for count < len(due) && due[count].namespace == due[0].namespace {
 			count++
 		}
-		c.sendRenewal(due[:count])
+		if c.observeRenewal(due[:count]); c.disconnectCause == nil {
+			c.sendRenewal(due[:count])
+		}
 		due = due[count:]
 	}
 }
