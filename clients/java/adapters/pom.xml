@@ -19,11 +19,15 @@
     <module>locks</module>
     <module>spring-integration</module>
     <module>shedlock</module>
+    <module>micrometer</module>
+    <module>opentelemetry</module>
   </modules>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <micrometer.version>1.18.0</micrometer.version>
+    <opentelemetry.version>1.69.1</opentelemetry.version>
     <shedlock.version>7.12.0</shedlock.version>
   </properties>
 

@@ -113,6 +113,12 @@ public interface MeridianClient extends AutoCloseable {
   Elector startElector(ElectorConfig config, ElectionListener listener) throws InterruptedException;
 
   /**
+   * Makes {@code listener} receive the client's events, except those of acquisitions that have
+   * already started. {@link #close} waits up to 1 s more for it to handle the remaining ones.
+   */
+  void addListener(ClientListener listener);
+
+  /**
    * Closes every session and elector, and then the connection, within 2 s. After a failure, the
    * remaining locks expire.
    */

@@ -3,6 +3,7 @@ package io.github.cinderholt.meridian.internal;
 import io.github.cinderholt.meridian.CallOptions;
 import io.github.cinderholt.meridian.Campaign;
 import io.github.cinderholt.meridian.ClientConfig;
+import io.github.cinderholt.meridian.ClientListener;
 import io.github.cinderholt.meridian.ElectionListener;
 import io.github.cinderholt.meridian.Elector;
 import io.github.cinderholt.meridian.ElectorConfig;
@@ -161,6 +162,11 @@ public final class ConnectedClient implements MeridianClient {
   }
 
   @Override
+  public void addListener(ClientListener listener) {
+    channel.getTelemetry().addListener(listener);
+  }
+
+  @Override
   public void close() {
     try {
       scheduler.callLocked(this::startClose).awaitUninterruptibly();
@@ -172,6 +178,7 @@ public final class ConnectedClient implements MeridianClient {
             state.finishClose();
             scheduler.releaseThreads();
           });
+      channel.getTelemetry().close();
     }
   }
 

@@ -21,6 +21,10 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   private final ClientSession session;
   private final LockNames names;
   private final boolean waitForAvailability;
+
+  /** Null without a listener. */
+  private final Observation observation;
+
   private HeldGrant grant;
   private boolean wasQueued;
   private long restartUntil = Long.MAX_VALUE;
@@ -28,12 +32,14 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   /** Set while a restart cancels the transmissions there, which may hold the lock. */
   private NamespaceSession endedSession;
 
-  Acquisition(ClientSession session, LockNames names, CallOptions options) {
+  Acquisition(
+      ClientSession session, LockNames names, CallOptions options, Observation observation) {
     super(
         session.getNamespaceSession(names.namespace()),
         names.createRequest(Operation.OPERATION_ACQUIRE));
     this.session = session;
     this.names = names;
+    this.observation = observation;
     waitForAvailability = options.waitForAvailability();
     request.setShared(options.shared()).setPermits(options.permits());
   }
@@ -57,7 +63,10 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   void acceptGrant(Response granted) {
     finish();
     leaveNamespaceSession();
-    grant = new HeldGrant(namespaceSession, names, request, granted);
+    grant = new HeldGrant(namespaceSession, names, request, granted, observation);
+    if (observation != null) {
+      observation.reportGrant(granted.getToken());
+    }
     outcome.succeed(grant);
   }
 
@@ -199,6 +208,9 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     leaveNamespaceSession();
     if (needsCancel) {
       new Cleanup(namespaceSession, createCancellation()).start();
+    }
+    if (observation != null) {
+      observation.reportFailure(error);
     }
     outcome.settle(error);
   }

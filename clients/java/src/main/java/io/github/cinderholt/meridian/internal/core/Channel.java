@@ -46,6 +46,7 @@ public final class Channel {
   final Map<String, Set<Call>> suspendedCalls = new HashMap<>();
 
   private final Scheduler scheduler = new Scheduler();
+  private final Telemetry telemetry = new Telemetry();
   private final List<Listener> listeners = new ArrayList<>();
   private final Map<Long, Transmission> transmissions = new HashMap<>();
   private Consumer<Request> writer;
@@ -61,6 +62,10 @@ public final class Channel {
     return scheduler;
   }
 
+  public Telemetry getTelemetry() {
+    return telemetry;
+  }
+
   public void addListener(Listener listener) {
     listeners.add(listener);
   }
@@ -71,6 +76,7 @@ public final class Channel {
 
   /** {@code processName} is null unless the connection is to a host agent. */
   public void setConnected(Consumer<Request> writer, ProcessName processName, Response pong) {
+    telemetry.reportReconnection(); // The first connection precedes any listener.
     positionSource = pong;
     transmissions.clear();
     this.writer = writer;

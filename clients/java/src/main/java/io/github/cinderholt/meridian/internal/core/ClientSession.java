@@ -50,13 +50,13 @@ public final class ClientSession implements Session {
   @Override
   public Optional<Grant> tryAcquire(List<String> paths, CallOptions options)
       throws InterruptedException {
-    return scheduler.callLocked(() -> startAttempt(paths, options)).await();
+    return startAttempt(paths, options).await();
   }
 
   @Override
   public CompletableFuture<Optional<Grant>> tryAcquireAsync(
       List<String> paths, CallOptions options) {
-    return scheduler.callLocked(() -> startAttempt(paths, options)).toFuture();
+    return startAttempt(paths, options).toFuture();
   }
 
   @Override
@@ -82,11 +82,31 @@ public final class ClientSession implements Session {
     return startAcquisition(List.of(path), true, Arguments.copyValue(value), options);
   }
 
-  /** Takes the mutex. The result's value is a {@link HeldGrant}. */
-  public Outcome<Grant> startAcquisition(
+  /** Starts an elector's acquisition. The result's value is a {@link HeldGrant}. */
+  public Outcome<Grant> startElection(String path, ByteString value) {
+    CallOptions options = CallOptions.DEFAULT.withWaitForAvailability();
+    return startAcquisition(List.of(path), true, value, options, createObservation(false));
+  }
+
+  private Observation createObservation(boolean capturesContext) {
+    return client.getChannel().getTelemetry().createObservation(capturesContext);
+  }
+
+  /** The caller must not hold the mutex. */
+  private Outcome<Grant> startAcquisition(
       List<String> paths, boolean wait, ByteString value, CallOptions options) {
+    return startAcquisition(paths, wait, value, options, createObservation(true));
+  }
+
+  /** Takes the mutex. */
+  private Outcome<Grant> startAcquisition(
+      List<String> paths,
+      boolean wait,
+      ByteString value,
+      CallOptions options,
+      Observation observation) {
     if (options.timeout() != null && options.timeout().compareTo(Duration.ZERO) <= 0) {
-      return scheduler.callLocked(() -> startWithoutWait(paths, wait, value, options));
+      return scheduler.callLocked(() -> startWithoutWait(paths, wait, value, options, observation));
     }
     LockNames names = LockNames.parsePaths(paths);
     Arguments.check(
@@ -97,7 +117,10 @@ public final class ClientSession implements Session {
     return scheduler.callLocked(
         () -> {
           client.checkAdmission();
-          return new Acquisition(this, names, options)
+          if (observation != null) {
+            observation.start(names.namespace(), paths);
+          }
+          return new Acquisition(this, names, options, observation)
               .start(wait, value, minHoldMs)
               .limitTime(options.timeout());
         });
@@ -185,10 +208,14 @@ public final class ClientSession implements Session {
 
   /** Makes one attempt, because no response could arrive within the timeout of {@code options}. */
   private Outcome<Grant> startWithoutWait(
-      List<String> paths, boolean wait, ByteString value, CallOptions options) {
+      List<String> paths,
+      boolean wait,
+      ByteString value,
+      CallOptions options,
+      Observation observation) {
     CallOptions attemptOptions =
         new CallOptions(null, false, options.minHold(), options.shared(), options.permits());
-    Outcome<Grant> attempt = startAcquisition(paths, false, value, attemptOptions);
+    Outcome<Grant> attempt = startAcquisition(paths, false, value, attemptOptions, observation);
     Outcome<Grant> result = new Outcome<>(scheduler, attempt::withdraw);
     attempt.addListener(
         (grant, error) -> {
@@ -205,7 +232,12 @@ public final class ClientSession implements Session {
   }
 
   private Outcome<Optional<Grant>> startAttempt(List<String> paths, CallOptions options) {
-    Outcome<Grant> acquisition = startAcquisition(paths, false, ByteString.EMPTY, options);
+    Observation observation = createObservation(true);
+    return scheduler.callLocked(
+        () -> toOptional(startAcquisition(paths, false, ByteString.EMPTY, options, observation)));
+  }
+
+  private Outcome<Optional<Grant>> toOptional(Outcome<Grant> acquisition) {
     Outcome<Optional<Grant>> result = new Outcome<>(scheduler, acquisition::withdraw);
     acquisition.addListener(
         (grant, error) -> {

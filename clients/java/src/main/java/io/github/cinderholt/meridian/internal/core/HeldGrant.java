@@ -31,6 +31,9 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   private final int slot;
   private final Outcome<MeridianException> ended;
 
+  /** Null without a listener. */
+  private final Observation observation;
+
   /** Only the first is ever sent, so the retry of an older value cannot overwrite a newer one. */
   private final Queue<Proclamation> proclamations = new ArrayDeque<>(0);
 
@@ -46,7 +49,9 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
       NamespaceSession namespaceSession,
       LockNames names,
       Request.Builder acquisition,
-      Response granted) {
+      Response granted,
+      Observation observation) {
+    this.observation = observation;
     this.namespaceSession = namespaceSession;
     this.names = names;
     token = granted.getToken();
@@ -126,6 +131,21 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
    */
   public void setStopTimeout(Duration timeout) {
     scheduler.runLocked(() -> stopTimeout = timeout);
+  }
+
+  /**
+   * Tells the client's listeners of a loss that leaves the grant valid, because an elector or an
+   * adapter has ended the work. Takes the mutex.
+   */
+  public void reportLoss(MeridianException cause, boolean isAtDeadline) {
+    if (observation != null) {
+      scheduler.runLocked(
+          () -> {
+            if (checkValidity() == null) {
+              observation.reportEnd(cause, isAtDeadline);
+            }
+          });
+    }
   }
 
   /** Calls {@code listener} under the mutex. */
@@ -257,6 +277,9 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
     endCause = cause;
     while (!proclamations.isEmpty()) {
       proclamations.remove().complete(cause);
+    }
+    if (observation != null) {
+      observation.reportEnd(cause, namespaceSession.getRemainingMs() == 0);
     }
     ended.succeed(cause);
     namespaceSession.dependents.remove(this);

@@ -135,6 +135,7 @@ final class Renewer implements Channel.Listener {
   }
 
   private void sendDueRenewals() {
+    dueByNamespace.forEach(channel.getTelemetry()::reportRenewal);
     for (List<NamespaceSession> due : dueByNamespace.values()) {
       for (int start = 0; start < due.size(); start += MAX_SESSIONS_PER_RENEWAL) {
         sendRenewal(due.subList(start, Math.min(due.size(), start + MAX_SESSIONS_PER_RENEWAL)));

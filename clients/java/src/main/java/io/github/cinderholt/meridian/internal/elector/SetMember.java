@@ -1,6 +1,5 @@
 package io.github.cinderholt.meridian.internal.elector;
 
-import io.github.cinderholt.meridian.CallOptions;
 import io.github.cinderholt.meridian.Campaign;
 import io.github.cinderholt.meridian.ElectionListener;
 import io.github.cinderholt.meridian.Elector;
@@ -191,9 +190,7 @@ public final class SetMember implements Elector {
   }
 
   Outcome<Grant> acquireElection(String election) {
-    List<String> paths = List.of(config.setPath() + "/" + election);
-    return session.startAcquisition(
-        paths, true, config.value(), CallOptions.DEFAULT.withWaitForAvailability());
+    return session.startElection(config.setPath() + "/" + election, config.value());
   }
 
   void handleAcquisitionFailure(MeridianException error) {

@@ -21,6 +21,7 @@ final class Term implements Lease {
 
   void revoke(MeridianException cause) {
     revocation = cause;
+    grant.reportLoss(cause, false);
   }
 
   @Override

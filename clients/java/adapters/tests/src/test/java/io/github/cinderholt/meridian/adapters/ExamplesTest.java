@@ -18,7 +18,7 @@ class ExamplesTest extends ServerFixture {
   private static final Pattern PROGRAM = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
 
   @ParameterizedTest
-  @ValueSource(strings = {"java-lock.md", "spring-integration.md", "shedlock.md"})
+  @ValueSource(strings = {"java-lock.md", "spring-integration.md", "shedlock.md", "telemetry.md"})
   void examplePrintsAToken(String page, @TempDir Path directory) throws Exception {
     Matcher program = PROGRAM.matcher(Files.readString(Path.of("../../../../docs/using", page)));
     assertTrue(program.find());

@@ -11,12 +11,14 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A client whose connections to the server pass a TCP proxy. A cut delays all data silently. */
 final class Proxy implements AutoCloseable {
   final MeridianClient client;
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final Set<Socket> acceptedSockets = ConcurrentHashMap.newKeySet();
   private volatile boolean isCut;
 
   Proxy() throws IOException, InterruptedException {
@@ -27,6 +29,12 @@ final class Proxy implements AutoCloseable {
 
   void setCut(boolean value) {
     isCut = value;
+  }
+
+  void dropConnections() throws IOException {
+    for (Socket socket : acceptedSockets) {
+      socket.close();
+    }
   }
 
   @Override
@@ -45,6 +53,7 @@ final class Proxy implements AutoCloseable {
     int port = Integer.parseInt(ServerFixture.ENDPOINT.split(":")[1]);
     while (true) {
       Socket accepted = listener.accept();
+      acceptedSockets.add(accepted);
       Socket dialed = new Socket(InetAddress.getLoopbackAddress(), port);
       ServerFixture.startThread(() -> copyData(accepted, dialed));
       ServerFixture.startThread(() -> copyData(dialed, accepted));

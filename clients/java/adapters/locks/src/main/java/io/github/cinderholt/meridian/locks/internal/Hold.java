@@ -4,6 +4,7 @@ import io.github.cinderholt.meridian.Grant;
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.fence.Claim;
+import io.github.cinderholt.meridian.internal.core.HeldGrant;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -76,7 +77,11 @@ public final class Hold {
     if (stopCause.get() == null && grant.getRemaining().compareTo(stopTimeout) <= 0) {
       String format = "the grant of %s has ended, or has less than stopTimeout (%d ms) remaining";
       String detail = format.formatted(grant.getPath(), stopTimeout.toMillis());
-      stop(new MeridianException(Code.LOCK_LOST, detail));
+      MeridianException loss = new MeridianException(Code.LOCK_LOST, detail);
+      if (grant instanceof HeldGrant held) {
+        held.reportLoss(loss, true); // The interrupted thread's unlock would count as a release.
+      }
+      stop(loss);
     }
     MeridianException cause = stopCause.get();
     if (cause == null) {
