@@ -27,12 +27,15 @@ from meridian.errors import (
     StaleTokenError,
     UnavailableError,
 )
+from meridian.events import ClientEvent, ClientListener
 
 __all__ = [
     "Campaign",
     "Candidacy",
     "Claim",
     "Client",
+    "ClientEvent",
+    "ClientListener",
     "ClosedError",
     "Config",
     "ElectionListener",

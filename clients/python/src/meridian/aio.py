@@ -20,6 +20,7 @@ from meridian._link.link import Link
 from meridian._wire import MAX_TOKEN, Mode, check_range, parse_mode, parse_path
 from meridian.config import Config
 from meridian.errors import ClosedError, UnavailableError
+from meridian.events import ClientListener
 
 __all__ = ["Client", "Elector", "Grant", "Leadership", "Session", "Watch"]
 
@@ -73,6 +74,15 @@ class Client:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    def add_listener(self, listener: ClientListener) -> None:
+        """Makes listener receive the client's events, except those of acquisitions that have already started.
+
+        It runs on its own thread, shortly after each event, in a copy of the acquisition's contextvars. It may block or
+        raise without affecting the client, and its first exception is logged. close waits up to 1 s more for it.
+        """
+        self._state.check_open()
+        self._state.channel.telemetry.add_listener(listener)
 
     def create_session(self, *, ttl: float = DEFAULT_TTL, label: str = "", release_on_exit: bool = False) -> Session:
         """Returns a session, which sends nothing until its first acquisition.
@@ -246,6 +256,7 @@ class Client:
             self._link.close()
             for elector in self._electors:
                 elector.abandon_session(_CLOSE_TIMEOUT)
+            await state.channel.telemetry.close()
 
     async def _run_read(
         self, request: wire.Request, path: str, timeout: float | None, wait_for_availability: bool

@@ -23,6 +23,7 @@ from meridian._elector.elector import CampaignCallback
 from meridian._wire import parse_mode
 from meridian.config import Config
 from meridian.errors import ClosedError
+from meridian.events import ClientListener
 
 
 class Watch(Generic[Item]):
@@ -86,6 +87,14 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def add_listener(self, listener: ClientListener) -> None:
+        """Makes listener receive the client's events, except those of acquisitions that have already started.
+
+        It runs on its own thread, shortly after each event, in a copy of the acquisition's contextvars. It may block or
+        raise without affecting the client, and its first exception is logged. close waits up to 1 s more for it.
+        """
+        self._thread.run_function(partial(self._client.add_listener, listener))
 
     def create_session(self, *, ttl: float = DEFAULT_TTL, label: str = "", release_on_exit: bool = False) -> Session:
         """Returns a session, which sends nothing until its first acquisition.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import queue
 import sys
 import threading
@@ -60,13 +61,14 @@ class LoopThread:
         """Awaits start() on the loop. After a KeyboardInterrupt it is canceled, or discard gets its result."""
         finished: queue.SimpleQueue[asyncio.Task[Result] | None] = queue.SimpleQueue()
         task: asyncio.Task[Result] | None = None
+        context = contextvars.copy_context()  # It has the caller's span, for the client's listeners.
 
         async def run_call() -> Result:
             return await start()
 
         def start_task() -> None:
             nonlocal task
-            self._tasks.add(task := asyncio.create_task(run_call()))
+            self._tasks.add(task := asyncio.create_task(run_call(), context=context))
             task.add_done_callback(finish_task)
 
         def finish_task(done: asyncio.Task[Result]) -> None:

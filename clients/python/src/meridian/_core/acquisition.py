@@ -8,6 +8,7 @@ from meridian._core.call import UNAVAILABLE_TIMEOUT, settle_future
 from meridian._core.command import Cleanup, Command
 from meridian._core.grant import Grant
 from meridian._core.namespace_session import NamespaceSession
+from meridian._core.telemetry import Observation
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import EXCLUSIVE, LockNames, Mode, create_response_error
 from meridian.errors import ClosedError, MeridianError, NotHeldError, ResourceExhaustedError, UnavailableError
@@ -38,6 +39,7 @@ class Acquisition(Command):
         self._result: asyncio.Future[Grant] = self.channel.loop.create_future()
         self._get_namespace_session, self._wait_for_availability = get_namespace_session, wait_for_availability
         self._grant: Grant | None = None
+        self._observation = Observation(queues, names) if (queues := self.channel.telemetry.queues) else None
         self._was_queued = False
         self._first_expiry_at: float | None = None
         self._ended_session: NamespaceSession | None = None
@@ -66,7 +68,11 @@ class Acquisition(Command):
         """Requires a confirmed namespace session whose deadline was just checked."""
         self.finish()
         self._leave_namespace_session()
-        self._grant = Grant(self.namespace_session, self._names, granted.token, self._mode, granted.slot)
+        self._grant = Grant(
+            self.namespace_session, self._names, granted.token, self._mode, granted.slot, self._observation
+        )
+        if self._observation:
+            self._observation.report_grant(granted.token)
         if not self._result.cancelled():
             self._result.set_result(self._grant)
 
@@ -163,6 +169,8 @@ class Acquisition(Command):
         """needs_cancel says that the server may have queued or granted the acquisition."""
         self.finish()
         self._leave_namespace_session()
+        if self._observation:
+            self._observation.report_failure(error)
         settle_future(self._result, error)
         if needs_cancel:
             Cleanup(self.namespace_session, self._create_request(wire.OPERATION_CANCEL)).start()

@@ -1,13 +1,16 @@
 """Request IDs, and the matching of responses to requests."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from typing import Protocol
 
 from meridian._clock import read_clock
+from meridian._core.telemetry import Telemetry
 from meridian._fork import ForkDetector
 from meridian._generated import wire_pb2 as wire
 from meridian.errors import MeridianError, ResourceExhaustedError, UnavailableError
+from meridian.events import ClientEvent
 
 PING_ID = 1
 """The ID of every PING. Other requests have higher IDs."""
@@ -36,6 +39,7 @@ class Channel:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
         self.fork_detector = ForkDetector()
+        self.telemetry = Telemetry()
         self.calls: dict[UnfinishedCall, None] = {}
         """An ordered set of the calls to send again on each new connection."""
         self.suspended_calls: dict[str, dict[UnfinishedCall, None]] = {}
@@ -57,6 +61,7 @@ class Channel:
     def set_connected(
         self, write_request: Callable[[wire.Request], None], process: wire.ProcessName | None, pong: wire.Response
     ) -> None:
+        self.telemetry.post_event(ClientEvent("reconnection", time.time()))  # No listener precedes the first.
         self.directory_position = (pong.directory_log_id, pong.directory_index)
         self._transmissions.clear()
         self._write_request, self.process_name = write_request, process

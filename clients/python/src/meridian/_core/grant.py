@@ -9,6 +9,7 @@ from typing import Self
 from meridian._core.call import settle_future
 from meridian._core.command import Cleanup, Command
 from meridian._core.namespace_session import NamespaceSession
+from meridian._core.telemetry import Observation
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import EXCLUSIVE, MAX_LABEL_SIZE, LockNames, Mode, check_text, create_response_error, encode_value
 from meridian.errors import FailedPreconditionError, LockLostError, MeridianError, NotHeldError, ResourceExhaustedError
@@ -45,7 +46,13 @@ class Grant:
     """
 
     def __init__(
-        self, namespace_session: NamespaceSession, names: LockNames, token: int, mode: Mode = EXCLUSIVE, slot: int = 0
+        self,
+        namespace_session: NamespaceSession,
+        names: LockNames,
+        token: int,
+        mode: Mode = EXCLUSIVE,
+        slot: int = 0,
+        observation: Observation | None = None,
     ) -> None:
         self.token = token
         """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
@@ -55,7 +62,7 @@ class Grant:
         """The lock's number of permits, or 0 if the grant is no permit."""
         self.slot = slot
         """A permit's slot, from 0, which no other valid grant of the lock has. Otherwise 0."""
-        self._namespace_session, self._names = namespace_session, names
+        self._namespace_session, self._names, self._observation = namespace_session, names, observation
         self._end_cause: MeridianError | None = None
         self._ended: asyncio.Future[MeridianError] = namespace_session.channel.loop.create_future()
         self._release: asyncio.Future[None] | None = None
@@ -167,5 +174,11 @@ class Grant:
         while self._proclamations:
             self._proclamations.popleft().complete(cause)
         self._ended.set_result(cause)
+        self._report_end(cause)
+
+    def _report_end(self, cause: MeridianError) -> None:
+        """Tells the client's listeners, once. An elector calls it before the release of a revoked grant."""
+        if self._observation:
+            self._observation.report_end(cause, is_past_deadline=self._namespace_session.deadline.get_remaining() == 0)
 
     handle_namespace_session_end = handle_session_close = _end

@@ -1,6 +1,7 @@
 """Batched renewals."""
 
 import math
+import time
 from collections import defaultdict
 
 from meridian._clock import add_jitter, read_clock
@@ -8,6 +9,7 @@ from meridian._core.channel import Channel
 from meridian._core.namespace_session import NamespaceSession, RenewalSchedule
 from meridian._generated import wire_pb2 as wire
 from meridian.errors import LockLostError, MeridianError
+from meridian.events import ClientEvent
 
 MAX_SESSIONS_PER_RENEWAL = 8192
 BATCH_WINDOW = 0.002
@@ -66,6 +68,9 @@ class Renewer:
 
     def _send_due_renewals(self) -> None:
         for namespace, due in self._due_by_namespace.items():
+            if self._channel.telemetry.queues:
+                lowest_remaining = min(namespace_session.deadline.get_remaining() for namespace_session in due)
+                self._channel.telemetry.post_event(ClientEvent("renewal", time.time(), lowest_remaining, namespace))
             for start in range(0, len(due), MAX_SESSIONS_PER_RENEWAL):
                 self._send_renewal(namespace, due[start : start + MAX_SESSIONS_PER_RENEWAL])
         self._due_by_namespace.clear()

@@ -68,6 +68,7 @@ class CampaignState:
         """Ends the term at once, and releases the grant at the last deadline that the application can have read."""
         if self.grant and not self.revocation:
             self.revocation = cause
+            self.grant._report_end(cause)
             self.revocation_deadline = self._loop.create_future()
             self.revocation_deadline.add_done_callback(lambda _: self._start_release())
             self._loop.call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.revocation_deadline.set_result, None)
