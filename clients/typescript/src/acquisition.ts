@@ -4,6 +4,7 @@ import { runCleanup } from "./cleanup.js";
 import { addJitter, readClock } from "./clock.js";
 import { createResponseError, MeridianError } from "./errors.js";
 import { Grant } from "./grant.js";
+import type { Observation } from "./telemetry.js";
 import type { LockNames, Mode } from "./validate.js";
 import { Operation, type Response, Status } from "./wire.js";
 
@@ -15,6 +16,7 @@ export interface AcquisitionOptions extends CallOptions {
   minHoldMs: number;
   mode: Mode;
   value: Uint8Array | undefined;
+  observation?: Observation | undefined;
   /** Returns the session's current namespace session for the namespace, or throws CLOSED or the signal's reason. */
   getNamespaceSession(): NamespaceSession;
   resolve(grant: Grant): void;
@@ -49,14 +51,16 @@ export class Acquisition implements Dependent, Waiter {
   /** Requires a confirmed namespace session whose deadline was just checked. */
   acceptGrant({ token, slot }: Response): void {
     this.#unbindNamespaceSession();
-    this.options.resolve(new Grant(this.#namespaceSession, this.options.names, token, this.options.mode, slot));
+    const { names, mode, observation } = this.options;
+    observation?.reportGrant(token);
+    this.options.resolve(new Grant(this.#namespaceSession, names, token, mode, slot, observation));
   }
 
   handleNamespaceSessionEnd(): void {
     this.#unbindNamespaceSession();
     if (this.#namespaceSession.isPastDeadline && !this.#handleExpiry()) {
       const detail = "the namespace's owner repeatedly did not answer within the session's TTL";
-      this.options.reject(new MeridianError("UNAVAILABLE", detail));
+      this.#fail(new MeridianError("UNAVAILABLE", detail));
       return;
     }
     const isQueued = this.#wasQueued && this.#namespaceSession.incarnation !== 0n;
@@ -66,7 +70,7 @@ export class Acquisition implements Dependent, Waiter {
       this.#bindNamespaceSession();
       this.#call.scheduleRetry();
     } catch (error) {
-      this.options.reject(error); // The abort listener of a lost grant has closed the session.
+      this.#fail(error); // The abort listener of a lost grant has closed the session.
     }
   }
 
@@ -142,10 +146,17 @@ export class Acquisition implements Dependent, Waiter {
     }
   }
 
+  #fail(reason: unknown): void {
+    const { observation, signal } = this.options;
+    // An abort's reason can be another call's MeridianError.
+    observation?.reportFailure(reason === signal?.reason ? undefined : reason);
+    this.options.reject(reason);
+  }
+
   /** needsCancel says that the server may have queued or granted the acquisition. */
   #abandon(reason: unknown, needsCancel: boolean): void {
     this.#unbindNamespaceSession();
-    this.options.reject(reason);
+    this.#fail(reason);
     if (!needsCancel) return;
     const { names, acquireId } = this.options;
     // The caller already has a result, and the cleanup retries by itself.

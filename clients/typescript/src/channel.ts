@@ -10,6 +10,7 @@ import { MeridianError } from "./errors.js";
 import type { PassOptions } from "./pass.js";
 import { readHostId, readProcessName } from "./process.js";
 import { StandbyKeeper } from "./standby.js";
+import { createEvent, Telemetry } from "./telemetry.js";
 import { Event, Operation, type RequestFields, type Response } from "./wire.js";
 
 const MIN_REDIAL_DELAY_MS = 20;
@@ -33,6 +34,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   readonly suspendedCalls = new Map<string, Set<{ transmit(): void }>>();
   /** Names this process while the connection is to a host agent. */
   processName: RequestFields["process"];
+  readonly telemetry = new Telemetry();
   readonly #lifetime = new AbortController();
   readonly #transmissions = new Map<bigint, { handler: ResponseHandler; sentAt: number }>();
   readonly #dialer: Dialer;
@@ -142,6 +144,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
       void this.#dialUntilConnected(this.#lifetime.signal);
     });
     for (const call of this.calls) call.transmit();
+    this.telemetry.postEvent(createEvent("reconnection")); // The first connection precedes any listener.
     this.emit("connect");
   }
 

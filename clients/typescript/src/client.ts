@@ -5,6 +5,7 @@ import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
 import { parseEndpoint, readConfigFromEnvironment } from "./config.js";
 import { Elector, type ElectorOptions } from "./elector.js";
 import { MeridianError } from "./errors.js";
+import type { ClientListener } from "./events.js";
 import { followHistory, type HistoryOptions, type HistoryRecord, type HistoryUpdate, listHistory } from "./history.js";
 import { Query, type Reply } from "./query.js";
 import { Renewer } from "./renewer.js";
@@ -63,6 +64,14 @@ export class Client {
     const channel = new Channel({ ...config, endpoints: [...config.endpoints], tls: structuredClone(config.tls) });
     await channel.connect(options);
     return new Client(channel);
+  }
+
+  /**
+   * Makes listener receive the client's events, except those of acquisitions that have already started. close waits up
+   * to 1 s more for it to handle the remaining ones.
+   */
+  addListener(listener: ClientListener): void {
+    this.channel.telemetry.addListener(listener);
   }
 
   /** Returns a session, which sends nothing until its first acquisition. */
@@ -216,6 +225,7 @@ export class Client {
       clearTimeout(timer);
       for (const namespaceSession of this.#renewer.namespaceSessions.values()) namespaceSession.end(cause);
       this.channel.close();
+      if (this.channel.telemetry.hasListener) await this.channel.telemetry.waitUntilDrained();
     }
   }
 

@@ -3,6 +3,7 @@ import type { Call } from "./call.js";
 import { runCleanup } from "./cleanup.js";
 import { createResponseError, MeridianError } from "./errors.js";
 import { addDeadlineCheck } from "./signal.js";
+import type { Observation } from "./telemetry.js";
 import { checkLabel, encodeValue, type LockNames, type Mode } from "./validate.js";
 import { Operation, Status } from "./wire.js";
 
@@ -35,6 +36,7 @@ export class Grant {
     mode: Mode = { shared: false, permits: 0 },
     /** A permit's slot, from 0, which no other valid grant of the lock has. Otherwise 0. */
     readonly slot = 0,
+    private readonly observation?: Observation,
   ) {
     this.shared = mode.shared;
     this.permits = mode.permits;
@@ -151,6 +153,7 @@ export class Grant {
     this.#endCause = cause;
     this.namespaceSession.dependents.delete(this.#dependent);
     while (this.#proclamations.length > 0) this.#finishProclamation(cause);
+    this.observation?.reportEnd(cause, this.namespaceSession.isPastDeadline);
     this.#controller?.abort(cause);
   }
 }

@@ -5,6 +5,7 @@ export { Client, type PermitValidity } from "./client.js";
 export { type Config, readConfigFromEnvironment, type TlsFiles } from "./config.js";
 export type { Elector, ElectorOptions } from "./elector.js";
 export { type ErrorCode, MeridianError } from "./errors.js";
+export type { ClientEvent, ClientListener } from "./events.js";
 export type { Grant } from "./grant.js";
 export { EndCause, GapCause, type HistoryOptions, type HistoryRecord, type HistoryUpdate } from "./history.js";
 export type { AcquireOptions, Session, SessionOptions } from "./session.js";

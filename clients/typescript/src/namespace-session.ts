@@ -88,6 +88,10 @@ export class NamespaceSession {
     return this.#endsAt <= readClock();
   }
 
+  get remainingMs(): number {
+    return Math.max(0, this.#endsAt - readClock());
+  }
+
   /** Reads the clock, and ends the namespace session if no time is left. Returns 0 if it has ended. */
   checkDeadline(): number {
     const remainingMs = this.#endsAt - readClock();

@@ -2,6 +2,7 @@ import type { NamespaceSession } from "./namespace-session.js";
 import type { Channel } from "./channel.js";
 import { addJitter } from "./clock.js";
 import { MeridianError } from "./errors.js";
+import { createEvent } from "./telemetry.js";
 import { Event, Operation, type Response, Status } from "./wire.js";
 
 const MAX_SESSIONS_PER_RENEWAL = 8192;
@@ -33,6 +34,10 @@ export class Renewer {
     this.#dueByNamespace.set(namespace, due);
     setTimeout(() => {
       this.#dueByNamespace.delete(namespace);
+      if (this.channel.telemetry.hasListener) {
+        const durationMs = due.reduce((lowestMs, each) => Math.min(lowestMs, each.remainingMs), Infinity);
+        this.channel.telemetry.postEvent(createEvent("renewal", { namespace, durationMs }));
+      }
       while (due.length > 0 && this.channel.isConnected)
         this.#sendRenewal(namespace, due.splice(0, MAX_SESSIONS_PER_RENEWAL));
     }, BATCH_WINDOW_MS);

@@ -134,6 +134,7 @@ export class Session {
         value: value === undefined ? undefined : encodeValue(value),
         acquireId: channel.allocateId(),
         getNamespaceSession: () => this.#getNamespaceSession(names.namespace, options.signal),
+        observation: channel.telemetry.createObservation(names),
         resolve,
         reject,
       }).start();
