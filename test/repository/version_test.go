@@ -22,6 +22,7 @@ func TestPackagesHaveTheChangelogVersion(t *testing.T) {
 		"clients/java/pom.xml":               "\n  <version>%s</version>",
 		"clients/java/adapters/pom.xml":      "\n  <version>%s</version>",
 		"docs/using/java-lock.md":            "meridian-locks:%s",
+		"docs/using/telemetry.md":            "meridian-micrometer:%[1]s` or `meridian-opentelemetry:%[1]s",
 		"docs/using/shedlock.md":             "meridian-shedlock:%s",
 		"docs/using/spring-integration.md":   "meridian-spring-integration:%s",
 		"clients/python/pyproject.toml":      "\nversion = %q",
