@@ -21,6 +21,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The client is a state machine plus a thin driver](client-core-and-driver.md)
 - [The cost of renewals and sparse requests, and the tail at peak](client-cost-and-tail.md)
 - [Datagrams between clients and gateways](client-datagrams.md)
+- [Client metrics and traces](client-telemetry.md)
 - [What the client does when an outcome is unknown](client-uncertain-outcomes.md)
 - [Ending a command before its lock's deadline](command-supervision.md)
 - [Shortening the commit cycle](commit-cycle.md)
