@@ -41,6 +41,22 @@ At 3, one more run showed no clear difference from the feedback: 115,000 to 136,
 
 A pass with a backlog now ends after 125 µs of measured apply time, instead of 16 KiB. On the simulator's slow leader, a pass had applied a whole window, and `local-client-in-remote-overload` failed in 1 of 40 seeds. It passes 60 now.
 
+## On 32 cores
+
+The same sweep in the full `overload`, in one quiet run with two or three intervals each. The capacity was 913,000 operations/s, the neighbor's normal p99 4.35 ms, and the RSS grew 1.95 times.
+That build also kept socket writes off a saturated replica's thread, and shed after 80 ms. All rows but the first add bulk writes only after the apply.
+
+| Window | The flood, thousand operations/s | Neighbor's p50, ms | Its p99 | Rejection p99 |
+|---|---|---|---|---|
+| The feedback | 931, 931, 894 | 5.9, 7.7, 6.7 | 37, 86, 18 | 872, 107, 101 |
+| The same, after the apply | 838, 942, 952 | 6.7, 8.2, 6.1 | 25, 27, 18 | 647, 101, 102 |
+| 2 normal latencies | 695, 718 | 4.0, 4.4 | 20, 15 | 553, 105 |
+| 4 | 913, 972 | 6.4, 6.7 | 31, 17 | 101, 99 |
+| 8 | 957, 1,002 | 7.7, 7.4 | 29, 24 | 238, 109 |
+
+So the kept factor, which was not measured there, should meet the goodput of 80%. **No row keeps the neighbor within twice its p99.** At 2, a sparse batch's p99 at its gateway was 8 to 9 ms, so about half of the neighbor's tail is outside the leader.
+In the intervals with 872 and 647 ms, the generator itself was 465 and 367 ms late. A second run, in which the host withheld 400 s, had 432,000 to 735,000 operations/s of 1,070,000, and p99s of 45 to 188 ms in all variants.
+
 ## Wrong guess
 
 The speed was first a median that moved by a sixteenth per entry. After a sudden slowdown, the window stayed too large for over a second.
@@ -48,7 +64,7 @@ The speed was first a median that moved by a sixteenth per entry. After a sudden
 ## What stands in the way
 
 In a profile of `overload` without the sleep, the process's actors ran for 12.9 s in a flood of 20 s. The apply took 7.0 s, socket writes 2.4 and proposals 1.2, of which the write queue had 0.5. So scheduling itself is cheap.
-The apply is about half of the leader's loop at 1,000 entries a second, and a sparse write waits for one and a half entries there, and for a follower's. Twice the normal p99 needs entries so small that their fixed cost leaves about half of the capacity.
-Both targets together need a cheaper entry, or a leader that applies bulk writes in short slices before it closes their entry. That was not built.
+The apply is about half of the leader's loop at 1,000 entries a second, and a sparse write waits for one and a half entries there, and for a follower's. On 32 cores, the window of two normal latencies already costs a quarter of the goodput, and misses the neighbor's target.
+Both targets together need a cheaper entry, or a leader that applies bulk writes in short slices before it closes their entry. That was not built, and the tail between the client and its gateway was not traced.
 
 The rejections' p99 in those runs followed the generator, which has the lowest priority: over 1 s while it lacked CPU, and mostly 113 to 224 ms with the sleep, where [shedding](releases-in-overload.md) then waited 80 ms. It now waits 60.
