@@ -21,6 +21,9 @@ import (
 // dropped, as the network might have dropped them.
 const maxMailboxLength = 1 << 16
 
+// saturationTime is much longer than a pass of a loop that keeps up with its input.
+const saturationTime = 2 * time.Millisecond
+
 // LoopOptions connects a Loop to its node.
 type LoopOptions struct {
 	Role meridianv1.Role
@@ -66,6 +69,8 @@ type Loop struct {
 	// flushTimer expires at flushAt.
 	flushTimer *time.Timer
 	flushAt    time.Time
+	// busySince is zero, or the start of the first pass since the actor was idle.
+	busySince time.Time
 
 	mutex           sync.Mutex
 	mailbox         []input
@@ -196,6 +201,9 @@ func (l *Loop) runPass() {
 }
 
 func (l *Loop) handleInputs() {
+	if l.busySince.IsZero() {
+		l.busySince = time.Now()
+	}
 	l.mutex.Lock()
 	l.inputs, l.mailbox, l.isPassRequested = l.mailbox, l.inputs[:0], false
 	tickCount := l.options.Ticker.countTicks()
@@ -230,6 +238,8 @@ func (l *Loop) releaseActor() (next *Loop) {
 	defer l.mutex.Unlock()
 	if l.isBusy = len(l.mailbox) > 0 || l.isPassRequested || l.isStopping; l.isBusy {
 		l.handoff <- struct{}{}
+	} else {
+		l.busySince = time.Time{}
 	}
 	return next
 }
@@ -292,12 +302,17 @@ func (l *Loop) RunInBackground(work func() error, done func(error)) {
 	})
 }
 
+// IsSaturated reports whether the actor has not been idle for saturationTime. Its thread then limits its rate, so
+// socket writes belong on another one, although that takes a wake-up. Only the actor's own thread may call it.
+func (l *Loop) IsSaturated() bool { return !l.busySince.IsZero() && time.Since(l.busySince) >= saturationTime }
+
 // Yield implements Environment.
 func (l *Loop) Yield() {
 	l.options.FlushOutput()
 	handOff(l.claimRecipient())
 	// Go queues a woken goroutine behind its waker, and another thread takes about 0.1 ms to steal it.
-	if l.background.hasUnstartedJob() {
+	// But the actor then continues on that thread, with cold caches, which a saturated one cannot afford.
+	if l.background.hasUnstartedJob() && !l.IsSaturated() {
 		runtime.Gosched()
 	}
 }

@@ -249,6 +249,25 @@ func TestYieldReleasesOutputWithinThePass(t *testing.T) {
 	})
 }
 
+func TestLoopIsSaturatedOnlyWhileItsPassesFollowEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := newTestLoop()
+		startLoop(t, loop)
+		var results []bool
+		runLongPass := func() {
+			time.Sleep(saturationTime / 2)
+			results = append(results, loop.IsSaturated())
+		}
+		loop.Post(func() {
+			runLongPass()
+			loop.Post(runLongPass)
+		})
+		time.Sleep(2 * saturationTime)
+		loop.Post(runLongPass)
+		require.Equal(t, []bool{false, true, false}, results)
+	})
+}
+
 func TestEnqueueDoesNotWaitForThePass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, hasReturned := newTestLoop(), make(chan struct{})

@@ -50,9 +50,17 @@ func (s *Server) newRole(kind meridianv1.Role, group string) *role {
 		Role: kind, Group: group, Node: s.node.Name, Config: s.drift.getEffectiveConfig, Logger: logger, Ticker: s.ticker,
 		Fail:        func(err error) { s.handleFailure(r, err) },
 		Send:        func(envelope *peerpb.Envelope) { s.sendEnvelope(r, envelope) },
-		FlushOutput: func() { r.outbox.Flush() },
+		FlushOutput: r.flushOutbox,
 	})
 	return r
+}
+
+func (r *role) flushOutbox() {
+	if r.kind == meridianv1.Role_ROLE_REPLICA && r.loop.IsSaturated() {
+		r.outbox.FlushInBackground()
+	} else {
+		r.outbox.Flush()
+	}
 }
 
 // reportExit tells this node's Raft members that the process of node has probably ended.

@@ -27,6 +27,9 @@ const (
 	// maxInlineSize is the largest queue that its sender writes. On a busy server
 	// the writer goroutine waits longer for a processor than such a write takes.
 	maxInlineSize = 128 << 10
+	// maxInlineSendSize replaces it for a single envelope. A leader's longer appends are then
+	// written to all followers at once, while it applies their entry (journal/leader-thread.md).
+	maxInlineSendSize = 2 << 10
 )
 
 // link sends to one peer on one lane. No goroutine holds two links' mutexes.

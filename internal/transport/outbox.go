@@ -35,9 +35,17 @@ func (o *Outbox) Add(envelope *peerpb.Envelope) {
 // Flush starts the writes, and never blocks. A leader's replies to many gateways
 // are written on another goroutine, while it handles the next entry.
 func (o *Outbox) Flush() {
-	if len(o.links) <= maxInlineLinks {
-		flushQueues(o.links)
-	} else {
+	if len(o.links) > maxInlineLinks {
+		o.FlushInBackground()
+		return
+	}
+	flushQueues(o.links)
+	o.links = o.links[:0]
+}
+
+// FlushInBackground is Flush without a write on the caller's goroutine.
+func (o *Outbox) FlushInBackground() {
+	if len(o.links) > 0 {
 		go flushQueues(slices.Clone(o.links))
 	}
 	o.links = o.links[:0]

@@ -139,7 +139,7 @@ func Start(options Options) (*Transport, error) {
 // Send queues envelope for the node envelope.To, and never blocks. envelope.From
 // must be the local node. The caller must not modify envelope afterwards.
 func (t *Transport) Send(envelope *peerpb.Envelope) {
-	if l := t.enqueueEnvelope(envelope, maxInlineSize); l != nil {
+	if l := t.enqueueEnvelope(envelope, maxInlineSendSize); l != nil {
 		l.flushQueue()
 	}
 }
