@@ -22,3 +22,12 @@ The machine was busy, so the compared builds ran at once on one CPU, and the fig
 | A slab's page is a pointer to an array, indexed without a nil check | | 439 | | 647 |
 
 [An earlier entry](pipelined-throughput.md) rejected such a decoder as too small a gain. This one also serves the gateways, and passes the rest of a message to the generated code, with which a fuzz test compares it.
+
+| Not kept | Result |
+|---|---|
+| Encoding a varint without a branch | 357 and 553 ns against 357 and 548 |
+| A prefetch window of 64 requests | 350 and 543 in that series |
+| Testing a response's other fields one word at a time | 350 and 465 against 347 and 464 |
+| Huge pages | In a C program over 128 MiB, a prefetched miss took 12 ns instead of 14 to 15, and a dependent one 177 instead of 212. Go offers no setting for them |
+
+[The end-to-end figures](leader-thread.md) include other changes.

@@ -304,7 +304,9 @@ func (l *Loop) RunInBackground(work func() error, done func(error)) {
 
 // IsSaturated reports whether the actor has not been idle for saturationTime. Its thread then limits its rate, so
 // socket writes belong on another one, although that takes a wake-up. Only the actor's own thread may call it.
-func (l *Loop) IsSaturated() bool { return !l.busySince.IsZero() && time.Since(l.busySince) >= saturationTime }
+func (l *Loop) IsSaturated() bool {
+	return !l.busySince.IsZero() && time.Since(l.busySince) >= saturationTime
+}
 
 // Yield implements Environment.
 func (l *Loop) Yield() {
