@@ -68,6 +68,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Machine IDs and keys in a pod](kubernetes-machine-ids.md)
 - [Packaging: Kubernetes, systemd and the test server](kubernetes.md)
 - [Choosing a leader under load](leader-choice.md)
+- [What a replica's thread should not do](leader-thread.md)
 - [Lease acceptors](lease-acceptors.md)
 - [The cost of an idle cluster and of light traffic](light-load.md)
 - [Known issues that became limits of the fault model](limits-without-a-fix.md)
