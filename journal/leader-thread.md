@@ -56,6 +56,31 @@ to 617, 410 and 602. But the other threads then waited longer: the median acquir
 | No zeroing | In that test, a sync that extends its file took 424 to 455 µs instead of 164 to 197 |
 | Followers that apply later, or on another thread | A finished write waits 42 µs for a follower's thread, with a p99 of 0.4 ms |
 
+## Against 0.6.0
+
+A last series, with a profile that was recorded on these changes.
+
+| One namespace, two runs in each of three rounds | Thousand operations/s | Mean against 0.6.0 |
+|---|---|---|
+| 0.6.0 | 1,398; 1,547; 1,568; 1,564; 1,390; 1,443 | |
+| **As kept** | 1,520; 1,819; 1,765; 1,806; 1,690; 1,874 | 1.18 |
+| A saturated replica is locked to its thread | 1,604; 1,850; 1,827; 1,912; 1,568; 1,942 | 1.20 |
+| `maxFullEntrySize` is 384 KiB instead of 128 | 1,845; 1,886; 1,927; 1,845; 1,769; 2,046 | 1.27 |
+| Both | 1,740; 1,902; 1,915; 2,007; 1,977; 1,987 | 1.29 |
+
+**The goal of 1.3 is missed.** The lock's gain is within the noise. Larger entries are not kept, because a sparse write can wait for one, and their cost in overload and with several groups was not measured.
+
+| `hot-peak`, pairs with 49, 23 and 9 s withheld | As kept | 0.6.0 |
+|---|---|---|
+| p50, ms | 3.56, 2.90, 2.62 | 5.12, 5.39, 4.87 |
+| p99, ms | 10.4, 6.5, 6.0 | 12.3, 14.2, 20.6 |
+| p99.9, ms | 15.3, 15.1, 9.5 | 23.6, 19.0, 128 |
+| Server cores | 7.6, 7.9, 7.8 | 8.3, 8.3, 8.3 |
+| Greatest RSS, MiB | 364, 373, 388 | 283, 285, 276 |
+
+Two pairs meet the goals for the p50 and the p99, but 0.6.0 was slower here than in its earlier quiet runs, with 4.5 to 4.7 and 10.3 to 11.1 ms. Against those, the ratios are about 0.6.
+The kept profile is a later one. In [the replays](cheaper-apply.md) it took 304 and 539 ns per request, against 317 and 562 with the previous profile.
+
 ## Memory
 
 With 400,000 locks a replica has 122 to 125 MiB, against 117 to 120 in 0.6.0. The rise in `hot-peak` is the gateways' [standby connections](client-datagrams.md): in one heap profile at the full size, connections were over half of 110 MB,
