@@ -56,7 +56,7 @@ func (t *Table) describeRetention(state *meridianv1.LockState, head lockstore.Lo
 	for index := range t.IterateGrants(head) {
 		if endAge := t.GetHold(index).EndAge; endAge != 0 && t.current.records.IsRetained(index) {
 			remainder := t.getTimeAtAge(endAge).Sub(t.getContext().Now)
-			state.RetainedToken, state.RetainedMs = int64(t.Locks.Get(index).Token), clock.ToMilliseconds(max(remainder, 0))
+			state.RetainedToken, state.RetainedMs = int64(t.Locks.Get(index).Token), clock.ToMilliseconds(max(remainder, 0)+retentionEndDelay)
 			return
 		}
 	}

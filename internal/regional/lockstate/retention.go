@@ -72,6 +72,10 @@ func (r *currentRules) appendRetentionCommand(commands []*statepb.Command) []*st
 	return append(commands, &statepb.Command{Kind: &statepb.Command_EndRetention{EndRetention: list}})
 }
 
+// retentionEndDelay covers the ticks that a leader takes to free a lock whose minimum hold has passed.
+// The remaining times that clients see include it, so that a retry at such a time succeeds.
+const retentionEndDelay = 100 * time.Millisecond
+
 // maxEndedRetentions bounds the size of one command.
 const maxEndedRetentions = 8192
 

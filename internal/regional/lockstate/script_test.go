@@ -22,27 +22,31 @@ import (
 
 const scriptTickInterval = 20 * time.Millisecond
 
-// TestScripts runs the files in testdata/scripts, whose README describes the commands. The flag -rewrite updates them.
+// TestScripts runs the files in testdata/scripts, whose README describes the commands, with a drift bound of 0.1%. The flag -rewrite updates them.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		if !strings.HasSuffix(path, ".txt") {
 			return
 		}
-		s := &script{fixture: newFixture(t), incarnations: map[uint64]uint64{}}
-		s.startedAt, s.context.Output, s.context.Drift = s.context.Now, s, 0.001
-		s.context.GetGatewayID = func(name string) GatewayID { return GatewayID(name[len(name)-1] - '0') }
-		s.gateway = "gateway-1"
-		s.applyView(1, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1})
-		datadriven.RunTest(t, path, s.runCommands)
+		datadriven.RunTest(t, path, newScript(t, 0.001).runCommands)
 	})
 }
 
-// script is a leader with a drift bound of 0.1%, and the text of what it has sent.
+// script is a leader, and the text of what it has sent.
 type script struct {
 	*fixture
 	startedAt    clock.Instant
 	incarnations map[uint64]uint64
 	output       strings.Builder
+}
+
+func newScript(t *testing.T, drift clock.Drift) *script {
+	s := &script{fixture: newFixture(t), incarnations: map[uint64]uint64{}}
+	s.startedAt, s.context.Output, s.context.Drift = s.context.Now, s, drift
+	s.context.GetGatewayID = func(name string) GatewayID { return GatewayID(name[len(name)-1] - '0') }
+	s.gateway = "gateway-1"
+	s.applyView(1, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1})
+	return s
 }
 
 func (s *script) printLine(format string, values ...any) {

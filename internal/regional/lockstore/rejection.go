@@ -13,7 +13,7 @@ type Rejection struct {
 	Status  meridianv1.Status
 	Message string
 	Reason  meridianv1.ErrorReason
-	// RetryAfter is 0 unless the command cannot succeed earlier.
+	// RetryAfter is 0 unless the command cannot succeed earlier. For a minimum hold, it is a difference of ages.
 	RetryAfter time.Duration
 	// LastRequestID is set if the command's ID is out of order.
 	LastRequestID uint64

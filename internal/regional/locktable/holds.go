@@ -29,13 +29,9 @@ func (t *Table) getUnknownHold(minHoldMilliseconds uint32) time.Duration {
 	return max(clock.FromMilliseconds(minHoldMilliseconds)-t.Age, 0)
 }
 
+// newHoldRejection takes a difference of ages. The caller of the table converts it to real time, and adds that to the message.
 func newHoldRejection(remainder time.Duration, cause string) *lockstore.Rejection {
-	failure := lockstore.NewRejection(
-		meridianv1.Status_STATUS_LOCKED,
-		"%s, which lasts for another %s",
-		cause,
-		remainder,
-	)
+	failure := lockstore.NewRejection(meridianv1.Status_STATUS_LOCKED, "%s", cause)
 	failure.RetryAfter, failure.Reason = remainder, meridianv1.ErrorReason_ERROR_REASON_MINIMUM_HOLD
 	return failure
 }
