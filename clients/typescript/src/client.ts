@@ -3,6 +3,7 @@ import type { CallOptions } from "./call.js";
 import { Channel } from "./channel.js";
 import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
 import { parseEndpoint, readConfigFromEnvironment } from "./config.js";
+import { type ContentionReport, measureContention } from "./contention.js";
 import { Elector, type ElectorOptions } from "./elector.js";
 import { MeridianError } from "./errors.js";
 import type { ClientListener } from "./events.js";
@@ -122,6 +123,15 @@ export class Client {
    */
   listLocks(namespace: string, prefix = "", options: CallOptions = {}): AsyncGenerator<LockState, void> {
     return this.#listEntries(ListKind.LOCKS, (page) => page.locks, namespace, prefix, options);
+  }
+
+  /**
+   * Observes namespace for intervalMs, at most a minute, and sorts its busiest locks by their queues.
+   * FAILED_PRECONDITION means that the leader or owner changed meanwhile.
+   */
+  measureContention(namespace: string, intervalMs: number, options: CallOptions = {}): Promise<ContentionReport> {
+    const signal = AbortSignal.any([this.#lifetime.signal, ...(options.signal ? [options.signal] : [])]);
+    return measureContention((request) => this.#readPage(request, options), namespace, intervalMs, signal);
   }
 
   /** Like listLocks, for every holder of those locks. */

@@ -3,6 +3,7 @@ export type { ErrorHandler, Lead, Prepare, Term } from "./campaign.js";
 export type { Claim } from "./claim.js";
 export { Client, type PermitValidity } from "./client.js";
 export { type Config, readConfigFromEnvironment, type TlsFiles } from "./config.js";
+export type { ContentionReport, LockContention, TrafficSource } from "./contention.js";
 export type { Elector, ElectorOptions } from "./elector.js";
 export { type ErrorCode, MeridianError } from "./errors.js";
 export type { ClientEvent, ClientListener } from "./events.js";

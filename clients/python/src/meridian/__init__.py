@@ -5,6 +5,7 @@ from meridian._blocking.elector import Campaign, Elector, Leadership
 from meridian._blocking.listener import Candidacy, ElectionListener
 from meridian._blocking.session import Grant, Session
 from meridian._claim import Claim
+from meridian._core.contention import ContentionReport, LockContention, TrafficSource
 from meridian._core.history import HistoryRecord, HistoryUpdate
 from meridian._core.listing import SessionState, WaiterState
 from meridian._core.read import HolderState, LockState, PermitValidity
@@ -38,6 +39,7 @@ __all__ = [
     "ClientListener",
     "ClosedError",
     "Config",
+    "ContentionReport",
     "ElectionListener",
     "Elector",
     "ElectorConfig",
@@ -49,6 +51,7 @@ __all__ = [
     "HolderState",
     "InvalidArgumentError",
     "Leadership",
+    "LockContention",
     "LockLostError",
     "LockState",
     "LockedError",
@@ -64,6 +67,7 @@ __all__ = [
     "ShutdownTimeoutError",
     "StaleTokenError",
     "TlsFiles",
+    "TrafficSource",
     "UnavailableError",
     "WaiterState",
     "Watch",

@@ -6,6 +6,7 @@ from datetime import datetime
 from typing import TYPE_CHECKING, Any, Self
 
 from meridian._clock import read_clock
+from meridian._core.contention import ContentionReport, measure_contention
 from meridian._core.grant import Grant
 from meridian._core.history import HistoryFollower, HistoryRecord, HistoryUpdate, create_history_listing
 from meridian._core.listing import HOLDERS, LOCKS, SESSIONS, WAITERS, Listing, SessionState, WaiterState
@@ -188,6 +189,15 @@ class Client:
         """Like list_locks, for the sessions whose labels start with prefix."""
         return Listing(self._state, SESSIONS, namespace, prefix, timeout, wait_for_availability).iterate_entries()
 
+    async def measure_contention(
+        self, namespace: str, interval: float, *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> ContentionReport:
+        """Observes namespace for interval seconds, at most 60. timeout applies to each request.
+
+        FailedPreconditionError means that the leader or owner changed meanwhile.
+        """
+        return await measure_contention(self._state, namespace, interval, timeout, wait_for_availability)
+
     def watch(self, path: str, *, wait_for_availability: bool = False) -> Watch[LockState]:
         """Yields the current state, then each change of holders or value. A slow consumer skips to the latest state."""
         self._state.check_open()
@@ -241,7 +251,7 @@ class Client:
         state, cause = self._state, ClosedError("the client is closed")
         if state.channel.fork_detector.is_in_child:
             return
-        state.is_closed = True
+        state.closed.set()
         state.channel.fail_calls(cause)
         # An elector closes its own session, once its work has stopped.
         sessions = state.active_sessions - {elector.session for elector in self._electors}

@@ -13,6 +13,7 @@ from meridian._blocking.listener import ElectionListener, run_with_listener
 from meridian._blocking.loop_thread import LoopThread
 from meridian._blocking.session import Session
 from meridian._clock import read_clock
+from meridian._core.contention import ContentionReport, measure_contention
 from meridian._core.history import HistoryFollower, HistoryRecord, HistoryUpdate, create_history_listing
 from meridian._core.listing import HOLDERS, LOCKS, SESSIONS, WAITERS, Entry, Listing, SessionState, WaiterState
 from meridian._core.read import HolderState, LockState, PermitValidity
@@ -199,6 +200,17 @@ class Client:
         """Like list_locks, for the sessions whose labels start with prefix."""
         return self._iterate_listing(
             Listing(self._client._state, SESSIONS, namespace, prefix, timeout, wait_for_availability)
+        )
+
+    def measure_contention(
+        self, namespace: str, interval: float, *, timeout: float | None = None, wait_for_availability: bool = False
+    ) -> ContentionReport:
+        """Observes namespace for interval seconds, at most 60. timeout applies to each request.
+
+        FailedPreconditionError means that the leader or owner changed meanwhile.
+        """
+        return self._thread.run_coroutine(
+            partial(measure_contention, self._client._state, namespace, interval, timeout, wait_for_availability)
         )
 
     def watch(self, path: str, *, wait_for_availability: bool = False) -> Watch[LockState]:

@@ -40,12 +40,12 @@ class ClientState:
         self.renewer = Renewer(self.channel)
         self.active_sessions: set[Session] = set()
         """Those with namespace sessions. Any other needs no close, and may be garbage collected."""
-        self.is_closed = False
+        self.closed = asyncio.Event()
 
     def check_open(self) -> None:
         if self.channel.fork_detector.is_in_child:
             raise create_fork_error()
-        if self.is_closed:
+        if self.closed.is_set():
             raise ClosedError("the client is closed")
 
 

@@ -83,6 +83,13 @@ public interface MeridianClient extends AutoCloseable {
   /** Like {@link #listLocks}, for the sessions whose labels start with {@code prefix}. */
   Listing<SessionState> listSessions(String namespace, String prefix, CallOptions options);
 
+  /**
+   * Observes {@code namespace} for {@code interval}, at most a minute. FAILED_PRECONDITION means
+   * that the leader or owner changed meanwhile. The timeout applies to each request.
+   */
+  ContentionReport measureContention(String namespace, Duration interval, CallOptions options)
+      throws InterruptedException;
+
   default Watch<LockState> watch(String path) {
     return watch(path, CallOptions.DEFAULT);
   }

@@ -4,6 +4,7 @@ import io.github.cinderholt.meridian.CallOptions;
 import io.github.cinderholt.meridian.Campaign;
 import io.github.cinderholt.meridian.ClientConfig;
 import io.github.cinderholt.meridian.ClientListener;
+import io.github.cinderholt.meridian.ContentionReport;
 import io.github.cinderholt.meridian.ElectionListener;
 import io.github.cinderholt.meridian.Elector;
 import io.github.cinderholt.meridian.ElectorConfig;
@@ -24,6 +25,7 @@ import io.github.cinderholt.meridian.Watch;
 import io.github.cinderholt.meridian.internal.core.Channel;
 import io.github.cinderholt.meridian.internal.core.ClientSession;
 import io.github.cinderholt.meridian.internal.core.ClientState;
+import io.github.cinderholt.meridian.internal.core.ContentionReads;
 import io.github.cinderholt.meridian.internal.core.LagMonitor;
 import io.github.cinderholt.meridian.internal.core.LockWatch;
 import io.github.cinderholt.meridian.internal.core.Outcome;
@@ -135,6 +137,12 @@ public final class ConnectedClient implements MeridianClient {
   @Override
   public Listing<SessionState> listSessions(String namespace, String prefix, CallOptions options) {
     return new PagedListing<>(state, PagedListing.SESSIONS, namespace, prefix, options);
+  }
+
+  @Override
+  public ContentionReport measureContention(
+      String namespace, Duration interval, CallOptions options) throws InterruptedException {
+    return ContentionReads.measureContention(state, namespace, interval, options);
   }
 
   @Override

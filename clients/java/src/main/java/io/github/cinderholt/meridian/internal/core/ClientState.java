@@ -5,6 +5,7 @@ import io.github.cinderholt.meridian.MeridianException.Code;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 
 /** What the sessions of one client share. */
 public final class ClientState {
@@ -16,6 +17,9 @@ public final class ClientState {
 
   /** The unfinished waits of closing sessions for their holders to stop. */
   private final Set<Outcome<Void>> closeDelays = new HashSet<>();
+
+  /** Opens when the close starts. It needs no mutex. */
+  final CountDownLatch closed = new CountDownLatch(1);
 
   private MeridianException closeCause;
 
@@ -32,6 +36,7 @@ public final class ClientState {
   /** Fails all calls, and starts to close every session that is not in {@code excluded}. */
   public List<Outcome<Void>> startClose(List<ClientSession> excluded) {
     closeCause = new MeridianException(Code.CLOSED, "the client is closed");
+    closed.countDown();
     channel.failCalls(closeCause);
     return List.copyOf(activeSessions).stream()
         .filter(session -> !excluded.contains(session))
