@@ -123,6 +123,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Thousands of campaign threads learned of a loss after their successors had started](mass-loss-of-campaign-threads.md)
 - [`member remove` returned while the node still voted](member-removal-returned-early.md)
 - [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
+- [A rejection understated the rest of a minimum hold](minimum-hold-remainder.md)
 - [One node that was initialized by mistake stopped every healthy voter](misinitialized-voter.md)
 - [`status` and the page misled in six ordinary situations](misleading-lock-diagnoses.md)
 - [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
