@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type nodeReplacer struct {
 	performed []replacement.Step
 	// silentNodes did not answer at the last observation.
 	silentNodes []string
+	// gateway answered the last observation.
+	gateway string
 }
 
 func newNodeCommand() *cobra.Command {
@@ -104,7 +107,8 @@ func (r *nodeReplacer) replaceNode(ctx context.Context, call *invocation) error 
 	if len(r.performed) == 0 {
 		return call.printResult("nothing to do: the cluster has no node %s, and has node %s", r.OldNode, r.NewNode)
 	}
-	return call.printResult("node %s has replaced node %s; revoke the old certificate with `meridian certs revoke %[2]s`", r.NewNode, r.OldNode)
+	return call.printResult("node %s has replaced node %s; revoke the old certificate with `meridian certs revoke --config %s %[2]s`",
+		r.NewNode, r.OldNode, cmp.Or(r.configPath, "FILE"))
 }
 
 func (r *nodeReplacer) planStep(ctx context.Context) (replacement.Step, error) {
@@ -121,7 +125,7 @@ func (r *nodeReplacer) planStep(ctx context.Context) (replacement.Step, error) {
 	} else if err != nil {
 		return step, &exitError{exitConflict, err}
 	}
-	if step.Action == replacement.AnnounceNewNode || step.Action == replacement.StartNewNode {
+	if step.Action == replacement.AddTable || step.Action == replacement.AnnounceNewNode || step.Action == replacement.StartNewNode {
 		err = r.ensureCertificate(view.File)
 	}
 	return step, err
@@ -131,8 +135,12 @@ func (r *nodeReplacer) planStep(ctx context.Context) (replacement.Step, error) {
 func (r *nodeReplacer) observeCluster(ctx context.Context) (view *replacement.View, err error) {
 	view = &replacement.View{Leaders: map[string]*meridianv1.ConsensusStatus{}}
 	if view.Topology, err = clusterstatus.ReadTopology(ctx, r.invocation); err != nil {
+		if r.gateway == r.OldNode {
+			err = fmt.Errorf("%w; if the endpoints list only node %s, run the command again with those of other gateways", err, r.OldNode)
+		}
 		return nil, err
 	}
+	r.gateway = view.Gateway
 	response, err := adminpages.ReadDirectory(ctx, r.Client.Admin, &meridianv1.GetDirectory{})
 	if err != nil {
 		return nil, err

@@ -3,10 +3,13 @@ package cli
 // What `node replace --config` does on the operator's machine.
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -90,14 +93,34 @@ func rewriteFile(path string, data []byte) error {
 }
 
 // ensureCertificate leaves the certificate to the operator unless the authority's key is in the directory of file, which may be nil.
+// It issues one only once file has the new node's table, and never overwrites one, which may be that of a client.
 func (r *nodeReplacer) ensureCertificate(file *config.Config) error {
 	if file == nil || file.TLS.Directory == "" {
 		return nil
 	}
-	_, keyErr := os.Stat(pki.GetKeyPath(file.TLS.Directory, pki.AuthorityName))
-	if _, certificateErr := os.Stat(pki.GetCertificatePath(file.TLS.Directory, r.NewNode)); keyErr == nil && certificateErr != nil {
-		options := certsOptions{configPath: r.configPath, directory: file.TLS.Directory, validity: pki.DefaultValidity, config: file, output: r.stderr}
+	directory, hasTable := file.TLS.Directory, file.FindNode(r.NewNode) != nil
+	path := pki.GetCertificatePath(directory, r.NewNode)
+	_, keyErr := os.Stat(pki.GetKeyPath(directory, pki.AuthorityName))
+	switch _, certificateErr := os.Stat(path); {
+	case keyErr == nil && certificateErr == nil:
+		if err := r.checkCertificate(directory, hasTable); err != nil {
+			return &exitError{exitConflict, fmt.Errorf("node %s cannot use the existing %s: %w; choose another name, or delete that file to have a new one issued", r.NewNode, path, err)}
+		}
+	case keyErr == nil && hasTable:
+		options := certsOptions{configPath: r.configPath, directory: directory, validity: pki.DefaultValidity, config: file, output: r.stderr}
 		return options.issueNodeCertificates([]string{r.NewNode})
+	}
+	return nil
+}
+
+// checkCertificate rejects what an earlier node or a client of the same name has left in directory.
+func (r *nodeReplacer) checkCertificate(directory string, hasTable bool) error {
+	// The operator may have moved the key to the new machine.
+	if _, err := pki.LoadNodeCredentials(directory, r.NewNode); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if !hasTable && r.host != "" && !slices.Contains(pki.ListCertifiedHosts(directory, r.NewNode), r.host) {
+		return fmt.Errorf("it does not name --host (%.80q)", r.host)
 	}
 	return nil
 }
