@@ -187,6 +187,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
 - [A renewal reported an uncommitted count of notifications](renewal-reported-an-uncommitted-count.md)
 - [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
+- [`node replace` waited forever for a node whose name had a certificate](replacement-with-a-used-name.md)
 - [A restart deleted a history by its former retention](replayed-history-retention.md)
 - [Reports of abandoned calls multiplied writes](reports-multiplied-writes.md)
 - [Reports of abandoned calls removed live multi-lock waiters](reports-removed-multi-lock-waiters.md)
