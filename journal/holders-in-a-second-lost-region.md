@@ -20,9 +20,9 @@ That bound holds while only the owner extends deadlines. It is no proof for ever
 
 ## The rule
 
-Each replica counts an activated holder as renewed (TTL - residual validity) ago. Sessions without a lock keep a full TTL, because nobody waits for them.
-The age omits the drift, because replicas exchange ages and may have different bounds during a change of `max_clock_drift`. That costs 0.8 s.
-A replica that restarts still gives a full TTL, as after any restart.
+The leader counts an activated holder as renewed (TTL - residual validity) ago. Sessions without a lock keep a full TTL, because nobody waits for them.
+The age omits the drift, which costs 0.8 s. A later leader gives a full TTL from the activation, because
+[followers that did the same gave two holders](bugs/activation-lowered-recorded-renewals.md).
 
 `spec/secondary.pml` has the guard `ACTIVATION_RESIDUAL`. The scenario `loss-of-owner-and-holder` takes too long without the rule, and has two holders without the guard.
 Two unit tests renewed a holder 9 s after the activation, when no deadline can be left. They now do so at the end of the residual validity.

@@ -10,6 +10,7 @@ func init() {
 		{"DELAY_RESPONSES", "regional/lockstate/state.go", "!table.awaitsSecondary() || !table.delayResponse(c)", "true"},
 		{"DELAY_EVENTS", "regional/lockstate/notify.go", "dependency > t.getReleasedIndex()", "false"},
 		{"ACTIVATION_RESIDUAL", copies, "directory.GetResidualRemainder(namespace.ResidualValidity), now)", "0, now)"},
+		{"ACTIVATION_KEEPS_RECORDS", copies, "// Guard ACTIVATION_KEEPS_RECORDS.", "; t.liveness.get(index).recordedAt = t.liveness.get(index).renewedAt"},
 		{"DELAY_READS", delays, "return t.getLockDependency(request.Name)", "return 0"},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{

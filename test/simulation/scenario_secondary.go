@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cinderholt/meridian/internal/client/clientcore"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
 )
 
@@ -22,6 +23,7 @@ func init() {
 		Scenario{"takeover-of-owner-that-only-sends", runTakeoverOfOwnerThatOnlySends},
 		Scenario{"loss-of-owner-and-secondary", runLossOfOwnerAndSecondary},
 		Scenario{"loss-of-owner-and-holder", runLossOfOwnerAndHolder},
+		Scenario{"restart-after-activation", runRestartAfterActivation},
 		Scenario{"loss-of-secondary-then-owner", runLossOfSecondaryThenOwner},
 		Scenario{"takeover-after-failback", runTakeoverAfterFailback},
 		Scenario{"secondary-under-stalls", runSecondaryUnderStalls},
@@ -223,6 +225,35 @@ func runLossOfOwnerAndHolder(s *simulation) {
 	s.isolateNodes(s.selectRegion("a").with(s.selectRegion(second)))
 	s.runFor(14500 * time.Millisecond)
 	s.expectGranted(waiter)
+	s.finishScript()
+}
+
+// runRestartAfterActivation pauses a remote holder after a renewal by the activated secondary, and restarts
+// every replica of that group. They replay the activation.
+//
+// Expected: the next leader does not expire the session before the holder's deadline.
+func runRestartAfterActivation(s *simulation) {
+	s.configureScript(1, 3, 3)
+	s.policies, s.witnessCount, s.timing, s.clockMode = []string{"fast"}, 2, config.DefaultTiming(), clocksExact
+	s.startScript()
+	s.runFor(s.getPromiseTime())
+	secondary := s.waitForCompleteCopy()
+	third := s.drawOtherRegion("a", secondary)
+	held, waiter := s.holdLock(third, fastScriptTTL), s.queueWaiter(third, scriptLock)
+	s.isolateNodes(s.selectRegion("a"))
+	s.waitForOwner(secondary)
+	s.runFor(time.Second)
+	previousDeadline := held.deadline
+	s.waitForInstant("the secondary renews the holder", func() bool { return held.deadline > previousDeadline })
+	held.client.pauseUntil(s.now + 2*fastScriptTTL)
+	for _, g := range s.groups {
+		for _, n := range g.nodes[:g.founderCount] {
+			if n.Region == secondary {
+				n.kill(s.now + exchangeTime)
+			}
+		}
+	}
+	s.waitForGrant(waiter)
 	s.finishScript()
 }
 

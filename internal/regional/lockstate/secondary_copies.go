@@ -191,13 +191,13 @@ func (s *State) activateCopy(namespace *meridianv1.Namespace, now clock.Instant)
 	return table
 }
 
-// backdateHolders counts each holder of an activated copy as renewed so long ago that validity is left of its TTL.
-// No deadline from an earlier owner may outlast validity. The age omits the drift, whose bound may differ between replicas.
+// backdateHolders makes a leader count each holder of an activated copy as renewed so long ago that validity is left
+// of its TTL. No deadline from an earlier owner may outlast validity. recordedAt must not be lowered: a follower
+// may have dropped a renewal that arrived before this entry, or may be replaying the entry (renewals.go).
 func (t *Table) backdateHolders(validity time.Duration, now clock.Instant) {
 	for index, record := range t.Sessions.Iterate(0, t.Sessions.GetCapacity()) {
 		if record.LockCount > 0 {
-			known, renewedAt := t.liveness.get(index), now.Add(min(validity-t.getTTL(index), 0))
-			known.renewedAt, known.recordedAt = renewedAt, renewedAt
+			t.liveness.get(index).renewedAt = now.Add(min(validity-t.getTTL(index), 0)) // Guard ACTIVATION_KEEPS_RECORDS.
 		}
 	}
 }

@@ -65,6 +65,19 @@ func TestActivatedHolderExpiresAfterTheResidualValidityUnlessItRenews(t *testing
 	require.True(t, owner.getLock("renewing").Held)
 }
 
+// A follower drops the renewals of a table that it lacks, and a restarted one has lost its records.
+func TestRenewalSurvivesAFollowerThatActivatesTheCopyLater(t *testing.T) {
+	f := newCopyFixture(t)
+	held := f.complete(fromRemote, buildAcquire(1, false, "a"))
+	successor, follower := f.secondary.newFollower(), f.secondary.newFollower()
+	leader := f.takeOver()
+	leader.shareRequest(buildRenewal(1, held.Incarnation), leader, follower)
+	follower.catchUpWith(leader)
+	successor.catchUpWith(leader)
+	successor.startTerm(3, follower)
+	successor.requireSessionAge(0)
+}
+
 func TestActivationKeepsRemoteMinimumHoldsAndOutlastsLocalOnes(t *testing.T) {
 	const hold = 8 * time.Second
 	buildJob := func(sessionID uint64, name string) *meridianv1.Request {
