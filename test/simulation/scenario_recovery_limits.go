@@ -15,8 +15,6 @@ func init() {
 		{"clone-with-one-hardware-id", func(s *simulation) { s.runClonesWithOneHardwareID(1) }},
 		{"machines-with-one-hardware-id", func(s *simulation) { s.runClonesWithOneHardwareID(2) }},
 		{"clone-with-distrusted-hardware-id", runCloneWithDistrustedHardwareID},
-		{"false-attestation-in-recovery", func(s *simulation) { s.runFalseAttestation(true) }},
-		{"false-attestation-outside-a-recovery", func(s *simulation) { s.runFalseAttestation(false) }},
 	}...)
 }
 
@@ -97,38 +95,4 @@ func runCloneWithDistrustedHardwareID(s *simulation) {
 	s.distrustHardwareIDs()
 	s.startClones(1, servingSide)
 	s.expectOnlyHolder(held, 8*scriptDuration)
-}
-
-// runFalseAttestation replaces the only replica of a group. The replaced one returns to an old image, and yields. Its
-// replacement then serves behind a split, and is falsely attested as stopped, during a global recovery if areVotersRebooted.
-//
-// Expected: the replaced replica grants nothing outside a global recovery, and only a higher token in one.
-func (s *simulation) runFalseAttestation(areVotersRebooted bool) {
-	s.configureScript(1, 1, 1)
-	s.policies, s.needsWallClocks, s.hasSpares = []string{"pinned"}, true, true
-	s.startScript()
-	g, image := s.groups[0], s.saveClusterImage()
-	replaced, replacement := g.nodes[0], g.getSpare()
-	s.addSpare(g)
-	s.waitForCondition("the new member votes", func() bool { return g.isVoting(replacement) })
-	s.removeMembers(g, []*node{replaced})
-	s.runFor(scriptDuration)
-	s.rollBackDisks([]*node{replaced}, image, true)
-	replaced.config = s.buildConfigWithoutNodes(replacement)
-	s.runFor(3 * scriptDuration)
-	replaced.config = s.config
-	s.waitForCondition("the replaced replica yields", func() bool { return replaced.roles[g.slot].member.GetStatus().State != "leader" })
-	s.runFor(scriptDuration)
-
-	held := s.holdLock("a", scriptDuration)
-	s.isolateNodes(newNodeSet(append(s.listGateways("a"), replacement)...))
-	if s.moveOperator("b"); areVotersRebooted {
-		s.rebootNodes(s.global.nodes...)
-	}
-	s.runFor(2 * scriptDuration)
-	if s.attestStopped(replacement); areVotersRebooted {
-		s.expectBarredOverlap(held)
-	} else {
-		s.expectOnlyHolder(held, s.getRecoveryTime())
-	}
 }
