@@ -16,4 +16,7 @@ The leader dropped one slice of 8,192 per scan, which is 33,000 per second and h
 **Cost.** A tombstone takes 8 more bytes in memory and in a snapshot, and counts as 48 instead of 16. An identity that is alone in its group can have 14 million,
 which by calculation is 120,000 ended sessions per second. Tombstones from format 5 and from a secondary's copy are charged to nobody.
 
-**Tests.** `TestTombstoneOutlastsAFloodOfSessions` and `TestFloodOfSessionsRejectsOnlyItsIdentityUntilItsTombstonesExpire`.
+**Many namespaces.** Every table kept its latest 1,024 tombstones at any age, which now cost 48 KiB. By calculation, 14,336 idle namespaces in one group would have used a sole identity's share for good.
+The leader now divides 1,048,576 such tombstones among its tables. A table that was already idle keeps its earlier part, so the worst case is about 250 MiB at 65,536 namespaces.
+
+**Tests.** `TestOldTombstonesOfManyNamespacesLeaveMostOfTheShare`, `TestTombstoneOutlastsAFloodOfSessions` and `TestFloodOfSessionsRejectsOnlyItsIdentityUntilItsTombstonesExpire`.

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// A table keeps its latest minTombstoneCount tombstones, whatever their age.
-	minTombstoneCount = 1024
+	// A table keeps its latest minTombstoneCount tombstones, whatever their age, or its part of maxOldTombstoneCount
+	// if that is less. They count toward their identities' shares for as long as the table is idle.
+	minTombstoneCount    = 1024
+	maxOldTombstoneCount = 1 << 20
 	// trimInterval separates the commands that each drop one slice, so that 400,000 tombstones can end per second.
 	trimInterval = 20 * time.Millisecond
 )
@@ -26,11 +28,12 @@ type tombstoneAges struct {
 // appendTrimCommand appends the command that drops expired tombstones, and schedules the next scan for them.
 func (t *Table) appendTrimCommand(commands []*statepb.Command, now clock.Instant) []*statepb.Command {
 	ages, endIndex := &t.tombstoneAges, t.Tombstones.GetEndIndex()
-	if len(t.Tombstones.Keys) <= minTombstoneCount {
+	keptCount := min(minTombstoneCount, maxOldTombstoneCount/len(t.worklist.scans))
+	if len(t.Tombstones.Keys) <= keptCount {
 		return commands
 	}
 	if now >= ages.nextExpiryTime {
-		*ages = tombstoneAges{expiredIndex: ages.nextIndex, nextIndex: endIndex - minTombstoneCount, nextExpiryTime: now.Add(protocol.TombstoneRetention)}
+		*ages = tombstoneAges{expiredIndex: ages.nextIndex, nextIndex: endIndex - uint64(keptCount), nextExpiryTime: now.Add(protocol.TombstoneRetention)}
 	}
 	if ages.expiredIndex <= t.Tombstones.FirstIndex {
 		t.scheduleScan(ages.nextExpiryTime)

@@ -125,3 +125,22 @@ func TestFloodOfSessionsRejectsOnlyItsIdentityUntilItsTombstonesExpire(t *testin
 	f.identity = floodIdentity
 	require.Equal(t, statusOK, f.acquire(3, "c").Status)
 }
+
+func TestOldTombstonesOfManyNamespacesLeaveMostOfTheShare(t *testing.T) {
+	const namespaceCount = 4096
+	f := newFixture(t)
+	f.identity = 7
+	f.applyViewDelta(f.state.view, newIdleDirectory(namespaceCount))
+	name := f.state.tables[0].GetName()
+	for id := range uint64(minTombstoneCount) {
+		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, Namespace: name, SessionId: id + 1}
+		require.Equal(t, statusOK, f.write(request).Status)
+	}
+	f.reclaim(1 << 20)
+	for range 3 {
+		f.apply(f.advanceClock(protocol.TombstoneRetention)...)
+	}
+	size := f.state.tables[0].Size
+	require.Positive(t, size)
+	require.Less(t, namespaceCount*size, f.state.capacity.MaxSize/10, "the size if every namespace has ended as many sessions")
+}
