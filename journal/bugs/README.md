@@ -8,6 +8,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A move that its destination had stalled blamed the global leader](aborted-move-named-the-wrong-cause.md)
 - [Restarts elsewhere stopped a healthy region](acceptors-after-restarts.md)
 - [A namespace was deleted without a `requested` audit line](action-audited-as-prepared.md)
+- [An activation lowered the recorded renewals](activation-lowered-recorded-renewals.md)
 - [Two workers when an adapter's process shuts down](adapters-at-shutdown.md)
 - [The advice for a group with two leaders did not end the outage](advice-for-two-leaders.md)
 - [SIGHUP ended the host agent](agent-exited-on-sighup.md)
