@@ -42,10 +42,7 @@ func Middleware(guard *servicefence.Guard, getResource func(*http.Request) fence
 			resource := getResource(request)
 			claim, err := ParseClaim(request, resource)
 			if err == nil {
-				err = guard.Do(request.Context(), resource.Lock, claim, func(ctx context.Context) error {
-					serveUntilStale(next, writer, request.WithContext(ctx))
-					return nil
-				})
+				err = serveClaim(guard, resource.Lock, claim, next, writer, request)
 			}
 			if err != nil {
 				WriteError(writer, err)
@@ -54,26 +51,48 @@ func Middleware(guard *servicefence.Guard, getResource func(*http.Request) fence
 	}
 }
 
-func serveUntilStale(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
-	ctx, interrupted := request.Context(), make(chan bool, 1)
-	stop := context.AfterFunc(ctx, func() {
-		isStale := errors.Is(context.Cause(ctx), fence.ErrStaleToken)
-		if isStale {
-			// These fail only if writer does not support deadlines, or its connection is closed.
-			controller := http.NewResponseController(writer)
-			_ = controller.SetReadDeadline(expiredDeadline)
-			_ = controller.SetWriteDeadline(expiredDeadline)
+// serveClaim returns an error only if handler has not run.
+func serveClaim(guard *servicefence.Guard, lock string, claim fence.Claim, handler http.Handler, writer http.ResponseWriter, request *http.Request) error {
+	// The request's context ends only the wait. A handler can stay blocked after that, and its successor must still interrupt it.
+	waitCtx, cancelWait := context.WithCancel(context.WithoutCancel(request.Context()))
+	defer cancelWait()
+	detachRequest := context.AfterFunc(request.Context(), cancelWait)
+	defer detachRequest()
+
+	interruptible := &interruptibleWriter{ResponseWriter: writer}
+	defer interruptible.runningCalls.Wait() // writer must not be used after the middleware has returned or panicked.
+	return guard.Do(waitCtx, lock, claim, func(claimCtx context.Context) error {
+		if !detachRequest() {
+			return request.Context().Err()
 		}
-		interrupted <- isStale
+		interruptible.claimCtx = claimCtx
+		serveUntilStale(handler, interruptible, request)
+		return nil
 	})
-	isInterrupted := false
+}
+
+func serveUntilStale(handler http.Handler, writer *interruptibleWriter, request *http.Request) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(writer.claimCtx, func() {
+		defer close(interrupted)
+		cancel(context.Cause(writer.claimCtx))
+		// These fail only if writer does not support deadlines, or its connection is closed.
+		controller := http.NewResponseController(writer)
+		_ = controller.SetReadDeadline(expiredDeadline)
+		_ = controller.SetWriteDeadline(expiredDeadline)
+	})
 	func() {
-		// writer must not be used after the handler has returned or panicked.
-		defer func() { isInterrupted = !stop() && <-interrupted }()
-		handler.ServeHTTP(writer, request)
+		defer func() {
+			if !stop() {
+				<-interrupted
+			}
+		}()
+		handler.ServeHTTP(writer, request.WithContext(ctx))
 	}()
-	if isInterrupted {
-		panic(http.ErrAbortHandler) // A connection whose deadline has expired cannot be reused.
+	if writer.claimCtx.Err() != nil {
+		panic(http.ErrAbortHandler) // The response may be incomplete, and a connection whose deadline has expired cannot be reused.
 	}
 }
 

@@ -2,6 +2,7 @@ package httpfence_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -121,4 +122,28 @@ func BenchmarkMiddleware(b *testing.B) {
 		handler.ServeHTTP(recorder, request)
 	}
 	require.Equal(b, http.StatusOK, recorder.Code)
+}
+
+// BenchmarkResponse times a response of 1 MiB over the loopback interface.
+func BenchmarkResponse(b *testing.B) {
+	for _, writeSize := range []int{128, 32 << 10} {
+		data := make([]byte, writeSize)
+		handler := func(writer http.ResponseWriter, _ *http.Request) {
+			for range 1 << 20 / writeSize {
+				_, _ = writer.Write(data)
+			}
+		}
+		for name, handler := range map[string]http.Handler{"fenced": fenceHandler(fencetest.AcceptAll, handler), "unfenced": http.HandlerFunc(handler)} {
+			b.Run(fmt.Sprintf("%s,write=%d", name, writeSize), func(b *testing.B) {
+				server := httptest.NewServer(handler)
+				defer server.Close()
+				for b.Loop() {
+					response, err := sendRequest(b.Context(), server, "/", 1, nil)
+					require.NoError(b, err)
+					_, err = io.Copy(io.Discard, response.Body)
+					require.NoError(b, errors.Join(err, response.Body.Close()))
+				}
+			})
+		}
+	}
 }
