@@ -28,6 +28,7 @@ func TestFencesRejectAHolderThatIsCutOff(t *testing.T) {
 		c.checkFenceExample(example, "grpc")
 	})
 	c.runParallelTest("ServiceModes", checkServiceFenceValidatesModes)
+	c.runParallelTest("ServiceRestart", checkServiceFenceAcrossProcesses)
 	c.runParallelTest("MySQL", func(t *testing.T, c *testCluster) {
 		dataSourceName := mysqltest.StartForTest(t)
 		checkMySQLFence(t, c, dataSourceName)
