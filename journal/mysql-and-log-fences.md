@@ -18,7 +18,7 @@ a `fence.Marks` and call its `Raise`, and only decide what to lock and store.
 The first version compared whole claims to decide whether to write the newest token. The stored claim has no slot, so every permit outside slot 0 wrote
 that row in each transaction, and blocked new permits. The test of all pairs of claims found it.
 
-Not solved: after a deadlock or an implicit commit, later statements of the same `sql.Tx` commit without a fence. The fence sees none of those statements.
+A check inside the caller's own transaction could not survive a deadlock or an implicit commit, so [the fence owns the transaction](bugs/mysql-fence-ended-before-its-transaction.md).
 
 ## Logs
 

@@ -27,17 +27,9 @@ func runMySQLExample(ctx context.Context, meridian *client.Client, dataSourceNam
 
 	const lock = "us-east/settlement"
 	return fenceexample.ShowLateWrite(ctx, meridian, lock, func(claim fence.Claim) error {
-		tx, err := database.BeginTx(ctx, nil)
-		if err != nil {
+		return mysqlfence.RunWithClaims(ctx, database, map[string]fence.Claim{lock: claim}, func(tx *sql.Tx) error {
+			_, err := tx.ExecContext(ctx, "INSERT INTO example_payments VALUES (?)", 100)
 			return err
-		}
-		defer tx.Rollback() //nolint:errcheck // It fails after the commit.
-		if err := mysqlfence.CheckClaim(ctx, tx, lock, claim); err != nil {
-			return err
-		}
-		if _, err := tx.ExecContext(ctx, "INSERT INTO example_payments VALUES (?)", 100); err != nil {
-			return err
-		}
-		return tx.Commit()
+		})
 	})
 }

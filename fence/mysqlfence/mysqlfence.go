@@ -6,31 +6,13 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/cinderholt/meridian/fence"
 )
 
-// Check fences tx for an exclusive grant. Call it first in the transaction, before any read or savepoint.
-// It waits for other fenced transactions on lock, raises the mark to token, and blocks other holders until
-// tx ends. If token is below the mark, it returns fence.ErrStaleToken.
-//
-// On any error it rolls back tx, so a caller that ignores the error can neither write nor commit.
-func Check(ctx context.Context, tx *sql.Tx, lock string, token int64) error {
-	return CheckClaim(ctx, tx, lock, fence.Claim{Token: token})
-}
-
-// CheckClaim is Check for a grant of any mode. It waits for and blocks only the transactions of conflicting
-// grants, provided that AdvanceClaim has committed claim. Otherwise tx also blocks the first check of every
-// other grant of lock, and can fail with a deadlock.
-func CheckClaim(ctx context.Context, tx *sql.Tx, lock string, claim fence.Claim) error {
-	err := raiseMarks(lockRows{ctx, tx, lock}, claim, false)
-	if err != nil {
-		_ = tx.Rollback() // tx is done even after an error.
-	}
-	return err
-}
-
-// Advance commits Check in a transaction of its own. Once it has returned nil, no fenced transaction with a
+// Advance raises the mark of lock to token, as Run does. Once it has returned nil, no fenced transaction with a
 // lower token can commit. A new holder calls it before any read that is not part of a fenced transaction that
 // commits. After an error other than fence.ErrStaleToken the mark may or may not be raised; call Advance again.
 func Advance(ctx context.Context, database *sql.DB, lock string, token int64) error {
@@ -46,7 +28,7 @@ func AdvanceClaim(ctx context.Context, database *sql.DB, lock string, claim fenc
 		return fmt.Errorf("begin a transaction for lock %q: %w", lock, err)
 	}
 	defer tx.Rollback() //nolint:errcheck // It fails after the commit.
-	if err := raiseMarks(lockRows{ctx, tx, lock}, claim, true); err != nil {
+	if err := checkClaims(ctx, tx, map[string]fence.Claim{lock: claim}, true); err != nil {
 		return err
 	}
 	if err := tx.Commit(); err != nil {
@@ -55,25 +37,41 @@ func AdvanceClaim(ctx context.Context, database *sql.DB, lock string, claim fenc
 	return nil
 }
 
-// raiseMarks locks the rows that claim depends on, in the order mode, slot, newest. Only locking reads can
-// reject a claim, because a plain one returns the transaction's snapshot.
-func raiseMarks(rows lockRows, claim fence.Claim, mayTakeSnapshot bool) error {
-	if err := claim.Validate(rows.lock); err != nil {
-		return err
-	}
-	if len(rows.lock) > maxLockLength {
-		return fmt.Errorf("%w: the length of lock (%d) must be at most %d bytes", fence.ErrInvalidArgument, len(rows.lock), maxLockLength)
-	}
-	mode, err := lockMode(rows, claim, mayTakeSnapshot)
-	if err != nil {
-		return err
-	}
-	var slot markRow
-	if claim.Permits > 0 {
-		if slot, err = rows.lockRow(claim.Slot, exclusiveLock); err != nil {
+// checkClaims locks the mode and the slot of every lock, and only then raises their marks. That step can take the
+// transaction's snapshot, which must follow every wait for a conflicting transaction.
+func checkClaims(ctx context.Context, tx *sql.Tx, claimsByLock map[string]fence.Claim, mayTakeSnapshot bool) (err error) {
+	locks := slices.Sorted(maps.Keys(claimsByLock))
+	modes, slots := make([]markRow, len(locks)), make([]markRow, len(locks))
+	for index, lock := range locks {
+		if modes[index], slots[index], err = lockMarks(lockRows{ctx, tx, lock}, claimsByLock[lock], mayTakeSnapshot); err != nil {
 			return err
 		}
 	}
+	for index, lock := range locks {
+		if err := raiseMarks(lockRows{ctx, tx, lock}, claimsByLock[lock], modes[index], slots[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lockMarks waits for the transactions that conflict with claim. Only locking reads can
+// reject a claim, because a plain one returns the transaction's snapshot.
+func lockMarks(rows lockRows, claim fence.Claim, mayTakeSnapshot bool) (mode, slot markRow, err error) {
+	if err := claim.Validate(rows.lock); err != nil {
+		return mode, slot, err
+	}
+	if len(rows.lock) > maxLockLength {
+		return mode, slot, fmt.Errorf("%w: the length of lock (%d) must be at most %d bytes", fence.ErrInvalidArgument, len(rows.lock), maxLockLength)
+	}
+	if mode, err = lockMode(rows, claim, mayTakeSnapshot); err == nil && claim.Permits > 0 {
+		slot, err = rows.lockRow(claim.Slot, exclusiveLock)
+	}
+	return mode, slot, err
+}
+
+// raiseMarks takes the results of lockMarks.
+func raiseMarks(rows lockRows, claim fence.Claim, mode, slot markRow) error {
 	marks := fence.Marks{Newest: fence.Claim{Token: mode.token}}
 	if mode.permits != exclusiveMode {
 		newestToken, err := readNewestToken(rows, claim, mode, slot)
@@ -115,7 +113,7 @@ func lockMode(rows lockRows, claim fence.Claim, mayTakeSnapshot bool) (mode mark
 	}
 	// Two grants that both start a mode would deadlock if each held the shared lock first.
 	if mayTakeSnapshot {
-		if mode, err = rows.readSnapshot(modeSlot); err != nil {
+		if mode, err = rows.readSnapshot(modeSlot, ""); err != nil {
 			return mode, err
 		}
 	}
@@ -138,7 +136,7 @@ func readNewestToken(rows lockRows, claim fence.Claim, mode, slot markRow) (int6
 		known := slot
 		if claim.Shared {
 			var err error
-			if known, err = rows.readSnapshot(newestSlot); err != nil {
+			if known, err = rows.readSnapshot(newestSlot, onlyIfCommitted); err != nil {
 				return 0, err
 			}
 		}

@@ -1,6 +1,7 @@
 package mysqlfence_test
 
 import (
+	"context"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -36,7 +37,12 @@ func TestMySQLFence(t *testing.T) {
 		"GrantsThatStartAModeTogetherDoNotDeadlock": checkConcurrentArrivals,
 		"OldSnapshotAdmitsNoStaleHolder":            checkOldSnapshot,
 		"SuccessorReadsTheCommitThatItAwaited":      checkSnapshotAfterWait,
-		"FailedCheckEndsTheTransaction":             checkRollback,
+		"FailedWorkCommitsNothing":                  checkRollback,
+		"NoStatementEndsTheFence":                   checkImplicitCommit,
+		"NothingCommitsAfterADeadlock":              checkDeadlock,
+		"EachOfSeveralLocksIsChecked":               checkSeveralLocks,
+		"UncommittedMarkIsNotTrusted":               checkUncommittedRead,
+		"SnapshotFollowsTheWaitForEveryLock":        checkSnapshotAfterSeveralLocks,
 		"NamesAreExactUnderEveryConnectionSetting":  checkNames,
 		"TableMustBeTransactionalAndNeedsFewRights": checkTable,
 	} {
@@ -60,22 +66,20 @@ func (f fixture) advanceClaim(lock string, claim fence.Claim) error {
 	return mysqlfence.AdvanceClaim(f.Context(), f.database, lock, claim)
 }
 
-func (f fixture) beginTransaction() *sql.Tx {
-	tx, err := f.database.BeginTx(f.Context(), nil)
-	require.NoError(f, err)
-	return tx
+func (f fixture) runWithClaim(lock string, claim fence.Claim, work func(*sql.Tx) error) error {
+	return mysqlfence.RunWithClaims(f.Context(), f.database, map[string]fence.Claim{lock: claim}, work)
 }
 
 func (f fixture) commitCheck(lock string, claim fence.Claim) error {
-	tx := f.beginTransaction()
-	if err := mysqlfence.CheckClaim(f.Context(), tx, lock, claim); err != nil {
-		return err
-	}
-	return tx.Commit()
+	return f.runWithClaim(lock, claim, func(*sql.Tx) error { return nil })
 }
 
-func (f fixture) countEntries(tx *sql.Tx) (count int) {
-	require.NoError(f, tx.QueryRowContext(f.Context(), "SELECT COUNT(*) FROM entries").Scan(&count))
+type rowReader interface {
+	QueryRowContext(ctx context.Context, query string, arguments ...any) *sql.Row
+}
+
+func (f fixture) countEntries(reader rowReader) (count int) {
+	require.NoError(f, reader.QueryRowContext(f.Context(), "SELECT COUNT(*) FROM entries").Scan(&count))
 	return count
 }
 
@@ -106,13 +110,15 @@ func checkBlocking(f fixture) {
 		prefix := fmt.Sprintf("pair/%d/", index)
 		lock := prefix + "b"
 		require.NoError(f, f.advanceClaim(lock, pair.Earlier))
-		tx := f.beginTransaction()
-		require.NoError(f, mysqlfence.CheckClaim(f.Context(), tx, lock, pair.Earlier))
-		// These names are the neighbors of lock in the index.
-		require.NoError(f, errors.Join(f.advanceClaim(prefix+"a", pair.Later), f.advanceClaim(prefix+"c", pair.Later)))
-		result, isWaiting := f.startCall(func() error { return errors.Join(f.advanceClaim(lock, pair.Later), f.commitCheck(lock, pair.Later)) })
+		var result chan error
+		var isWaiting bool
+		require.NoError(f, f.runWithClaim(lock, pair.Earlier, func(*sql.Tx) error {
+			// These names are the neighbors of lock in the index.
+			require.NoError(f, errors.Join(f.advanceClaim(prefix+"a", pair.Later), f.advanceClaim(prefix+"c", pair.Later)))
+			result, isWaiting = f.startCall(func() error { return errors.Join(f.advanceClaim(lock, pair.Later), f.commitCheck(lock, pair.Later)) })
+			return nil
+		}))
 		require.Equal(f, pair.IsConflict, isWaiting, pair)
-		require.NoError(f, tx.Commit())
 		require.NoError(f, <-result)
 	}
 }
@@ -131,40 +137,45 @@ func checkConcurrentArrivals(f fixture) {
 	}
 }
 
+// The holder's transaction begins, and waits for another lock, while its successor advances the mark.
 func checkOldSnapshot(f fixture) {
 	for index, pair := range fencetest.ListPairs() {
 		lock := fmt.Sprint("pair/", index)
-		require.NoError(f, f.advanceClaim(lock, pair.Earlier))
-		tx := f.beginTransaction()
-		f.countEntries(tx)
-		require.NoError(f, f.advanceClaim(lock, pair.Later))
-		err := mysqlfence.CheckClaim(f.Context(), tx, lock, pair.Earlier)
+		claims := map[string]fence.Claim{"a": {Token: 1, Shared: true}, "a2": {Token: 1}, "b": {Token: 1}, lock: pair.Earlier}
+		require.NoError(f, errors.Join(f.advanceClaim("a", claims["a"]), f.advanceClaim(lock, pair.Earlier)))
+		var result chan error
+		require.NoError(f, mysqlfence.Run(f.Context(), f.database, "b", 1, func(*sql.Tx) error {
+			result, _ = f.startCall(func() error {
+				return mysqlfence.RunWithClaims(f.Context(), f.database, claims, func(*sql.Tx) error { return nil })
+			})
+			return f.advanceClaim(lock, pair.Later)
+		}))
+		err := <-result
 		require.Equal(f, pair.IsConflict, errors.Is(err, fence.ErrStaleToken), "%+v: %v", pair, err)
-		_ = tx.Rollback()
 	}
 }
 
 // Under REPEATABLE READ, a plain read in the check would fix the snapshot before the wait.
 func checkSnapshotAfterWait(f fixture) {
 	for index, claim := range []fence.Claim{{Token: 2}, {Token: 2, Shared: true}, {Token: 2, Permits: 2}} {
-		lock, previous, successor := fmt.Sprint("lock/", index), f.beginTransaction(), f.beginTransaction()
+		lock := fmt.Sprint("lock/", index)
 		require.NoError(f, f.advanceClaim(lock, fence.Claim{Token: 1}))
-		require.NoError(f, mysqlfence.Check(f.Context(), previous, lock, 1))
-		result, isWaiting := f.startCall(func() error { return mysqlfence.CheckClaim(f.Context(), successor, lock, claim) })
+		var result chan error
+		var isWaiting bool
+		var entryCount int
+		require.NoError(f, mysqlfence.Run(f.Context(), f.database, lock, 1, func(previous *sql.Tx) error {
+			result, isWaiting = f.startCall(func() error {
+				return f.runWithClaim(lock, claim, func(successor *sql.Tx) error {
+					entryCount = f.countEntries(successor)
+					return nil
+				})
+			})
+			return f.executeIn(previous, insertEntry)
+		}))
 		require.True(f, isWaiting)
-		_, err := previous.ExecContext(f.Context(), "INSERT INTO entries VALUES (1)")
-		require.NoError(f, errors.Join(err, previous.Commit(), <-result))
-		require.Equal(f, index+1, f.countEntries(successor))
-		require.NoError(f, successor.Commit())
+		require.NoError(f, <-result)
+		require.Equal(f, index+1, entryCount)
 	}
-}
-
-func checkRollback(f fixture) {
-	require.NoError(f, mysqlfence.Advance(f.Context(), f.database, "lock", realToken+1))
-	tx := f.beginTransaction()
-	require.ErrorIs(f, mysqlfence.Check(f.Context(), tx, "lock", realToken), fence.ErrStaleToken)
-	_, err := tx.ExecContext(f.Context(), "INSERT INTO entries VALUES (1)")
-	require.ErrorIs(f, err, sql.ErrTxDone)
 }
 
 func checkNames(f fixture) {
@@ -203,17 +214,15 @@ func checkTable(f fixture) {
 	require.ErrorContains(f, f.advanceClaim("lock", fence.Claim{Token: 1}), "meridian.meridian_fence' doesn't exist")
 }
 
-// BenchmarkCheckClaim times a transaction that has only the check, without a wait for the disk.
-func BenchmarkCheckClaim(b *testing.B) {
+// BenchmarkRunWithClaims times a transaction that has only the check, without a wait for the disk.
+func BenchmarkRunWithClaims(b *testing.B) {
 	ctx, database := b.Context(), mysqltest.Open(b, mysqltest.StartForTest(b))
 	require.NoError(b, mysqlfence.CreateTable(ctx, database))
 	for _, claim := range []fence.Claim{{Token: 1}, {Token: 1, Shared: true}, {Token: 1, Permits: 10_000, Slot: 9999}} {
 		lock := fmt.Sprintf("shared=%t,permits=%d", claim.Shared, claim.Permits)
 		b.Run(lock, func(b *testing.B) {
 			for b.Loop() {
-				tx, err := database.BeginTx(ctx, nil)
-				require.NoError(b, err)
-				require.NoError(b, errors.Join(mysqlfence.CheckClaim(ctx, tx, lock, claim), tx.Commit()))
+				require.NoError(b, mysqlfence.RunWithClaims(ctx, database, map[string]fence.Claim{lock: claim}, func(*sql.Tx) error { return nil }))
 			}
 		})
 	}

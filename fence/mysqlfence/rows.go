@@ -51,9 +51,12 @@ func (r lockRows) lockRow(slot int, kind rowLock) (markRow, error) {
 	return r.selectRow(slot, kind.selectSuffix)
 }
 
-// readSnapshot returns the defaults of the columns if the row is missing.
-func (r lockRows) readSnapshot(slot int) (markRow, error) {
-	row, err := r.selectRow(slot, "")
+// onlyIfCommitted hides a row from a read that could return a token which is then rolled back.
+const onlyIfCommitted = " AND @@transaction_isolation <> 'READ-UNCOMMITTED'"
+
+// readSnapshot returns the defaults of the columns if the row is missing or does not meet condition.
+func (r lockRows) readSnapshot(slot int, condition string) (markRow, error) {
+	row, err := r.selectRow(slot, condition)
 	if errors.Is(err, sql.ErrNoRows) {
 		return markRow{permits: exclusiveMode}, nil
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"database/sql"
 	"encoding/json"
 	"errors"
 	"strings"
@@ -36,16 +37,19 @@ func checkMySQLFence(t *testing.T, c *testCluster, dataSourceName string) {
 				return strings.Fields(entries), err
 			},
 			Append: func(claim fence.Claim, entry string, pause func()) error {
-				tx, err := database.BeginTx(c.ctx, nil)
-				if err == nil && isFenced {
-					err = mysqlfence.CheckClaim(c.ctx, tx, lock, claim)
+				work := func(tx *sql.Tx) error {
+					_, err := tx.ExecContext(c.ctx, "INSERT INTO entries VALUES (?, ?)", lock, entry)
+					pause()
+					return err
 				}
+				if isFenced {
+					return mysqlfence.RunWithClaims(c.ctx, database, map[string]fence.Claim{lock: claim}, work)
+				}
+				tx, err := database.BeginTx(c.ctx, nil)
 				if err != nil {
 					return err
 				}
-				_, err = tx.ExecContext(c.ctx, "INSERT INTO entries VALUES (?, ?)", lock, entry)
-				pause()
-				return errors.Join(err, tx.Commit())
+				return errors.Join(work(tx), tx.Commit())
 			},
 		}
 	})

@@ -47,18 +47,23 @@ func init() {
 		{"service-validation", "../fence/servicefence/servicefence.go", "if !g.isValidated(key) {", "if false {"},
 		{"service-slot", "../fence/servicefence/servicefence.go", "case slot != claim.Slot:", "case slot < 0:"},
 		{"http-read-deadline", "../fence/httpfence/httpfence.go", "_ = controller.SetReadDeadline(expiredDeadline)", ""},
+		{"http-ended-request", "../fence/httpfence/httpfence.go", "if !detachRequest() {", "if request.Context().Err() != nil {"},
+		{"http-abandoned-write", "../fence/httpfence/writer.go", "case <-w.claimCtx.Done():", "case <-context.Background().Done():"},
 		{"http-write-deadline", "../fence/httpfence/httpfence.go", "_ = controller.SetWriteDeadline(expiredDeadline)", ""},
 	}...)
 
 	// Without these, a stale holder's transaction would commit in MySQL, or valid holders would block each other.
+	const mysqlTransaction = "../fence/mysqlfence/transaction.go"
 	const mysqlCheck, mysqlRows = "../fence/mysqlfence/mysqlfence.go", "../fence/mysqlfence/rows.go"
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"mysql-rollback", mysqlCheck, "_ = tx.Rollback() // tx", "// tx"},
+		{"mysql-rollback", mysqlTransaction, "if !isCommitted {", "if !isCommitted && false {"},
+		{"mysql-discarded-connection", mysqlTransaction, "_ = connection.Raw(func(any) error { return driver.ErrBadConn })", "_ = driver.ErrBadConn"},
 		{"mysql-shared-read", mysqlRows, `" LOCK IN SHARE MODE"`, `""`},
 		{"mysql-exclusive-read", mysqlRows, `" FOR UPDATE"`, `""`},
-		{"mysql-late-snapshot", mysqlCheck, "lock}, claim, false)", "lock}, claim, true)"},
-		{"mysql-mode-start", mysqlCheck, "lock}, claim, true)", "lock}, claim, false)"},
+		{"mysql-late-snapshot", mysqlTransaction, "claimsByLock, false)", "claimsByLock, true)"},
+		{"mysql-mode-start", mysqlCheck, "{lock: claim}, true)", "{lock: claim}, false)"},
 		{"mysql-newest-token", mysqlCheck, "isNewest || raisedMode != mode", "isNewest && raisedMode != mode"},
+		{"mysql-uncommitted-read", mysqlCheck, "newestSlot, onlyIfCommitted)", `newestSlot, "")`},
 		{"mysql-engine", "../fence/mysqlfence/table.go", "engine != expectedEngine || ", ""},
 	}...)
 
