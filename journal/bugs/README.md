@@ -133,6 +133,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A step back of the wall clocks stopped moves](moves-after-a-clock-setback.md)
 - [A multi-lock acquisition with a backoff starved on a slow link](multi-lock-retry-starves.md)
 - [A multi-lock waiter that froze after one probe blocked a free lock](multi-lock-waiter-frozen-after-probe.md)
+- [The MySQL fence could end before its transaction](mysql-fence-ended-before-its-transaction.md)
 - [Nested `meridian lock` commands lost Ctrl-C, and stopped in a pipeline](nested-lock-lost-the-terminal.md)
 - [A new election set that crashes with its group's leader is never reported](new-election-set-crashes-with-the-leader.md)
 - [A node that had missed a restore blocked its group](nodes-that-missed-a-restore.md)
@@ -260,6 +261,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Status and alerts omitted a leaderless election set](status-omits-election-sets.md)
 - [`TestStatusPage` failed now and then](status-page-test-races.md)
 - [Status queries ended another identity's locks](status-queries-stall-a-group.md)
+- [A stopped HTTP holder blocked its successor](stopped-http-holder-blocked-its-successor.md)
 - [Replica stores from another founding](stores-of-other-foundings.md)
 - [`ResignTo` on a grant of several locks kept them](successor-of-several-locks.md)
 - [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
