@@ -30,8 +30,9 @@ var safetyMutations = []mutation{
 
 	// Sessions and reads.
 	{"read-index", "regional/batches.go", "r.member.ReadIndex(func(", "func(done func(bool)) { done(true) }(func("},
-	{"session-expiry-wait", "regional/lockstate/liveness.go", "drift.AddMargin(t.getTTL(index))", "t.getTTL(index) / 2"},
-	{"session-drift-stretch", "regional/lockstate/liveness.go", "drift.AddMargin(t.getTTL(index))", "t.getTTL(index)"},
+	{"session-expiry-wait", "regional/lockstate/liveness.go", "max(t.liveness.get(index).renewedAt.Add(drift.AddMargin(t.getExpiryTTL(index))), t.getEarliestExpiryTime(t.getTTL(index), drift))",
+		"t.liveness.get(index).renewedAt.Add(t.getExpiryTTL(index) / 2)"},
+	{"session-drift-stretch", "regional/lockstate/liveness.go", "renewedAt.Add(drift.AddMargin(t.getExpiryTTL(index)))", "renewedAt.Add(t.getExpiryTTL(index))"},
 	{"new-leader-full-ttl", "regional/lockstate/renewals.go", "known.recordRenewal(now)", ""},
 	{"RENEWAL_SHARED", "regional/renewals.go", "return id, r.leadership.renewals.attachments", "return id, nil"},
 	{"ATTACHMENT_RECEIVED", "consensus/replication/attachments.go", "message.Context = nil", ""},

@@ -55,6 +55,7 @@ var Directed = []Scenario{
 	{"returning-machine", runReturningMachine},
 
 	{"deposed-leader", runDeposedLeader},
+	{"isolated-deposed-leader", runIsolatedDeposedLeader},
 	{"exit-behind-agent", runExitBehindAgent},
 	{"dead-holder", runDeadHolder},
 	{"dead-holder-under-elections", runDeadHolderUnderElections},

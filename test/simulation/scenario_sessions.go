@@ -22,6 +22,24 @@ func runDeposedLeader(s *simulation) {
 	s.finishScript()
 }
 
+// runIsolatedDeposedLeader is runDeposedLeader, but the reader's gateway reaches no other replica,
+// and the deposed leader receives no write, whose commit would delay its answer.
+//
+// Expected: it does not answer from its obsolete table.
+func runIsolatedDeposedLeader(s *simulation) {
+	s.configureScript(3, 1)
+	s.startScript()
+	leader, followers := s.splitMembers(s.groups[0])
+	resumeAt := s.now + 4*s.timing.RegionalElectionTimeout
+	s.pauseUnnoticed(leader, s.selectRegion("a"), resumeAt)
+	s.dropMessages(s.selectRegion("b"), newNodeSet(leader), allKinds)
+	s.separateNodes(newNodeSet(s.listGateways("a")...), newNodeSet(followers...), allKinds)
+	s.holdLock("b", scriptDuration)
+	s.addReader("a")
+	s.runFor(max(resumeAt-s.now, 0) + exchangeTime)
+	s.finishScript()
+}
+
 // runDeadHolder expires, on fast clocks, a session that slow clocks rely on.
 //
 // Expected: the lock is granted again only after the grant and its validation have expired.

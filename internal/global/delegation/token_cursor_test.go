@@ -177,3 +177,18 @@ func TestBusyNamespaceAmongManyGetsAMonthOfTokens(t *testing.T) {
 		require.LessOrEqual(t, state.getTokenCursor(), clockToken+tokenLead)
 	}
 }
+
+// A log keeps the earlier format during a rolling upgrade.
+func TestRapidMovesBeforeTheCursorRaiseTokensWithinTheLead(t *testing.T) {
+	f := newRecoveredFixture(t)
+	f.state.Version, f.state.Directory.Version = tokenCursorVersion-1, tokenCursorVersion-1
+	for moveIndex := range 100 {
+		previousLimit := f.findNamespace("a").TokenLimit
+		f.requireAdminSuccess(fmt.Sprintf(`move_namespace {name: "a" region: %q}`, []string{"b", "a"}[moveIndex%2]))
+		f.releaseOwnership("a")
+		require.GreaterOrEqual(t, f.findNamespace("a").TokenFloor, previousLimit)
+		f.runFor(ReportInterval)
+	}
+	require.False(t, f.state.HasTokenCursor())
+	f.requireTokensWithinLead()
+}
