@@ -38,7 +38,6 @@ var safetyMutations = []mutation{
 	{"ATTACHMENT_RECEIVED", "consensus/replication/attachments.go", "message.Context = nil", ""},
 	{"RECORD_ALL", "regional/ages.go", "r.state.RecordAllSessions(now)", ""},
 	{"AGE_MAJORITY", "regional/lockstate/ages.go", "records[voterCount/2]", "records[0]"},
-	{"no-renewal-while-expiring", "regional/lockstate/liveness.go", "return !known.isExpiring", "return true"},
 	{"forced-release-wait", "regional/locktable/sessions.go", "t.Sessions.Edit(holder).IsRevoked = true", "t.EndSession(holder)"},
 	{"token-floor", "regional/lockstate/view_changes.go", "max(table.Revision, floor)", "max(table.Revision, min(floor, 1))"},
 	{"single-use-acquire", "regional/locktable/acquire.go", "command.IsSingleUse && t.IsUsedID(sessionIndex, command.AcquireID)", "false"},

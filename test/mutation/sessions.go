@@ -8,6 +8,7 @@ func init() {
 		{"revocation-is-recorded", "regional/lockstate/call.go", "t.recordRevocation(c)", ""},
 		{"upgrade-records-all", "regional/lockstate/state.go", "s.RecordAllSessions(context.Now)", ""},
 		{"validity-from-sharing", "regional/lockstate/liveness.go", "now.Sub(known.sharedAt)", "now.Sub(known.renewedAt)"},
+		{"no-renewal-while-expiring", "regional/lockstate/liveness.go", "return !known.isExpiring", "return true"},
 	}...)
 }
 
