@@ -83,7 +83,7 @@ those seconds, and so does the server's return. No run separates them. A lower r
 A log of each activation and of each slow acquire in `leader-freeze` showed who is slowest. The new leader serves after about 270 ms, and the backlog then saturates clients and servers for over 100 ms.
 The frozen gateway's clients suspected it after 250 ms, so their timers, activations (up to 76 ms) and repeated requests all fell into that period.
 
-The 150 ms for a `PING` were [chosen against storms of handshakes](failover-time.md#the-client), and an activation has none. It now starts after 50 ms, and a dial still after 150.
+The 150 ms for a `PING` were [chosen against storms of handshakes](failover-time.md#the-client), and an activation has none. In all four clients, it now starts after 50 ms, and a dial still after 150.
 Alternating runs at a tenth of the peak on five busy CPUs, with three faults each:
 
 | ms | After 150 ms | After 50 ms |

@@ -7,6 +7,7 @@ import type { Config } from "./config.js";
 import { type Connection, PING_ID } from "./connection.js";
 import { CertificateRejectedError, Dialer } from "./dial.js";
 import { MeridianError } from "./errors.js";
+import { DIAL_DELAY_MS } from "./liveness.js";
 import type { PassOptions } from "./pass.js";
 import { readHostId, readProcessName } from "./process.js";
 import { StandbyKeeper } from "./standby.js";
@@ -123,6 +124,7 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
     this.#transmissions.clear();
     this.#connection = connection;
     this.#standby.review(connection);
+    connection.hasReadyStandby = () => this.#standby.hasReadyConnection();
     const address = (this.#lastAddress = connection.address);
     this.processName = "path" in address ? readProcessName() : undefined;
     if ("host" in address) {
@@ -179,9 +181,11 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   async #openConnection(signal: AbortSignal, options: PassOptions): Promise<Connection> {
     const standby = this.#standby.take(options.endpoints?.[0]);
     if (standby) {
+      const dialAt = readClock() + (this.#connection?.isSuspect ? DIAL_DELAY_MS : 0);
       if (await this.#dialer.activateStandby(standby, signal)) return standby;
       this.#standby.offer(standby); // Overload must cost no handshake.
       if (options.endpoints) throw new Error("the named gateway is slow or degraded");
+      if (dialAt > readClock()) await sleep(dialAt - readClock(), undefined, { signal }).catch(() => undefined);
     }
     return this.#dialer.dialAnyAddress(signal, { ...options, lastAddresses: [standby?.address, this.#lastAddress] });
   }

@@ -33,6 +33,8 @@ export class Connection extends EventEmitter<ConnectionEvents> {
   identityHash = 0n;
   /** 0 if the gateway accepts no standbys. */
   standbySpreadMs = 0;
+  /** Returns whether a standby could replace the connection. */
+  hasReadyStandby = (): boolean => false;
   #role: "active" | "standby" | "activating" = "active";
   /** The latest position that a response has reported. It dates each attach. */
   directoryPosition = { directoryLogId: 0n, directoryIndex: 0n };
@@ -151,6 +153,7 @@ export class Connection extends EventEmitter<ConnectionEvents> {
     this.identityHash = pong.identityHash;
     this.#liveness = new LivenessMonitor({
       sendPing: () => this.#sendPing(),
+      hasReadyStandby: () => this.hasReadyStandby(),
       handleSuspectChange: () => this.emit(this.isSuspect ? "suspect" : "recover"),
       close: (cause) => this.socket.destroy(cause),
     });

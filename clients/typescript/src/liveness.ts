@@ -3,6 +3,10 @@ const TICK_MS = 50;
 const PING_TICKS = 2;
 /** How long a PING may be unanswered. After a slow answer, the gateway gets twice its delay for BUSY_DURATION_MS. */
 const MIN_TIMEOUT_TICKS = 3;
+/** Replaces MIN_TIMEOUT_TICKS for the activation of a standby, which costs no handshake. */
+const STANDBY_TIMEOUT_TICKS = 1;
+/** After such an activation has started, a dial still waits for the rest of MIN_TIMEOUT_TICKS. */
+export const DIAL_DELAY_MS = (MIN_TIMEOUT_TICKS - STANDBY_TIMEOUT_TICKS) * TICK_MS;
 const MAX_TIMEOUT_TICKS = 40;
 const SUSPECT_TICKS = 80;
 /** How long pushed input can replace the answer to a request. A PING is sent after half of it. */
@@ -12,6 +16,7 @@ const IDLE_PING_INTERVAL_MS = 2000;
 
 interface LivenessHandlers {
   sendPing(): void;
+  hasReadyStandby(): boolean;
   handleSuspectChange(): void;
   close(cause: Error): void;
 }
@@ -63,13 +68,17 @@ export class LivenessMonitor {
 
   recordInput(): void {
     if (this.#pushedTicks >= ANSWER_TIMEOUT_TICKS) return;
-    const doubledDelayTicks = 2 * (this.#unresponsiveTicks - PING_TICKS + 1);
-    if (doubledDelayTicks > MIN_TIMEOUT_TICKS) {
-      this.#timeoutTicks = Math.min(doubledDelayTicks, MAX_TIMEOUT_TICKS);
+    const doubledDelayTicks = Math.min(2 * (this.#unresponsiveTicks - PING_TICKS + 1), MAX_TIMEOUT_TICKS);
+    if (doubledDelayTicks > MIN_TIMEOUT_TICKS && (doubledDelayTicks >= this.#timeoutTicks || !this.#isBusy())) {
+      this.#timeoutTicks = doubledDelayTicks;
       this.#busyUntil = performance.now() + BUSY_DURATION_MS;
     }
     this.#unresponsiveTicks = this.#isIdle ? 0 : -1; // The current tick does not count.
     if (this.isSuspect) this.#setSuspect(false);
+  }
+
+  #isBusy(): boolean {
+    return performance.now() < this.#busyUntil;
   }
 
   #setSuspect(isSuspect: boolean): void {
@@ -91,7 +100,9 @@ export class LivenessMonitor {
     this.#timer?.refresh();
     if (this.#pushedTicks >= 0 && ++this.#pushedTicks === ANSWER_TIMEOUT_TICKS / 2) this.handlers.sendPing();
     const isPingDue = ++this.#unresponsiveTicks === PING_TICKS;
-    if (isPingDue && performance.now() >= this.#busyUntil) this.#timeoutTicks = MIN_TIMEOUT_TICKS;
+    if (isPingDue && !this.#isBusy()) {
+      this.#timeoutTicks = this.handlers.hasReadyStandby() ? STANDBY_TIMEOUT_TICKS : MIN_TIMEOUT_TICKS;
+    }
     if (isPingDue || ++this.#ticksSinceRequest * TICK_MS >= IDLE_PING_INTERVAL_MS) this.handlers.sendPing();
     const overdueTicks = this.#unresponsiveTicks - PING_TICKS - this.#timeoutTicks;
     if (overdueTicks === 0) this.#setSuspect(true);

@@ -67,6 +67,10 @@ export class StandbyKeeper {
     return true;
   }
 
+  hasReadyConnection(): boolean {
+    return this.#connection !== undefined && this.#isReady;
+  }
+
   /** Returns the standby for activation if it is at endpoint, or if that is empty. */
   take(endpoint = ""): Connection | undefined {
     const connection = this.#connection;

@@ -30,6 +30,8 @@ class Connection(asyncio.Protocol):
         self.on_state_change: Callable[[], None] | None = None
         """Runs after a change of is_suspect or close_cause."""
         self.on_standby_pong: Callable[[wire.Response], None] | None = None
+        self.has_ready_standby: Callable[[], bool] = lambda: False
+        """Returns whether a standby could replace the connection."""
         self._finish_probe: Callable[[Connection], None] | None = None
         self._unanswered_ping_count = 0
         """Counts the PINGs with PING_ID, which are answered in order."""

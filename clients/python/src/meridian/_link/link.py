@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from meridian._clock import add_jitter
+from meridian._clock import add_jitter, read_clock
 from meridian._core.channel import PING_ID, Channel
 from meridian._fork import create_fork_error, fork_listeners
 from meridian._generated import wire_pb2 as wire
@@ -11,6 +11,7 @@ from meridian._link.addresses import Address, AddressResolver
 from meridian._link.connection import Connection
 from meridian._link.dialer import CertificateRejectedError, Pass, activate_standby
 from meridian._link.host import read_host_id, read_process_name
+from meridian._link.liveness import DIAL_DELAY
 from meridian._link.standby import StandbyKeeper
 from meridian._link.tls import CredentialsLoader
 from meridian.config import Config, parse_endpoint
@@ -110,6 +111,7 @@ class Link:
         """Activates the standby, or else makes one pass over endpoint or, if that is empty, over all addresses."""
         if standby := self._standby.take(endpoint):
             is_active = False
+            dial_at = read_clock() + (DIAL_DELAY if self._connection and self._connection.is_suspect else 0)
             try:
                 if is_active := await activate_standby(standby, self._tls):
                     return standby
@@ -118,6 +120,7 @@ class Link:
                     self._standby.offer(standby)  # Overload must cost no handshake.
             if endpoint:
                 raise ConnectionError("the named gateway is slow or degraded")
+            await asyncio.sleep(dial_at - read_clock())
         endpoints = [endpoint] if endpoint else self._config.endpoints
         last_addresses = [standby.address if standby else None, self._last_address]
         return await Pass(
@@ -175,6 +178,7 @@ class Link:
         self._standby.review(connection)
         self.region = connection.first_pong.message
         connection.on_response, connection.on_state_change = self._handle_response, self._handle_state_change
+        connection.has_ready_standby = self._standby.has_ready_connection
         if address.port:
             host = wire.Host(
                 id=self._host_id, dialed_address="" if self._config.only_listed_endpoints else str(address)

@@ -8,6 +8,10 @@ TICK = 0.05
 PING_TICKS = 2
 MIN_TIMEOUT_TICKS = 3
 """How long a PING may be unanswered. After a slow answer, the gateway gets twice its delay for BUSY_DURATION."""
+STANDBY_TIMEOUT_TICKS = 1
+"""Replaces MIN_TIMEOUT_TICKS for the activation of a standby, which costs no handshake."""
+DIAL_DELAY = (MIN_TIMEOUT_TICKS - STANDBY_TIMEOUT_TICKS) * TICK
+"""After such an activation has started, a dial still waits for the rest of MIN_TIMEOUT_TICKS."""
 MAX_TIMEOUT_TICKS = 40
 SUSPECT_TICKS = 80
 ANSWER_TIMEOUT_TICKS = 60
@@ -18,6 +22,7 @@ IDLE_PING_INTERVAL = 2.0
 
 class MonitoredConnection(Protocol):
     def send_ping(self) -> None: ...
+    def has_ready_standby(self) -> bool: ...
     def handle_liveness_change(self) -> None: ...
     def close(self, cause: OSError) -> None: ...
 
@@ -67,14 +72,16 @@ class LivenessMonitor:
     def record_input(self) -> None:
         if self._pushed_ticks >= ANSWER_TIMEOUT_TICKS:
             return
-        timeout_ticks = 2 * (self._unresponsive_ticks - PING_TICKS + 1)
-        if timeout_ticks > MIN_TIMEOUT_TICKS:
-            self._timeout_ticks = min(timeout_ticks, MAX_TIMEOUT_TICKS)
-            self._busy_until = self._loop.time() + BUSY_DURATION
+        timeout_ticks = min(2 * (self._unresponsive_ticks - PING_TICKS + 1), MAX_TIMEOUT_TICKS)
+        if timeout_ticks > MIN_TIMEOUT_TICKS and (timeout_ticks >= self._timeout_ticks or not self._is_busy()):
+            self._timeout_ticks, self._busy_until = timeout_ticks, self._loop.time() + BUSY_DURATION
         self._unresponsive_ticks = 0 if self._is_idle else -1  # The current tick does not count.
         if self.is_suspect:
             self.is_suspect = False
             self._connection.handle_liveness_change()
+
+    def _is_busy(self) -> bool:
+        return self._loop.time() < self._busy_until
 
     def _start_idle_timer(self) -> None:
         self._is_idle, self._unresponsive_ticks = True, 0
@@ -91,8 +98,8 @@ class LivenessMonitor:
             self._pushed_ticks += 1
         if self._pushed_ticks == ANSWER_TIMEOUT_TICKS // 2:
             self._connection.send_ping()
-        if self._unresponsive_ticks == PING_TICKS and self._loop.time() >= self._busy_until:
-            self._timeout_ticks = MIN_TIMEOUT_TICKS
+        if self._unresponsive_ticks == PING_TICKS and not self._is_busy():
+            self._timeout_ticks = STANDBY_TIMEOUT_TICKS if self._connection.has_ready_standby() else MIN_TIMEOUT_TICKS
         if self._unresponsive_ticks == PING_TICKS or self._ticks_since_request * TICK >= IDLE_PING_INTERVAL:
             self._connection.send_ping()
         overdue_ticks = self._unresponsive_ticks - PING_TICKS - self._timeout_ticks

@@ -65,6 +65,9 @@ class StandbyKeeper:
         self._send_ping(connection)
         return True
 
+    def has_ready_connection(self) -> bool:
+        return self._connection is not None and self._is_ready
+
     def take(self, endpoint: str) -> Connection | None:
         """Returns the standby for activation if it is at endpoint, or if that is empty."""
         connection = self._connection

@@ -24,7 +24,7 @@ import meridian.v1.Wire.ResponseFrame;
 import meridian.v1.Wire.Status;
 
 /** One socket to a gateway or a host agent, with a thread that reads and one that writes. */
-final class Connection {
+final class Connection implements LivenessMonitor.MonitoredConnection {
   /** Bounds one attempt, handshakes included. */
   static final long DIAL_TIMEOUT_MS = 5000;
 
@@ -123,7 +123,8 @@ final class Connection {
   }
 
   /** Returns whether the caller must send a PING, because a datagram may be lost. */
-  boolean checkDatagramTimeout() {
+  @Override
+  public boolean checkDatagramTimeout() {
     boolean needsPing = sequence.checkTimeout(BootClock.now());
     if (datagrams != null) {
       datagrams.sendDueRepeat();
@@ -131,7 +132,8 @@ final class Connection {
     return needsPing;
   }
 
-  boolean needsTimeoutCheck() {
+  @Override
+  public boolean needsTimeoutCheck() {
     return requests.needsTimeoutCheck();
   }
 
@@ -199,16 +201,19 @@ final class Connection {
     }
   }
 
-  void sendPing() {
+  @Override
+  public void sendPing() {
     unansweredPingCount++;
     sendRequest(PING);
   }
 
-  boolean hasReadyStandby() {
+  @Override
+  public boolean hasReadyStandby() {
     return listener != null && listener.hasReadyStandby();
   }
 
-  void reportStateChange() {
+  @Override
+  public void reportStateChange() {
     if (listener != null) {
       listener.handleStateChange();
     }
@@ -220,7 +225,8 @@ final class Connection {
   }
 
   /** Takes the mutex. */
-  void close(IOException cause) {
+  @Override
+  public void close(IOException cause) {
     scheduler.runLocked(
         () -> {
           if (closeCause == null) {

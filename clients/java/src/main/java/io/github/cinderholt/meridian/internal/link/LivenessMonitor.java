@@ -33,7 +33,22 @@ final class LivenessMonitor {
   /** How long pushed input can replace the answer to a request. A PING is sent after half of it. */
   private static final int ANSWER_TIMEOUT_TICKS = 60;
 
-  private final Connection connection;
+  /** The methods of a {@link Connection} that its monitor calls. */
+  interface MonitoredConnection {
+    boolean needsTimeoutCheck();
+
+    boolean checkDatagramTimeout();
+
+    boolean hasReadyStandby();
+
+    void sendPing();
+
+    void reportStateChange();
+
+    void close(IOException cause);
+  }
+
+  private final MonitoredConnection connection;
   private final Scheduler scheduler;
   private Scheduler.Timer timer;
 
@@ -51,7 +66,7 @@ final class LivenessMonitor {
   private boolean isIdle;
   private boolean isSuspect;
 
-  LivenessMonitor(Connection connection, Scheduler scheduler) {
+  LivenessMonitor(MonitoredConnection connection, Scheduler scheduler) {
     this.connection = connection;
     this.scheduler = scheduler;
     startIdleTimer();
