@@ -7,5 +7,5 @@
   Two runs then had margins of 0.64 and 0.47 s. At the default TTL, nothing is reserved up to 20,000 terms.
 - **Rejected.** Blocking the event loop during the notices would help only listeners, and would let the application's code delay renewals.
 - **Cost.** Under `fast`, 20,000 terms survive an interruption that is 1 s shorter.
-- **Open.** With asyncio, 20,000 terms under `fast` were lost without any fault in both runs before the fix, for an untraced reason. 12,000 were kept in one run after it.
+- **Related.** With asyncio, 20,000 terms under `fast` were also lost without any fault, for [another reason](python-bursts-block-renewals.md).
 - **Tests.** `test_reserved_time.py`. The runs above are not a test of the repository, because they depend on the machine's speed.

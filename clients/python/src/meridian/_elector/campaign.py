@@ -8,11 +8,14 @@ from typing import Protocol
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
 from meridian._core.reserved_time import current_terms
+from meridian._elector.pacer import Pacer
 from meridian._fork import ForkDetector, create_fork_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
 
 
 class CampaignOwner(Protocol):
+    term_pacer: Pacer
+
     async def acquire_election(self, election: str) -> Grant: ...
     def report_change(self) -> None: ...
 
@@ -55,6 +58,8 @@ class CampaignState:
         if not self.stop_cause:
             self._acquisition = self._acquisition or asyncio.create_task(self._acquire_election())
             await asyncio.wait([self._acquisition])
+        if not self.stop_cause:
+            await self._owner.term_pacer.wait_for_iteration()
         if self.grant and not self.stop_cause and self.grant.is_valid():
             return self.grant
         self.request_stop(cause := LockLostError("the grant ended before its work started"))

@@ -10,6 +10,7 @@ from meridian._core.grant import Grant
 from meridian._core.session import ClientState, Session
 from meridian._elector.campaign import CampaignState
 from meridian._elector.config import ElectorConfig, sort_elections
+from meridian._elector.pacer import MAX_STARTS_PER_ITERATION, Pacer
 from meridian._elector.poll import Poll
 from meridian._generated.election_pb2 import ElectionAssignment, ElectionSetPoll
 from meridian._log import log_error
@@ -42,8 +43,12 @@ class ElectorState:
         elections = sort_elections(self._names.name, config.elections)
         self.session = Session(client, config.ttl, config.label, config.release_on_exit)
         self.result: asyncio.Future[None] = self._loop.create_future()
+        self.term_pacer = Pacer()
         self._campaigns: dict[str, CampaignState] = {}
         self._declined: set[str] = set()
+        self._unstarted: list[str] = []
+        """The assigned elections whose campaigns wait for a later iteration."""
+        self._next_start: asyncio.Handle | None = None
         self._is_leaving = False
         self._error: MeridianError | None = None
         declaration = ElectionSetPoll(label=config.label, weight=config.weight, priority=config.priority)
@@ -57,6 +62,7 @@ class ElectorState:
         return self._poll.set_elections(sort_elections(self._names.name, elections))
 
     def handle_list_accepted(self) -> None:
+        self._unstarted = [election for election in self._unstarted if election in self._poll.indexes]
         for election, campaign in self._campaigns.items():
             if election not in self._poll.indexes:
                 campaign.request_stop(HandoverError("the election was removed from the elector's list"))
@@ -124,8 +130,9 @@ class ElectorState:
         elections = self._poll.elections
         indexes = () if self._is_leaving else assignment.campaign_indexes
         assigned = {elections[index] for index in indexes if index < len(elections)}
-        for election in sorted(assigned - self._declined - self._campaigns.keys()):
-            self._start_campaign(election)
+        self._unstarted = sorted(assigned - self._declined - self._campaigns.keys())
+        if not self._next_start:
+            self._start_next_campaigns()
         successors = {handover.index: handover.successor for handover in assignment.handovers}
         revoked_tokens = set(assignment.revoked_tokens)
         for election, campaign in self._campaigns.items():
@@ -135,6 +142,12 @@ class ElectorState:
                 campaign.revoke_grant(LockLostError("an operator has revoked the election"))
             elif successor is not None if campaign.grant else election not in assigned:
                 campaign.request_stop(HandoverError("the election is assigned to another instance"))
+
+    def _start_next_campaigns(self) -> None:
+        for election in self._unstarted[:MAX_STARTS_PER_ITERATION]:
+            self._start_campaign(election)
+        del self._unstarted[:MAX_STARTS_PER_ITERATION]
+        self._next_start = self._loop.call_soon(self._start_next_campaigns) if self._unstarted else None
 
     def _start_campaign(self, election: str) -> None:
         async def run_callback() -> None:
