@@ -91,6 +91,7 @@ Through a relay that drops 3% of the datagrams, 60 Go clients made 5,760 asynchr
 
 The first version set no timer for a datagram that the writer goroutine sent, so asynchronous calls had no repeat. In the simulated network, a delay of 10, 30, 80 or 300 ms affects no request after the first 5 s.
 In about one of 1,000 of its random runs, several losses delay a write by up to 140 ms instead of 115, as they did before. Restarting the timer from the last send did not remove that.
+The test's seeds are fixed and its clock is simulated, so it never meets those runs by chance.
 
 The gateway's idle timeout now counts datagrams. Before, a quiet client sent every second renewal on TCP, and a busy one wrote there every 4 s. Those intervals are now 20 s, and 256 datagrams.
 

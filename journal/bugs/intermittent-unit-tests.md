@@ -31,6 +31,6 @@ These occurred only with more than ten runnable threads for each CPU, and their 
 | HTTP calls were rejected as unavailable | In-process servers had no leader for 3 s |
 | The waiter of `TestOwnerWaitsForTheHighestClockDrift` was removed from the queue | Probably a probe that it did not answer within 440 ms. Pauses of 500 ms did not reproduce it in 18 runs |
 | `lock` lost its lease in the race build | Its processes took several seconds to start |
-| `TestExpiredSessionEndsHolder` got the warning that a process has survived SIGKILL | The timer of that warning, 1 s, includes the scan of the host's processes, so the warning can be false |
+| `TestExpiredSessionEndsHolder` got the warning that a process has survived SIGKILL | The timer of that warning, 1 s, included the scan of the host's processes. [It no longer does](false-sigkill-warning.md) |
 | `TestIdleConnectionsExcludeNoPeer` timed out | Its 4,097 connections took more than 14 s, against 1.2 s at best |
 | `TestLatencySpikeLosesNothing` lost an envelope | It counts its spike in sleeps of 10 ms, so the spike lasted several times the intended 2 s |

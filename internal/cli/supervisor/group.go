@@ -33,14 +33,8 @@ func reapChildren() (hasChildren bool) {
 // inheritedChildren. It returns once they are gone, and has no timeout: the lock must not be
 // released while one of them runs. caller is needed only where orphans cannot be adopted.
 func killAndWait(group int, caller callerGroup, inheritedChildren []int) {
-	warning := time.AfterFunc(killWarningDelay, func() {
-		signal.Ignore(unix.SIGTTOU) // With stty tostop, the write would stop this process.
-		fmt.Fprintln(os.Stderr, "meridian: a process of the command has survived SIGKILL; waiting for it. "+
-			"It may run as another user or be blocked in the kernel.")
-	})
-	defer warning.Stop()
 	groupExists := true
-	for delay := time.Millisecond; ; delay = min(2*delay, pollInterval) {
+	repeatKill(func() bool {
 		// Orphans are adopted, so a process without children has no descendants.
 		hasDescendants := reapChildren()
 		// An empty group gets no further signal, because another process can reuse its ID.
@@ -53,9 +47,27 @@ func killAndWait(group int, caller callerGroup, inheritedChildren []int) {
 		if !canAdoptOrphans && caller.signalCommandMembers(unix.SIGKILL) {
 			hasDescendants = true
 		}
-		if !hasDescendants && !groupExists {
-			return
+		return hasDescendants || groupExists
+	}, printKillWarning)
+}
+
+// repeatKill calls kill until it finds no process. It starts warn once the sleeps between the calls
+// total killWarningDelay. The calls' own time does not count, because a scan of a busy host can exceed that.
+func repeatKill(kill func() (hasFoundProcess bool), warn func()) {
+	var slept time.Duration
+	hasWarned := false
+	for delay := time.Millisecond; kill(); delay = min(2*delay, pollInterval) {
+		if slept >= killWarningDelay && !hasWarned {
+			hasWarned = true
+			go warn() // A full pipe must not block the next call.
 		}
 		time.Sleep(delay)
+		slept += delay
 	}
+}
+
+func printKillWarning() {
+	signal.Ignore(unix.SIGTTOU) // With stty tostop, the write would stop this process.
+	fmt.Fprintln(os.Stderr, "meridian: a process of the command has survived SIGKILL; waiting for it. "+
+		"It may run as another user or be blocked in the kernel.")
 }
