@@ -62,6 +62,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Copies on machines with the original's hardware ID give two holders](equal-hardware-ids.md)
 - [A session that was reported as expired was alive again](expired-session-revives.md)
 - [One false attestation gives two holders during a global recovery](false-attestation-in-a-recovery.md)
+- [`lock` warned of a process that had not survived SIGKILL](false-sigkill-warning.md)
 - [The fence ignored a table that had marks](fence-ignored-a-table-with-marks.md)
 - [The Go fence failed for a role without PL/pgSQL](fence-needed-plpgsql.md)
 - [A role with no right on the fence stopped all fenced writes](fence-stopped-by-another-role.md)
@@ -158,6 +159,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A move's source renewed a session that was closed at the next owner](previous-owner-renewed-a-closed-session.md)
 - [A previous owner reported a live session as expired](previous-owner-reports-expiry.md)
 - [Pushed states kept a stalled watch current](pushed-input-kept-watches-current.md)
+- [Bursts of Python campaigns and terms blocked the renewals](python-bursts-block-renewals.md)
 - [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
 - [The blocking Python `connect` hung at exit, and can leak its thread](python-connect-at-exit-or-interrupt.md)
 - [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
