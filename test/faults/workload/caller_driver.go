@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -15,8 +16,6 @@ import (
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
-var errDriverExited = errors.New("the conformance driver has exited")
-
 // unabortableOperations may continue after a Cancel, so their results are not awaited.
 var unabortableOperations = []command.Operation{command.Release, command.ReadWatch, command.ReadTerm}
 
@@ -25,6 +24,8 @@ type driverCaller struct {
 	worker *callerWorker
 	// sessionID is the session of every waiting acquisition.
 	sessionID int
+	// exitError is set once exited is closed.
+	exitError error
 	exited    chan struct{}
 	results   sync.Map // command ID -> chan command.Result
 
@@ -35,19 +36,37 @@ type driverCaller struct {
 
 func newDriverCaller(worker *callerWorker) (caller, error) {
 	process := exec.Command(worker.config.Drivers[worker.callerKind])
-	process.Env, process.Stderr = worker.formatEnvironment(), os.Stderr
-	input, output, err := startWithPipes(process)
+	process.Env = worker.formatEnvironment()
+	c := &driverCaller{worker: worker}
+	err := c.startProcess(process, os.Stderr)
 	if err != nil {
 		return nil, err
 	}
-	c := &driverCaller{worker: worker, input: input, exited: make(chan struct{})}
-	go func() {
-		defer close(c.exited)
-		c.readResults(json.NewDecoder(output))
-		_ = process.Wait() // An early exit fails the liveness check.
-	}()
 	c.sessionID, err = c.createSession(worker.label)
 	return c, err
+}
+
+// startProcess copies the standard error of process to log, and also its standard output from
+// the first byte that is not a result. A JVM reports a crash on standard output.
+func (c *driverCaller) startProcess(process *exec.Cmd, log io.Writer) error {
+	diagnostics := &tailWriter{destination: log}
+	process.Stderr = diagnostics
+	input, output, err := startWithPipes(process)
+	if err != nil {
+		return err
+	}
+	c.input, c.exited = input, make(chan struct{})
+	go func() {
+		defer close(c.exited)
+		decoder := json.NewDecoder(output)
+		readErr := c.readResults(decoder)
+		input.Close() // A driver that still runs after invalid output exits at the end of its input.
+		_, _ = io.Copy(diagnostics, io.MultiReader(decoder.Buffered(), output))
+		_ = process.Wait() // An early exit fails the liveness check, with exitError.
+		c.exitError = fmt.Errorf("the conformance driver has exited (PID %d, %s; reading results: %w; last output: %q)",
+			process.Process.Pid, process.ProcessState, readErr, diagnostics.getTail())
+	}()
+	return nil
 }
 
 func (w *Workload) listDrivers() (drivers []*driverCaller) {
@@ -59,8 +78,13 @@ func (w *Workload) listDrivers() (drivers []*driverCaller) {
 	return drivers
 }
 
-func (c *driverCaller) readResults(decoder *json.Decoder) {
-	for result := (command.Result{}); decoder.Decode(&result) == nil; result = (command.Result{}) {
+// readResults returns the first error of decoder.
+func (c *driverCaller) readResults(decoder *json.Decoder) error {
+	for {
+		var result command.Result
+		if err := decoder.Decode(&result); err != nil {
+			return err
+		}
 		if results, isAwaited := c.results.LoadAndDelete(result.ID); isAwaited {
 			results.(chan command.Result) <- result
 		}
@@ -98,7 +122,7 @@ func (c *driverCaller) executeCommand(ctx context.Context, input command.Command
 	case <-timeout:
 		return result, ctx.Err()
 	case <-c.exited:
-		return result, errDriverExited
+		return result, c.exitError
 	}
 	switch result.Error {
 	case "":
