@@ -99,6 +99,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Invented handles delay another session's first renewal on a connection](invented-handles-delay-a-renewal.md)
 - [An isolated owner gave its elections to instances of a lower rank](isolated-owner-ignored-ranks.md)
 - [A blocked log kept a Java election held](java-blocked-log.md)
+- [A Java driver exited without a report](java-driver-exited-without-a-report.md)
 - [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
 - [Java's interruption of a lost campaign waited for the application's stages](java-interruption-behind-stages.md)
 - [In an isolated region, Java's loss notices followed the next grant](java-lead-time-in-isolation.md)
