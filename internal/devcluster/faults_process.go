@@ -6,10 +6,18 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/hostprocess"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 )
 
-// nodeStopTimeout is how long a node has to hand over leadership and exit.
-const nodeStopTimeout = 15 * time.Second
+const (
+	// nodeStopTimeout is how long a node has to hand over leadership and exit.
+	nodeStopTimeout = 15 * time.Second
+	// nodePauseTimeout is long, because a thread in fsync stops only when that returns.
+	nodePauseTimeout  = time.Minute
+	pausePollInterval = time.Millisecond
+)
 
 // Kill ends the targets with SIGKILL, and waits until they have exited.
 func (c *Cluster) Kill(targets ...string) error { return c.stopTargets(targets, syscall.SIGKILL) }
@@ -44,9 +52,23 @@ func (c *Cluster) Restart(ctx context.Context, targets ...string) error {
 	return c.StartNodes(ctx, targets...)
 }
 
-// Pause suspends the targets with SIGSTOP.
+// Pause suspends the targets with SIGSTOP, and waits until all their threads have
+// stopped. Signal delivery is asynchronous, so a node can serve requests until then.
 func (c *Cluster) Pause(targets ...string) error {
-	return c.signalTargets(targets, syscall.SIGSTOP, StatePaused)
+	if err := c.signalTargets(targets, syscall.SIGSTOP, StatePaused); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), nodePauseTimeout)
+	defer cancel()
+	return retry.RunUntilSuccess(ctx, pausePollInterval, func() error { return c.updateTargets(targets, checkPauseComplete) })
+}
+
+// checkPauseComplete also accepts a node that has since been resumed, or has exited.
+func checkPauseComplete(node *node) error {
+	if info := node.getInfo(); info.State == StatePaused && info.PID != 0 && hostprocess.IsChildRunning(info.PID) {
+		return fmt.Errorf("node %s (PID %d) is still running %s after SIGSTOP", node.Name, info.PID, nodePauseTimeout)
+	}
+	return nil
 }
 
 // Resume continues the targets with SIGCONT.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -52,4 +53,23 @@ func TestProcessOptionsAreApplied(t *testing.T) {
 	require.True(t, bytes.Contains(environment, []byte("MOCK_NODE_NAME=us-east-2")))
 	require.NoError(t, unix.SchedGetaffinity(0, &actual))
 	require.Equal(t, allowed, actual)
+}
+
+func TestPauseReturnsAfterEveryThreadHasStopped(t *testing.T) {
+	const pauseCount = 100
+	cluster := startCluster(t, newMockOptions(t.TempDir(), "us-east"))
+	node := getNode(t, cluster, "us-east-1")
+	for range pauseCount {
+		statusPaths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", node.PID))
+		require.NoError(t, err)
+		require.NotEmpty(t, statusPaths)
+		require.NoError(t, cluster.Pause(node.Name))
+		for _, path := range statusPaths {
+			status, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Contains(t, string(status), "State:\tT (stopped)")
+		}
+		require.NoError(t, cluster.Pause(node.Name), "the node is already paused")
+		require.NoError(t, cluster.Resume(node.Name))
+	}
 }

@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/platform/hostprocess"
 )
 
 // The exit codes of docs/using/cli.md.
@@ -134,9 +136,13 @@ func (p *process) requireExit(expectedCode int) {
 	require.Equal(p.t, expectedCode, p.command.ProcessState.ExitCode(), "exit code of %q; stderr: %s", p.command.Args[1:], &p.stderr)
 }
 
+// sendSignal returns from SIGSTOP only when all threads of the process have stopped.
 func (p *process) sendSignal(signal syscall.Signal) {
 	p.t.Helper()
 	require.NoError(p.t, p.command.Process.Signal(signal))
+	if signal == syscall.SIGSTOP {
+		require.Eventually(p.t, func() bool { return !hostprocess.IsChildRunning(p.command.Process.Pid) }, stepTimeout, time.Millisecond)
+	}
 }
 
 // waitForLine waits until a whole line of stdout matches pattern, and returns

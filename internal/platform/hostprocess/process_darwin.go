@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net"
 
+	"golang.org/x/sys/unix"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
@@ -21,3 +23,10 @@ func (*Process) HasExited() bool { return false }
 
 // GetPeerPID returns 0, for an unknown process.
 func GetPeerPID(*net.UnixConn) int32 { return 0 }
+
+// IsChildRunning is false once the child process pid has stopped or exited. It does not reap the child.
+func IsChildRunning(pid int) bool {
+	const stateStopped, stateZombie = 4, 5 // SSTOP and SZOMB of <sys/proc.h>.
+	info, err := unix.SysctlKinfoProc("kern.proc.pid", pid)
+	return err == nil && info.Proc.P_stat != stateStopped && info.Proc.P_stat != stateZombie
+}

@@ -142,3 +142,10 @@ func GetPeerPID(socket *net.UnixConn) (pid int32) {
 	}
 	return pid
 }
+
+// IsChildRunning is false once every thread of the child process pid has stopped or exited. It does not reap the child.
+func IsChildRunning(pid int) bool {
+	var info unix.Siginfo
+	err := unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
+	return err == nil && info.Signo == 0
+}
