@@ -148,6 +148,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A pager after `meridian lock` stops the job](pager-stops-the-lock-holder.md)
 - [A surviving leader delayed a recovery](partial-power-failure.md)
 - [A reload that was applied, but logged as ignored](partly-failed-reload.md)
+- [A paused node still served requests](paused-nodes-served-requests.md)
 - [A group of release 0.6.0 resumed with an empty table, and a pinned source lost its holders](pinned-source-and-unupgraded-resumption.md)
 - [An HTTP/1.1 client that had exited kept its locks](pipelined-wait-after-exit.md)
 - [A restore waited twice if its backup awaited the placeholder group](placeholder-in-a-backup.md)
