@@ -45,6 +45,10 @@ type localRun struct {
 	previousBinary     string
 	jumpsWallClock     bool
 	prefersFastPolicy  bool
+	isFailoverRun      bool
+	isConversionRun    bool
+	fastClockRate      float64
+	longTTL            time.Duration
 	directory          string
 	output             io.Writer
 }
@@ -70,11 +74,19 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&run.binary, "binary", "", "meridian executable (default: build it)")
 	flags.StringVar(&run.previousBinary, "upgrade-from", "", "meridian executable that the cluster starts with, and that a rolling restart replaces")
 	flags.BoolVar(&run.jumpsWallClock, "wall-clock-jumps", false, "build servers whose wall clock jumps; this recompiles the standard library")
+	flags.Float64Var(&run.fastClockRate, "fast-clock-rate", 1, "build servers of which most have a lease clock with this rate; the default drift bound allows 1.222")
+	flags.DurationVar(&run.longTTL, "long-ttl", 0, "maximum TTL of every second namespace; above 20 s, their names start with \"long.\"")
+	flags.BoolVar(&run.isFailoverRun, "failovers", false, "replace the faults with those of a fast namespace and of a long TTL, whose costs are limited; uses the default timing")
+	flags.BoolVar(&run.isConversionRun, "conversion", false, "replace the faults with a takeover, moves, a rolling restart and a change to the fast policy; uses the default timing")
 	command.MarkFlagsMutuallyExclusive("binary", "wall-clock-jumps")
+	command.MarkFlagsMutuallyExclusive("binary", "fast-clock-rate")
+	command.MarkFlagsMutuallyExclusive("upgrade-from", "fast-clock-rate") // A node's clock would jump at its upgrade.
+	command.MarkFlagsMutuallyExclusive("upgrade-from", "long-ttl")
+	command.MarkFlagsMutuallyExclusive("failovers", "regions")
 	command.MarkFlagsMutuallyExclusive("cluster-rollback", "power-failures", "wall-clock-jumps") // Tokens then come from the wall clocks.
-	command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "duration")
-	for _, name := range []string{"delegation-duration", "reboots", "reboots-first", "cluster-rollback", "offline-upgrade", "mostly-fast"} {
-		command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "power-failures", "tolerated-faults", name)
+	command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "conversion", "duration")
+	for _, name := range []string{"delegation-duration", "reboots", "reboots-first", "cluster-rollback", "offline-upgrade", "mostly-fast", "long-ttl"} {
+		command.MarkFlagsMutuallyExclusive("planned-restart", "redirects", "power-failures", "tolerated-faults", "failovers", "conversion", name)
 	}
 	keepsFiles := flags.Bool("keep-files", false, "keep the history, logs and disks of a run that passes")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -110,6 +122,10 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 	}
 	runSchedule, minCounts := r.selectSchedule()
 	minCounts[history.FormatCountName(workload.RevokedElectionScenario, history.OK)] = 1
+	if r.workload.UsesAllModes {
+		minCounts[history.FormatCountName(workload.MinimumHoldScenario, history.OK)] = 5
+		minCounts[history.FormatCountName(workload.SetTermScenario, history.OK)] = 50
+	}
 	historyPath := filepath.Join(r.directory, "history.jsonl")
 	err = recordHistory(ctx, *r.workload, historyPath, "", func(clients *workload.Workload, writer *history.Writer) error {
 		return runSchedule(ctx, schedule.Config{
@@ -117,7 +133,7 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "" && !r.isOfflineUpgrade,
 			HasFullRestart: r.isOfflineUpgrade, HasReboots: r.hasReboots, StartsWithReboots: r.startsWithReboots, HasClusterRollback: r.hasClusterRollback,
 			NeedsExtension: func() bool { return needsExtension(writer) }, HasEnoughGrants: func() bool { return hasEnoughGrants(writer) },
-			PrefersFastPolicy: r.prefersFastPolicy,
+			PrefersFastPolicy: r.prefersFastPolicy, LongTTLs: r.workload.LongTTLs,
 		})
 	})
 	if err == nil {
@@ -152,6 +168,10 @@ func (r *localRun) selectSchedule() (runSchedule func(context.Context, schedule.
 	switch {
 	case r.isPlannedRestart:
 		return schedule.RunPlannedRestart, map[string]int{history.FormatCountName(workload.LongHolderScenario, history.OK): 1}
+	case r.isConversionRun:
+		return schedule.RunConversion, map[string]int{history.FormatCountName(workload.LongHolderScenario, history.OK): 1}
+	case r.isFailoverRun:
+		return schedule.RunFailovers, map[string]int{history.FormatCountName(workload.FailoverScenario, history.OK): 1}
 	case r.isToleratedRun:
 		return schedule.RunToleratedFaults, map[string]int{history.FormatCountName(workload.LongHolderScenario, history.OK): 1}
 	case r.isRedirectRun:
@@ -163,7 +183,7 @@ func (r *localRun) selectSchedule() (runSchedule func(context.Context, schedule.
 }
 
 func (r *localRun) isDirected() bool {
-	return r.isPlannedRestart || r.isRedirectRun || r.isPowerFailureRun || r.isToleratedRun
+	return r.isPlannedRestart || r.isRedirectRun || r.isPowerFailureRun || r.isToleratedRun || r.isFailoverRun || r.isConversionRun
 }
 
 func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.LocalNetwork) (*devcluster.Cluster, error) {
@@ -192,7 +212,7 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 		VotersPerRegion:  r.voterCount,
 		GroupsPerNode:    r.groupCount,
 		Timing:           config.Timing{DelegationDuration: r.delegationDuration, FailbackHoldDown: r.delegationDuration},
-		ConfigureProcess: reserveEmulatorCPU,
+		ConfigureProcess: r.configureProcess,
 		EditConfig: func(cfg *config.Config) {
 			localNetwork.RouteReplicas(cfg)
 			// The workload uses the namespaces with the regions' names. They start in different groups.
@@ -203,6 +223,9 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 				groups := cfg.FindNode(cfg.ListReplicas(namespace.Group)[0]).ListGroups()
 				cfg.Namespaces[index].Group = groups[(index+1)%len(groups)]
 				cfg.Namespaces[index].Policy = protocol.FormatPolicy(policies[index%len(policies)])
+				if r.longTTL != 0 && index%2 == 1 {
+					setLongTTL(&cfg.Namespaces[index], r.longTTL)
+				}
 			}
 		},
 	})
@@ -216,14 +239,36 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 	return cluster, nil
 }
 
+func setLongTTL(namespace *config.Namespace, maxTTL time.Duration) {
+	namespace.MaxTTL = maxTTL.String()
+	if maxTTL > protocol.MaxValidity {
+		namespace.Name = protocol.LongPrefix + namespace.Name
+	}
+}
+
+func (r *localRun) configureProcess(node devcluster.NodeSpec) devcluster.ProcessOptions {
+	options := reserveEmulatorCPU(node)
+	if hasFastClock(node, devcluster.ListDefaultRegions()[:r.regionCount], r.workload.Seed) {
+		options.Environment = append(options.Environment, fastClockVariable+"=1")
+	}
+	return options
+}
+
 func (r *localRun) buildBinary(ctx context.Context) (string, error) {
 	if r.binary != "" {
 		return r.binary, nil
 	}
-	if !r.jumpsWallClock {
+	var patches []sourcePatch
+	if r.jumpsWallClock {
+		patches = append(patches, wallClockPatch)
+	}
+	if r.fastClockRate != 1 {
+		patches = append(patches, newDriftPatch(r.fastClockRate))
+	}
+	if len(patches) == 0 {
 		return devcluster.BuildBinary(ctx, r.directory)
 	}
-	overlayPath, err := writeWallClockOverlay(ctx, r.directory)
+	overlayPath, err := writeOverlay(ctx, r.directory, patches)
 	if err != nil {
 		return "", err
 	}
@@ -232,7 +277,13 @@ func (r *localRun) buildBinary(ctx context.Context) (string, error) {
 
 func (r *localRun) configureWorkload(cluster *devcluster.Cluster) error {
 	w := r.workload
-	w.Name, w.RunID, w.MaxTTL, w.Namespaces = "local", "run", r.delegationDuration, cluster.ListRegions()
+	w.Name, w.RunID, w.MaxTTL, w.LongTTLs = "local", "run", r.delegationDuration, map[string]time.Duration{}
+	for _, namespace := range cluster.Config().Namespaces {
+		w.Namespaces = append(w.Namespaces, namespace.Name)
+		if namespace.MaxTTL != "" {
+			w.LongTTLs[namespace.Name] = r.longTTL
+		}
+	}
 	for _, region := range cluster.ListRegions() {
 		settings, err := cluster.GetClientSettings(region)
 		if err != nil {

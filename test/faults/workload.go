@@ -67,6 +67,7 @@ func bindWorkloadFlags(command *cobra.Command) *workload.Config {
 	config.RevokesElections = true
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the random choices")
 	flags.IntVar(&config.WorkerCount, "workers", 3, "sessions for each pair of region and namespace")
+	flags.BoolVar(&config.UsesAllModes, "all-modes", false, "add minimum holds and an election set to every namespace")
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", 2*time.Minute, "time after the load within which every namespace must serve")
 	flags.StringToStringVar(&config.Drivers, "driver", nil, "LANGUAGE=PATH of a client's tools/conformance-driver; adds callers in that language")
 	return config

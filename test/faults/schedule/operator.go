@@ -2,10 +2,15 @@ package schedule
 
 import (
 	"context"
+	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/test/faults/workload"
 )
@@ -40,6 +45,21 @@ func (i *injection) changePolicy(ctx context.Context) error {
 	move := &meridianv1.MoveNamespace{Name: i.drawNamespace(), Policy: workload.DrawElement(i.random, policies)}
 	i.logFault("set the policy of namespace %s to %s", move.Name, protocol.FormatPolicy(move.Policy))
 	return i.startMove(ctx, move)
+}
+
+// reduceMaxTTL gives a namespace with long TTLs the default maximum for a while, which is below its sessions' TTLs.
+func (i *injection) reduceMaxTTL(ctx context.Context) error {
+	name := workload.DrawElement(i.random, slices.Sorted(maps.Keys(i.LongTTLs)))
+	i.logFault("reduce the maximum TTL of namespace %s", name)
+	_ = i.startMove(ctx, &meridianv1.MoveNamespace{Name: name, MaxTtlMs: new(uint32)}) // A failed request may take effect too.
+	retry.Sleep(ctx, i.drawOutage())
+	return i.completeMove(ctx, &meridianv1.MoveNamespace{Name: name, MaxTtlMs: proto.Uint32(clock.ToMilliseconds(i.LongTTLs[name]))})
+}
+
+// waitForLongTTL keeps the maximum TTLs long for most of a run.
+func (i *injection) waitForLongTTL(ctx context.Context) error {
+	retry.Sleep(ctx, 6*i.getDelegationDuration())
+	return errSkipped
 }
 
 func (i *injection) startMove(ctx context.Context, move *meridianv1.MoveNamespace) error {

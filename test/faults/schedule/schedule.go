@@ -69,6 +69,8 @@ type Config struct {
 	HasClusterRollback bool
 	// PrefersFastPolicy draws each change of policy from MostlyFastPolicies.
 	PrefersFastPolicy bool
+	// LongTTLs is that of the workload.
+	LongTTLs map[string]time.Duration
 	// Log receives a line for each fault, from several goroutines.
 	Log io.Writer
 	// fixedOutage replaces the random duration of each outage, unless it is 0.
@@ -125,8 +127,12 @@ func (c Config) runSequences(ctx context.Context, random *rand.Rand, deadline ti
 	if c.HasReboots {
 		nodeFaults = slices.Concat(processFaults, rebootFaults)
 	}
+	faultsBySequence := [][]fault{nodeFaults, networkFaults, operatorActions}
+	if len(c.LongTTLs) > 0 {
+		faultsBySequence = append(faultsBySequence, []fault{(*injection).reduceMaxTTL, (*injection).waitForLongTTL})
+	}
 	sequences, sequenceCtx := errgroup.WithContext(ctx)
-	for index, faults := range [][]fault{nodeFaults, networkFaults, operatorActions} {
+	for index, faults := range faultsBySequence {
 		sequences.Go(func() error {
 			if index == 0 && c.HasRollingRestart {
 				if err := c.runRollingRestart(sequenceCtx, random, c.getDelegationDuration()); err != nil {

@@ -70,9 +70,10 @@ type callerWorker struct {
 
 func (w *Workload) newCallerWorker(kind, region string) (worker *callerWorker, err error) {
 	random := w.newRandom(kind + "/" + region)
+	namespace := DrawElement(random, w.config.Namespaces)
 	worker = &callerWorker{
-		reader: w.newReader(w.clients[region], kind, DrawElement(random, w.config.Namespaces)), random: random, region: region,
-		ttl: DrawDuration(random, max(protocol.MinSessionTTL, w.config.MaxTTL/2), w.config.MaxTTL).Truncate(time.Millisecond),
+		reader: w.newReader(w.clients[region], kind, namespace), random: random, region: region,
+		ttl: DrawDuration(random, max(protocol.MinSessionTTL, w.config.MaxTTL/2), w.getMaxTTL(namespace)).Truncate(time.Millisecond),
 	}
 	worker.callerKind = kind
 	worker.caller, err = w.config.listCallerConstructors()[kind](worker)

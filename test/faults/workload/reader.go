@@ -23,6 +23,8 @@ type reader struct {
 	namespace  string
 	// callerKind is empty for the Go client.
 	callerKind string
+	// acquisitionStart, unless it is 0, is the call time of an acquisition that an elector has made.
+	acquisitionStart history.Time
 }
 
 func (w *Workload) newReader(connection *client.Client, role, namespace string) *reader {

@@ -10,7 +10,6 @@ import (
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/platform/retry"
 	"github.com/cinderholt/meridian/test/exclusion"
-	"github.com/cinderholt/meridian/test/history"
 )
 
 // RevokedElectionScenario is the name under which each revocation is recorded.
@@ -53,12 +52,6 @@ func (s *scenario) runDuringTerm(ctx context.Context, set string, run func(token
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if errors.Is(held.release(ctx), client.ErrLockLost) {
-			// An elector may release a revoked grant as soon as its work has returned.
-			record := r.startRecord(history.Release, held.grant.Token(), s.path)
-			_ = r.finishRecord(record, held.grant.Release(ctx)) // Returns its argument.
-		}
-	}()
+	defer held.finishTerm(ctx)
 	return run(held.grant.Token())
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -83,6 +84,7 @@ func (r *reader) recordAcquisition(
 	acquisitionID := fmt.Sprintf("%s:%d", r.label, r.lastID.Add(1))
 	record := r.startRecord(history.Acquire, 0, paths...)
 	record.Value, record.Wait, record.Mode, record.TTL = history.FormatValue(acquisitionID, 0), wait, mode, ttl
+	record.Call = cmp.Or(r.acquisitionStart, record.Call)
 	grant, err := acquire(record.Value)
 	var held *holding
 	if err == nil {

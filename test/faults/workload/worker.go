@@ -42,7 +42,7 @@ var actions = []func(*worker, context.Context) error{
 
 func (w *Workload) newWorker(region, namespace string, index int) *worker {
 	random := w.newRandom(fmt.Sprint(region, "/", namespace, "/", index))
-	ttl := w.config.MaxTTL // The longest TTL is the one that the delegation lease cuts short.
+	ttl := w.getMaxTTL(namespace) // The longest TTL is the one that the delegation lease cuts short.
 	if index > 0 {
 		ttl = DrawDuration(random, protocol.MinSessionTTL, ttl).Truncate(time.Millisecond)
 	}

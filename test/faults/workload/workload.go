@@ -46,12 +46,16 @@ type Config struct {
 	WorkerCount int
 	// MaxTTL must not exceed the cluster's delegation duration.
 	MaxTTL time.Duration
+	// LongTTLs has the maximum TTL of each namespace in which it exceeds MaxTTL.
+	LongTTLs map[string]time.Duration
 	// RecoveryTimeout bounds the liveness checks that follow the load.
 	RecoveryTimeout time.Duration
 	Seed            uint64
 	Clock           history.Clock
 	// RevokesElections adds RevokedElectionScenario, whose hung terms raise status warnings.
 	RevokesElections bool
+	// UsesAllModes adds MinimumHoldScenario and SetTermScenario to every namespace.
+	UsesAllModes bool
 	// HolderCommand starts a process that calls RunHolderProcess.
 	HolderCommand []string
 }
@@ -144,7 +148,22 @@ func (w *Workload) Run(ctx, loadCtx context.Context) {
 	if w.config.RevokesElections {
 		tasks.Go(func() { w.repeatScenario(recoveryCtx, loadCtx, RevokedElectionScenario, (*scenario).revokeElection) })
 	}
+	if w.config.UsesAllModes {
+		for _, namespace := range w.config.Namespaces {
+			// The longer hold outlasts a takeover.
+			for _, minHold := range []time.Duration{w.config.MaxTTL / 2, 3 * w.config.MaxTTL} {
+				tasks.Go(func() { w.contendWithMinimumHold(loadCtx, namespace, minHold) })
+			}
+			for _, region := range w.regions {
+				tasks.Go(func() { w.runElectors(loadCtx, region, namespace) })
+			}
+		}
+	}
 	tasks.Wait()
+}
+
+func (w *Workload) getMaxTTL(namespace string) time.Duration {
+	return max(w.config.MaxTTL, w.config.LongTTLs[namespace])
 }
 
 func (w *Workload) connectClient(ctx context.Context, endpoints []string) (*client.Client, error) {
