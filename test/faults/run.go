@@ -129,7 +129,7 @@ func (r *localRun) execute(ctx context.Context) (err error) {
 	historyPath := filepath.Join(r.directory, "history.jsonl")
 	err = recordHistory(ctx, *r.workload, historyPath, "", func(clients *workload.Workload, writer *history.Writer) error {
 		return runSchedule(ctx, schedule.Config{
-			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Seed: r.workload.Seed, Duration: r.duration,
+			Cluster: cluster, LocalNetwork: localNetwork, Workload: clients, Binary: r.binary, Seed: r.workload.Seed, Duration: r.duration,
 			Clock: r.workload.Clock, WriteRecord: writer.WriteRecord, Log: r.output, HasRollingRestart: r.previousBinary != "" && !r.isOfflineUpgrade,
 			HasFullRestart: r.isOfflineUpgrade, HasReboots: r.hasReboots, StartsWithReboots: r.startsWithReboots, HasClusterRollback: r.hasClusterRollback,
 			NeedsExtension: func() bool { return needsExtension(writer) }, HasEnoughGrants: func() bool { return hasEnoughGrants(writer) },
@@ -191,6 +191,7 @@ func (r *localRun) startCluster(ctx context.Context, localNetwork *schedule.Loca
 	if err != nil {
 		return nil, err
 	}
+	r.binary = binary
 	// During an upgrade, the previous release's CLI must keep working.
 	r.workload.Binary = cmp.Or(r.previousBinary, binary)
 	linkPath := filepath.Join(r.directory, "meridian-installed")

@@ -22,11 +22,19 @@ func RunConversion(ctx context.Context, config Config) error {
 	// The first region answers the queries, and the loss of a pinned namespace's region causes no takeover.
 	lostRegion := regions[slices.Index(LongPolicies, meridianv1.Policy_POLICY_MAJORITY)]
 	config.Workload.SetHasOldServers(true)
-	return config.Workload.HoldLocksDuring(ctx, func() error {
+	moveRegions := i.drawSubset(regions, 3)
+	upgradeAndConvert := func() error {
+		// The previous release's command line must be replaced before the conversion, as the upgrade steps say.
+		if err := config.Workload.HoldLocksDuring(ctx, func() error { return i.moveAndUpgrade(ctx, moveRegions[0], moveRegions[1]) }); err != nil {
+			return err
+		}
+		return i.convertAndMove(ctx, moveRegions[0], moveRegions[2])
+	}
+	return config.Workload.HoldLocksWithBinaryDuring(ctx, config.Binary, func() error {
 		if err := i.causeTakeover(ctx, lostRegion); err != nil {
 			return err
 		}
-		return config.Workload.HoldLocksDuring(ctx, func() error { return i.upgradeAndConvert(ctx) })
+		return config.Workload.HoldLocksWithBinaryDuring(ctx, config.Binary, upgradeAndConvert)
 	}, lostRegion)
 }
 
@@ -50,18 +58,18 @@ func (i *injection) causeTakeover(ctx context.Context, region string) error {
 	return err
 }
 
-func (i *injection) upgradeAndConvert(ctx context.Context) error {
-	regions := i.drawSubset(i.Cluster.ListRegions(), 3)
-	if err := i.completeMove(ctx, &meridianv1.MoveNamespace{Name: regions[0], Group: regions[1]}); err != nil {
+func (i *injection) moveAndUpgrade(ctx context.Context, name, group string) error {
+	if err := i.completeMove(ctx, &meridianv1.MoveNamespace{Name: name, Group: group}); err != nil {
 		return err
 	}
 	if err := i.runRollingRestart(ctx, i.random, maxPlannedInterval); err != nil {
 		return err
 	}
 	i.Workload.SetHasOldServers(false)
-	if err := WaitUntilUpgraded(ctx, i.Cluster); err != nil {
-		return err
-	}
+	return WaitUntilUpgraded(ctx, i.Cluster)
+}
+
+func (i *injection) convertAndMove(ctx context.Context, name, group string) error {
 	for _, namespace := range i.Cluster.Config().Namespaces {
 		if err := i.completeMove(ctx, &meridianv1.MoveNamespace{Name: namespace.Name, Policy: meridianv1.Policy_POLICY_FAST}); err != nil {
 			return err
@@ -72,7 +80,7 @@ func (i *injection) upgradeAndConvert(ctx context.Context) error {
 			return err
 		}
 	}
-	err := i.completeMove(ctx, &meridianv1.MoveNamespace{Name: regions[0], Group: regions[2]})
+	err := i.completeMove(ctx, &meridianv1.MoveNamespace{Name: name, Group: group})
 	retry.Sleep(ctx, 2*i.getDelegationDuration())
 	return err
 }

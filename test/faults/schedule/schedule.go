@@ -45,7 +45,9 @@ type Config struct {
 	Cluster      *devcluster.Cluster
 	LocalNetwork *LocalNetwork
 	Workload     *workload.Workload
-	Seed         uint64
+	// Binary is the executable under test.
+	Binary string
+	Seed   uint64
 	// Duration is how long new faults start.
 	Duration time.Duration
 	// NeedsExtension reports whether the load lacks some kind of operation. Meanwhile, faults also start

@@ -22,9 +22,14 @@ const exitCodeLocked = 75
 var errUnconfirmedRelease = errors.New("the caller does not confirm its release")
 
 // cliCaller runs `meridian lock` or `meridian get` for each call.
-type cliCaller struct{ worker *callerWorker }
+type cliCaller struct {
+	worker *callerWorker
+	binary string
+}
 
-func newCLICaller(worker *callerWorker) (caller, error) { return cliCaller{worker}, nil }
+func newCLICaller(worker *callerWorker) (caller, error) {
+	return cliCaller{worker, worker.config.Binary}, nil
+}
 
 func (cliCaller) mayRestart() bool { return true }
 
@@ -33,7 +38,7 @@ func (cliCaller) close() {}
 // newCommand passes the deadline of ctx as --timeout.
 func (c cliCaller) newCommand(ctx context.Context, subcommand string, arguments ...string) *exec.Cmd {
 	deadline, _ := ctx.Deadline()
-	command := exec.Command(c.worker.config.Binary, subcommand, "--timeout", max(time.Until(deadline), time.Millisecond).String())
+	command := exec.Command(c.binary, subcommand, "--timeout", max(time.Until(deadline), time.Millisecond).String())
 	command.Args, command.Env = append(command.Args, arguments...), c.worker.formatEnvironment()
 	return command
 }

@@ -20,6 +20,11 @@ const LongHolderScenario = "long-holder"
 // lock is a violation. Each lock is then granted again, so that its tokens are compared.
 // The regions and namespaces in excludedNames have no holders.
 func (w *Workload) HoldLocksDuring(ctx context.Context, operation func() error, excludedNames ...string) error {
+	return w.HoldLocksWithBinaryDuring(ctx, w.config.Binary, operation, excludedNames...)
+}
+
+// HoldLocksWithBinaryDuring is HoldLocksDuring with another executable than Config.Binary.
+func (w *Workload) HoldLocksWithBinaryDuring(ctx context.Context, binary string, operation func() error, excludedNames ...string) error {
 	var acquisitions sync.WaitGroup
 	var holders errgroup.Group
 	operationEnded := make(chan struct{})
@@ -46,7 +51,7 @@ func (w *Workload) HoldLocksDuring(ctx context.Context, operation func() error, 
 			startHolder(session.reader, func(path string) (*holding, error) { return session.tryLocks(ctx, path) })
 
 			worker := &callerWorker{reader: w.newReader(w.clients[region], LongHolderScenario+"-"+region, namespace), region: region, ttl: ttl}
-			worker.callerKind, worker.caller = cliKind, cliCaller{worker}
+			worker.callerKind, worker.caller = cliKind, cliCaller{worker, binary}
 			startHolder(worker.reader, func(path string) (*holding, error) { return worker.acquireLock(ctx, path, false, scenarioTimeout) })
 		}
 	}
