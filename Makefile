@@ -19,7 +19,7 @@ SMOKE_TESTS := Tutorial LockFeatures ElectionSets PrefixWatch Agent Security Bad
 RACE_PACKAGES := ./client ./fence $(addprefix ./fence/,grpcfence httpfence pgfence redisfence servicefence) $(addprefix ./internal/,actor cli consensus/storage devcluster/wanproxy gateway gateway/access platform/pki platform/vfs server/httpapi transport)
 
 .NOTPARALLEL:
-.PHONY: build lint generate indexes pgo-profile release bench-build bench-compare bench-scenarios check-faults simulate mutation
+.PHONY: build lint generate indexes pgo-profile release bench-build bench-compare bench-scenarios check-faults check-release simulate mutation
 .PHONY: test-quick test-merge test
 .PHONY: $(addprefix test-,unit spec race smoke e2e faults operations conformance known-issues packaging kubelock otel s3fence bench)
 
@@ -137,6 +137,20 @@ bench-scenarios: build bench-build
 # FAULT_FLAGS takes the flags of `go run ./test/faults run`, such as --seed 7.
 check-faults: $(CLIENT_LANGUAGES:=-build)
 	go run ./test/faults run --wall-clock-jumps $(foreach name,$(CLIENT_LANGUAGES),--driver $(name)=clients/$(name)/tools/conformance-driver) $(FAULT_FLAGS)
+
+# The check before a release. PREVIOUS_BINARY is the meridian executable of the previous release.
+SEED ?= 1
+RELEASE_FLAGS_mixed := --all-modes --fast-clock-rate 1.222 --long-ttl 15s --groups 2 --duration 5m
+RELEASE_FLAGS_fast := --all-modes --fast-clock-rate 1.222 --mostly-fast --delegation-duration 10s --duration 5m
+RELEASE_FLAGS_long := --all-modes --fast-clock-rate 1.222 --long-ttl 40s --reboots=false --duration 5m
+RELEASE_FLAGS_tolerated := --all-modes --fast-clock-rate 1.222 --tolerated-faults --duration 3m
+RELEASE_FLAGS_failovers := --failovers --duration 1m
+RELEASE_FLAGS_conversion = --conversion --upgrade-from $(PREVIOUS_BINARY)
+RELEASE_FLAGS_upgrade = --upgrade-from $(PREVIOUS_BINARY)
+check-release: $(addprefix check-release-,mixed fast long tolerated failovers conversion upgrade)
+
+check-release-%:
+	$(MAKE) check-faults FAULT_FLAGS="--seed $(SEED) --workers 2 $(RELEASE_FLAGS_$*)"
 
 # SIMULATE_FLAGS takes the flags of `go run ./test/simulation/cmd/simulate`, such as -count 100000.
 simulate:

@@ -82,7 +82,9 @@ func (c Config) listFailoverCases(ctx context.Context, regions []string) []failo
 			return errors.Join(c.Cluster.Slow(third, "", stallConditions), c.Cluster.Partition(owner))
 		}),
 		newTakeover("lose the owner and the secondary", 18*time.Second, nil, func() error { return c.Cluster.Partition(owner, secondary) }),
-		newTakeover("stall the local holders", 4600*time.Millisecond, nil, func() error { return nil }),
+		{"stall the local holders", workload.Failover{
+			TTL: client.DefaultTTL, LostRegion: owner, SuccessorRegion: owner, MaxVacancy: 4600 * time.Millisecond, Inject: func() error { return nil },
+		}},
 		newOutage("slow the owner's links", client.DefaultTTL, c.Duration, []string{owner, survivors[0], secondary}, func() error { return c.Cluster.Slow(owner, "", stallConditions) }),
 		newOutage("slow the secondary's links", client.DefaultTTL, c.Duration, []string{secondary, survivors[0], owner}, func() error { return c.Cluster.Slow(secondary, "", stallConditions) }),
 		newOutage("isolate the owner of a long TTL", protocol.MaxLongTTL, longHolderOutage, regions, func() error { return c.Cluster.Partition(owner) }),
