@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -53,7 +51,7 @@ func (i *injection) reduceMaxTTL(ctx context.Context) error {
 	i.logFault("reduce the maximum TTL of namespace %s", name)
 	_ = i.startMove(ctx, &meridianv1.MoveNamespace{Name: name, MaxTtlMs: new(uint32)}) // A failed request may take effect too.
 	retry.Sleep(ctx, i.drawOutage())
-	return i.completeMove(ctx, &meridianv1.MoveNamespace{Name: name, MaxTtlMs: proto.Uint32(clock.ToMilliseconds(i.LongTTLs[name]))})
+	return i.completeMove(ctx, &meridianv1.MoveNamespace{Name: name, MaxTtlMs: new(clock.ToMilliseconds(i.LongTTLs[name]))})
 }
 
 // waitForLongTTL keeps the maximum TTLs long for most of a run.
