@@ -108,6 +108,8 @@ type rpcSession struct {
 
 	mutex    sync.Mutex
 	deadline clock.Instant
+	// validity is that of the latest response.
+	validity time.Duration
 }
 
 func (c *rpcCaller) openSession(ctx context.Context) (*rpcSession, error) {
@@ -116,14 +118,22 @@ func (c *rpcCaller) openSession(ctx context.Context) (*rpcSession, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &rpcSession{caller: c, handle: response.Session, deadline: sentAt.Add(clock.FromMilliseconds(response.ValidityMs))}
+	s := &rpcSession{caller: c, handle: response.Session}
+	s.extendDeadline(sentAt, response.ValidityMs)
 	s.lifetime, s.end = context.WithCancel(context.Background())
 	go func() {
-		for retry.Sleep(s.lifetime, w.ttl/5); s.Remaining() > 0; retry.Sleep(s.lifetime, w.ttl/5) {
+		for s.waitForRenewal(); s.Remaining() > 0; s.waitForRenewal() {
 			go s.sendRenewal() // A frozen gateway must not delay the next renewal.
 		}
 	}()
 	return s, nil
+}
+
+func (s *rpcSession) waitForRenewal() {
+	s.mutex.Lock()
+	interval := max(s.validity/5, retryInterval)
+	s.mutex.Unlock()
+	retry.Sleep(s.lifetime, interval)
 }
 
 func (s *rpcSession) sendRenewal() {
@@ -142,7 +152,8 @@ func (s *rpcSession) sendRenewal() {
 func (s *rpcSession) extendDeadline(sentAt clock.Instant, validityMs uint32) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.deadline = max(s.deadline, sentAt.Add(clock.FromMilliseconds(validityMs)))
+	s.validity = clock.FromMilliseconds(validityMs)
+	s.deadline = max(s.deadline, sentAt.Add(s.validity))
 }
 
 // Remaining ends the session if its deadline has passed.
