@@ -23,7 +23,7 @@ var safetyCode = []string{
 }
 
 // permittedUses removes the inputs that set no deadline: the phase of renewals and token ranges, to
-// which the simulator gives wall clocks that jump, and the timestamps in the history of grants.
+// which the simulator gives wall clocks that jump, and the timestamps of grants and takeovers, which are only displayed.
 var permittedUses = strings.NewReplacer(
 	"func (c *Core) SetWallTime(wallTime time.Time)", "",
 	"\tWallTime() time.Time\n", "",
@@ -33,6 +33,8 @@ var permittedUses = strings.NewReplacer(
 	"entry.WallTimeUs, entry.UnleasedPolicies = context.Stamp.WallTime,", "",
 	"s.grants.wallTime = header.WallTimeUs\n", "",
 	"header.WallTimeUs = s.grants.wallTime\n", "",
+	"TimeSeconds: t.wallClock /", "",
+	"record.TimeSeconds = namespace.Group, t.wallClock/", "",
 )
 
 // wallTimeUsers may also name a reading that one of the permittedUses has taken.
