@@ -41,7 +41,7 @@ All had five regions and three to five busy CPUs. All but the first had the seve
 | 7007 | The same with `long.` names, 40 s and no reboots | 93,656 | 12,572 | 93 | No violation |
 | 7008 | Mostly `fast`, all modes, drift, jumping wall clocks | 48,653 | 7,465 | 30 | No violation |
 | 7004 | Failovers | 313,056 | 51,240 | 9 | Findings 2 and 4 |
-| 7010 | Failovers | | | 9 | Finding 4 |
+| 7010 | Failovers | 373,008 | 63,558 | 9 | Findings 2, 4 and 6 |
 | 7003 | Conversion | 57,124 | 7,937 | 22 restarts | Finding 1 |
 | 7005 | Conversion, three times | 174,938 | 24,011 | 66 restarts | Finding 3 |
 
@@ -66,6 +66,7 @@ None had a wrong answer.
 | A local holder stalls | 4.6 | 4.7 to 5.8, with remote successors | 3.3 to 4.0, with local ones |
 
 5. **`TestSafetyCodeReadsNoWallClock` failed.** The record of a takeover has a wall time, which is only displayed. The guard now permits those two expressions.
+6. **One release by a Java holder with a TTL of 5 minutes took over 5 s,** 10 s after its owner had returned. The lock was kept.
 
 ## What other process tests cover
 
