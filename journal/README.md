@@ -115,6 +115,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Which recoveries are impossible](recovery-limits.md)
 - [Fencing in Redis and Valkey](redis-fence.md)
 - [A rejoin keeps the member ID](rejoin-without-new-id.md)
+- [The independent check of 0.7.0](release-check-0-7-0.md)
 - [Releases and local clients under remote overload](releases-in-overload.md)
 - [Release numbers](releases.md)
 - [The cost of renewals and of many namespaces](renewal-cost.md)
