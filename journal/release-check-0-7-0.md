@@ -32,7 +32,7 @@ As a control, a rate of 1.5 gave 135 violations in a minute: 10 of mutual exclus
 
 ## Runs before the freeze
 
-All had five regions and three to five busy CPUs. All but the first had the seven kinds of caller.
+All had five regions and, except the last, three to five busy CPUs. All but the first had the seven kinds of caller.
 
 | Seed | Configuration | Records | Grants to Go | Faults | Result |
 |---|---|---|---|---|---|
@@ -44,6 +44,7 @@ All had five regions and three to five busy CPUs. All but the first had the seve
 | 7010 | Failovers | 373,008 | 63,558 | 9 | Findings 2, 4 and 6 |
 | 7003 | Conversion | 57,124 | 7,937 | 22 restarts | Finding 1 |
 | 7005 | Conversion, three times | 174,938 | 24,011 | 66 restarts | Finding 3 |
+| 7005 | Conversion, on nine CPUs | 133,835 | 21,159 | 22 restarts | No violation. All 66 holders that span the conversion kept their locks |
 
 None had a wrong answer.
 
@@ -53,7 +54,7 @@ None had a wrong answer.
    The upgrade steps say to replace the command line first, so the run now does that. The current command line must keep its locks from before the upgrade.
 2. **The test's HTTP caller lost a local lock on slow links.** It renewed after a fifth of the TTL, and the documented rule is a fifth of the validity. It now follows the rule.
 3. **The conversion lost locks on three and four CPUs.** A `meridian lock` uses about 3.5% of a core while it holds, in both releases, so 66 of them used 2.3 cores and left the servers 1.1 to 1.3 of the 2 that they need.
-   Reads took up to 5 s, and leaders lost their quorums without a fault. In two of the three runs, the loss came before the upgrade was under way. The run needs seven CPUs.
+   Reads took up to 5 s, and leaders lost their quorums without a fault. In two of the three runs, the loss began before or with the first restarts. The run needs seven CPUs.
 4. **Some successors missed 5.5 s on saturated CPUs.** The table has the range over the seven kinds of caller. The command line is the slowest, and its time includes the start of three processes.
 
 | Fault | Limit, s | Three CPUs | Five CPUs |
@@ -66,7 +67,7 @@ None had a wrong answer.
 | A local holder stalls | 4.6 | 4.7 to 5.8, with remote successors | 3.3 to 4.0, with local ones |
 
 5. **`TestSafetyCodeReadsNoWallClock` failed.** The record of a takeover has a wall time, which is only displayed. The guard now permits those two expressions.
-6. **One release by a Java holder with a TTL of 5 minutes took over 5 s,** 10 s after its owner had returned. The lock was kept.
+6. **One release by a Java holder with a TTL of 5 minutes took over 5 s,** because the driver's classes were rebuilt during that run, and it failed with `NoClassDefFoundError`. The lock was kept.
 
 ## What other process tests cover
 
