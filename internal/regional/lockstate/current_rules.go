@@ -17,6 +17,8 @@ type currentRules struct {
 	records *locktable.Table
 	// probes is indexed by the slot of an acquisition's first waiter. Only a leader keeps it (probes.go).
 	probes []acquisitionProbe
+	// waiterCheckTimes is indexed by the slot of a session. No probe of its waiters is due earlier.
+	waiterCheckTimes []clock.Instant
 	// No retained grant can end before nextRetentionCheck (retention.go).
 	nextRetentionCheck clock.Instant
 }

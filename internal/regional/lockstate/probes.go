@@ -49,7 +49,17 @@ func (r *currentRules) getProbe(index lockstore.WaiterSlot) *acquisitionProbe {
 	return &r.probes[index]
 }
 
-func (r *currentRules) restartProbes() { r.probes, r.nextRetentionCheck = nil, 0 }
+func (r *currentRules) restartProbes() {
+	r.probes, r.waiterCheckTimes, r.nextRetentionCheck = nil, nil, 0
+}
+
+// scheduleWaiterCheck makes checkWaiters visit the waiters of a session at checkTime.
+func (r *currentRules) scheduleWaiterCheck(index lockstore.SessionSlot, checkTime clock.Instant) {
+	if int(index) < len(r.waiterCheckTimes) {
+		r.waiterCheckTimes[index] = min(r.waiterCheckTimes[index], checkTime)
+	}
+	r.table.scheduleCheck(index, checkTime)
+}
 
 // recordAnswer follows an ACQUIRE that leaves its acquisition waiting. A first late answer is tested
 // with another probe: a pause must not extend the timeout, but a long round trip must, or the waiter would starve.
@@ -59,6 +69,9 @@ func (r *currentRules) recordAnswer(key lockstore.WaiterKey) {
 		return
 	}
 	index := r.records.FindWaiter(key)
+	if r.records.Waiters.Get(index).State != lockstore.StateQueued {
+		r.scheduleWaiterCheck(key.Session, context.Now.Add(staleTimeout))
+	}
 	probe := r.getProbe(index)
 	sentAt, previousDelay := probe.sentAt, probe.lateDelay
 	probe.heardAt, probe.sentAt, probe.deadline = context.Now, 0, 0
@@ -85,7 +98,7 @@ func (r *currentRules) sendProbeEvent(index lockstore.WaiterSlot, notificationCo
 func (r *currentRules) sendProbe(index lockstore.WaiterSlot, notificationCount uint64) {
 	if probe, now := r.getProbe(index), r.table.getContext().Now; probe.deadline == 0 {
 		probe.sentAt, probe.deadline = cmp.Or(probe.sentAt, now), now.Add(protocol.ProbeTimeout+probe.roundTrip)
-		r.table.scheduleCheck(r.records.Waiters.Get(index).Session, probe.deadline)
+		r.scheduleWaiterCheck(r.records.Waiters.Get(index).Session, probe.deadline)
 	}
 	r.sendProbeEvent(index, notificationCount)
 }
@@ -134,7 +147,7 @@ func (r *currentRules) probeBlockingWaiter(index lockstore.WaiterSlot, interval 
 	case r.table.getContext().Now.Sub(probe.heardAt) >= interval:
 		r.sendProbe(index, 0)
 	default:
-		r.table.scheduleCheck(r.records.Waiters.Get(index).Session, probe.heardAt.Add(interval))
+		r.scheduleWaiterCheck(r.records.Waiters.Get(index).Session, probe.heardAt.Add(interval))
 	}
 }
 
@@ -143,19 +156,32 @@ func (r *currentRules) checkWaiters(sessionIndex lockstore.SessionSlot, due *tim
 	if t.Sessions.Get(sessionIndex).WaiterCount == 0 {
 		return
 	}
-	var hasNativeWaiter, hasResponsiveWaiter bool
-	for index := range t.IterateSessionWaiters(sessionIndex) {
-		hasNativeWaiter = hasNativeWaiter || !t.Waiters.Get(index).IsSingleUse
-		hasResponsiveWaiter = hasResponsiveWaiter || r.records.IsResponsive(index)
-		r.checkWaiter(index, due)
-	}
+	r.visitDueWaiters(sessionIndex, due)
 	if inactivityTime := t.getInactivityTime(sessionIndex); now < inactivityTime {
 		t.scheduleRoundedCheck(sessionIndex, inactivityTime, now)
-	} else if hasResponsiveWaiter || !t.Sessions.Get(sessionIndex).IsDisconnected {
+	} else if !t.Sessions.Get(sessionIndex).IsDisconnected || t.HasSessionWaiter(sessionIndex, r.records.IsResponsive) {
 		due.unresponsive = append(due.unresponsive, sessionIndex)
 	}
-	if hasNativeWaiter && t.checkBecameStale(sessionIndex, now) {
+	isNative := func(index lockstore.WaiterSlot) bool { return !t.Waiters.Get(index).IsSingleUse }
+	if t.HasSessionWaiter(sessionIndex, isNative) && t.checkBecameStale(sessionIndex, now) {
 		due.stale = append(due.stale, sessionIndex)
+	}
+}
+
+// visitDueWaiters postpones a visit that scheduleWaiterCheck has not requested until reprobeInterval after the last one.
+// All active sessions are checked in the same tick of each scanInterval, and each may have hundreds of waiters.
+func (r *currentRules) visitDueWaiters(sessionIndex lockstore.SessionSlot, due *timeouts) {
+	t, now := r.table, r.table.getContext().Now
+	for int(sessionIndex) >= len(r.waiterCheckTimes) {
+		r.waiterCheckTimes = append(r.waiterCheckTimes, 0)
+	}
+	if checkTime := r.waiterCheckTimes[sessionIndex]; now < checkTime {
+		t.scheduleCheck(sessionIndex, checkTime)
+		return
+	}
+	r.waiterCheckTimes[sessionIndex] = t.roundDownToScan(now.Add(reprobeInterval))
+	for index := range t.IterateSessionWaiters(sessionIndex) {
+		r.checkWaiter(index, due)
 	}
 }
 
@@ -174,7 +200,7 @@ func (r *currentRules) checkWaiter(index lockstore.WaiterSlot, due *timeouts) {
 		r.probeBlockingWaiter(index, reprobeInterval)
 	case probe.deadline == 0:
 	case now < probe.deadline:
-		t.scheduleCheck(record.Session, probe.deadline)
+		r.scheduleWaiterCheck(record.Session, probe.deadline)
 	default:
 		probe.deadline = clock.Never
 		due.silent = append(due.silent, &statepb.Acquisition{
@@ -195,5 +221,5 @@ func (r *currentRules) checkDeferredWaiter(index lockstore.WaiterSlot) {
 		r.sendProbeEvent(index, 0)
 		checkTime = context.Now.Add(reprobeInterval)
 	}
-	t.scheduleCheck(record.Session, checkTime)
+	r.scheduleWaiterCheck(record.Session, checkTime)
 }

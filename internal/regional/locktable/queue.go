@@ -79,7 +79,9 @@ func (t *Table) hasTurn(a Acquisition) bool {
 // acquisition that waits for another lock, or has another mode than the holders.
 func (t *Table) IsBlocking(index lockstore.WaiterSlot) bool {
 	record := t.Waiters.Get(index)
-	return t.FindNextWaiter(record.Lock) == index && record.QueueLinks.Next != t.Locks.Get(record.Lock).Waiters &&
+	// Most waiters are last in their queues, and the order of the conditions spares those the cache misses.
+	next := record.QueueLinks.Next
+	return next != index && next != t.Locks.Get(record.Lock).Waiters && t.FindNextWaiter(record.Lock) == index &&
 		t.getOccupancy(record.Lock).isOpen()
 }
 
