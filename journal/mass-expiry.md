@@ -60,3 +60,29 @@ sessions now also reclaims up to 4,096 records.
 The gain is two commits by construction, but **was not measured** where commits are slow. On 12 loopback cores it is below the noise of the ticks' phases:
 the median regrant was 61, 55 and 55 ms late, against 61, 52 and 33 with 578a659. Other traffic's p99 was 37, 9 and 14 ms, against 17, 11 and 11.
 A replica's peak RSS was 324 to 347 MiB, against 273 to 289, for a cause that was not examined.
+
+## Visits of waiters
+
+One run of the full wave on 32 cores, on 54ea7f5d, had a slowest regrant of 553 ms, a p99 of 139 ms for other traffic against 26 before the wave, and one election.
+
+Probes now belong to acquisitions, and each check of a session visited all of its waiters to find the due ones. An active session is checked every 250 ms, to test whether it has become stale,
+and all such checks share one tick. During the wave, the answers to probes keep every live session active, so that tick visited up to 300,000 waiters.
+At a quarter of the scale, the leader's timeouts took 0.83 s of CPU in 30 s, of which the visits had 0.80. In 0.6.0 they took 0.33 s.
+
+| Option | Outcome |
+|---|---|
+| **Visit at a probe's deadline, and otherwise at most once a second** | Kept. A visit that has no deadline is postponed, never dropped |
+| **`IsBlocking` tests first whether the waiter is last in its queue** | Kept. Its gain was not measured separately |
+| A list of each session's probed waiters | Not built. It would also remove the visit at the deadline of an answered probe |
+
+| Half of the scale beside 1,200 operations/s, one run each on six busy CPUs | Before | After |
+|---|---|---|
+| CPU time of the visits; of the leader's ticks, s | 1.20; 1.63 | 0.62; 0.76 |
+| Regrant p50; p99; maximum, ms | 46; 102; 338 | 47; 89; 234 |
+| Other traffic's p99, ms | 172 | 39 |
+| Greatest replica RSS, MiB | 394 | 397 |
+
+Only the CPU times are evidence. Each run had stalls of over 150 ms, and the generator was up to 312 ms late in the first. So the visits are one cause, and not shown to be the only one.
+
+**Open.** The election did not recur during a wave. The first run had a handover from a slow leader during its setup, with a round trip of 14 ms.
+The RSS at a quarter of the scale was 280 MiB against 190 with 0.6.0, and was not examined. That run saturated its generator, and counted 21 fewer grant notifications than locks, although every lock was regranted.
