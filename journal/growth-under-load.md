@@ -71,3 +71,10 @@ CPU had a p99 of 131 ms. These causes were not separated.
 
 In the trial, applying entries was 53% of a replica's CPU, and system calls 19%. Over a third of the former is waiting for page walks. The next designs to try are
 fewer batches per gateway and group, since that product is the packet rate, and huge pages for the tables.
+
+## The second series
+
+### Question
+
+With paced moves, early replies and the fix for a replica's backlog, is the p99 at 3 million operations/s within 50 ms, also while the servers double? If not, is the limit withheld CPU, the tunnel,
+a group's loop or the moves? What do one group, one replica and one gateway carry, and how long does a move of 100,000 locks pause? The load needs about 60 cores beside the tunnels, so one machine cannot say.
