@@ -8,6 +8,9 @@ Are the machines busy or waiting, and what breaks first above the peak? One mach
 After client datagrams, early replies and the secondary, the run is repeated with three more questions: do early replies and datagrams gain where a hop costs milliseconds,
 do remote leaders keep their terms through a takeover at the peak, and do unrelated sessions now survive the heal?
 
+The third run asks whether the release's code meets the whole brief at once: the peak through a mass expiry, a slow link, a killed leader, and the loss and return of the hot region.
+Is the new owner still overloaded after the heal, and is the hot region's p99 half of 0.6.0's?
+
 ## Answer of the second run (9e57c9891)
 
 [Its table and details](#the-second-run) follow those of the first run.
