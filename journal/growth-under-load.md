@@ -5,7 +5,7 @@
 The target is 3 million operations/s with 2 million sessions and 20 million locks, in an open loop, with a p99 of 50 ms, on a cluster that grows while
 it serves and places its namespaces itself. Only a closed loop on eight hand-placed groups had been run.
 
-**The rate, the population and the placement are met. The p99 is 205 ms, so the target is missed.**
+**The rate, the population and the placement are met. The p99 was 205 ms in the first series and is 66 ms in [the second](#the-second-series), on twice the servers. The target is missed.**
 
 ## Rehearsals on one machine
 
@@ -78,3 +78,57 @@ fewer batches per gateway and group, since that product is the packet rate, and 
 
 With paced moves, early replies and the fix for a replica's backlog, is the p99 at 3 million operations/s within 50 ms, also while the servers double? If not, is the limit withheld CPU, the tunnel,
 a group's loop or the moves? What do one group, one replica and one gateway carry, and how long does a move of 100,000 locks pause? The load needs about 60 cores beside the tunnels, so one machine cannot say.
+
+### Growth
+
+The load is the same. Each row is one run, and none had a violation or a lost session. Latencies are those of acquires, in ms.
+
+| Build | Servers of 7 cores; groups | Cores of each of the 20 gateways | p99 of the first doubling | Of the second | At 3 million/s: p50; p99 | Rejected | Steal on servers and gateways, cores |
+|---|---|---|---|---|---|---|---|
+| 0.5.0, above | 3, 6, 12; 16 | 2 | up to 3,932 | up to 557 | 37; 205 | 1,050 | |
+| 0fb5965f2 | 3, 6, 12; 16 | 2 | up to 852 | up to 786 | 43; 754 | 673,859 | 8.8 |
+| dfad29e05 with [a patch](#wrong-guess-a-connection-that-stays-bulk) | 6, 12, 24; 32 | 4 | 119 | 53 | 23; 74 | 0 | 19.0 |
+| **6d697b0f7** | 6, 12, 24; 32 | 4 | **74** | **70** | **23; 66** | **0** | 13.4 |
+
+The runs with 24 servers have 30 load machines with two processes each. A doubling counts from the new groups' addition until the next clients send, so it includes the time in which those acquire their standing locks.
+In the last run, 372 namespaces moved, in 21 and 23 s. The first moves left the p99 at 35 ms. It rose to 111 only when the next 5.3 million locks were acquired in a closed loop, within 10 s.
+The second moves raised it from 39 to 74 ms, with one acquire of 1.7 s, and the next 10 million locks to 98. A server's RSS peaked at 1.2 GiB, which is 1.15 times its final value.
+
+### What limits it
+
+Runs of 20 s at 3 million operations/s, with gateways of 2 cores. The shares are from the gateways' histograms, so they omit the load machines' delays.
+
+| Groups | Build | Identities | Loops busy | Writes above 50 ms | Above 100 ms | Renewals above 100 ms | Clients' p99 | Rejected |
+|---|---|---|---|---|---|---|---|---|
+| 16 | 0fb5965f2 | 4 | 62 to 78% | 12.7% | 4.8% | 3.2% | 394 | 29,187 |
+| 16 | 0fb5965f2 | 1 | 62 to 87% | 3.6% | 0.4% | 0.6% | 1,396, from a load machine that lagged; 112 for the median process | 0 |
+| 16 | dfad29e05, patched | 4 | 65 to 85% | 13.7% | 6.7% | 1.3% | 564 | 31,205 |
+| 32 | dfad29e05 | 4 | 36 to 57% | 8.5% | 0.4% | 0.6% | 148 | 0 |
+| 32 | dfad29e05, patched | 4 | 35 to 54% | 4.2% | 0.2% | 0.4% | 148 | 0 |
+| 32 | dfad29e05 | 1 | | 2.9% | 0.1% | 0.3% | not fetched | |
+
+- **With 16 groups, the limit is ours, and that layout is worse than in 0.5.0.** With several identities, writes wait for hundreds of milliseconds in the busiest groups while their renewals do not, and with one identity they do not wait.
+  That points to the [leader's queue of bulk writes](write-queue.md), whose window gives up throughput to protect other identities. The queue was not traced. So a group that several pipelining identities share needs half of its loop free.
+- **With 32 groups, gateways of 2 cores were the limit.** Each had 0.3 cores idle and 0.35 withheld, and the tunnel took 0.9. With 4 cores, the median fell from 45 to 23 ms.
+- **What remains is the network and withheld CPU.** Under load, one round trip between a gateway and a replica takes 5.6 ms, with a p99 of 37, and between replicas 5.5 and 52. An acquire needs two and a half of them, and the generator adds up to 2 ms.
+  Tunnels and kernels took 61 cores of the servers and gateways, and Meridian 64. The median second had a p99 of 51 ms. The four worst, with 213 to 475 ms, were between 109 and 113 s.
+- **The worst seconds came from one handover.** At 101 s, the rule that spreads leaders gave a group to a server that lacked 3.8 of its 7 cores. It judged itself slow and handed back 11.5 s later. From 100 to 120 s,
+  23% of that group's requests took over 100 ms, and almost none of the others'. In the patched run, a server that lacked 2.4 cores still led two groups after 30 s.
+
+So the target of 50 ms needs hosts that do not withhold CPU. Judging a machine's speed over more time before it gets a leadership would remove the worst seconds, but not the median second's 51 ms.
+
+### Wrong guess: a connection that stays bulk
+
+While a connection has bulk writes at the leader, its later writes are bulk too, to keep their order. Each of those extends that period, so a connection that never pauses stays bulk after one burst, for as long as its group is contended.
+[A patch](patches/bulk-class-expiry.patch) lets only the writes above the allowance extend it, and has a test that fails without it. It did not prevent the rejections with 16 groups, and the clients' p99 was the same with 32.
+It also changes how a slowed flood is classified, which was not measured, so it is not merged.
+
+### One group, and one move
+
+| On three servers of 7 cores, with five gateways | Result |
+|---|---|
+| 2.5 million locks and 250,000 sessions, 12,000 requests in flight | 694,000 operations/s. The leader used 1.5 cores and 860 MiB, and its loop was 84% busy |
+| 400,000 locks and 40,000 sessions | 530,000 operations/s and 210 MiB, while the host withheld 1.7 of the leader's cores |
+| Three moves of 100,000 locks between groups, at 18,000 operations/s, with the global leader in the same site (the patched build) | The slowest acquires took 63, 45 and 59 ms |
+
+The first two fixed runs were lost, because 60 load processes that create the same 512 namespaces exceed the limit on operator actions, and the generator does not retry. The later runs list their namespaces in the configuration.
