@@ -14,7 +14,7 @@ Is the new owner still overloaded after the heal, and is the hot region's p99 ha
 - **The tail has left the leader.** Two gateways whose hosts withheld CPU had 74% of the slowest requests.
 - **The hot region alone has 0.56 of 0.6.0's p99,** and 0.57 of its median.
 - **Every `fast` election had a leader within 4.9 s of the region's loss,** and no leader elsewhere lost its term.
-- **Open: a mass expiry in a `fast` namespace overloads its group for 15 s.** Under the default policy it does not.
+- **Open: a mass expiry in a `fast` namespace overloads its group for 13 s.** Under the default policy it does not.
 - **Open: with `fast`, the new owner failed 15,498 requests of its own clients after the heal.**
 
 ## Method
@@ -117,7 +117,7 @@ The other was meant to be the same, but its change of policy came before the new
 | Seconds | Event | `fast` | Default policy |
 |---|---|---|---|
 | 0 to 15 | 30,000 more sessions hold 300,000 locks, with 450,000 waiters | Hot p50 30, p99 98 | 25 and 82 |
-| 15 to 38 | They die within 10 s | **782,000 hot requests fail, and one second completes 16,000. Regrants take up to 19.5 s** | No failure; p99 172. Regrants take 233 at p99 |
+| 15 to 38 | They die within 10 s | **782,000 hot requests fail, and one second completes 16,000** | No failure; p99 172. Regrants take 233 at p99 |
 | 45 to 65 | The link to the secondary's region loses 3%, with a 2 s spike every 6 s | No failure, loss or move. Remote p99 up to 820 | The same; 380 |
 | 75 | The leader is killed | No failure; slowest acquire 720 | 620 |
 | 92 to 122 | The hot region is cut off | All 9,596 leaders elsewhere keep their terms, and 56 then hand over. 999 remote sessions are lost, which is the number in the other three namespaces | All 1,999 remote sessions and all leaders are lost |
@@ -129,9 +129,11 @@ The other was meant to be the same, but its change of policy came before the new
 No session of an unrelated namespace was lost. In the 13 s after the heal, the three uninvolved regions had p99s of 330 to 720 too, probably from the emulated network's change.
 With `fast`, eu-central's leadership moved three times in 8 s during the slow link, each time from a machine that judged itself slow. This was not traced.
 
-**The mass expiry under `fast`** repeated in a run of 27 s without other faults, with 183,000 failures and a regrant p99 of 10.9 s. In a profile of that leader, `checkWaiters` took 31% of the loop's CPU time, and the copy to the secondary under 2%.
-It visits every waiter of a session whenever one of their probes is due, and this load's live sessions have many waiters each. The default policy was not profiled, so why it avoids that cost is not known.
-The generator expects an expiry after TTL + drift, but these sessions expire after 4.3 s. So the real delays are 7.9 s longer than reported, and its counts of 11,022 and 25,612 grants to dead waiters are unverified.
+**The mass expiry under `fast`** repeated in a run of 27 s without other faults, with 183,000 failures. The reported regrant p99s were 16 and 11 s. In a profile of that leader, `checkWaiters` took 31% of the loop's CPU time, and the copy to the secondary under 2%.
+It visits every waiter of a session whenever one of their probes is due, and this load's live sessions have about 200 each. The default policy was not profiled, so why it avoids that cost is not known.
+
+The failures are real, but the regrant delays do not measure the server alone. These sessions expire after 4.3 s and die over 10 s, so a lock can rightly pass to a waiter that dies later, and expire again.
+That explains at least a part of the delays, and of the 11,022 and 25,612 grants that the generator counts as going to dead waiters. It also reads each overdue lock, which adds load. A cohort that dies within 3 s would separate these causes.
 
 **Slow machines,** with the hot region's share and 12 s for each fault. Most healthy seconds had a p99 of 25 to 45 ms. No request failed.
 
@@ -149,7 +151,7 @@ Four moves of 100,000 locks between the hot region and eu-central had slowest ac
 | Finding | Kind | Change |
 |---|---|---|
 | Five loaded hops and a sync alone take 11 ms, and 39 at p99, which is above the target. The tunnel takes 1.5 to 3 times Meridian's CPU on each machine | Busy | A real network, or fewer packets per operation |
-| Gateways that lack a core have most of the tail, although they have shed half of their clients or more | Tail | Empty them sooner, at the cost of more connections |
+| Gateways that lack a core have most of the tail, although they have shed a third of their clients or more | Tail | Empty them sooner, at the cost of more connections |
 | In a `fast` mass expiry, the leader rescans whole sessions for single probes | Busy | Schedule probes by acquisition |
 | One group of five servers cannot carry its region and the hot one | Busy | A spare group in the failover region, or an earlier failback |
 
