@@ -14,7 +14,7 @@ Is the new owner still overloaded after the heal, and is the hot region's p99 ha
 - **The tail has left the leader.** Two gateways whose hosts withheld CPU had 74% of the slowest requests.
 - **The hot region alone has 0.56 of 0.6.0's p99,** and 0.57 of its median.
 - **Every `fast` election had a leader within 4.9 s of the region's loss,** and no leader elsewhere lost its term.
-- **Open: a mass expiry in a `fast` namespace overloads its group for 13 s.** Under the default policy it does not.
+- **Open: a mass expiry in a `fast` namespace overloads its group for 13 s.** Under the default policy it does not. The largest cost in its profile was reduced afterwards, which was not measured at this size.
 - **Open: with `fast`, the new owner failed 15,498 requests of its own clients after the heal.**
 
 ## Method
@@ -130,7 +130,7 @@ No session of an unrelated namespace was lost. In the 13 s after the heal, the t
 With `fast`, eu-central's leadership moved three times in 8 s during the slow link, each time from a machine that judged itself slow. This was not traced.
 
 **The mass expiry under `fast`** repeated in a run of 27 s without other faults, with 183,000 failures. The reported regrant p99s were 16 and 11 s. In a profile of that leader, `checkWaiters` took 31% of the loop's CPU time, and the copy to the secondary under 2%.
-It visits every waiter of a session whenever one of their probes is due, and this load's live sessions have about 200 each. The default policy was not profiled, so why it avoids that cost is not known.
+That build visited every waiter of a session at each of its checks, and this load's live sessions have about 200 each. e93123ac7 has since limited those visits to when a probe may be due, but **the run was not repeated with it.** The default policy was not profiled, so why it avoids that cost is not known.
 
 The failures are real, but the regrant delays do not measure the server alone. These sessions expire after 4.3 s and die over 10 s, so a lock can rightly pass to a waiter that dies later, and expire again.
 That explains at least a part of the delays, and of the 11,022 and 25,612 grants that the generator counts as going to dead waiters. It also reads each overdue lock, which adds load. A cohort that dies within 3 s would separate these causes.
@@ -152,7 +152,7 @@ Four moves of 100,000 locks between the hot region and eu-central had slowest ac
 |---|---|---|
 | Five loaded hops and a sync alone take 11 ms, and 39 at p99, which is above the target. The tunnel takes 1.5 to 3 times Meridian's CPU on each machine | Busy | A real network, or fewer packets per operation |
 | Gateways that lack a core have most of the tail, although they have shed a third of their clients or more | Tail | Empty them sooner, at the cost of more connections |
-| In a `fast` mass expiry, the leader rescans whole sessions for single probes | Busy | Schedule probes by acquisition |
+| In a `fast` mass expiry, visits to waiters took 31% of the leader's loop | Busy | Repeat the run with e93123ac7. If the group is still overloaded, schedule probes by acquisition |
 | One group of five servers cannot carry its region and the hot one | Busy | A spare group in the failover region, or an earlier failback |
 
 ## The first run
