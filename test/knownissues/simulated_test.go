@@ -43,3 +43,7 @@ func TestTakeoverIsOnTimeAfterALongStopOfTheVoters(t *testing.T) {
 func TestGlobalRecoveryEndsWithWrongWallClocks(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RecoveryWithWrongWallClocks)
 }
+
+func TestOwnerServesItsOwnClientsWhenARegionReturns(t *testing.T) {
+	expectSimulatedFailure(t, simulation.BusyOwnerInRemoteOverload)
+}
