@@ -3,9 +3,6 @@ package main
 // A name in upper case is a guard of a model in spec/.
 func init() {
 	safetyMutations = append(safetyMutations, []mutation{
-		{"AWAIT_EVERY_NODE", "consensus/recovery/attestation.go", "len(m.ListAwaitedNodes(local, now)) == 0", "true"},
-		{"REPLACED_STORE", "consensus/recovery/attestation.go", "return joinID != 0 &&", "return false &&"},
-		{"UNKNOWN_MACHINE", "consensus/replication/hardware.go", "!sharesID &&", "!sharesID && len(h.ownIDs) > 0 &&"},
 		{"MARKER_EXPIRY", "consensus/replication/marker.go", "isAbsent || isValid", "isAbsent || isValid || true"},
 		{"unlisted-node-wait", "global/leader.go", "l.mayFinishRecovery(now)", "true"},
 		{"unlisted-node-forwarded", "global/leases.go", "l.observeSender(decodeUnlistedSender(node))", "_ = node"},
@@ -26,9 +23,12 @@ func init() {
 		{"catch-up-before-registration", "regional/acceptor.go", "r.getHistoryAge(now) > 0", "false"},
 		{"unlisted-node-added-round", "global/leader.go", "l.repeatRoundForAddedNodes()", ""},
 		{"stopped-recorded-voter", "regional/members.go", "r.member.IsStopped(node, now)", "false"},
-		{"catch-up-from-marker", "consensus/replication/open.go", "m.resumeCatchUp()", ""},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
+		{"AWAIT_EVERY_NODE", "consensus/recovery/attestation.go", "len(m.ListAwaitedNodes(local, now)) == 0", "true"},
+		{"REPLACED_STORE", "consensus/recovery/attestation.go", "return joinID != 0 &&", "return false &&"},
+		{"UNKNOWN_MACHINE", "consensus/replication/hardware.go", "!sharesID &&", "!sharesID && len(h.ownIDs) > 0 &&"},
+		{"catch-up-from-marker", "consensus/replication/open.go", "m.resumeCatchUp()", ""},
 		{"VERIFIED_STORES", "consensus/recovery/attestation.go", "len(m.ListUnverifiedNodes(local, now)) == 0", "true"},
 		{"unlisted-node-added-finish", "global/unlisted.go", " && !l.hasAddedNodes()", ""},
 		{"registration-during-move", "global/transfers.go", "namespace.Move.GetDestinationGroup() == group", "false"},

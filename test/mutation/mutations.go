@@ -74,9 +74,7 @@ var safetyMutations = []mutation{
 	{"RENEWAL_SCOPE", "regional/lockstate/transfer.go", "case table.MayUnfreeze:", "case true:"},
 	{"OWNERSHIP_RELEASE_FROZEN", "regional/lockstate/state.go", "table == nil || table.IsFrozen()", "table == nil"},
 	{"OWNERSHIP_RELEASE_APPLIED", "regional/moves.go", "case table.MayUnfreeze:", "case table.MayUnfreeze: if outgoing.isDelivered() { r.reportOwnershipRelease(outgoing, now) }"},
-	{"IMPORT_FULL_TTL", "regional/lockstate/ownership.go", "newTable(arriving.table, &s.sharedState, now)", "newTable(arriving.table, &s.sharedState, 0)"},
 	{"TRANSFER_MOVE_ID", "global/delegation/moves.go", "move == nil || protocol.MoveID(move.Id) != moveID", "move == nil"},
-	{"TABLE_ID", "regional/lockstate/ownership.go", "current.Namespace.TableId == namespace.TableId", "(!namespace.Imported || current.Namespace.TableId == namespace.TableId)"},
 }
 
 // livenessMutations leave an orphan lock, a session that never expires, or a
@@ -92,6 +90,8 @@ var livenessMutations = []mutation{
 // unitTestMutations remove a guard against a message order that scenarios produce
 // rarely or never. The tests of the guard's package must fail instead.
 var unitTestMutations = []mutation{
+	{"IMPORT_FULL_TTL", "regional/lockstate/ownership.go", "newTable(arriving.table, &s.sharedState, now)", "newTable(arriving.table, &s.sharedState, 0)"},
+	{"TABLE_ID", "regional/lockstate/ownership.go", "current.Namespace.TableId == namespace.TableId", "(!namespace.Imported || current.Namespace.TableId == namespace.TableId)"},
 	{"validation-drift-shrink", "regional/lockstate/liveness.go", "max(t.getLeastTTL(index)-", "max(clock.Drift(0.1).AddMargin(t.getLeastTTL(index))-"},
 	{"deadline-from-send-time", "client/clientcore/namespace_session.go", "max(a.deadline, sentAt.Add(", "max(a.deadline, c.now.Add("},
 	{"request-id-order", "regional/legacytable/commands.go", "request.Id <= owner.LastRequestID", "false"},
