@@ -89,6 +89,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Nodes with different max_clock_drift](mixed-clock-drift.md)
 - [Monitoring that reports outages](monitoring.md)
 - [Moves: unfreezing, and many at once](move-unfreeze-and-batches.md)
+- [Six mutations are detected by unit tests](mutations-without-a-scenario.md)
 - [Fencing MySQL and logs](mysql-and-log-fences.md)
 - [One command that replaces a machine](node-replace.md)
 - [The gRPC and HTTP adapter only answers offers](offers-in-the-adapter.md)
