@@ -73,7 +73,7 @@ At a quarter of the scale, the leader's timeouts took 0.83 s of CPU in 30 s, of 
 |---|---|
 | **Visit at a probe's deadline, and otherwise at most once a second** | Kept. A visit that has no deadline is postponed, never dropped |
 | **`IsBlocking` tests first whether the waiter is last in its queue** | Kept. Its gain was not measured separately |
-| A list of each session's probed waiters | Not built. It would also remove the visit at the deadline of an answered probe |
+| [A list of each session's probed waiters](patches/pending-waiters.patch) | Not kept, because it was not measured. It also removes the visit at the deadline of an answered probe |
 
 | Half of the scale beside 1,200 operations/s, one run each on six busy CPUs | Before | After |
 |---|---|---|
@@ -82,7 +82,16 @@ At a quarter of the scale, the leader's timeouts took 0.83 s of CPU in 30 s, of 
 | Other traffic's p99, ms | 172 | 39 |
 | Greatest replica RSS, MiB | 394 | 397 |
 
-Only the CPU times are evidence. Each run had stalls of over 150 ms, and the generator was up to 312 ms late in the first. So the visits are one cause, and not shown to be the only one.
+Only the CPU times are evidence there: each run had stalls of over 150 ms, and the generator was up to 312 ms late in the first.
 
-**Open.** The election did not recur during a wave. The first run had a handover from a slow leader during its setup, with a round trip of 14 ms.
-The RSS at a quarter of the scale was 280 MiB against 190 with 0.6.0, and was not examined. That run saturated its generator, and counted 21 fewer grant notifications than locks, although every lock was regranted.
+| The full wave on 32 quiet cores | 0.6.0 | Before | After |
+|---|---|---|---|
+| Slowest regrant, ms | 86, 75 | 1,279, 816 | 92, 308, 82 |
+| Other traffic's p99, ms | 20 | 623, 279 | 21.5, 86, 20.5 |
+| Raft elections | 0 | 2, 2 | 0, 1, 0 |
+| Greatest replica RSS, MiB | 520 | 1,050, 1,000 | 723, 737, 819 |
+
+**Open.** One run in three still has an election, and misses both targets. Its log was not read. A run at half of the scale had a handover from a slow leader during its setup, with a round trip of 14 ms.
+The visits still took 1.7 s of the leader's 30 s in a full wave with a saturated generator, so they remain the first suspect.
+
+The RSS was not examined. Runs with a saturated generator counted fewer grant notifications than locks, although every lock was regranted.
