@@ -42,6 +42,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The fast policy](fast-policy.md)
 - [Fences for shared locks and permits](fences-for-modes.md)
 - [The fencing quorum](fencing-quorum.md)
+- [Figures before 0.7.0](figures-before-0-7-0.md)
 - [The figures before they became one table](figures-before-one-table.md)
 - [`init --first-cluster` omits the wait, and looks for an earlier cluster](first-cluster.md)
 - [The fleet against 578a659, on an otherwise idle cluster](fleet-series.md)

@@ -41,3 +41,15 @@ were then removed (`client-cost-and-tail.md`). The current etcd build was availa
 Commits behind the other figures in `docs/performance/performance.md`: the comparisons, the 60 s latency runs and `renewals` at ad91d07;
 the protocols at 993f03e; `paths`, `handoff`, `saturation`, `slow-link`, `slow-disk` and the large-holder and leader-kill
 expiries at 22225e0; the other scenarios at 4b122db.
+
+## Against 0.7.0
+
+Three alternating runs on one quiet machine, each commit with its own client and generator. The baseline has no `hot-peak`, so the latency is that of `compare --measurements sparse --rate 180000`.
+
+| Measurement | Baseline | 0.7.0 |
+|---|---|---|
+| Acquire p99 at 180,000 operations/s without bursts (ms) | 23.0, 17.5, 20.4 | 4.9, 5.8, 6.0 |
+| The same, p50 (ms) | 6.5, 4.2, 5.1 | 2.4, 2.2, 2.3 |
+| The same, server CPU per operation (µs) | 50, 48, 48 | 37, 38, 39 |
+| One namespace, pipelined (thousand operations/s) | 1,028, 1,395, 1,287 | 1,651, 1,637, 1,726 |
+| Handoffs/s | 841, 1,003, 967 | 1,034, 1,036, 1,063 |

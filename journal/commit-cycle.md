@@ -82,7 +82,7 @@ changes since that release. Standby connections probably explain its RSS; that w
 | One namespace, thousand operations/s | 1,236; 1,266; 1,297 | 1,464; 1,277; 1,458 |
 | Handoffs/s | 760, 673, 696 | 1,017; 963; 1,089 |
 
-Four later pairs had a quieter host, and ran the new build first. Their [figures](../docs/performance/performance.md#against-060) show a median of 0.87 of 0.6.0's, 1.3 times its handoffs,
+Four later pairs had a quieter host, and ran the new build first. Their [figures](figures-before-0-7-0.md#against-060) show a median of 0.87 of 0.6.0's, 1.3 times its handoffs,
 and **no gain in the p99 or in one namespace**. The servers use 3% more CPU. So the p99 of 7.3 ms above did not carry over to whole runs. Standby connections and the
 write queue are in those runs too, and their cost in `hot-peak` was not isolated.
 

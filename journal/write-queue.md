@@ -43,7 +43,7 @@ times. The flood's throughput was within about 20% of the throttle's.
 
 Two or five entries per window, one apply per pass, and actors that never run on their caller's goroutine each made no clear difference.
 
-The kept build's [figures against 0.6.0](../docs/performance/performance.md#against-060) show the price of its goodput of 60 to 70%: a neighbor's p99 is about twice that under the throttle.
+The kept build's [figures against 0.6.0](figures-before-0-7-0.md#against-060) show the price of its goodput of 60 to 70%: a neighbor's p99 is about twice that under the throttle.
 Three runs on a quieter host gave 56 to 59%, with a neighbor's p99 of 37 to 59 ms and its median at 14 to 15 ms.
 
 ## Rejections
