@@ -128,9 +128,6 @@ func (r *operatedCluster) configureWorkload() workload.Config {
 	require.NoError(r.t, run.configureWorkload(r.cluster))
 	load, settings := *run.workload, r.getSettings(serviceIdentity, operatorRegion)
 	load.CertFile, load.KeyFile = settings.CertFile, settings.KeyFile
-	for index, region := range load.Namespaces {
-		load.Namespaces[index] = formatNamespace(region)
-	}
 	var err error
 	load.Binary, err = os.Readlink(r.getInstalledBinary()) // The CLI callers are never upgraded.
 	require.NoError(r.t, err)
