@@ -69,6 +69,16 @@ None had a wrong answer.
 5. **`TestSafetyCodeReadsNoWallClock` failed.** The record of a takeover has a wall time, which is only displayed. The guard now permits those two expressions.
 6. **One release by a Java holder with a TTL of 5 minutes took over 5 s,** because the driver's classes were rebuilt during that run, and it failed with `NoClassDefFoundError`. The lock was kept.
 
+## The check of the final code
+
+Seven runs on cc610533c, with new seeds, checked 873,011 records and 363 faults or operator actions, and found no wrong answer. Six had no violation. **`--failovers` (seed 8101) had eight:**
+
+- Five successors missed 5.5 s: the command line took 5.55 to 6.1 s, and HTTP 5.55 and 6.55 s. The libraries and gRPC took 5.1 to 5.3 s.
+- While the owner's links stalled for 2 s and lost 3%, all three local holders of a `fast` namespace lost their locks. They were told so, and nothing moved.
+
+Other jobs overloaded the machine at that time, with a load average of about 300. On an idle machine, the slow owner's case alone, with the same seed and owner but without the other languages' drivers,
+had no violation in three runs of a minute. That points to a lack of CPU, and does not prove that the lease has enough margin. The successors' times were not repeated there.
+
 ## What other process tests cover
 
 | Case | Tests |
