@@ -3,7 +3,7 @@ package directory
 // LatestVersion is the newest format version of the global log that this release
 // reads. A new log starts at it. Directory.Version has the version in force.
 // Only the upgrade compares versions with it: each rule has its own constant.
-const LatestVersion = 5
+const LatestVersion = 6
 
 // RecoveryVersion is the first format version with log IDs, recovery rounds, and
 // token ranges that follow the wall clock.

@@ -23,7 +23,7 @@ import (
 const (
 	formatName = "meridian-backup"
 	// latestVersion bounds the version of a file, which is that of its directory.
-	latestVersion = 5
+	latestVersion = 6
 	// peerAddressVersion is the first version that has peer addresses. A reader rejects unknown fields.
 	peerAddressVersion = 5
 	// maxClockLag is how far a reader's wall clock may be behind the writer's.

@@ -36,7 +36,7 @@ func TestReadRejectsInvalidFiles(t *testing.T) {
 		`{"format": "meridian-backup", "vers`:                               "invalid JSON",
 		`{"format": "meridian-backup", "version": 1, "cluster": "staging"}`: `cluster ("staging")`,
 		`{"version": 1}`: `format ("")`,
-		`{"format": "meridian-backup", "version": 6}`:                                       "version (6) must be from 1 to 5",
+		`{"format": "meridian-backup", "version": 7}`:                                       "version (7) must be from 1 to 6",
 		`{"format": "meridian-backup", "version": 1, "created_at": "2200-01-01T00:00:00Z"}`: "wall clock",
 		`{"format": "meridian-backup", "version": 1}`:                                       "invalid directory",
 		`{"format": "meridian-backup", "version": 1, "directory": {"typo": 1}}`:             "typo",
