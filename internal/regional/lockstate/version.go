@@ -14,7 +14,7 @@ import (
 const (
 	// LatestVersion is the format version of a new group's entries and snapshots.
 	// Only the upgrade compares versions with it: each rule has its own constant.
-	LatestVersion = 6
+	LatestVersion = 7
 	// CurrentRulesVersion is the first version that package locktable applies.
 	CurrentRulesVersion = 6
 	// FastPolicyVersion is the first version whose replicas know POLICY_FAST.
