@@ -105,7 +105,7 @@ func (s *State) startGrantEntry(entry *statepb.Entry, index uint64) {
 // finishGrantEntry follows them, because a directory among them may drop a table that the lease does not cover.
 func (s *State) finishGrantEntry(entry *statepb.Entry, index uint64) {
 	for policy := range s.grants.leasedIndexes {
-		if entry.UnleasedPolicies&(1<<policy) == 0 {
+		if entry.UnleasedPolicies&(1<<policy) == 0 && entry.PreviousVersion < CurrentRulesVersion { // An upgrade entry has no stamp.
 			s.grants.leasedIndexes[policy] = index
 		}
 	}

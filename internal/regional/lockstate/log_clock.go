@@ -45,8 +45,12 @@ func (c *logClock) startLeading(now clock.Instant) {
 }
 
 // StartLogClock is for a leader that proposes the upgrade entry. A converted table then gets no age from the time
-// for which that leader has led before.
-func (s *State) StartLogClock(now clock.Instant) { s.clock.baseAt = now }
+// for which that leader has led before. A clock that is already running continues.
+func (s *State) StartLogClock(now clock.Instant) {
+	if s.version < CurrentRulesVersion {
+		s.clock.baseAt = now
+	}
+}
 
 // getLeaderTime returns the time for an entry that the leader proposes now.
 func (c *logClock) getLeaderTime(context *Context) time.Duration {

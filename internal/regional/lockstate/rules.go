@@ -61,7 +61,7 @@ func (t *Table) selectRules(version *uint32) {
 		t.legacy = newLegacyRules(t, version)
 		t.rules = t.legacy
 	}
-	if *version < CurrentRulesVersion {
+	if *version < CurrentRulesVersion || t.current != nil {
 		return
 	}
 	if !t.HasHeader {
