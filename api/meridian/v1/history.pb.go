@@ -161,8 +161,10 @@ type HistorySettings struct {
 	// Set only by servers: the global log index at which the history was enabled, and whether that created the namespace.
 	StartIndex     uint64 `protobuf:"varint,3,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	IsFromCreation bool   `protobuf:"varint,4,opt,name=is_from_creation,json=isFromCreation,proto3" json:"is_from_creation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set only by servers. Distinguishes histories of different global logs. It is 0 if the history was enabled before global format 6.
+	Id            uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistorySettings) Reset() {
@@ -223,12 +225,20 @@ func (x *HistorySettings) GetIsFromCreation() bool {
 	return false
 }
 
+func (x *HistorySettings) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // HistoryQuery selects the records of LIST_KIND_HISTORY.
 type HistoryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole name of one lock. It must not be set with a prefix.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Selects the grants that were held, and the gaps that lasted, at some time in this closed interval. 0 is no bound.
+	// Without follow, since_us must not be in the future.
 	SinceUs int64 `protobuf:"varint,2,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
 	UntilUs int64 `protobuf:"varint,3,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	// Lists each grant twice, in the order of events: without an end at its start, and complete at its end.
@@ -437,13 +447,14 @@ var File_api_meridian_v1_history_proto protoreflect.FileDescriptor
 
 const file_api_meridian_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/meridian/v1/history.proto\x12\vmeridian.v1\"\x9a\x01\n" +
+	"\x1dapi/meridian/v1/history.proto\x12\vmeridian.v1\"\xaa\x01\n" +
 	"\x0fHistorySettings\x12!\n" +
 	"\fretention_ms\x18\x01 \x01(\x04R\vretentionMs\x12\x19\n" +
 	"\bmax_size\x18\x02 \x01(\x04R\amaxSize\x12\x1f\n" +
 	"\vstart_index\x18\x03 \x01(\x04R\n" +
 	"startIndex\x12(\n" +
-	"\x10is_from_creation\x18\x04 \x01(\bR\x0eisFromCreation\"p\n" +
+	"\x10is_from_creation\x18\x04 \x01(\bR\x0eisFromCreation\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x06R\x02id\"p\n" +
 	"\fHistoryQuery\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x19\n" +

@@ -5,6 +5,7 @@
 package meridianv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -29,6 +30,7 @@ func (m *HistorySettings) CloneVT() *HistorySettings {
 	r.MaxSize = m.MaxSize
 	r.StartIndex = m.StartIndex
 	r.IsFromCreation = m.IsFromCreation
+	r.Id = m.Id
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -104,6 +106,9 @@ func (this *HistorySettings) EqualVT(that *HistorySettings) bool {
 		return false
 	}
 	if this.IsFromCreation != that.IsFromCreation {
+		return false
+	}
+	if this.Id != that.Id {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -225,6 +230,12 @@ func (m *HistorySettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Id != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.IsFromCreation {
 		i--
@@ -441,6 +452,9 @@ func (m *HistorySettings) SizeVT() (n int) {
 	if m.IsFromCreation {
 		n += 2
 	}
+	if m.Id != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -623,6 +637,16 @@ func (m *HistorySettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFromCreation = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1212,6 +1236,16 @@ func (m *HistorySettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFromCreation = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -88,7 +88,11 @@ type GrantBlock struct {
 	// Why the revisions before the block may be missing. Unspecified if the namespace had none.
 	GapCause v1.GapCause `protobuf:"varint,5,opt,name=gap_cause,json=gapCause,proto3,enum=meridian.v1.GapCause" json:"gap_cause,omitempty"`
 	// As written by grantlog.AppendRecord. Compressed with S2 in a GrantFetchReply.
-	Records       []byte `protobuf:"bytes,6,opt,name=records,proto3" json:"records,omitempty"`
+	Records []byte `protobuf:"bytes,6,opt,name=records,proto3" json:"records,omitempty"`
+	// When the replica that derived the block stored it, by the median of its group's clocks. It may be 0.
+	RecordedAtUs int64 `protobuf:"varint,7,opt,name=recorded_at_us,json=recordedAtUs,proto3" json:"recorded_at_us,omitempty"`
+	// No event after the block is earlier than idle_until_us either.
+	IdleUntilUs   int64 `protobuf:"varint,8,opt,name=idle_until_us,json=idleUntilUs,proto3" json:"idle_until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +167,20 @@ func (x *GrantBlock) GetRecords() []byte {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *GrantBlock) GetRecordedAtUs() int64 {
+	if x != nil {
+		return x.RecordedAtUs
+	}
+	return 0
+}
+
+func (x *GrantBlock) GetIdleUntilUs() int64 {
+	if x != nil {
+		return x.IdleUntilUs
+	}
+	return 0
 }
 
 // GrantSegment describes a stored block, whose records are divided into parts by the hashes of their names.
@@ -282,8 +300,12 @@ type StoredHistory struct {
 	// The last revision and the end of the block that settings came with.
 	SettingsRevision int64 `protobuf:"varint,6,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	SettingsAtUs     int64 `protobuf:"varint,7,opt,name=settings_at_us,json=settingsAtUs,proto3" json:"settings_at_us,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The size limit that caused the last deletion, or 0.
+	TrimMaxSize uint64 `protobuf:"varint,8,opt,name=trim_max_size,json=trimMaxSize,proto3" json:"trim_max_size,omitempty"`
+	// The present limits would keep the latest of the deleted records, so they count as missing.
+	IsTrimmedRangeMissing bool `protobuf:"varint,9,opt,name=is_trimmed_range_missing,json=isTrimmedRangeMissing,proto3" json:"is_trimmed_range_missing,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoredHistory) Reset() {
@@ -365,6 +387,20 @@ func (x *StoredHistory) GetSettingsAtUs() int64 {
 	return 0
 }
 
+func (x *StoredHistory) GetTrimMaxSize() uint64 {
+	if x != nil {
+		return x.TrimMaxSize
+	}
+	return 0
+}
+
+func (x *StoredHistory) GetIsTrimmedRangeMissing() bool {
+	if x != nil {
+		return x.IsTrimmedRangeMissing
+	}
+	return false
+}
+
 // GrantFetch asks a replica for the latest records that it has in ranges.
 type GrantFetch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -374,7 +410,9 @@ type GrantFetch struct {
 	// In ascending order.
 	Ranges []*RevisionRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// Asks for a reply without blocks, from a replica that has any.
-	IsProbe       bool `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	IsProbe bool `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	// HistorySettings.id.
+	HistoryId     uint64 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,12 +475,20 @@ func (x *GrantFetch) GetIsProbe() bool {
 	return false
 }
 
+func (x *GrantFetch) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 type GrantFetchReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	StartIndex    uint64                 `protobuf:"varint,2,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	Blocks        []*GrantBlock          `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	IsProbe       bool                   `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	HistoryId     uint64                 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +551,238 @@ func (x *GrantFetchReply) GetIsProbe() bool {
 	return false
 }
 
+func (x *GrantFetchReply) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+// WallClockProbe asks a replica for its wall clock, against which retentions are measured.
+type WallClockProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set in the reply.
+	WallTimeUs    int64 `protobuf:"varint,1,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WallClockProbe) Reset() {
+	*x = WallClockProbe{}
+	mi := &file_internal_protocol_peerpb_grants_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WallClockProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WallClockProbe) ProtoMessage() {}
+
+func (x *WallClockProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_grants_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WallClockProbe.ProtoReflect.Descriptor instead.
+func (*WallClockProbe) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_grants_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WallClockProbe) GetWallTimeUs() int64 {
+	if x != nil {
+		return x.WallTimeUs
+	}
+	return 0
+}
+
+// HistoryRemovalQuery asks a replica that is to be removed whether other replicas have all of its records.
+type HistoryRemovalQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answer must not be based on an earlier directory.
+	DirectoryIndex uint64 `protobuf:"varint,1,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HistoryRemovalQuery) Reset() {
+	*x = HistoryRemovalQuery{}
+	mi := &file_internal_protocol_peerpb_grants_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRemovalQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRemovalQuery) ProtoMessage() {}
+
+func (x *HistoryRemovalQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_grants_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRemovalQuery.ProtoReflect.Descriptor instead.
+func (*HistoryRemovalQuery) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_grants_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HistoryRemovalQuery) GetDirectoryIndex() uint64 {
+	if x != nil {
+		return x.DirectoryIndex
+	}
+	return 0
+}
+
+type HistoryRemovalReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The group of the replica that answers.
+	Group string `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Completes the sentence "the replica ...". Empty if the replica may be removed.
+	Obstacle      string `protobuf:"bytes,2,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRemovalReply) Reset() {
+	*x = HistoryRemovalReply{}
+	mi := &file_internal_protocol_peerpb_grants_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRemovalReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRemovalReply) ProtoMessage() {}
+
+func (x *HistoryRemovalReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_grants_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRemovalReply.ProtoReflect.Descriptor instead.
+func (*HistoryRemovalReply) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_grants_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryRemovalReply) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *HistoryRemovalReply) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+// GrantOffer tells a replica of a namespace's owner which records a replica that is to be removed has.
+// The recipient returns it with is_stored once it lacks none of them.
+type GrantOffer struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Namespace  string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	StartIndex uint64                 `protobuf:"varint,2,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	HistoryId  uint64                 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// In ascending order.
+	Ranges        []*RevisionRange `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	IsStored      bool             `protobuf:"varint,5,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantOffer) Reset() {
+	*x = GrantOffer{}
+	mi := &file_internal_protocol_peerpb_grants_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantOffer) ProtoMessage() {}
+
+func (x *GrantOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_grants_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantOffer.ProtoReflect.Descriptor instead.
+func (*GrantOffer) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_grants_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GrantOffer) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *GrantOffer) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+func (x *GrantOffer) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *GrantOffer) GetRanges() []*RevisionRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *GrantOffer) GetIsStored() bool {
+	if x != nil {
+		return x.IsStored
+	}
+	return false
+}
+
 var File_internal_protocol_peerpb_grants_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
@@ -512,7 +790,7 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"%internal/protocol/peerpb/grants.proto\x12\rmeridian.peer\x1a\x1dapi/meridian/v1/history.proto\"9\n" +
 	"\rRevisionRange\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x03R\x04last\"\xc8\x01\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\"\x92\x02\n" +
 	"\n" +
 	"GrantBlock\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x12\n" +
@@ -520,7 +798,9 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"\rstarted_at_us\x18\x03 \x01(\x03R\vstartedAtUs\x12\x1e\n" +
 	"\vended_at_us\x18\x04 \x01(\x03R\tendedAtUs\x122\n" +
 	"\tgap_cause\x18\x05 \x01(\x0e2\x15.meridian.v1.GapCauseR\bgapCause\x12\x18\n" +
-	"\arecords\x18\x06 \x01(\fR\arecords\"\xa3\x02\n" +
+	"\arecords\x18\x06 \x01(\fR\arecords\x12$\n" +
+	"\x0erecorded_at_us\x18\a \x01(\x03R\frecordedAtUs\x12\"\n" +
+	"\ridle_until_us\x18\b \x01(\x03R\vidleUntilUs\"\xa3\x02\n" +
 	"\fGrantSegment\x12/\n" +
 	"\x05block\x18\x01 \x01(\v2\x19.meridian.peer.GrantBlockR\x05block\x12\x1d\n" +
 	"\n" +
@@ -532,7 +812,7 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"open_count\x18\x05 \x01(\x04R\topenCount\x12\x1e\n" +
 	"\vlast_end_us\x18\x06 \x01(\x03R\tlastEndUs\x12$\n" +
 	"\x0efirst_event_us\x18\a \x01(\x03R\ffirstEventUs\x12\"\n" +
-	"\rlast_event_us\x18\b \x01(\x03R\vlastEventUs\"\xb5\x02\n" +
+	"\rlast_event_us\x18\b \x01(\x03R\vlastEventUs\"\x92\x03\n" +
 	"\rStoredHistory\x128\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1c.meridian.v1.HistorySettingsR\bsettings\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12)\n" +
@@ -541,20 +821,43 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"\n" +
 	"trim_cause\x18\x05 \x01(\x0e2\x15.meridian.v1.GapCauseR\ttrimCause\x12+\n" +
 	"\x11settings_revision\x18\x06 \x01(\x03R\x10settingsRevision\x12$\n" +
-	"\x0esettings_at_us\x18\a \x01(\x03R\fsettingsAtUs\"\x9c\x01\n" +
+	"\x0esettings_at_us\x18\a \x01(\x03R\fsettingsAtUs\x12\"\n" +
+	"\rtrim_max_size\x18\b \x01(\x04R\vtrimMaxSize\x127\n" +
+	"\x18is_trimmed_range_missing\x18\t \x01(\bR\x15isTrimmedRangeMissing\"\xbb\x01\n" +
 	"\n" +
 	"GrantFetch\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +
 	"startIndex\x124\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x1c.meridian.peer.RevisionRangeR\x06ranges\x12\x19\n" +
-	"\bis_probe\x18\x04 \x01(\bR\aisProbe\"\x9e\x01\n" +
+	"\bis_probe\x18\x04 \x01(\bR\aisProbe\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x05 \x01(\x06R\thistoryId\"\xbd\x01\n" +
 	"\x0fGrantFetchReply\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +
 	"startIndex\x121\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x19.meridian.peer.GrantBlockR\x06blocks\x12\x19\n" +
-	"\bis_probe\x18\x04 \x01(\bR\aisProbeB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\bis_probe\x18\x04 \x01(\bR\aisProbe\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x05 \x01(\x06R\thistoryId\"2\n" +
+	"\x0eWallClockProbe\x12 \n" +
+	"\fwall_time_us\x18\x01 \x01(\x03R\n" +
+	"wallTimeUs\">\n" +
+	"\x13HistoryRemovalQuery\x12'\n" +
+	"\x0fdirectory_index\x18\x01 \x01(\x04R\x0edirectoryIndex\"G\n" +
+	"\x13HistoryRemovalReply\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
+	"\bobstacle\x18\x02 \x01(\tR\bobstacle\"\xbd\x01\n" +
+	"\n" +
+	"GrantOffer\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
+	"\vstart_index\x18\x02 \x01(\x04R\n" +
+	"startIndex\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x03 \x01(\x06R\thistoryId\x124\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x1c.meridian.peer.RevisionRangeR\x06ranges\x12\x1b\n" +
+	"\tis_stored\x18\x05 \x01(\bR\bisStoredB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_grants_proto_rawDescOnce sync.Once
@@ -568,29 +871,34 @@ func file_internal_protocol_peerpb_grants_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_grants_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_grants_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_protocol_peerpb_grants_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_protocol_peerpb_grants_proto_goTypes = []any{
-	(*RevisionRange)(nil),      // 0: meridian.peer.RevisionRange
-	(*GrantBlock)(nil),         // 1: meridian.peer.GrantBlock
-	(*GrantSegment)(nil),       // 2: meridian.peer.GrantSegment
-	(*StoredHistory)(nil),      // 3: meridian.peer.StoredHistory
-	(*GrantFetch)(nil),         // 4: meridian.peer.GrantFetch
-	(*GrantFetchReply)(nil),    // 5: meridian.peer.GrantFetchReply
-	(v1.GapCause)(0),           // 6: meridian.v1.GapCause
-	(*v1.HistorySettings)(nil), // 7: meridian.v1.HistorySettings
+	(*RevisionRange)(nil),       // 0: meridian.peer.RevisionRange
+	(*GrantBlock)(nil),          // 1: meridian.peer.GrantBlock
+	(*GrantSegment)(nil),        // 2: meridian.peer.GrantSegment
+	(*StoredHistory)(nil),       // 3: meridian.peer.StoredHistory
+	(*GrantFetch)(nil),          // 4: meridian.peer.GrantFetch
+	(*GrantFetchReply)(nil),     // 5: meridian.peer.GrantFetchReply
+	(*WallClockProbe)(nil),      // 6: meridian.peer.WallClockProbe
+	(*HistoryRemovalQuery)(nil), // 7: meridian.peer.HistoryRemovalQuery
+	(*HistoryRemovalReply)(nil), // 8: meridian.peer.HistoryRemovalReply
+	(*GrantOffer)(nil),          // 9: meridian.peer.GrantOffer
+	(v1.GapCause)(0),            // 10: meridian.v1.GapCause
+	(*v1.HistorySettings)(nil),  // 11: meridian.v1.HistorySettings
 }
 var file_internal_protocol_peerpb_grants_proto_depIdxs = []int32{
-	6, // 0: meridian.peer.GrantBlock.gap_cause:type_name -> meridian.v1.GapCause
-	1, // 1: meridian.peer.GrantSegment.block:type_name -> meridian.peer.GrantBlock
-	7, // 2: meridian.peer.StoredHistory.settings:type_name -> meridian.v1.HistorySettings
-	6, // 3: meridian.peer.StoredHistory.trim_cause:type_name -> meridian.v1.GapCause
-	0, // 4: meridian.peer.GrantFetch.ranges:type_name -> meridian.peer.RevisionRange
-	1, // 5: meridian.peer.GrantFetchReply.blocks:type_name -> meridian.peer.GrantBlock
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	10, // 0: meridian.peer.GrantBlock.gap_cause:type_name -> meridian.v1.GapCause
+	1,  // 1: meridian.peer.GrantSegment.block:type_name -> meridian.peer.GrantBlock
+	11, // 2: meridian.peer.StoredHistory.settings:type_name -> meridian.v1.HistorySettings
+	10, // 3: meridian.peer.StoredHistory.trim_cause:type_name -> meridian.v1.GapCause
+	0,  // 4: meridian.peer.GrantFetch.ranges:type_name -> meridian.peer.RevisionRange
+	1,  // 5: meridian.peer.GrantFetchReply.blocks:type_name -> meridian.peer.GrantBlock
+	0,  // 6: meridian.peer.GrantOffer.ranges:type_name -> meridian.peer.RevisionRange
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_grants_proto_init() }
@@ -604,7 +912,7 @@ func file_internal_protocol_peerpb_grants_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_grants_proto_rawDesc), len(file_internal_protocol_peerpb_grants_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

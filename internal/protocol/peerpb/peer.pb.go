@@ -322,6 +322,10 @@ type Envelope struct {
 	//	*Envelope_DirectoryDelta
 	//	*Envelope_GrantFetch
 	//	*Envelope_GrantFetchReply
+	//	*Envelope_WallClockProbe
+	//	*Envelope_HistoryRemovalQuery
+	//	*Envelope_HistoryRemovalReply
+	//	*Envelope_GrantOffer
 	//	*Envelope_RevocationList
 	//	*Envelope_DriftQuery
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
@@ -787,6 +791,42 @@ func (x *Envelope) GetGrantFetchReply() *GrantFetchReply {
 	return nil
 }
 
+func (x *Envelope) GetWallClockProbe() *WallClockProbe {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_WallClockProbe); ok {
+			return x.WallClockProbe
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetHistoryRemovalQuery() *HistoryRemovalQuery {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_HistoryRemovalQuery); ok {
+			return x.HistoryRemovalQuery
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetHistoryRemovalReply() *HistoryRemovalReply {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_HistoryRemovalReply); ok {
+			return x.HistoryRemovalReply
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetGrantOffer() *GrantOffer {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_GrantOffer); ok {
+			return x.GrantOffer
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetRevocationList() *RevocationList {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_RevocationList); ok {
@@ -967,6 +1007,22 @@ type Envelope_GrantFetchReply struct {
 	GrantFetchReply *GrantFetchReply `protobuf:"bytes,261,opt,name=grant_fetch_reply,json=grantFetchReply,proto3,oneof"`
 }
 
+type Envelope_WallClockProbe struct {
+	WallClockProbe *WallClockProbe `protobuf:"bytes,262,opt,name=wall_clock_probe,json=wallClockProbe,proto3,oneof"`
+}
+
+type Envelope_HistoryRemovalQuery struct {
+	HistoryRemovalQuery *HistoryRemovalQuery `protobuf:"bytes,263,opt,name=history_removal_query,json=historyRemovalQuery,proto3,oneof"`
+}
+
+type Envelope_HistoryRemovalReply struct {
+	HistoryRemovalReply *HistoryRemovalReply `protobuf:"bytes,264,opt,name=history_removal_reply,json=historyRemovalReply,proto3,oneof"`
+}
+
+type Envelope_GrantOffer struct {
+	GrantOffer *GrantOffer `protobuf:"bytes,265,opt,name=grant_offer,json=grantOffer,proto3,oneof"`
+}
+
 type Envelope_RevocationList struct {
 	// For the node itself, so to_role is not set.
 	RevocationList *RevocationList `protobuf:"bytes,92,opt,name=revocation_list,json=revocationList,proto3,oneof"`
@@ -1053,6 +1109,14 @@ func (*Envelope_DirectoryDelta) isEnvelope_Body() {}
 func (*Envelope_GrantFetch) isEnvelope_Body() {}
 
 func (*Envelope_GrantFetchReply) isEnvelope_Body() {}
+
+func (*Envelope_WallClockProbe) isEnvelope_Body() {}
+
+func (*Envelope_HistoryRemovalQuery) isEnvelope_Body() {}
+
+func (*Envelope_HistoryRemovalReply) isEnvelope_Body() {}
+
+func (*Envelope_GrantOffer) isEnvelope_Body() {}
 
 func (*Envelope_RevocationList) isEnvelope_Body() {}
 
@@ -3231,7 +3295,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a%internal/protocol/peerpb/grants.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a(internal/protocol/peerpb/secondary.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\xda\x18\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\rmeridian.peer\x1a\x1bapi/meridian/v1/admin.proto\x1a\x1fapi/meridian/v1/directory.proto\x1a\x1aapi/meridian/v1/wire.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a%internal/protocol/peerpb/grants.proto\x1a'internal/protocol/peerpb/promises.proto\x1a*internal/protocol/peerpb/replication.proto\x1a(internal/protocol/peerpb/secondary.proto\x1a+internal/protocol/peerpb/session_ages.proto\x1a'internal/protocol/peerpb/steering.proto\"\x9b\x1b\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12.\n" +
@@ -3296,7 +3360,12 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0fdirectory_delta\x18\xfa\x01 \x01(\v2\x1d.meridian.peer.DirectoryDeltaH\x00R\x0edirectoryDelta\x12=\n" +
 	"\vgrant_fetch\x18\x84\x02 \x01(\v2\x19.meridian.peer.GrantFetchH\x00R\n" +
 	"grantFetch\x12M\n" +
-	"\x11grant_fetch_reply\x18\x85\x02 \x01(\v2\x1e.meridian.peer.GrantFetchReplyH\x00R\x0fgrantFetchReply\x12H\n" +
+	"\x11grant_fetch_reply\x18\x85\x02 \x01(\v2\x1e.meridian.peer.GrantFetchReplyH\x00R\x0fgrantFetchReply\x12J\n" +
+	"\x10wall_clock_probe\x18\x86\x02 \x01(\v2\x1d.meridian.peer.WallClockProbeH\x00R\x0ewallClockProbe\x12Y\n" +
+	"\x15history_removal_query\x18\x87\x02 \x01(\v2\".meridian.peer.HistoryRemovalQueryH\x00R\x13historyRemovalQuery\x12Y\n" +
+	"\x15history_removal_reply\x18\x88\x02 \x01(\v2\".meridian.peer.HistoryRemovalReplyH\x00R\x13historyRemovalReply\x12=\n" +
+	"\vgrant_offer\x18\x89\x02 \x01(\v2\x19.meridian.peer.GrantOfferH\x00R\n" +
+	"grantOffer\x12H\n" +
 	"\x0frevocation_list\x18\\ \x01(\v2\x1d.meridian.peer.RevocationListH\x00R\x0erevocationList\x12<\n" +
 	"\vdrift_query\x18] \x01(\v2\x19.meridian.peer.DriftQueryH\x00R\n" +
 	"driftQueryB\x06\n" +
@@ -3584,15 +3653,19 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*DirectoryDelta)(nil),        // 49: meridian.peer.DirectoryDelta
 	(*GrantFetch)(nil),            // 50: meridian.peer.GrantFetch
 	(*GrantFetchReply)(nil),       // 51: meridian.peer.GrantFetchReply
-	(*v1.LockState)(nil),          // 52: meridian.v1.LockState
-	(*DirectoryPosition)(nil),     // 53: meridian.peer.DirectoryPosition
-	(*Challenge)(nil),             // 54: meridian.peer.Challenge
-	(v1.Policy)(0),                // 55: meridian.v1.Policy
-	(*v1.GroupMembers)(nil),       // 56: meridian.v1.GroupMembers
-	(*RecoveryBarrier)(nil),       // 57: meridian.peer.RecoveryBarrier
-	(v1.AbortCause)(0),            // 58: meridian.v1.AbortCause
-	(*v1.AdminRequest)(nil),       // 59: meridian.v1.AdminRequest
-	(*v1.Response)(nil),           // 60: meridian.v1.Response
+	(*WallClockProbe)(nil),        // 52: meridian.peer.WallClockProbe
+	(*HistoryRemovalQuery)(nil),   // 53: meridian.peer.HistoryRemovalQuery
+	(*HistoryRemovalReply)(nil),   // 54: meridian.peer.HistoryRemovalReply
+	(*GrantOffer)(nil),            // 55: meridian.peer.GrantOffer
+	(*v1.LockState)(nil),          // 56: meridian.v1.LockState
+	(*DirectoryPosition)(nil),     // 57: meridian.peer.DirectoryPosition
+	(*Challenge)(nil),             // 58: meridian.peer.Challenge
+	(v1.Policy)(0),                // 59: meridian.v1.Policy
+	(*v1.GroupMembers)(nil),       // 60: meridian.v1.GroupMembers
+	(*RecoveryBarrier)(nil),       // 61: meridian.peer.RecoveryBarrier
+	(v1.AbortCause)(0),            // 62: meridian.v1.AbortCause
+	(*v1.AdminRequest)(nil),       // 63: meridian.v1.AdminRequest
+	(*v1.Response)(nil),           // 64: meridian.v1.Response
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	30, // 0: meridian.peer.Envelope.from_role:type_name -> meridian.v1.Role
@@ -3637,42 +3710,46 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	49, // 39: meridian.peer.Envelope.directory_delta:type_name -> meridian.peer.DirectoryDelta
 	50, // 40: meridian.peer.Envelope.grant_fetch:type_name -> meridian.peer.GrantFetch
 	51, // 41: meridian.peer.Envelope.grant_fetch_reply:type_name -> meridian.peer.GrantFetchReply
-	6,  // 42: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
-	5,  // 43: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
-	1,  // 44: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
-	2,  // 45: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
-	12, // 46: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
-	11, // 47: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
-	46, // 48: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
-	9,  // 49: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
-	46, // 50: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
-	52, // 51: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
-	52, // 52: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
-	53, // 53: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
-	54, // 54: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
-	18, // 55: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 56: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
-	18, // 57: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
-	18, // 58: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
-	55, // 59: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
-	21, // 60: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
-	56, // 61: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
-	20, // 62: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
-	57, // 63: meridian.peer.AcceptorReport.recovery_barrier:type_name -> meridian.peer.RecoveryBarrier
-	18, // 64: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
-	55, // 65: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
-	23, // 66: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
-	3,  // 67: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
-	58, // 68: meridian.peer.NamespaceReport.stall_cause:type_name -> meridian.v1.AbortCause
-	59, // 69: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
-	53, // 70: meridian.peer.AdminCall.known_directory:type_name -> meridian.peer.DirectoryPosition
-	60, // 71: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
-	49, // 72: meridian.peer.AdminReply.directory_delta:type_name -> meridian.peer.DirectoryDelta
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	52, // 42: meridian.peer.Envelope.wall_clock_probe:type_name -> meridian.peer.WallClockProbe
+	53, // 43: meridian.peer.Envelope.history_removal_query:type_name -> meridian.peer.HistoryRemovalQuery
+	54, // 44: meridian.peer.Envelope.history_removal_reply:type_name -> meridian.peer.HistoryRemovalReply
+	55, // 45: meridian.peer.Envelope.grant_offer:type_name -> meridian.peer.GrantOffer
+	6,  // 46: meridian.peer.Envelope.revocation_list:type_name -> meridian.peer.RevocationList
+	5,  // 47: meridian.peer.Envelope.drift_query:type_name -> meridian.peer.DriftQuery
+	1,  // 48: meridian.peer.Batch.kind:type_name -> meridian.peer.BatchKind
+	2,  // 49: meridian.peer.BatchReply.outcome:type_name -> meridian.peer.BatchOutcome
+	12, // 50: meridian.peer.BatchReply.changes:type_name -> meridian.peer.LockChange
+	11, // 51: meridian.peer.BatchReply.costs:type_name -> meridian.peer.BatchCost
+	46, // 52: meridian.peer.BatchReply.committed:type_name -> meridian.peer.LogProgress
+	9,  // 53: meridian.peer.EarlyReply.reply:type_name -> meridian.peer.BatchReply
+	46, // 54: meridian.peer.EarlyReply.entry:type_name -> meridian.peer.LogProgress
+	56, // 55: meridian.peer.LockChange.state:type_name -> meridian.v1.LockState
+	56, // 56: meridian.peer.LockChange.earlier_states:type_name -> meridian.v1.LockState
+	57, // 57: meridian.peer.DirectoryQuery.known:type_name -> meridian.peer.DirectoryPosition
+	58, // 58: meridian.peer.DirectoryQuery.challenge:type_name -> meridian.peer.Challenge
+	18, // 59: meridian.peer.LeaseRequest.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 60: meridian.peer.LeaseReply.leases:type_name -> meridian.peer.LeaseGrant
+	18, // 61: meridian.peer.LeaseReply.restricted_leases:type_name -> meridian.peer.LeaseGrant
+	18, // 62: meridian.peer.LeaseReply.extended_leases:type_name -> meridian.peer.LeaseGrant
+	59, // 63: meridian.peer.LeaseGrant.policy:type_name -> meridian.v1.Policy
+	21, // 64: meridian.peer.AcceptorReport.promises:type_name -> meridian.peer.PromiseReport
+	60, // 65: meridian.peer.AcceptorReport.members:type_name -> meridian.v1.GroupMembers
+	20, // 66: meridian.peer.AcceptorReport.round_trips:type_name -> meridian.peer.RoundTrip
+	61, // 67: meridian.peer.AcceptorReport.recovery_barrier:type_name -> meridian.peer.RecoveryBarrier
+	18, // 68: meridian.peer.AcceptorReport.renewed_leases:type_name -> meridian.peer.LeaseGrant
+	59, // 69: meridian.peer.PromiseReport.policy:type_name -> meridian.v1.Policy
+	23, // 70: meridian.peer.LoadReport.namespaces:type_name -> meridian.peer.NamespaceLoad
+	3,  // 71: meridian.peer.NamespaceReport.kind:type_name -> meridian.peer.NamespaceReportKind
+	62, // 72: meridian.peer.NamespaceReport.stall_cause:type_name -> meridian.v1.AbortCause
+	63, // 73: meridian.peer.AdminCall.request:type_name -> meridian.v1.AdminRequest
+	57, // 74: meridian.peer.AdminCall.known_directory:type_name -> meridian.peer.DirectoryPosition
+	64, // 75: meridian.peer.AdminReply.response:type_name -> meridian.v1.Response
+	49, // 76: meridian.peer.AdminReply.directory_delta:type_name -> meridian.peer.DirectoryDelta
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -3727,6 +3804,10 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Envelope_DirectoryDelta)(nil),
 		(*Envelope_GrantFetch)(nil),
 		(*Envelope_GrantFetchReply)(nil),
+		(*Envelope_WallClockProbe)(nil),
+		(*Envelope_HistoryRemovalQuery)(nil),
+		(*Envelope_HistoryRemovalReply)(nil),
+		(*Envelope_GrantOffer)(nil),
 		(*Envelope_RevocationList)(nil),
 		(*Envelope_DriftQuery)(nil),
 	}

@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1d\x61pi/meridian/v1/history.proto\x12\x0bmeridian.v1\"h\n\x0fHistorySettings\x12\x14\n\x0cretention_ms\x18\x01 \x01(\x04\x12\x10\n\x08max_size\x18\x02 \x01(\x04\x12\x13\n\x0bstart_index\x18\x03 \x01(\x04\x12\x18\n\x10is_from_creation\x18\x04 \x01(\x08\"P\n\x0cHistoryQuery\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08since_us\x18\x02 \x01(\x03\x12\x10\n\x08until_us\x18\x03 \x01(\x03\x12\x0e\n\x06\x66ollow\x18\x04 \x01(\x08\"\x98\x02\n\rHistoryRecord\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05token\x18\x02 \x01(\x03\x12\x10\n\x08identity\x18\x03 \x01(\t\x12\r\n\x05label\x18\x04 \x01(\t\x12\x0e\n\x06shared\x18\x05 \x01(\x08\x12\x0f\n\x07permits\x18\x06 \x01(\r\x12\x0c\n\x04slot\x18\x07 \x01(\r\x12\x15\n\rgranted_at_us\x18\x08 \x01(\x03\x12\x13\n\x0b\x65nded_at_us\x18\t \x01(\x03\x12(\n\tend_cause\x18\n \x01(\x0e\x32\x15.meridian.v1.EndCause\x12(\n\tgap_cause\x18\x0b \x01(\x0e\x32\x15.meridian.v1.GapCause\x12\x1a\n\x12is_start_estimated\x18\x0c \x01(\x08*\xb8\x01\n\x08\x45ndCause\x12\x19\n\x15\x45ND_CAUSE_UNSPECIFIED\x10\x00\x12\x16\n\x12\x45ND_CAUSE_RELEASED\x10\x01\x12\x16\n\x12\x45ND_CAUSE_CANCELED\x10\x02\x12\x1c\n\x18\x45ND_CAUSE_SESSION_CLOSED\x10\x03\x12\x15\n\x11\x45ND_CAUSE_EXPIRED\x10\x04\x12\x15\n\x11\x45ND_CAUSE_REVOKED\x10\x05\x12\x15\n\x11\x45ND_CAUSE_UNKNOWN\x10\x06*\xa9\x01\n\x08GapCause\x12\x19\n\x15GAP_CAUSE_UNSPECIFIED\x10\x00\x12\x19\n\x15GAP_CAUSE_NOT_ENABLED\x10\x01\x12\x16\n\x12GAP_CAUSE_TAKEOVER\x10\x02\x12\x1c\n\x18GAP_CAUSE_NOT_REPLICATED\x10\x03\x12\x17\n\x13GAP_CAUSE_RETENTION\x10\x04\x12\x18\n\x14GAP_CAUSE_SIZE_LIMIT\x10\x05\x42;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1d\x61pi/meridian/v1/history.proto\x12\x0bmeridian.v1\"t\n\x0fHistorySettings\x12\x14\n\x0cretention_ms\x18\x01 \x01(\x04\x12\x10\n\x08max_size\x18\x02 \x01(\x04\x12\x13\n\x0bstart_index\x18\x03 \x01(\x04\x12\x18\n\x10is_from_creation\x18\x04 \x01(\x08\x12\n\n\x02id\x18\x05 \x01(\x06\"P\n\x0cHistoryQuery\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x10\n\x08since_us\x18\x02 \x01(\x03\x12\x10\n\x08until_us\x18\x03 \x01(\x03\x12\x0e\n\x06\x66ollow\x18\x04 \x01(\x08\"\x98\x02\n\rHistoryRecord\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05token\x18\x02 \x01(\x03\x12\x10\n\x08identity\x18\x03 \x01(\t\x12\r\n\x05label\x18\x04 \x01(\t\x12\x0e\n\x06shared\x18\x05 \x01(\x08\x12\x0f\n\x07permits\x18\x06 \x01(\r\x12\x0c\n\x04slot\x18\x07 \x01(\r\x12\x15\n\rgranted_at_us\x18\x08 \x01(\x03\x12\x13\n\x0b\x65nded_at_us\x18\t \x01(\x03\x12(\n\tend_cause\x18\n \x01(\x0e\x32\x15.meridian.v1.EndCause\x12(\n\tgap_cause\x18\x0b \x01(\x0e\x32\x15.meridian.v1.GapCause\x12\x1a\n\x12is_start_estimated\x18\x0c \x01(\x08*\xb8\x01\n\x08\x45ndCause\x12\x19\n\x15\x45ND_CAUSE_UNSPECIFIED\x10\x00\x12\x16\n\x12\x45ND_CAUSE_RELEASED\x10\x01\x12\x16\n\x12\x45ND_CAUSE_CANCELED\x10\x02\x12\x1c\n\x18\x45ND_CAUSE_SESSION_CLOSED\x10\x03\x12\x15\n\x11\x45ND_CAUSE_EXPIRED\x10\x04\x12\x15\n\x11\x45ND_CAUSE_REVOKED\x10\x05\x12\x15\n\x11\x45ND_CAUSE_UNKNOWN\x10\x06*\xa9\x01\n\x08GapCause\x12\x19\n\x15GAP_CAUSE_UNSPECIFIED\x10\x00\x12\x19\n\x15GAP_CAUSE_NOT_ENABLED\x10\x01\x12\x16\n\x12GAP_CAUSE_TAKEOVER\x10\x02\x12\x1c\n\x18GAP_CAUSE_NOT_REPLICATED\x10\x03\x12\x17\n\x13GAP_CAUSE_RETENTION\x10\x04\x12\x18\n\x14GAP_CAUSE_SIZE_LIMIT\x10\x05\x42;Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -32,14 +32,14 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'meridian._generated.history
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z9github.com/cinderholt/meridian/api/meridian/v1;meridianv1'
-  _globals['_ENDCAUSE']._serialized_start=518
-  _globals['_ENDCAUSE']._serialized_end=702
-  _globals['_GAPCAUSE']._serialized_start=705
-  _globals['_GAPCAUSE']._serialized_end=874
+  _globals['_ENDCAUSE']._serialized_start=530
+  _globals['_ENDCAUSE']._serialized_end=714
+  _globals['_GAPCAUSE']._serialized_start=717
+  _globals['_GAPCAUSE']._serialized_end=886
   _globals['_HISTORYSETTINGS']._serialized_start=46
-  _globals['_HISTORYSETTINGS']._serialized_end=150
-  _globals['_HISTORYQUERY']._serialized_start=152
-  _globals['_HISTORYQUERY']._serialized_end=232
-  _globals['_HISTORYRECORD']._serialized_start=235
-  _globals['_HISTORYRECORD']._serialized_end=515
+  _globals['_HISTORYSETTINGS']._serialized_end=162
+  _globals['_HISTORYQUERY']._serialized_start=164
+  _globals['_HISTORYQUERY']._serialized_end=244
+  _globals['_HISTORYRECORD']._serialized_start=247
+  _globals['_HISTORYRECORD']._serialized_end=527
 # @@protoc_insertion_point(module_scope)

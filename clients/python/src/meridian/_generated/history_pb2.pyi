@@ -38,16 +38,18 @@ GAP_CAUSE_RETENTION: GapCause
 GAP_CAUSE_SIZE_LIMIT: GapCause
 
 class HistorySettings(_message.Message):
-    __slots__ = ("retention_ms", "max_size", "start_index", "is_from_creation")
+    __slots__ = ("retention_ms", "max_size", "start_index", "is_from_creation", "id")
     RETENTION_MS_FIELD_NUMBER: _ClassVar[int]
     MAX_SIZE_FIELD_NUMBER: _ClassVar[int]
     START_INDEX_FIELD_NUMBER: _ClassVar[int]
     IS_FROM_CREATION_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
     retention_ms: int
     max_size: int
     start_index: int
     is_from_creation: bool
-    def __init__(self, retention_ms: _Optional[int] = ..., max_size: _Optional[int] = ..., start_index: _Optional[int] = ..., is_from_creation: bool = ...) -> None: ...
+    id: int
+    def __init__(self, retention_ms: _Optional[int] = ..., max_size: _Optional[int] = ..., start_index: _Optional[int] = ..., is_from_creation: bool = ..., id: _Optional[int] = ...) -> None: ...
 
 class HistoryQuery(_message.Message):
     __slots__ = ("name", "since_us", "until_us", "follow")
