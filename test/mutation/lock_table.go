@@ -52,6 +52,11 @@ func init() {
 		{"new-log-stops-no-member", "regional/upgrade.go", "if r.mayBeRegisteredLog() {", "if true {"},
 		{"rollback-may-replace-cluster", "global/delegation/recovery.go", "MayReplaceCluster = true", "MayReplaceCluster = false"},
 		// Delayed and repeated commands.
+		{"EXACT_REPETITION", "regional/locktable/repetition.go", "*t.version >= ExactRepetitionVersion", "false"},
+		{"repetition-has-all-names", "regional/locktable/repetition.go", "!isExact || waiterIndex == 0 ||", "true ||"},
+		{"repetition-has-one-revision", "regional/locktable/repetition.go", "(!isExact || next.revision == existing.revision)", "true"},
+		{"late-urgent-lock-is-reclaimed", "regional/locktable/reclaim.go", "if !isUrgent && t.Sessions", "if false && t.Sessions"},
+		{"shared-tombstone-key", "regional/locktable/sessions.go", "*t.version < sharedTombstoneKeyVersion", "true"},
 		{"table-request-id-order", "regional/locktable/sessions.go", "sender.RequestID <= record.LastRequestID", "false"},
 		{"table-tombstone", "regional/locktable/reclaim.go", "t.AppendTombstone(lockstore.GetTombstoneKey(record.ID, record.Nonce), record.Identity)", "_ = record"},
 		{"tombstone-identity", "regional/locktable/reclaim.go", "record.Nonce), record.Identity)", "record.Nonce), 0)"},

@@ -106,7 +106,7 @@ func (t *Table) resolveSession(c *Command) lockstore.SessionSlot {
 	isAttaching := request.Incarnation == 0 && request.Attach != nil
 	index := t.FindSession(request.SessionId)
 	if index == 0 {
-		if isAttaching && !t.Tombstones.ContainsKey(lockstore.GetTombstoneKey(request.SessionId, request.Attach.Nonce)) {
+		if isAttaching && !t.Tombstones.ContainsKeyBeforeFormat7(lockstore.GetTombstoneKey(request.SessionId, request.Attach.Nonce)) {
 			return t.attachSession(c)
 		}
 		c.rejectExpired()

@@ -1,6 +1,8 @@
 package lockstate
 
 import (
+	"log/slog"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -61,8 +63,16 @@ type Context struct {
 	Stamp EntryStamp
 	// Output is nil unless the replica leads.
 	Output Output
+	// Logger may be nil.
+	Logger *slog.Logger
 
 	event meridianv1.Response
+}
+
+func (c *Context) logWarning(message string, attributes ...any) {
+	if c.Logger != nil {
+		c.Logger.Warn(message, attributes...)
+	}
 }
 
 // getLeaseMilliseconds returns 0 for a suspended table, which no lease covers.

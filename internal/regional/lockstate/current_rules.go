@@ -24,7 +24,7 @@ type currentRules struct {
 }
 
 func newCurrentRules(table *Table) *currentRules {
-	records := locktable.New(table.Store)
+	records := locktable.New(table.Store, &table.shared.version)
 	records.Durations = &table.shared.durations
 	return &currentRules{table: table, records: records}
 }

@@ -101,6 +101,9 @@ func (f *fixture) upgrade() {
 	entry := EncodeUpgradeEntry(f.state.version)
 	f.entries = append(f.entries, entry)
 	require.NoError(f.t, f.state.Apply(f.context, entry))
+	if f.onApply != nil {
+		f.onApply(entry)
+	}
 	f.apply() // It checks the invariants.
 }
 

@@ -47,7 +47,7 @@ func (r *legacyRules) executeCommand(c *call, index lockstore.SessionSlot) (isRe
 		r.records.RetestClient(index, &r.command, c.Now)
 	}
 	if c.request.MinHoldMs != 0 {
-		// Every replica must ignore the field, as release 0.6.0 does. A repetition after the upgrade adds the hold.
+		// Every replica must ignore the field, as release 0.6.0 does. Only release 0.7.0 has logged such a request.
 		c.reject(
 			meridianv1.Status_STATUS_RETRY,
 			"a minimum hold needs format version %d, but the group has version %d",

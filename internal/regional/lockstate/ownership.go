@@ -15,6 +15,7 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/legacytable"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
+	"github.com/cinderholt/meridian/internal/regional/locktable"
 )
 
 // tableImport is a table that is arriving from another group.
@@ -159,6 +160,8 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 		}
 		return imported
 	default:
+		s.context.logWarning("the directory assigns a namespace whose table has not arrived", "namespace", namespace.Name,
+			"table_id", namespace.TableId, "activated_secondary_id", namespace.ActivatedSecondaryId)
 		return nil
 	}
 }
@@ -206,6 +209,9 @@ func (s *State) importChunk(chunk *peerpb.ImportChunk) *peerpb.ImportReply {
 	progress := arriving.progress
 	if !progress.Complete && progress.StreamId == chunk.StreamId && progress.ChunkCount == chunk.Sequence {
 		if err := loadChunk(arriving.table, chunk.Data, s.version); err != nil || s.capacity.Size > s.capacity.MaxSize {
+			if err != nil {
+				s.context.logWarning("cannot load a moving namespace", "namespace", chunk.Namespace, "source_group", chunk.SourceGroup, "error", err)
+			}
 			// The move makes no progress, so the global group aborts it.
 			s.dropImport(chunk.Namespace)
 			return &peerpb.ImportReply{Namespace: progress.Namespace, MoveId: progress.MoveId, Full: err == nil}
@@ -215,13 +221,20 @@ func (s *State) importChunk(chunk *peerpb.ImportChunk) *peerpb.ImportReply {
 	return progress.CloneVT()
 }
 
-// loadChunk ignores the fields that version lacks, since data is from another group.
-// Before format 6 it rejects a table of that format.
+// loadChunk adds a chunk of a move to records. Before format 6 it rejects a table of that format.
 func loadChunk(records *lockstore.Store, data []byte, version uint32) error {
+	return loadRecords(records, data, version, records.LoadRecord)
+}
+
+// loadRecords ignores the fields that version lacks, as an earlier release does, since data is from another group.
+func loadRecords(records *lockstore.Store, data []byte, version uint32, load func(*statepb.Record) error) error {
 	return lockstore.ReadRecords(data, func() *lockstore.Store { return records }, func(record *statepb.Record) error {
 		if version < CurrentRulesVersion {
 			legacytable.DropLaterFields(record, version)
 		}
-		return records.LoadRecord(record)
+		if hold := record.Lock.GetHold(); hold != nil && version < locktable.ExactRepetitionVersion {
+			hold.MinHoldMs = 0
+		}
+		return load(record)
 	})
 }

@@ -116,7 +116,10 @@ func (s *State) applyCopyChunk(context *Context, chunk *peerpb.CopyChunk) {
 
 // loadCopyChunk reports whether it has succeeded.
 func (s *State) loadCopyChunk(version *copyVersion, chunk *peerpb.CopyChunk) bool {
-	if version.isCorrupt = version.records.LoadCopiedRecords(chunk.Data) != nil; !version.isCorrupt {
+	err := loadRecords(version.records, chunk.Data, s.version, version.records.LoadCopiedRecord)
+	if version.isCorrupt = err != nil; version.isCorrupt {
+		s.context.logWarning("cannot load the copy of a namespace", "namespace", chunk.Namespace, "source_group", chunk.SourceGroup, "error", err)
+	} else {
 		version.index, version.time = chunk.Index, s.clock.time
 	}
 	return !version.isCorrupt

@@ -8,8 +8,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// RejectUnsupportedModes answers the shared and permit requests of a batch of writes while the group has an
-// earlier format, whose rules would apply them as exclusive ones. It removes them from batch, and reports whether any
+// RejectUnsupportedModes answers the requests of a batch of writes that have a mode or a minimum hold, while the group has an
+// earlier format, whose rules would apply them as plain ones. It removes them from batch, and reports whether any
 // request is left to propose. A gateway admits them once the global log is upgraded, which may be first. Guard MODE_NEEDS_FORMAT.
 func (s *State) RejectUnsupportedModes(getContext func() *Context, batch *peerpb.Batch) (hasRequests bool) {
 	if s.version >= CurrentRulesVersion {
@@ -23,14 +23,14 @@ func (s *State) RejectUnsupportedModes(getContext func() *Context, batch *peerpb
 		items := segment.Items
 		segment.Items = nil
 		for item, err := protocol.DecodeRequest(items, &request); err == nil; item, err = protocol.DecodeRequest(items, &request) {
-			if items = items[len(item):]; !protocol.UsesLockModes(&request) {
+			if items = items[len(item):]; !protocol.UsesLockModes(&request) && request.MinHoldMs == 0 {
 				segment.Items = append(segment.Items, item...)
 				continue
 			}
 			hasRejected = true
 			context.Output.SendResponse(Route{gateway, segment.Connection}, &meridianv1.Response{
 				Id: request.Id, Status: meridianv1.Status_STATUS_RETRY,
-				Message: fmt.Sprintf("shared locks and permits need format version %d, but the group has version %d", CurrentRulesVersion, s.version),
+				Message: fmt.Sprintf("shared locks, permits and minimum holds need format version %d, but the group has version %d", CurrentRulesVersion, s.version),
 			})
 		}
 		if len(segment.Items) > 0 {

@@ -99,13 +99,9 @@ func (t *Store) EncodeChanges(changed *ChangedRecords, maxSize int) []byte {
 	return data.Bytes()
 }
 
-// LoadCopiedRecords applies the output of NewCopyEncoder or of EncodeChanges to a copy.
-func (t *Store) LoadCopiedRecords(data []byte) error {
-	return ReadRecords(data, func() *Store { return t }, t.loadCopiedRecord)
-}
-
-// loadCopiedRecord accepts the removal of a record that has never been in the copy.
-func (t *Store) loadCopiedRecord(record *statepb.Record) error {
+// LoadCopiedRecord applies a record of NewCopyEncoder or of EncodeChanges to a copy.
+// It accepts the removal of a record that has never been in the copy.
+func (t *Store) LoadCopiedRecord(record *statepb.Record) error {
 	if id := cmp.Or(record.RemovedSession, record.Session.GetId()); id != 0 {
 		index := t.FindSession(id)
 		if index != 0 && (record.Session == nil || record.Session.Incarnation != t.Sessions.Get(index).Incarnation) {

@@ -155,6 +155,7 @@ func (t *Store) loadLock(encoded *statepb.Lock) error {
 		terms := Hold{
 			Lock: index, ValidityMilliseconds: held.ValidityMs, Identity: protocol.IdentityID(held.Identity),
 			EndAge: decodeAge(held.EndAgeMs), ValidityEndAge: decodeAge(held.ValidityEndAgeMs), Region: protocol.RegionID(held.RegionId),
+			MinHoldMilliseconds: held.MinHoldMs,
 		}
 		if holder != 0 {
 			t.SetHold(terms)
@@ -289,8 +290,7 @@ func (t *Store) loadEnd(encoded *statepb.TableEnd) error {
 	urgentCount := len(encoded.UrgentSessionIds)
 	for i, id := range slices.Concat(encoded.UrgentSessionIds, encoded.RemainingSessionIds) {
 		index := t.FindSession(id)
-		record := t.Sessions.GetOrZero(index)
-		if !record.HasEnded || isQueued[index] || i >= urgentCount && record.UrgentLocks != 0 {
+		if !t.Sessions.GetOrZero(index).HasEnded || isQueued[index] {
 			return fmt.Errorf("session %016x cannot be at position %d of the reclaim queue", id, i)
 		}
 		indexes, isQueued[index] = append(indexes, index), true

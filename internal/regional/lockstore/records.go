@@ -148,6 +148,8 @@ type Hold struct {
 	Identity protocol.IdentityID
 	// Region is that of a retained grant's last holder.
 	Region protocol.RegionID
+	// MinHoldMilliseconds is that of the holder's ACQUIRE. It is 0 for a grant from before format 7.
+	MinHoldMilliseconds uint32
 }
 
 // Waiter is the entry of one acquisition at one lock. The entries of an acquisition differ only in their lock and

@@ -150,7 +150,7 @@ func (e *TableEncoder) writeLock(writer *RecordWriter, index int) {
 		e.lock.Hold = &statepb.Hold{
 			EndAgeMs: uint64(terms.EndAge.Milliseconds()), ValidityMs: terms.ValidityMilliseconds,
 			Identity: uint64(terms.Identity), ValidityEndAgeMs: uint64(terms.ValidityEndAge.Milliseconds()),
-			RegionId: uint32(terms.Region),
+			RegionId: uint32(terms.Region), MinHoldMs: terms.MinHoldMilliseconds,
 		}
 	}
 	if !e.includesRegion(getGrantRegion(c.sessions, c.holds, record)) {

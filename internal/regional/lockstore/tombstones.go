@@ -37,7 +37,14 @@ func (l *tombstoneList) countBelow(index uint64) int {
 // TombstoneSet is a tombstoneList that can be searched.
 type TombstoneSet struct {
 	tombstoneList
-	KeySet map[uint64]struct{}
+	KeySet map[uint64]keyOccurrences
+}
+
+// keyOccurrences counts the tombstones with one key. A client chooses the key, so sessions can share it.
+type keyOccurrences struct {
+	count uint32
+	// wasDropped is set if one of them was dropped after the last was appended. No snapshot has it.
+	wasDropped bool
 }
 
 // GetTombstoneKey identifies the attach that created a session.
@@ -49,13 +56,21 @@ func (s *TombstoneSet) ContainsKey(key uint64) bool {
 	return isPresent
 }
 
+// ContainsKeyBeforeFormat7 is the lookup of the earlier formats, in which a dropped tombstone hides the others with its
+// key until the next restore. A log of such a format replays to the state that its release has confirmed only with it.
+func (s *TombstoneSet) ContainsKeyBeforeFormat7(key uint64) bool {
+	occurrences, isPresent := s.KeySet[key]
+	return isPresent && !occurrences.wasDropped
+}
+
 // AppendTombstone charges the tombstone to identity, unless that is 0.
 func (t *Store) AppendTombstone(key uint64, identity protocol.IdentityID) {
 	s := &t.Tombstones
 	if s.KeySet == nil {
-		s.KeySet = map[uint64]struct{}{}
+		s.KeySet = map[uint64]keyOccurrences{}
 	}
-	s.Keys, s.identities, s.KeySet[key] = append(s.Keys, key), append(s.identities, uint64(identity)), struct{}{}
+	s.Keys, s.identities = append(s.Keys, key), append(s.identities, uint64(identity))
+	s.KeySet[key] = keyOccurrences{count: s.KeySet[key].count + 1}
 	t.addTombstoneSize(identity, 1)
 }
 
@@ -73,7 +88,11 @@ func (t *Store) DropTombstones(firstIndex uint64) {
 	s := &t.Tombstones
 	count := s.countBelow(firstIndex)
 	for i, key := range s.Keys[:count] {
-		delete(s.KeySet, key)
+		if remainingCount := s.KeySet[key].count - 1; remainingCount > 0 {
+			s.KeySet[key] = keyOccurrences{count: remainingCount, wasDropped: true}
+		} else {
+			delete(s.KeySet, key)
+		}
 		t.addTombstoneSize(protocol.IdentityID(s.identities[i]), -1)
 	}
 	s.Keys, s.identities, s.FirstIndex = s.Keys[count:], s.identities[count:], max(s.FirstIndex, firstIndex)

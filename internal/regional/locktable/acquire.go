@@ -46,7 +46,7 @@ func (t *Table) Acquire(
 	t.findCurrentLocks(command.Names)
 	var grantedCount, waitingCount, freeCount int
 	var waiterIndex lockstore.WaiterSlot
-	key, existingMode := lockstore.WaiterKey{Session: sessionIndex, AcquireID: command.AcquireID}, command.Mode
+	key := lockstore.WaiterKey{Session: sessionIndex, AcquireID: command.AcquireID}
 	for _, key.Lock = range t.lockSlots {
 		if key.Lock == 0 {
 			freeCount++
@@ -55,35 +55,27 @@ func (t *Table) Acquire(
 		if t.admitsNewcomer(key.Lock, command.Mode) {
 			freeCount++
 		}
-		if index := t.FindGrant(key); index != 0 {
-			grantedCount, existingMode = grantedCount+1, t.Locks.Get(index).Mode
+		if t.FindGrant(key) != 0 {
+			grantedCount++
 		} else if found := t.FindWaiter(key); found != 0 {
-			waitingCount, waiterIndex, existingMode = waitingCount+1, found, t.Waiters.Get(found).Mode
+			waitingCount, waiterIndex = waitingCount+1, found
 		}
 	}
-	switch nameCount := len(command.Names); {
-	case existingMode != command.Mode:
-		return Grant{}, lockstore.NewRejection(
-			meridianv1.Status_STATUS_INVALID_ARGUMENT,
-			"acquire_id %d is in use for the mode %s, not %s",
-			command.AcquireID,
-			existingMode,
-			command.Mode,
-		)
+	nameCount := len(command.Names)
+	if grantedCount+waitingCount > 0 {
+		if failure := t.checkRepetition(sessionIndex, command); failure != nil {
+			return Grant{}, failure
+		}
+	}
+	switch {
 	case grantedCount == nameCount:
 		for _, key.Lock = range t.lockSlots {
-			t.startMinimumHold(t.FindGrant(key), command.MinHoldMilliseconds)
+			t.startMinimumHold(t.FindGrant(key), command.MinHoldMilliseconds) // Only format 6 lets a repetition add a hold.
 		}
 		key.Lock = t.lockSlots[0]
 		return t.describeGrant(t.FindGrant(key)), nil
 	case waitingCount == nameCount:
 		return t.repeatAcquisition(t.GetAcquisition(waiterIndex), command), nil
-	case grantedCount+waitingCount > 0:
-		return Grant{}, lockstore.NewRejection(
-			meridianv1.Status_STATUS_INVALID_ARGUMENT,
-			"acquire_id %d is in use for a different set of locks",
-			command.AcquireID,
-		)
 	case command.ExistingOnly, command.IsSingleUse && t.IsUsedID(sessionIndex, command.AcquireID):
 		return Grant{}, rejectionNotHeld
 	default:

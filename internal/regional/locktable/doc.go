@@ -1,5 +1,5 @@
 // Package locktable has the rules of a namespace's lock table, from regional format 6 on. It takes typed
-// commands, changes a lockstore.Store, and reports events. It reads no clock and knows no format version,
+// commands, changes a lockstore.Store, and reports events. It reads no clock,
 // so every replica computes the same state from the log.
 //
 // An acquisition names one or more locks, and is in one state (states.go):

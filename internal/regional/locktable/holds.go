@@ -15,7 +15,10 @@ import (
 // startMinimumHold does nothing if the grant has one already.
 func (t *Table) startMinimumHold(index lockstore.LockSlot, minHoldMilliseconds uint32) {
 	if minHoldMilliseconds != 0 && t.GetHold(index).EndAge == 0 {
-		t.EditHold(index).EndAge = t.Age + clock.FromMilliseconds(minHoldMilliseconds)
+		terms := t.EditHold(index)
+		if terms.EndAge = t.Age + clock.FromMilliseconds(minHoldMilliseconds); *t.version >= ExactRepetitionVersion {
+			terms.MinHoldMilliseconds = minHoldMilliseconds
+		}
 	}
 }
 

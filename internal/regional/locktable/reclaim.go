@@ -37,7 +37,12 @@ func (t *Table) Reclaim(isUrgent bool, budget int) int {
 	}
 	for len(*queue) > 0 && budget > 0 {
 		index := (*queue)[0]
-		if budget = t.reclaimRecords(index, isUrgent, budget); budget <= 0 {
+		budget = t.reclaimRecords(index, isUrgent, budget)
+		if !isUrgent && t.Sessions.Get(index).UrgentLocks != 0 {
+			// In format 6, an ACQUIRE with some of a suspended acquisition's names queues for the others behind ended holders.
+			budget = t.reclaimRecords(index, true, budget)
+		}
+		if budget <= 0 {
 			break
 		}
 		*queue, budget = (*queue)[1:], budget-1

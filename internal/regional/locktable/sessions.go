@@ -76,8 +76,7 @@ func (t *Table) newExpiredRejection(sender *Caller) *lockstore.Rejection {
 func (t *Table) attach(sender *Caller, current *meridianv1.Directory) (lockstore.SessionSlot, *lockstore.Rejection) {
 	attach := sender.Attach
 	switch {
-	case sender.Incarnation != 0 || attach == nil ||
-		t.Tombstones.ContainsKey(lockstore.GetTombstoneKey(sender.SessionID, attach.Nonce)):
+	case sender.Incarnation != 0 || attach == nil || t.hasTombstone(lockstore.GetTombstoneKey(sender.SessionID, attach.Nonce)):
 		return 0, t.newExpiredRejection(sender)
 	case t.mayPredateTable(attach, current):
 		failure := lockstore.NewRejection(
@@ -102,6 +101,13 @@ func (t *Table) attach(sender *Caller, current *meridianv1.Directory) (lockstore
 	record.Incarnation = uint64(t.AdvanceRevision())
 	record.HasHandle, record.Region = sender.OpensHandle, sender.Region
 	return index, nil
+}
+
+func (t *Table) hasTombstone(key uint64) bool {
+	if *t.version < sharedTombstoneKeyVersion {
+		return t.Tombstones.ContainsKeyBeforeFormat7(key)
+	}
+	return t.Tombstones.ContainsKey(key)
 }
 
 // mayPredateTable reports whether an earlier table, whose tombstones are lost, may have closed the session

@@ -8,6 +8,8 @@ import (
 // Table applies the commands of the current format to one namespace's store.
 type Table struct {
 	*lockstore.Store
+	// version is the format version of the state that has the table (version.go).
+	version *uint32
 	// GrantObserver is nil unless the namespace has a history.
 	GrantObserver GrantObserver
 	// ContentionObserver is nil unless this replica has a sampling window for the namespace.
@@ -25,9 +27,9 @@ type Table struct {
 }
 
 // New requires a store that is empty, or has the records of the current format.
-func New(records *lockstore.Store) *Table {
+func New(records *lockstore.Store, version *uint32) *Table {
 	records.HasHeader = true
-	return &Table{Store: records}
+	return &Table{Store: records, version: version}
 }
 
 // eventKind is what an event reports.

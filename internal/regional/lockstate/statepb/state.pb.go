@@ -2194,7 +2194,9 @@ type Hold struct {
 	// If not 0, no resource relies on the revoked token once the table has this age.
 	ValidityEndAgeMs uint64 `protobuf:"varint,4,opt,name=validity_end_age_ms,json=validityEndAgeMs,proto3" json:"validity_end_age_ms,omitempty"`
 	// The Session.region_id of a retained grant's last holder.
-	RegionId      uint32 `protobuf:"fixed32,210,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	RegionId uint32 `protobuf:"fixed32,210,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	// The minimum hold that the holder's ACQUIRE asked for. From version 7.
+	MinHoldMs     uint32 `protobuf:"varint,5,opt,name=min_hold_ms,json=minHoldMs,proto3" json:"min_hold_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2260,6 +2262,13 @@ func (x *Hold) GetValidityEndAgeMs() uint64 {
 func (x *Hold) GetRegionId() uint32 {
 	if x != nil {
 		return x.RegionId
+	}
+	return 0
+}
+
+func (x *Hold) GetMinHoldMs() uint32 {
+	if x != nil {
+		return x.MinHoldMs
 	}
 	return 0
 }
@@ -2714,7 +2723,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	" \x01(\rR\x04slot\x12\x1e\n" +
 	"\n" +
 	"additional\x18\v \x01(\bR\n" +
-	"additional\"\xae\x01\n" +
+	"additional\"\xce\x01\n" +
 	"\x04Hold\x12\x1c\n" +
 	"\n" +
 	"end_age_ms\x18\x01 \x01(\x04R\bendAgeMs\x12\x1f\n" +
@@ -2722,7 +2731,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"validityMs\x12\x1a\n" +
 	"\bidentity\x18\x03 \x01(\x06R\bidentity\x12-\n" +
 	"\x13validity_end_age_ms\x18\x04 \x01(\x04R\x10validityEndAgeMs\x12\x1c\n" +
-	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\"\xf1\x03\n" +
+	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\x12\x1e\n" +
+	"\vmin_hold_ms\x18\x05 \x01(\rR\tminHoldMs\"\xf1\x03\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +

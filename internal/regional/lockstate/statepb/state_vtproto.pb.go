@@ -764,6 +764,7 @@ func (m *Hold) CloneVT() *Hold {
 	r.Identity = m.Identity
 	r.ValidityEndAgeMs = m.ValidityEndAgeMs
 	r.RegionId = m.RegionId
+	r.MinHoldMs = m.MinHoldMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2159,6 +2160,9 @@ func (this *Hold) EqualVT(that *Hold) bool {
 		return false
 	}
 	if this.ValidityEndAgeMs != that.ValidityEndAgeMs {
+		return false
+	}
+	if this.MinHoldMs != that.MinHoldMs {
 		return false
 	}
 	if this.RegionId != that.RegionId {
@@ -4398,6 +4402,11 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x95
 	}
+	if m.MinHoldMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinHoldMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ValidityEndAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidityEndAgeMs))
 		i--
@@ -5580,6 +5589,9 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.ValidityEndAgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValidityEndAgeMs))
+	}
+	if m.MinHoldMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinHoldMs))
 	}
 	if m.RegionId != 0 {
 		n += 6
@@ -10318,6 +10330,25 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ValidityEndAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinHoldMs", wireType)
+			}
+			m.MinHoldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinHoldMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15714,6 +15745,25 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ValidityEndAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinHoldMs", wireType)
+			}
+			m.MinHoldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinHoldMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
