@@ -7,6 +7,7 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 // MoveElection repeats its request, which a new regional leader does not inherit, at an interval that doubles between these.
@@ -34,25 +35,38 @@ func (c *Client) GetElectionSet(ctx context.Context, path string, options ...Cal
 	return query.ElectionSet, nil
 }
 
-// MoveElection replaces the leader of one election of the set at path, and returns once the term
-// under token has ended. It needs the admin right. The move continues if ctx ends first.
+// MoveElection replaces the leader of one election of the set at path, and returns once the term under token has ended,
+// and move.Successor leads if that is set. It needs the admin right. The move continues if ctx ends first.
 func (c *Client) MoveElection(ctx context.Context, path string, token int64, move *ElectionMove, options ...CallOption) error {
 	namespace, name, err := splitPath(path)
 	isAccepted := false
 	for interval := minMoveInterval; err == nil; interval = min(2*interval, maxMoveInterval) {
 		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_MOVE_ELECTION, Namespace: namespace, Name: name, Token: token, ElectionMove: move}
+		_, err = c.runQuery(ctx, request, options)
+		if isAccepted = isAccepted || err == nil; errors.Is(err, ErrNotHeld) {
+			if move.GetSuccessor() == "" {
+				return nil
+			}
+			var leader *LockState
+			switch leader, err = c.Get(ctx, protocol.JoinElectionName(path, move.Election), options...); {
+			case !leader.GetHeld():
+			case leader.Label == move.Successor:
+				return nil
+			case !isAccepted:
+				return fmt.Errorf("%w: the term under token %d has ended, and %q leads instead of %q", ErrNotHeld, token, leader.Label, move.Successor)
+			default: // Another instance has won first, and a new regional leader may not know the successor.
+				token, move = leader.Token, &ElectionMove{Election: move.Election, Successor: move.Successor}
+			}
+		}
 		// A rate limit on a repetition does not end the move.
-		if _, err = c.runQuery(ctx, request, options); err == nil || isAccepted && errors.Is(err, ErrResourceExhausted) {
-			isAccepted, err = true, nil
+		if err == nil || isAccepted && errors.Is(err, ErrResourceExhausted) {
+			err = nil
 			select {
 			case <-time.After(interval):
 			case <-ctx.Done():
 				err = context.Cause(ctx)
 			}
 		}
-	}
-	if errors.Is(err, ErrNotHeld) {
-		return nil
 	}
 	if isAccepted && (errors.Is(err, ErrFailedPrecondition) || errors.Is(err, ErrPermissionDenied)) {
 		return fmt.Errorf("%w: the move was accepted and may still end the term, but its repetition failed: %s", ErrUnavailable, err.Error())

@@ -30,3 +30,18 @@ func TestAcceptedElectionMoveIsNeverReportedAsRejected(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.NotErrorIs(t, err, ErrFailedPrecondition)
 }
+
+func TestMoveElectionReturnsOnlyOnceItsSuccessorLeads(t *testing.T) {
+	var token atomic.Int64 // Each term ends at its first request, and only the third is the successor's.
+	token.Store(1)
+	client := connectClient(t, startMockGateway(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+		if request.Operation == meridianv1.Operation_OPERATION_GET {
+			response.State = &LockState{Held: true, Token: token.Load(), Label: map[int64]string{2: "other", 3: "chosen"}[token.Load()]}
+		} else if request.ElectionMove != nil && !token.CompareAndSwap(request.Token, request.Token+1) {
+			response.Status = meridianv1.Status_STATUS_NOT_HELD
+		}
+	}))
+	require.NoError(t, client.MoveElection(t.Context(), "orders/books", 1, &ElectionMove{Election: "a", Successor: "chosen", Revoke: true}))
+	require.EqualValues(t, 3, token.Load())
+	require.ErrorIs(t, client.MoveElection(t.Context(), "orders/books", 1, &ElectionMove{Election: "a", Successor: "other"}), ErrNotHeld)
+}

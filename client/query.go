@@ -58,6 +58,7 @@ func (c *Client) validateGrant(ctx context.Context, path string, token int64, op
 // that holder or ErrNotHeld. A token other than 0 must be the holder's, and a lock with several holders needs one.
 // All of that session's locks in the namespace are free once it expires. If only the
 // minimum hold of an ended grant remains, it ends that, and the result has RetainedToken.
+// If the holder expires before a lost response is repeated, the result describes it only by Token.
 func (c *Client) ForceRelease(ctx context.Context, path string, token int64, options ...CallOption) (*LockState, error) {
 	if token == 0 {
 		// Name the current holder, so that a retry cannot revoke its successor.
@@ -72,7 +73,13 @@ func (c *Client) ForceRelease(ctx context.Context, path string, token int64, opt
 			return nil, ErrNotHeld
 		}
 	}
-	query, err := c.queryLock(ctx, meridianv1.Operation_OPERATION_FORCE_RELEASE, path, token, options)
+	namespace, name, err := splitPath(path)
+	if err != nil {
+		return nil, err
+	}
+	query, err := c.runQuery(ctx, &meridianv1.Request{
+		Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Namespace: namespace, Name: name, Token: token, AcquireId: rand.Uint64(),
+	}, options)
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,9 @@ If the grant has already ended and only its minimum hold remains, end that hold.
 		if err != nil {
 			return fmt.Errorf("force the release of %s: %w", path, err)
 		}
+		if !revoked.GetHeld() && revoked.GetRetainedToken() == 0 {
+			return call.printResult("the grant of %s under token %d has ended", path, revoked.GetToken())
+		}
 		if !revoked.GetHeld() {
 			return call.printResult("the minimum hold of %s under token %d has ended", path, revoked.GetRetainedToken())
 		}

@@ -9,7 +9,7 @@ func init() {
 		{"delayed-call-without-ticket", "gateway/routing/admin.go", "!request.RequestTicket && request.Ticket == 0", "false"},
 		{"delayed-call-after-write-deadline", "regional/gateways.go", "now >= link.writeDeadline", "false"},
 		{"delayed-call-before-write-deadline", "gateway/routing/group.go", " && !g.mayBeAdmitted(batch)", ""},
-		{"delayed-call-of-ended-session", "regional/lockstore/tombstones.go", "return isPresent", "return isPresent && false"},
+		{"delayed-call-of-ended-session", "regional/lockstore/tombstones.go", "return isPresent\n", "return isPresent && false\n"},
 		{"delayed-call-within-retention", "regional/lockstate/tombstones.go", "expiredIndex: ages.nextIndex", "expiredIndex: endIndex - minTombstoneCount"},
 		{"delayed-call-after-long-pause", "gateway/routing/router.go", "r.recordActivity(r.environment.Now())", ""},
 		{"delayed-call-with-evicted-id", "gateway/rpcadapter/requestids.go", "max(lastID, a.lastEvictedID)", "lastID"},

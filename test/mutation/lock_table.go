@@ -52,6 +52,10 @@ func init() {
 		{"new-log-stops-no-member", "regional/upgrade.go", "if r.mayBeRegisteredLog() {", "if true {"},
 		{"rollback-may-replace-cluster", "global/delegation/recovery.go", "MayReplaceCluster = true", "MayReplaceCluster = false"},
 		// Delayed and repeated commands.
+		{"FORCED_RELEASE_ONCE", "regional/lockstate/forced_release.go", "if t.answerRepeatedRelease(c) {", "if false {"},
+		{"DELAY_RENEWAL_END", "regional/lockstate/renewals.go", "mayBeUncopied := request.SingleUse", "mayBeUncopied := false"},
+		{"WRITE_OUTLASTS_CANCELLATION", "gateway/rpcadapter/retry.go", "protocol.IsLogged(request.Operation)", "false"},
+		{"SUCCESSOR_OF_RETAINED", "regional/electionset/move.go", "!lock.IsRetained ||", "true ||"},
 		{"EXACT_REPETITION", "regional/locktable/repetition.go", "*t.version >= ExactRepetitionVersion", "false"},
 		{"repetition-has-all-names", "regional/locktable/repetition.go", "!isExact || waiterIndex == 0 ||", "true ||"},
 		{"repetition-has-one-revision", "regional/locktable/repetition.go", "(!isExact || next.revision == existing.revision)", "true"},

@@ -17,7 +17,7 @@ var moveMutations = []mutation{
 	{"deletion-during-recovery", "global/delegation/namespaces.go", "t.Version >= deferredDeletionVersion", "false"},
 	{"transfer-expiry-delay", "regional/lockstate/transfer.go", "if t.importedAt == 0 ||", "if true ||"},
 	{"transfer-expiry-delay-of-snapshot", "regional/lockstate/snapshot_decoder.go", "table.importedAt = now", ""},
-	{"transfer-forced-release", "regional/lockstate/call.go", "t.delayForcedRelease(c)", ""},
+	{"transfer-forced-release", "regional/lockstate/forced_release.go", "t.delayForcedRelease(c)", ""},
 	{"transfer-gateway-delay", "gateway/actions.go", "response.RetryAfterMs > 0", "false"},
 	{"transfer-promised-duration", "regional/lockstate/transfer.go", "min(duration, max(", "min(max("},
 	{"transfer-frozen-renewal", "regional/lockstate/transfer.go", "c.leaseMilliseconds > 0", "false"},

@@ -12,7 +12,7 @@ func init() {
 		{"DELETE_WAITS_RESIDUAL", "regional/moves.go", "table.Namespace.ResidualValidity != nil", "false"},
 		{"SOURCE_BLOCKS_EXPIRY", "regional/lockstate/liveness.go", "if t.mayBeRenewedBySource(index) {", "if false {"},
 		{"SOURCE_END_FULL_TTL", "regional/lockstate/ownership.go", "current.recordSourceRenewals(now)", ""},
-		{"source-blocks-forced-release", "regional/lockstate/call.go", "index != 0 && t.mayBeRenewedBySource(", "false && t.mayBeRenewedBySource("},
+		{"source-blocks-forced-release", "regional/lockstate/forced_release.go", "index != 0 && t.mayBeRenewedBySource(", "false && t.mayBeRenewedBySource("},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
 		{"renewals-until-outcome", "regional/lockstate/transfer.go", "table.Namespace.Move.GetRecordsSource()", "false"},

@@ -5,7 +5,7 @@ func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"AGE_BEFORE_QUERY", "regional/lockstate/ages.go", "p.recordedAt < coveredUntil", "true"},
 		{"age-of-unanswered-renewal", "regional/lockstate/ages.go", "min(age, now.Sub(known.renewedAt))", "now.Sub(known.renewedAt)"},
-		{"revocation-is-recorded", "regional/lockstate/call.go", "t.recordRevocation(c)", ""},
+		{"revocation-is-recorded", "regional/lockstate/forced_release.go", "t.recordRevocation(c)", ""},
 		{"upgrade-records-all", "regional/lockstate/state.go", "s.RecordAllSessions(context.Now)", ""},
 		{"validity-from-sharing", "regional/lockstate/liveness.go", "now.Sub(known.sharedAt)", "now.Sub(known.renewedAt)"},
 		{"no-renewal-while-expiring", "regional/lockstate/liveness.go", "return !known.isExpiring", "return true"},
@@ -19,7 +19,7 @@ func init() {
 		{"COMMAND_FINALIZES", "regional/legacytable/commands.go", "t.finalizeTentativeGrants(index)", "owner.IsStale = false"},
 		{"WITHDRAW_TENTATIVE", "regional/legacytable/tentative.go", " && record.Token >= holder.FirstTentativeToken", ""},
 		{"TENTATIVE_HIDDEN", "regional/lockstate/describe.go", "counts.Live == 0 || t.rules.isHidden(index)", "counts.Live == 0"},
-		{"revocation-from-snapshot", "regional/lockstate/election_move.go", "index, clock.Never", "index, clock.Instant(0)"},
+		{"revocation-from-snapshot", "regional/lockstate/election_move.go", "\t\t\tt.addRevokedGrant(index, clock.Never)", "t.addRevokedGrant(index, clock.Instant(0))"},
 		{"revocation-applied-at", "regional/lockstate/election_move.go", "t.addRevokedGrant(index, c.Now)", "t.addRevokedGrant(index, 0)"},
 		{"election-move-after-arrival", "regional/lockstate/ownership.go", "created.arrivedAt = now", ""},
 	}...)

@@ -79,7 +79,7 @@ func (s *Service) awaitGrant(ctx context.Context, w *waiter, wait time.Duration)
 		elapsed := clock.Now().Sub(receivedAt)
 		response, err := w.connection.execute(ctx, w.request)
 		switch {
-		case ctx.Err() != nil:
+		case ctx.Err() != nil && (isTransient(err) || response.GetStatus() == meridianv1.Status_STATUS_QUEUED):
 			return nil, getContextError(ctx)
 		case err != nil && getStatus(err) == meridianv1.Status_STATUS_NOT_HELD:
 			return nil, newAcquisitionEndedError(w.request.AcquireId)

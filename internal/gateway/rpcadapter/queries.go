@@ -10,7 +10,11 @@ import (
 
 // Get implements LockService.
 func (*Service) Get(ctx context.Context, call *meridianv1.GetRequest) (*meridianv1.LockState, error) {
-	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_GET, call.Lock, 0)
+	request, err := buildLockQuery(meridianv1.Operation_OPERATION_GET, call.Lock)
+	if err != nil {
+		return nil, err
+	}
+	response, err := getCaller(ctx).queries.execute(ctx, request)
 	return response.GetState(), err
 }
 
@@ -30,7 +34,12 @@ func (*Service) ForceRelease(ctx context.Context, call *meridianv1.ForceReleaseR
 	if call.Token == 0 {
 		return nil, newMissingNumberError("token", "pass the holder's token from Get")
 	}
-	response, err := queryLock(ctx, meridianv1.Operation_OPERATION_FORCE_RELEASE, call.Lock, call.Token)
+	request, err := buildLockQuery(meridianv1.Operation_OPERATION_FORCE_RELEASE, call.Lock)
+	if err != nil {
+		return nil, err
+	}
+	request.Token, request.AcquireId = call.Token, generateID()
+	response, err := getCaller(ctx).queries.execute(ctx, request)
 	return response.GetState(), err
 }
 
@@ -51,15 +60,6 @@ func (*Service) List(ctx context.Context, call *meridianv1.ListRequest) (*meridi
 func (*Service) Admin(ctx context.Context, call *meridianv1.AdminRequest) (*meridianv1.AdminResponse, error) {
 	response, err := getCaller(ctx).queries.execute(ctx, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_ADMIN, Admin: call})
 	return cmp.Or(response.GetAdmin(), &meridianv1.AdminResponse{}), err
-}
-
-func queryLock(ctx context.Context, operation meridianv1.Operation, path string, token int64) (*meridianv1.Response, error) {
-	request, err := buildLockQuery(operation, path)
-	if err != nil {
-		return nil, err
-	}
-	request.Token = token
-	return getCaller(ctx).queries.execute(ctx, request)
 }
 
 func buildLockQuery(operation meridianv1.Operation, path string) (*meridianv1.Request, error) {

@@ -45,7 +45,8 @@ func (c *connection) execute(ctx context.Context, request *meridianv1.Request) (
 	}
 }
 
-// transmit sends request once.
+// transmit sends request once. A sent write outlasts the cancellation of ctx, as at a shutdown, because it could take effect
+// after the call's failure. The router answers it, or fails it after its write deadline. Guard WRITE_OUTLASTS_CANCELLATION.
 func (c *connection) transmit(ctx context.Context, request *meridianv1.Request) (*meridianv1.Response, error) {
 	responses, err := c.sendRequest(ctx, request)
 	if err != nil {
@@ -55,6 +56,9 @@ func (c *connection) transmit(ctx context.Context, request *meridianv1.Request) 
 	timeout := time.NewTimer(responseTimeout)
 	defer timeout.Stop()
 	response, err := c.awaitResponse(ctx, responses, timeout.C)
+	if err != nil && !errors.Is(err, errResponseTimeout) && errors.Is(ctx.Err(), context.Canceled) && protocol.IsLogged(request.Operation) {
+		response, err = c.awaitResponse(context.WithoutCancel(ctx), responses, timeout.C)
+	}
 	if errors.Is(err, errResponseTimeout) {
 		return nil, newStatusError(meridianv1.Status_STATUS_UNAVAILABLE, "%v", err)
 	}

@@ -63,7 +63,7 @@ func (r *Registry) findSuccessor(now clock.Instant, table Table, request *meridi
 	lockName := protocol.JoinElectionName(request.Name, move.Election)
 	table.ReadLock(lockName, &lock)
 	holder, p := s.findSessionMember(lock.SessionID), planningRound{set: s, now: now, table: table}
-	if holder == nil {
+	if holder == nil && (!lock.IsRetained || move.Successor == "") { // Guard SUCCESSOR_OF_RETAINED.
 		return nil, fmt.Errorf("the holder of %q is no responsive member of election set %q", lockName, request.Name)
 	}
 	successor, err := p.chooseSuccessor(holder, move)
@@ -73,7 +73,7 @@ func (r *Registry) findSuccessor(now clock.Instant, table Table, request *meridi
 	return successor, nil
 }
 
-// chooseSuccessor returns a target other than holder.
+// chooseSuccessor returns a target other than holder, which may be nil if move names a successor.
 func (p *planningRound) chooseSuccessor(holder *member, move *meridianv1.ElectionMove) (*member, error) {
 	e := p.electionsByName[move.Election]
 	if e == nil {
@@ -90,7 +90,7 @@ func (p *planningRound) chooseSuccessor(holder *member, move *meridianv1.Electio
 		return successor, nil
 	case move.Successor == "":
 		return nil, fmt.Errorf("election %q has no available candidate besides its leader %q", e.name, holder.label)
-	case move.Successor == holder.label:
+	case holder != nil && move.Successor == holder.label:
 		return nil, fmt.Errorf("%q already leads election %q", holder.label, e.name)
 	}
 	return nil, fmt.Errorf("election %q has no available candidate with label %q", e.name, move.Successor)

@@ -42,6 +42,8 @@ type Lock struct {
 	// SessionID and Token are 0 if the lock is free.
 	SessionID uint64
 	Token     int64
+	// IsRetained is set if the grant has outlasted its holder. SessionID is then that of no member.
+	IsRetained bool
 	// WaiterSessionIDs has the first waiters that a release could name as its successor.
 	WaiterSessionIDs []uint64
 }

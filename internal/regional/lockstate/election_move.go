@@ -93,10 +93,16 @@ func (t *Table) indexRevokedGrants() {
 	}
 }
 
-// getRevokedGrant requires a lock whose grant is revoked, or retained after that.
+// getRevokedGrant requires a lock whose grant is revoked, or retained after that. If the index lacks the grant,
+// it adds an entry that assumes the latest possible validation.
 func (t *Table) getRevokedGrant(index lockstore.LockSlot) *revokedGrant {
 	name, token := string(t.GetLockName(index)), t.Locks.Get(index).Token
-	return &t.revokedGrants[slices.IndexFunc(t.revokedGrants, func(revoked revokedGrant) bool { return revoked.token == token && revoked.name == name })]
+	position := slices.IndexFunc(t.revokedGrants, func(revoked revokedGrant) bool { return revoked.token == token && revoked.name == name })
+	if position < 0 {
+		position = len(t.revokedGrants)
+		t.addRevokedGrant(index, clock.Never)
+	}
+	return &t.revokedGrants[position]
 }
 
 func (t *Table) pruneRevokedGrants() {

@@ -94,6 +94,7 @@ func (v plannerView) ReadLock(name string, lock *electionset.Lock) {
 	record := t.Locks.Get(lockIndex)
 	if record.State == lockstore.StateRetained || record.Holder != 0 && !t.Sessions.Get(record.Holder).HasEnded {
 		lock.SessionID, lock.Token = t.getHolderID(lockIndex), int64(record.Token)
+		lock.IsRetained = record.State == lockstore.StateRetained
 	}
 	depth := 0
 	for index := range t.IterateLockQueue(lockIndex) {

@@ -33,7 +33,7 @@ const (
 	// probeCount more, which ends its waits and watches.
 	probeInterval = 5 * time.Second
 	probeCount    = 2
-	// shutdownTimeout is how long Close lets the failed calls write their responses.
+	// shutdownTimeout is how long Close lets the calls finish their sent writes, and write their responses.
 	shutdownTimeout = 2 * time.Second
 
 	maxHeaderSize           = 16 << 10
@@ -121,7 +121,8 @@ func (s *Server) serveConnections(listener net.Listener) {
 	}
 }
 
-// Close fails the calls in progress with UNAVAILABLE and closes the connections.
+// Close fails the calls in progress with UNAVAILABLE and closes the connections. A call with a sent write
+// gets that write's outcome, or after shutdownTimeout no response.
 func (s *Server) Close() {
 	s.cancelRequests(gateway.ErrClosed)
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)

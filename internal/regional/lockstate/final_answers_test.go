@@ -1,0 +1,65 @@
+package lockstate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+func buildForcedRelease(callID uint64, name string, token int64) *meridianv1.Request {
+	return &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, AcquireId: callID, Name: name, Token: token}
+}
+
+func TestRenewalReportsNoExpiryThatTheSecondaryLacks(t *testing.T) {
+	f := newCopyFixture(t)
+	granted := f.complete(true, buildAcquire(1, false, "job"))
+	isReportedExpired := func() bool {
+		request := buildRenewal(1, granted.Incarnation)
+		request.SingleUse = true
+		response := f.outputs[f.send(true, request)]
+		require.Zero(t, response.Renewals[0])
+		return !response.Stale
+	}
+	f.send(false, buildForcedRelease(1, "job", granted.Token))
+	require.False(t, isReportedExpired())
+	f.synchronize()
+	require.True(t, isReportedExpired())
+}
+
+func TestRepeatedForcedReleaseOfAHoldSucceeds(t *testing.T) {
+	f := newCopyFixture(t)
+	token := f.complete(true, buildAcquireWithHold(1)).Token
+	f.complete(true, buildRelease(1, token, "job"))
+	for range 2 {
+		response := f.complete(false, buildForcedRelease(100, "job", token))
+		require.Equal(t, statusOK, response.Status)
+		require.Equal(t, token, response.State.RetainedToken)
+	}
+	next := f.takeOver().newLeader()
+	next.setFastLease(fastLeaseMilliseconds)
+	require.Equal(t, statusOK, next.write(buildForcedRelease(100, "job", token)).Status)
+	require.Equal(t, statusNotHeld, next.write(buildForcedRelease(101, "job", token)).Status)
+}
+
+func TestRepeatedForcedReleaseOfAHolderSucceedsAndKeepsItsHold(t *testing.T) {
+	f := newFixture(t)
+	token := f.write(buildAcquireWithHold(1)).Token
+	for range 2 {
+		require.True(t, f.write(buildForcedRelease(100, "job", token)).State.Held)
+	}
+	f.apply(f.advanceClock(2 * testTTL)...)
+	response := f.write(buildForcedRelease(100, "job", token))
+	require.Equal(t, statusOK, response.Status)
+	require.Equal(t, token, response.State.Token)
+	require.Equal(t, token, f.getLock("job").RetainedToken)
+}
+
+func TestRevokedGrantOutsideTheIndexOutlastsItsValidity(t *testing.T) {
+	f, token := newRevokedFixture(t, LatestVersion)
+	f.getTable().revokedGrants = nil
+	require.Equal(t, statusOK, f.write(buildRelease(1, token, "set/a")).Status)
+	f.runFor(testTTL / 2)
+	require.Equal(t, statusLocked, f.write(buildAcquire(3, false, "set/a")).Status)
+}
