@@ -32,8 +32,8 @@ func getBookResource(_ context.Context, _ string, request any) (fence.Resource, 
 }
 
 func runGRPCExample(ctx context.Context, meridian *client.Client) error {
-	guard := servicefence.NewGuard(meridian)
-	server := grpc.NewServer(grpc.ChainUnaryInterceptor(grpcfence.UnaryInterceptor(guard, getBookResource)))
+	guard := servicefence.NewGuardWithoutLockFile(meridian) // A service with files calls OpenGuard.
+	server := grpc.NewServer(grpcfence.ServerOptions(guard, getBookResource)...)
 	grpc_testing.RegisterTestServiceServer(server, bookService{})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 func runHTTPExample(ctx context.Context, meridian *client.Client) error {
-	guard := servicefence.NewGuard(meridian)
+	guard := servicefence.NewGuardWithoutLockFile(meridian) // A service with files calls OpenGuard.
 	fenceAccount := httpfence.Middleware(guard, func(request *http.Request) fence.Resource {
 		return fence.Resource{Lock: "us-east/accounts/" + request.PathValue("account")}
 	})

@@ -20,7 +20,7 @@ import (
 const lock = "ns/ledger"
 
 func newInterceptor(cluster fencetest.Cluster) grpc.UnaryServerInterceptor {
-	return grpcfence.UnaryInterceptor(servicefence.NewGuard(cluster), func(_ context.Context, method string, _ any) (fence.Resource, error) {
+	return grpcfence.NewUnaryInterceptor(servicefence.NewGuardWithoutLockFile(cluster), func(_ context.Context, method string, _ any) (fence.Resource, error) {
 		return fence.Resource{Lock: lock}, map[string]error{"health": grpcfence.ErrNotFenced, "unknown": status.Error(codes.NotFound, "")}[method]
 	})
 }

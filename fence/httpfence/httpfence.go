@@ -35,7 +35,7 @@ func CheckResponse(response *http.Response) error {
 //
 // If a successor arrives meanwhile, the request's context ends, reads of the body and writes of the response
 // fail, and the response is aborted. So a holder that pauses in the middle of a request does not block its
-// successor. For that, a ResponseWriter of an outer middleware must support http.ResponseController.
+// successor.
 func Middleware(guard *servicefence.Guard, getResource func(*http.Request) fence.Resource) func(http.Handler) http.Handler {
 	return func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -61,19 +61,30 @@ func serveClaim(guard *servicefence.Guard, lock string, claim fence.Claim, handl
 
 	interruptible := &interruptibleWriter{ResponseWriter: writer}
 	defer interruptible.runningCalls.Wait() // writer must not be used after the middleware has returned or panicked.
+	body, isAborted := &interruptibleBody{body: request.Body}, false
+	defer func() {
+		if isAborted {
+			body.waitForCalls() // After a panic, net/http reuses the connection's buffer without waiting for a read.
+		}
+	}()
 	return guard.Do(waitCtx, lock, claim, func(claimCtx context.Context) error {
 		if !detachRequest() {
 			return request.Context().Err()
 		}
-		interruptible.claimCtx = claimCtx
-		serveUntilStale(handler, interruptible, request)
+		interruptible.claimCtx, body.claimCtx = claimCtx, claimCtx
+		defer func() { isAborted = claimCtx.Err() != nil }()
+		serveUntilStale(handler, interruptible, body, request)
 		return nil
 	})
 }
 
-func serveUntilStale(handler http.Handler, writer *interruptibleWriter, request *http.Request) {
+func serveUntilStale(handler http.Handler, writer *interruptibleWriter, body *interruptibleBody, request *http.Request) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
+	request = request.WithContext(ctx)
+	if request.Body != nil && request.Body != http.NoBody {
+		request.Body = body
+	}
 	interrupted := make(chan struct{})
 	stop := context.AfterFunc(writer.claimCtx, func() {
 		defer close(interrupted)
@@ -89,7 +100,7 @@ func serveUntilStale(handler http.Handler, writer *interruptibleWriter, request 
 				<-interrupted
 			}
 		}()
-		handler.ServeHTTP(writer, request.WithContext(ctx))
+		handler.ServeHTTP(writer, request)
 	}()
 	if writer.claimCtx.Err() != nil {
 		panic(http.ErrAbortHandler) // The response may be incomplete, and a connection whose deadline has expired cannot be reused.

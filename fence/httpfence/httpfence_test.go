@@ -22,7 +22,7 @@ import (
 const lock = "ns/ledger"
 
 func fenceHandler(cluster fencetest.Cluster, handler http.HandlerFunc) http.Handler {
-	return httpfence.Middleware(servicefence.NewGuard(cluster), func(*http.Request) fence.Resource { return fence.Resource{Lock: lock} })(handler)
+	return httpfence.Middleware(servicefence.NewGuardWithoutLockFile(cluster), func(*http.Request) fence.Resource { return fence.Resource{Lock: lock} })(handler)
 }
 
 func sendRequest(ctx context.Context, server *httptest.Server, path string, token int64, body io.Reader) (*http.Response, error) {

@@ -37,15 +37,32 @@ func TestStoppedHolderDoesNotDelayItsSuccessor(t *testing.T) {
 		for _, path := range []string{"/upload", "/download", "/flush"} {
 			for _, requestTimeout := range []time.Duration{time.Hour, time.Second} {
 				t.Run(fmt.Sprintf("%s,http2=%t,timeout=%s", path[1:], usesHTTP2, requestTimeout), func(t *testing.T) {
-					synctest.Test(t, func(t *testing.T) { checkStoppedHolder(t, usesHTTP2, path, requestTimeout) })
+					synctest.Test(t, func(t *testing.T) { checkStoppedHolder(t, usesHTTP2, path, requestTimeout, nil) })
 				})
 			}
 		}
 	}
 }
 
-// requestTimeout is that of an outer middleware, which ends only the request's context.
-func checkStoppedHolder(t *testing.T, usesHTTP2 bool, path string, requestTimeout time.Duration) {
+func TestStoppedHolderDoesNotDelayItsSuccessorBehindAWriterWithoutDeadlines(t *testing.T) {
+	for name, middleware := range map[string]func(http.Handler) http.Handler{
+		"timeout": func(next http.Handler) http.Handler { return http.TimeoutHandler(next, time.Hour, "") },
+		"embedding": func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				next.ServeHTTP(struct{ http.ResponseWriter }{writer}, request)
+			})
+		},
+	} {
+		for _, usesHTTP2 := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s,http2=%t", name, usesHTTP2), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { checkStoppedHolder(t, usesHTTP2, "/upload", time.Hour, middleware) })
+			})
+		}
+	}
+}
+
+// requestTimeout is that of an outer middleware, which ends only the request's context. middleware is another, or nil.
+func checkStoppedHolder(t *testing.T, usesHTTP2 bool, path string, requestTimeout time.Duration, middleware func(http.Handler) http.Handler) {
 	var isPaused, hasReturned atomic.Bool
 	staleResult := make(chan error, 1)
 	handler := fenceHandler(fencetest.AcceptAll, func(writer http.ResponseWriter, request *http.Request) {
@@ -66,6 +83,10 @@ func checkStoppedHolder(t *testing.T, usesHTTP2 bool, path string, requestTimeou
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		staleResult <- err
 	})
+	outerHandler := handler
+	if middleware != nil {
+		outerHandler = middleware(handler)
+	}
 	listener := bufconn.Listen(1 << 16)
 	server := &httptest.Server{Listener: listener, EnableHTTP2: usesHTTP2, Config: &http.Server{
 		ReadHeaderTimeout: time.Minute,
@@ -73,7 +94,7 @@ func checkStoppedHolder(t *testing.T, usesHTTP2 bool, path string, requestTimeou
 			ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 			defer cancel()
 			defer hasReturned.Store(true)
-			handler.ServeHTTP(writer, request.WithContext(ctx))
+			outerHandler.ServeHTTP(writer, request.WithContext(ctx))
 		}),
 	}}
 	server.StartTLS()
@@ -110,7 +131,7 @@ func checkStoppedHolder(t *testing.T, usesHTTP2 bool, path string, requestTimeou
 	require.Zero(t, time.Since(arrivalTime))
 	require.Equal(t, http.StatusOK, recorder.Code)
 	require.Error(t, <-staleResult)
-	if !usesHTTP2 {
+	if !usesHTTP2 && middleware == nil {
 		time.Sleep(time.Minute)
 		require.True(t, hasReturned.Load(), "the abandoned write must end")
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// bufferedPrefixSize is how many bytes of a response net/http certainly buffers without writing to the socket.
 	bufferedPrefixSize = 1 << 10
-	// maxChunkSize bounds the copy that a write needs.
+	// maxChunkSize bounds the copy that a read or a write needs.
 	maxChunkSize = 256 << 10
 )
 
@@ -83,24 +83,7 @@ func (w *interruptibleWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 func (w *interruptibleWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-// runCall runs call in a goroutine, and abandons it when claimCtx ends. It passes a panic on to the handler's goroutine.
 func (w *interruptibleWriter) runCall(call func() error) error {
-	if err := context.Cause(w.claimCtx); err != nil {
-		return err
-	}
-	var err error
-	finished := make(chan any, 1)
-	w.runningCalls.Go(func() {
-		defer func() { finished <- recover() }()
-		err = call()
-	})
-	select {
-	case panicValue := <-finished:
-		if panicValue != nil {
-			panic(panicValue)
-		}
-		return err
-	case <-w.claimCtx.Done():
-		return context.Cause(w.claimCtx)
-	}
+	_, err := runInterruptibly(w.claimCtx, w.runningCalls.Go, func() (int, error) { return 0, call() })
+	return err
 }

@@ -6,19 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/fence"
 )
 
-// maxValidatedCount bounds the memory for validated grants. A grant that is evicted is validated again.
-const maxValidatedCount = 1 << 18
-
-// ErrNotValidated reports that the cluster could not say whether a grant is held. The operation has not run,
-// and can be retried.
+// ErrNotValidated reports that the cluster could not say whether a grant is held, or that the guard has lost its
+// lock file. The operation has not run, and can be retried.
 var ErrNotValidated = errors.New("the grant could not be validated")
 
 // Cluster has the methods of *client.Client that a Guard needs.
@@ -33,36 +28,47 @@ type Cluster interface {
 // process accepted no later conflicting grant, so its marks would not reject this one either. One validation
 // for each lock would not be enough: a valid permit says nothing about the other slots.
 //
-// Only one process at a time may serve the state, and it must use one Guard. A Guard is safe for concurrent use.
+// That holds only if one process at a time serves the state, with one Guard. A Guard is safe for concurrent use.
 type Guard struct {
-	cluster Cluster
-	marks   fence.Guard
-
-	mutex     sync.RWMutex
-	validated map[grantKey]struct{}
+	cluster  Cluster
+	fileLock *fileLock
+	cache    lockCache
 }
 
-type grantKey struct {
-	lock  string
-	claim fence.Claim
+// OpenGuard returns a Guard that validates grants with cluster, normally a *client.Client. It creates and locks
+// the file lockFilePath until the process exits, and returns ErrStateInUse if another Guard has it.
+// Every process that can serve the state must use the same file, so keep it beside the state.
+func OpenGuard(cluster Cluster, lockFilePath string) (guard *Guard, err error) {
+	guard = NewGuardWithoutLockFile(cluster)
+	if guard.fileLock, err = acquireFileLock(lockFilePath); err != nil {
+		return nil, fmt.Errorf("lock lockFilePath (%q): %w", lockFilePath, err)
+	}
+	return guard, nil
 }
 
-// NewGuard returns a Guard that validates grants with cluster, normally a *client.Client.
-func NewGuard(cluster Cluster) *Guard {
-	return &Guard{cluster: cluster, validated: map[grantKey]struct{}{}}
+// NewGuardWithoutLockFile is OpenGuard for state that no other process can serve meanwhile, such as this
+// process's memory. Beside a second process on the same state, it accepts stale holders.
+func NewGuardWithoutLockFile(cluster Cluster) *Guard {
+	return &Guard{cluster: cluster, cache: lockCache{locks: map[string]*lockState{}, validated: map[grantKey]struct{}{}}}
 }
 
 // Do runs operation as fence.Guard.DoContext does. It returns fence.ErrStaleToken also if the grant
 // had ended before its first operation in this process, and ErrNotValidated if the cluster gave no answer.
 func (g *Guard) Do(ctx context.Context, lock string, claim fence.Claim, operation func(context.Context) error) error {
-	key := grantKey{lock, claim}
-	if !g.isValidated(key) {
+	state, isValidated := g.cache.pinLock(lock, claim)
+	defer g.cache.unpinLock(state)
+	if !isValidated {
 		if err := g.validateGrant(ctx, lock, claim); err != nil {
 			return err
 		}
-		g.recordValidation(key)
+		g.cache.recordValidation(state, claim)
 	}
-	return g.marks.DoContext(ctx, lock, claim, operation)
+	return state.marks.DoContext(ctx, state.name, claim, func(ctx context.Context) error {
+		if err := g.fileLock.checkIdentity(); err != nil {
+			return err
+		}
+		return operation(ctx)
+	})
 }
 
 func (g *Guard) validateGrant(ctx context.Context, lock string, claim fence.Claim) error {
@@ -89,25 +95,4 @@ func (g *Guard) validateGrant(ctx context.Context, lock string, claim fence.Clai
 		return fmt.Errorf("%w: token %d for lock %q has the slot %d, not %d", fence.ErrInvalidArgument, claim.Token, lock, slot, claim.Slot)
 	}
 	return nil
-}
-
-func (g *Guard) isValidated(key grantKey) bool {
-	g.mutex.RLock()
-	defer g.mutex.RUnlock()
-	_, exists := g.validated[key]
-	return exists
-}
-
-// recordValidation evicts an arbitrary grant if the set is full.
-func (g *Guard) recordValidation(key grantKey) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if len(g.validated) >= maxValidatedCount {
-		for evicted := range g.validated {
-			delete(g.validated, evicted)
-			break
-		}
-	}
-	key.lock = strings.Clone(key.lock) // It can be part of a large request.
-	g.validated[key] = struct{}{}
 }

@@ -20,7 +20,7 @@ func advanceClaim(t *testing.T, guard *Guard, claim fence.Claim) error {
 // Before the restart, token 7 replaced token 6 in slot 1, while token 5 kept slot 0.
 func TestValidPermitAdmitsNoStaleOneAfterARestart(t *testing.T) {
 	slots := map[int64]int{5: 0, 7: 1}
-	guard := NewGuard(fencetest.Cluster(func(token int64) (int, error) {
+	guard := NewGuardWithoutLockFile(fencetest.Cluster(func(token int64) (int, error) {
 		if slot, isHeld := slots[token]; isHeld {
 			return slot, nil
 		}
@@ -38,7 +38,7 @@ func TestValidPermitAdmitsNoStaleOneAfterARestart(t *testing.T) {
 
 func TestOnlyNewGrantsNeedTheCluster(t *testing.T) {
 	var clusterErr error
-	guard := NewGuard(fencetest.Cluster(func(int64) (int, error) { return 0, clusterErr }))
+	guard := NewGuardWithoutLockFile(fencetest.Cluster(func(int64) (int, error) { return 0, clusterErr }))
 	require.NoError(t, advanceClaim(t, guard, fence.Claim{Token: 1}))
 
 	clusterErr = client.ErrUnavailable
@@ -54,9 +54,9 @@ func TestOnlyNewGrantsNeedTheCluster(t *testing.T) {
 }
 
 func TestValidatedGrantsAreBounded(t *testing.T) {
-	guard := NewGuard(fencetest.AcceptAll)
+	guard := NewGuardWithoutLockFile(fencetest.AcceptAll)
 	for token := range int64(maxValidatedCount + 10) {
 		require.NoError(t, advanceClaim(t, guard, fence.Claim{Token: token + 1}))
 	}
-	require.Len(t, guard.validated, maxValidatedCount)
+	require.Len(t, guard.cache.validated, maxValidatedCount)
 }

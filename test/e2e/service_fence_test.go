@@ -66,7 +66,7 @@ func checkServiceFence(t *testing.T, c *testCluster, protocol string, startServe
 			stop()
 			var guard *servicefence.Guard
 			if isFenced {
-				guard = servicefence.NewGuard(cluster)
+				guard = servicefence.NewGuardWithoutLockFile(cluster)
 			}
 			call, stop = startServer(t, service, guard, fence.Resource{Lock: lock, Permits: 1})
 		}
@@ -124,7 +124,7 @@ func startGRPCEntryServer(t *testing.T, service *entryService, guard *servicefen
 	var options []grpc.ServerOption
 	if guard != nil {
 		getResource := func(context.Context, string, any) (fence.Resource, error) { return resource, nil }
-		options = append(options, grpc.UnaryInterceptor(grpcfence.UnaryInterceptor(guard, getResource)))
+		options = grpcfence.ServerOptions(guard, getResource)
 	}
 	server := grpc.NewServer(options...)
 	grpc_testing.RegisterTestServiceServer(server, service)
@@ -154,7 +154,7 @@ func checkServiceFenceValidatesModes(t *testing.T, c *testCluster) {
 			require.NoError(t, grant.Release(c.ctx))
 		}
 	}
-	guard := servicefence.NewGuard(c.newClient(usEast))
+	guard := servicefence.NewGuardWithoutLockFile(c.newClient(usEast))
 	doNothing := func(context.Context) error { return nil }
 	require.NoError(t, guard.Do(c.ctx, lock, claims[2], doNothing))
 	readerAsWriter := fence.Claim{Token: claims[2].Token}

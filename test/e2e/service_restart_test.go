@@ -96,6 +96,9 @@ func checkServiceFenceAcrossProcesses(t *testing.T, c *testCluster) {
 		service := c.newCLI(usEast).startBinary(binary, load.lock, claimsPath)
 		newProcess := &serviceLoad{lock: load.lock}
 		newProcess.url.Store(&service.waitForLine(`(http://\S+)`)[0])
+		replacement := c.newCLI(usEast).startBinary(binary, load.lock, claimsPath)
+		replacement.requireExit(1)
+		require.Contains(t, replacement.stderr.String(), "another guard serves the state")
 		if len(accepted) > 0 {
 			_ = newProcess.sendClaim(ctx, accepted[0]) // requireNoLateClaim checks the outcome.
 		}

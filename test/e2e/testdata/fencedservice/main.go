@@ -30,6 +30,10 @@ func serveRequests(resource fence.Resource, filePath string) error {
 	if err != nil {
 		return err
 	}
+	guard, err := servicefence.OpenGuard(cluster, filePath+".lock")
+	if err != nil {
+		return err
+	}
 	file, err := os.OpenFile(filePath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -39,7 +43,7 @@ func serveRequests(resource fence.Resource, filePath string) error {
 		return err
 	}
 	fmt.Printf("http://%s\n", listener.Addr())
-	middleware := httpfence.Middleware(servicefence.NewGuard(cluster), func(*http.Request) fence.Resource { return resource })
+	middleware := httpfence.Middleware(guard, func(*http.Request) fence.Resource { return resource })
 	return http.Serve(listener, middleware(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		claim, err := httpfence.ParseClaim(request, resource)
 		if err == nil {
