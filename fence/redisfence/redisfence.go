@@ -28,7 +28,7 @@ var checkScript string
 //
 // script is Lua source without a shebang line, and finds keys in KEYS and arguments in ARGV. Run
 // returns its result, which is nil if it has none. The marks stay raised if script fails.
-// client must not be a pipeline or a ring.
+// client must not be a pipeline or a ring. Run fails if the server can lose marks, unless client is from AllowMarkLoss.
 func Run(
 	ctx context.Context, client redis.Scripter, locks []string, token int64,
 	script string, keys []string, arguments ...any,
@@ -41,6 +41,10 @@ func RunWithClaim(
 	ctx context.Context, client redis.Scripter, locks []string, claim fence.Claim,
 	script string, keys []string, arguments ...any,
 ) (any, error) {
+	syncSettings := unknownSettings
+	if allowing, ok := client.(markLossClient); ok {
+		client, syncSettings = allowing.Scripter, markLossSettings
+	}
 	if _, isPipeline := client.(redis.Pipeliner); isPipeline {
 		return nil, fmt.Errorf("%w: client must not be a pipeline, which has no result yet", fence.ErrInvalidArgument)
 	}
@@ -53,7 +57,14 @@ func RunWithClaim(
 		keys = append(keys, keyPrefix+lock)
 	}
 	arguments = slices.Concat(arguments, []any{strconv.FormatInt(claim.Token, 10), claim.Shared, claim.Permits, claim.Slot, len(locks)})
-	result, err := redis.NewScript(checkScript+script).Run(ctx, client, keys, arguments...).Result()
+	fencedScript := redis.NewScript(checkScript + script)
+	result, err := fencedScript.Run(ctx, client, keys, append(arguments, syncSettings)...).Result()
+	if err != nil && strings.HasPrefix(err.Error(), "MERIDIAN_UNKNOWN_SETTINGS ") {
+		if syncSettings, err = readSyncSettings(ctx, client, keys[len(keys)-1]); err != nil {
+			return nil, fmt.Errorf("read appendfsync with CONFIG GET, which only AllowMarkLoss omits: %w", err)
+		}
+		result, err = fencedScript.Run(ctx, client, keys, append(arguments, syncSettings)...).Result()
+	}
 	if err == nil || errors.Is(err, redis.Nil) {
 		return result, nil
 	}

@@ -35,6 +35,11 @@ func init() {
 		{"redis-mode-floor", script, "pad(permits) .. pad(lock.newest)", "pad(permits) .. pad('0')"},
 		{"redis-slot-mark", script, "if is_permit then", "if false then"},
 		{"redis-newest-reader", script, "is_below(token, lock.newest) and lock.newest or token", "token"},
+		{"redis-append-only", script, "not string.find(persistence, 'aof_enabled:1', 1, true)", "false"},
+		{"redis-sync-settings", script, "raises_mark and sync_settings == 'unknown'", "false"},
+		{"redis-attached-replica", script, "string.find(replication, 'state=online', 1, true)", "false"},
+		{"redis-promoted-replica", script, "not string.find(replication, 'second_repl_offset:-1', 1, true)", "false"},
+		{"redis-flushed-mark", script, "elseif lacks_mark and", "elseif false and"},
 		{"redis-pipeline", "../fence/redisfence/redisfence.go", "; isPipeline {", "; isPipeline && false {"},
 	}...)
 

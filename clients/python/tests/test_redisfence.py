@@ -25,7 +25,8 @@ def socket_path() -> Iterator[str]:
         pytest.skip("valkey-server is not installed")
     with tempfile.TemporaryDirectory(dir="/tmp") as directory:
         path = Path(directory) / "socket"
-        with subprocess.Popen(["valkey-server", "--port", "0", "--unixsocket", path, "--save", ""]) as server:
+        flags = ["--port", "0", "--unixsocket", path, "--save", "", "--appendonly", "yes", "--appendfsync", "always"]
+        with subprocess.Popen(["valkey-server", *flags], cwd=directory) as server:
             try:
                 while not path.exists():
                     assert server.poll() is None
@@ -91,6 +92,22 @@ def test_server_that_evicts_marks_is_rejected(client):
     client.config_set("maxmemory-policy", "allkeys-lru")
     with pytest.raises(FailedPreconditionError, match="can evict marks"):
         append_token(client, "a/b", TOKEN)
+
+
+@pytest.mark.parametrize(("name", "default"), [("appendonly", "no"), ("appendfsync", "everysec")])
+def test_server_that_loses_marks_is_rejected(client, socket_path, name, default):
+    async def advance_mark(allow_mark_loss: bool) -> None:
+        async with redis.asyncio.Redis(unix_socket_path=socket_path) as connection:
+            await redisfence.advance_mark_async(connection, "a/b", TOKEN, allow_mark_loss=allow_mark_loss)
+
+    client.config_set(name, default)
+    with pytest.raises(FailedPreconditionError, match=rf"{name} \({default}\)"):
+        append_token(client, "a/b", TOKEN)
+    with pytest.raises(FailedPreconditionError, match=name):
+        asyncio.run(advance_mark(allow_mark_loss=False))
+    assert client.dbsize() == 0
+    asyncio.run(advance_mark(allow_mark_loss=True))
+    redisfence.advance_mark(client, "a/b", TOKEN + 1, allow_mark_loss=True)
 
 
 def test_fences_grants_of_each_mode(client, server):

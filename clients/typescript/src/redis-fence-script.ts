@@ -1,7 +1,10 @@
 // A copy of fence/redisfence/lua/fence.lua, with which test/repository compares it.
 export const CHECK_SCRIPT = String.raw`do
-  -- This block precedes the caller's script. It removes its own arguments: the last five of ARGV are the token,
-  -- shared (0 or 1), permits, slot and the number of locks. The last keys of KEYS are the marks of those locks.
+  -- This block precedes the caller's script. It removes its own arguments: the last six of ARGV are the token,
+  -- shared (0 or 1), permits, slot, the number of locks and sync_settings. The last keys of KEYS are the marks of
+  -- those locks. A script cannot run CONFIG, so sync_settings has the names and values from CONFIG GET *appendfsync*,
+  -- separated by spaces. It can also be 'unknown' or 'allow-mark-loss'.
+  local sync_settings = table.remove(ARGV)
   local lock_count, slot, permits = tonumber(table.remove(ARGV)), table.remove(ARGV), table.remove(ARGV)
   local is_shared, token = table.remove(ARGV) == '1', table.remove(ARGV)
   local key_prefix, max_permits = 'meridian:fence:', 10000
@@ -34,7 +37,7 @@ export const CHECK_SCRIPT = String.raw`do
     return reject('INVALID_ARGUMENT', 'slot (%s) must be from 0 to %d', slot, math.max(tonumber(permits), 1) - 1)
   end
   local is_permit, slot_offset = permits ~= '0', (3 + tonumber(slot)) * width
-  local locks, lacks_mark = {}, false
+  local locks, lacks_mark, raises_mark = {}, false, false
   for index = 1, lock_count do
     local key = table.remove(KEYS)
     if key == key_prefix then
@@ -56,6 +59,11 @@ export const CHECK_SCRIPT = String.raw`do
       return reject('STALE_TOKEN', 'token %s is below the high-water mark %s in key %s', token, mark, key)
     end
     locks[index], lacks_mark = { key = key, newest = newest or '0', is_same_mode = is_same_mode }, lacks_mark or not value
+    if is_same_mode and is_shared then
+      raises_mark = raises_mark or is_below(newest, token)
+    else
+      raises_mark = raises_mark or mark ~= token
+    end
   end
 
   -- A missing mark shows that the lock is new only if the server evicts no key without an expiry.
@@ -68,6 +76,38 @@ export const CHECK_SCRIPT = String.raw`do
     if policy ~= 'noeviction' and not string.find(policy, '^volatile%-') then
       return reject('FAILED_PRECONDITION', 'maxmemory-policy (%s) can evict marks; ' ..
         'stop all former holders, and then use noeviction or volatile-*', policy)
+    end
+  end
+
+  local function describe_mark_loss()
+    local persistence = redis.pcall('INFO', 'persistence')
+    if type(persistence) ~= 'string' then
+      return 'the fence needs the command INFO, to read appendonly'
+    elseif not string.find(persistence, 'aof_enabled:1', 1, true) then
+      return 'appendonly (no) must be yes in the configuration file, or a crash loses marks'
+    end
+    local replication = redis.call('INFO', 'replication')
+    if string.find(replication, 'state=online', 1, true) then
+      return 'the server must have no replica (replicaof), because a failover loses marks'
+    elseif not string.find(replication, 'second_repl_offset:-1', 1, true) then
+      return 'the server was a replica (replicaof), and may lack marks; stop all former holders, and then restart it'
+    elseif lacks_mark and string.find(redis.call('INFO', 'commandstats'), 'cmdstat_flush%a+:calls=[1-9]') then
+      return 'FLUSHDB or FLUSHALL may have deleted the mark; stop all former holders, and then run CONFIG RESETSTAT'
+    elseif sync_settings ~= 'unknown' then
+      for name, expected in pairs({ appendfsync = 'always', ['no-appendfsync-on-rewrite'] = 'no' }) do
+        local value = string.match(' ' .. sync_settings, ' ' .. string.gsub(name, '%-', '%%-') .. ' (%S+)') or 'unknown'
+        if value ~= expected then
+          return string.format('%s (%s) must be %s, or a crash loses marks', name, value, expected)
+        end
+      end
+    end
+  end
+  if sync_settings ~= 'allow-mark-loss' then
+    local mark_loss = describe_mark_loss()
+    if mark_loss then
+      return reject('FAILED_PRECONDITION', '%s. To accept stale writes instead, allow mark loss in the fence', mark_loss)
+    elseif raises_mark and sync_settings == 'unknown' then
+      return reject('UNKNOWN_SETTINGS', 'the first call of a grant must be repeated with sync_settings')
     end
   end
 

@@ -5,7 +5,7 @@ import { mkdtemp, rm } from "node:fs/promises";
 import { test } from "node:test";
 import { createClient } from "redis";
 import type { Claim } from "../src/index.js";
-import { RedisFence } from "../src/redis-fence.js";
+import { RedisFence, type Evaluate, type RedisFenceOptions } from "../src/redis-fence.js";
 
 /** A token that a cluster has issued. Its neighbors round to the same number. */
 const TOKEN = 1799544679595577842n;
@@ -16,7 +16,8 @@ const skip = isMissing && process.env.CI !== "true" && "valkey-server is not ins
 await test("the Redis fence", { skip }, async (t) => {
   const directory = await mkdtemp("/tmp/meridian-valkey-");
   const path = `${directory}/socket`;
-  const server = spawn("valkey-server", ["--port", "0", "--unixsocket", path, "--save", ""], { stdio: "ignore" });
+  const flags = ["--port", "0", "--unixsocket", path, "--save", "", "--appendonly", "yes", "--appendfsync", "always"];
+  const server = spawn("valkey-server", flags, { stdio: "ignore", cwd: directory });
   await once(server, "spawn");
   const redis = createClient({ socket: { path, tls: false, reconnectStrategy: 20 } });
   t.after(async () => {
@@ -26,7 +27,8 @@ await test("the Redis fence", { skip }, async (t) => {
     await rm(directory, { recursive: true });
   });
   await redis.on("error", () => undefined).connect(); // It retries until the server listens.
-  const fence = new RedisFence((script, keys, args) => redis.eval(script, { keys, arguments: args }));
+  const evaluate: Evaluate = (script, keys, args) => redis.eval(script, { keys, arguments: args });
+  const fence = new RedisFence(evaluate, { readConfig: (pattern) => redis.configGet(pattern) });
   const append = (locks: string | string[], token: bigint | Claim) =>
     fence.runScript(locks, token, APPEND, { keys: ["ledger"], args: ["entry"] });
 
@@ -58,7 +60,7 @@ await test("the Redis fence", { skip }, async (t) => {
     for (const locks of ["", [], undefined as unknown as string]) {
       await assert.rejects(append(locks, TOKEN), { code: "INVALID_ARGUMENT" });
     }
-    const queued = new RedisFence(() => Promise.resolve("QUEUED"));
+    const queued = new RedisFence(() => Promise.resolve("QUEUED"), { allowMarkLoss: true });
     await assert.rejects(queued.advanceMark("a/b", TOKEN), { code: "INVALID_ARGUMENT" });
   });
 
@@ -66,8 +68,17 @@ await test("the Redis fence", { skip }, async (t) => {
     await assert.rejects(fence.runScript("a/b", TOKEN, "return redis.error_reply('NO funds')"), /NO funds/);
   });
 
+  await t.test("rejects a server that loses marks", async () => {
+    for (const [name, value] of Object.entries({ appendfsync: "everysec", appendonly: "no" })) {
+      await redis.configSet(name, value);
+      await assert.rejects(append("a/lost", TOKEN), { code: "FAILED_PRECONDITION", message: new RegExp(name) });
+    }
+    await new RedisFence(evaluate, { allowMarkLoss: true }).advanceMark("a/lost", TOKEN);
+    assert.throws(() => new RedisFence(evaluate, undefined as unknown as RedisFenceOptions), /readConfig/);
+  });
+
   await t.test("rejects a server that evicts marks", async () => {
     await redis.configSet("maxmemory-policy", "allkeys-lru");
-    await assert.rejects(append("a/evicted", TOKEN), { code: "FAILED_PRECONDITION" });
+    await assert.rejects(append("a/evicted", TOKEN), { code: "FAILED_PRECONDITION", message: /can evict marks/ });
   });
 });

@@ -1,4 +1,4 @@
-// Package valkeytest runs a temporary Valkey server, which listens on a Unix socket and stores nothing.
+// Package valkeytest runs a temporary Valkey server, which listens on a Unix socket and syncs each write, as the fence requires.
 package valkeytest
 
 import (
@@ -28,7 +28,10 @@ func StartForTest(t testing.TB, flags ...string) *redis.Client {
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 
 	socket := filepath.Join(directory, "socket")
-	flags = append([]string{"--port", "0", "--unixsocket", socket, "--save", "", "--loglevel", "warning"}, flags...)
+	flags = append([]string{
+		"--port", "0", "--unixsocket", socket, "--save", "", "--appendonly", "yes", "--appendfsync", "always",
+		"--loglevel", "warning",
+	}, flags...)
 	server := exec.CommandContext(t.Context(), program, flags...)
 	server.Dir, server.Stdout = directory, t.Output()
 	require.NoError(t, server.Start())

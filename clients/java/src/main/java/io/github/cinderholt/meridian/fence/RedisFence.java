@@ -5,7 +5,10 @@ import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.internal.core.Arguments;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -25,10 +28,38 @@ public final class RedisFence {
     Object evaluateScript(String script, List<String> keys, List<String> arguments);
   }
 
+  /** Sends CONFIG GET, which a script cannot, such as {@code jedis::configGet}. */
+  @FunctionalInterface
+  public interface ConfigReader {
+    /** Returns the values of the settings that match {@code pattern}, by name. */
+    Map<?, ?> readConfig(String pattern);
+  }
+
   private final Evaluator evaluator;
 
-  public RedisFence(Evaluator evaluator) {
+  /** This is null if the fence allows the loss of marks. */
+  private final ConfigReader configReader;
+
+  /**
+   * Creates a fence whose calls fail with {@code FAILED_PRECONDITION} if the server can lose marks
+   * in a crash, a failover or a flush.
+   */
+  public RedisFence(Evaluator evaluator, ConfigReader configReader) {
     this.evaluator = Objects.requireNonNull(evaluator, "evaluator");
+    this.configReader = Objects.requireNonNull(configReader, "configReader");
+  }
+
+  private RedisFence(Evaluator evaluator) {
+    this.evaluator = Objects.requireNonNull(evaluator, "evaluator");
+    this.configReader = null;
+  }
+
+  /**
+   * Returns a fence that accepts a server that can lose marks. After such a loss, a stale holder
+   * passes until its successor calls again.
+   */
+  public static RedisFence allowMarkLoss(Evaluator evaluator) {
+    return new RedisFence(evaluator);
   }
 
   /**
@@ -56,7 +87,7 @@ public final class RedisFence {
     Stream.of(claim.token(), claim.shared() ? 1 : 0, claim.permits(), claim.slot(), locks.size())
         .forEach(number -> allArguments.add(number.toString()));
     try {
-      return evaluator.evaluateScript(CHECK_SCRIPT.concat(script), allKeys, allArguments);
+      return evaluateWithSettings(CHECK_SCRIPT.concat(script), allKeys, allArguments);
     } catch (RuntimeException error) {
       throw convertRejection(error);
     }
@@ -81,17 +112,46 @@ public final class RedisFence {
         result);
   }
 
-  /** Frameworks wrap the exception of their Redis library, so this examines each cause. */
+  /** The check asks for the server's settings before it changes anything. */
+  private Object evaluateWithSettings(String script, List<String> keys, List<String> arguments) {
+    String initialSettings = configReader == null ? "allow-mark-loss" : "unknown";
+    try {
+      return evaluator.evaluateScript(script, keys, appendArgument(arguments, initialSettings));
+    } catch (RuntimeException error) {
+      if (findRejectionDetail(error, "UNKNOWN_SETTINGS").isEmpty()) {
+        throw error;
+      }
+    }
+    String settings =
+        configReader.readConfig("*appendfsync*").entrySet().stream()
+            .map(setting -> setting.getKey() + " " + setting.getValue())
+            .collect(Collectors.joining(" "));
+    return evaluator.evaluateScript(script, keys, appendArgument(arguments, settings));
+  }
+
+  private static List<String> appendArgument(List<String> arguments, String last) {
+    return Stream.concat(arguments.stream(), Stream.of(last)).toList();
+  }
+
   private static RuntimeException convertRejection(RuntimeException error) {
-    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      String message = String.valueOf(cause.getMessage());
-      for (Code code : REJECTION_CODES) {
-        String prefix = "MERIDIAN_" + code + " ";
-        if (message.startsWith(prefix)) {
-          return new MeridianException(code, message.substring(prefix.length()));
-        }
+    for (Code code : REJECTION_CODES) {
+      Optional<String> detail = findRejectionDetail(error, code.name());
+      if (detail.isPresent()) {
+        return new MeridianException(code, detail.get());
       }
     }
     return error;
+  }
+
+  /** Frameworks wrap the exception of their Redis library, so this examines each cause. */
+  private static Optional<String> findRejectionDetail(RuntimeException error, String code) {
+    String prefix = "MERIDIAN_" + code + " ";
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      String message = String.valueOf(cause.getMessage());
+      if (message.startsWith(prefix)) {
+        return Optional.of(message.substring(prefix.length()));
+      }
+    }
+    return Optional.empty();
   }
 }

@@ -30,7 +30,7 @@ class RedisFenceTest {
   void startServer() throws IOException {
     server = new ValkeyServer();
     jedis = server.connect();
-    fence = new RedisFence(jedis::eval);
+    fence = new RedisFence(jedis::eval, jedis::configGet);
   }
 
   @AfterEach
@@ -78,7 +78,7 @@ class RedisFenceTest {
     assertRejected(Code.INVALID_ARGUMENT, () -> appendToken(TOKEN, ""));
     assertRejected(Code.INVALID_ARGUMENT, () -> appendToken(TOKEN));
     assertEquals(0, jedis.dbSize());
-    RedisFence pipelined = new RedisFence(jedis.pipelined()::eval);
+    RedisFence pipelined = new RedisFence(jedis.pipelined()::eval, jedis::configGet);
     assertRejected(Code.INVALID_ARGUMENT, () -> pipelined.advanceMark(List.of("a/b"), TOKEN));
   }
 
@@ -88,6 +88,17 @@ class RedisFenceTest {
     assertThrows(
         JedisDataException.class,
         () -> fence.runScript(List.of("a/b"), TOKEN, script, List.of(), List.of()));
+  }
+
+  @Test
+  void rejectsAServerThatLosesMarks() {
+    jedis.configSet("appendfsync", "everysec");
+    assertRejected(Code.FAILED_PRECONDITION, () -> appendToken(TOKEN, "a/b"));
+    jedis.configSet("appendfsync", "always");
+    jedis.configSet("appendonly", "no");
+    assertRejected(Code.FAILED_PRECONDITION, () -> appendToken(TOKEN, "a/b"));
+    assertEquals(0, jedis.dbSize());
+    RedisFence.allowMarkLoss(jedis::eval).advanceMark(List.of("a/b"), TOKEN);
   }
 
   @Test

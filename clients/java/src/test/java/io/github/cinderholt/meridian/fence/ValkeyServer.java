@@ -4,14 +4,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import redis.clients.jedis.Jedis;
 
 /** A temporary Valkey server on 127.0.0.1. Without the program, a test is skipped, except in CI. */
 public final class ValkeyServer implements AutoCloseable {
   private static final int TIMEOUT_MILLISECONDS = 60_000;
 
+  private final Path directory = Files.createTempDirectory("meridian-valkey-");
   private Process process;
   private int port;
 
@@ -37,6 +43,11 @@ public final class ValkeyServer implements AutoCloseable {
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      paths.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   private boolean startProcess() throws IOException {
@@ -44,10 +55,9 @@ public final class ValkeyServer implements AutoCloseable {
       port = socket.getLocalPort();
     }
     try {
-      process =
-          new ProcessBuilder(
-                  "valkey-server", "--bind", "127.0.0.1", "--port", "" + port, "--save", "")
-              .start();
+      String command = "valkey-server --bind 127.0.0.1 --appendonly yes --appendfsync always";
+      String[] arguments = (command + " --port " + port).split(" ");
+      process = new ProcessBuilder(arguments).directory(directory.toFile()).start();
     } catch (IOException error) {
       assumeTrue("true".equals(System.getenv("CI")), "valkey-server is not installed");
       throw error;

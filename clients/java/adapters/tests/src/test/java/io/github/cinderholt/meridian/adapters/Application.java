@@ -176,7 +176,7 @@ enum Application {
   /** Appends {@code token} to the list "ledger", behind a fence. */
   static void writeToken(Jedis jedis, String path, long token) {
     String script = "return redis.call('RPUSH', KEYS[1], ARGV[1])";
-    new RedisFence(jedis::eval)
+    new RedisFence(jedis::eval, jedis::configGet)
         .runScript(List.of(path), token, script, List.of("ledger"), List.of("" + token));
   }
 

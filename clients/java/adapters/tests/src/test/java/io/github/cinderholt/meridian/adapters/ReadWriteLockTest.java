@@ -147,7 +147,7 @@ class ReadWriteLockTest extends ServerFixture {
       assertFails(Code.LOCK_LOST, reader::getClaim);
       assertFails(Code.LOCK_LOST, reader::unlock);
 
-      RedisFence fence = new RedisFence(jedis::eval);
+      RedisFence fence = new RedisFence(jedis::eval, jedis::configGet);
       fence.advanceMark(List.of(path), successor.get());
       assertFails(Code.STALE_TOKEN, () -> fence.advanceMark(List.of(path), stale));
       proxy.setCut(false);
