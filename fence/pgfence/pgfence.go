@@ -14,19 +14,6 @@ import (
 	"github.com/cinderholt/meridian/fence"
 )
 
-// raiseMark locks the row until the transaction ends. It writes the row even if
-// the token is unchanged: above READ COMMITTED, that is what fails a successor
-// whose snapshot predates this transaction's commit. Its second result detects a
-// savepoint, in which a row gets another ID than the transaction's 32 low bits.
-// Its third detects an unlogged table.
-const raiseMark = `INSERT INTO meridian.meridian_fence AS mark (lock_name, token) VALUES ($1, $2)
-ON CONFLICT (lock_name) DO UPDATE SET token = GREATEST(mark.token, EXCLUDED.token)
-RETURNING token, xmin::text::bigint <> mod(txid_current(), 4294967296),
-	(SELECT relpersistence = 'u' FROM pg_catalog.pg_class WHERE oid = 'meridian.meridian_fence'::regclass::oid)`
-
-// raiseModeMarks is raiseMark for a shared grant or a permit. Schema defines the function.
-const raiseModeMarks = `SELECT * FROM meridian.raise_mode_marks($1, $2, $3, $4)`
-
 // These SQLSTATEs show that CreateTable has not run.
 const (
 	undefinedTable    = "42P01"
@@ -46,7 +33,10 @@ type Database interface {
 // Check fences tx for an exclusive grant. Call it first in the transaction; inside a savepoint it fails.
 // It waits for other fenced transactions on lock, raises the mark to token, and
 // blocks other holders until tx ends. If token is below the mark, it returns
-// fence.ErrStaleToken.
+// fence.ErrStaleToken. It fails if the server can lose marks, and names the setting.
+//
+// So that a paused holder does not block its successor, it sets idle_in_transaction_session_timeout
+// and tcp_user_timeout to 10 s until tx ends, unless the connection has values for them.
 //
 // On any error it rolls back tx and the transactions that enclose it, so a caller
 // that ignores the error cannot commit.
@@ -91,19 +81,21 @@ func checkMark(ctx context.Context, tx pgx.Tx, lock, encoding string, claim fenc
 		arguments = append(arguments, encoding)
 	}
 	var mark int64
-	var isInSavepoint, isUnlogged bool
-	err := tx.QueryRow(ctx, statement, arguments...).Scan(&mark, &isInSavepoint, &isUnlogged)
+	var isInSavepoint bool
+	var rejection *string
+	err := tx.QueryRow(ctx, statement, arguments...).Scan(&mark, &isInSavepoint, &rejection)
 	switch failure, ok := errors.AsType[*pgconn.PgError](err); {
 	case ok && (failure.Code == undefinedTable || failure.Code == undefinedSchema):
 		return fmt.Errorf("the table of marks is missing; call pgfence.CreateTable: %w", err)
 	case ok && failure.Code == undefinedFunction:
-		return fmt.Errorf("the table of marks lacks shared grants and permits; call pgfence.CreateTable as its owner: %w", err)
+		return fmt.Errorf("the table of marks lacks shared grants and permits; call pgfence.CreateTable as its owner, "+
+			"who needs the privilege CREATE on schema meridian: %w", err)
 	case err != nil:
 		return fmt.Errorf("raise the high-water mark of lock %q to %d: %w", lock, claim.Token, err)
 	case isInSavepoint:
 		return fmt.Errorf("%w: tx must not be inside a savepoint, whose rollback would undo the check", fence.ErrInvalidArgument)
-	case isUnlogged:
-		return errors.New("a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED")
+	case rejection != nil:
+		return errors.New(*rejection)
 	}
 	return fence.CompareToken(lock, claim.Token, mark)
 }

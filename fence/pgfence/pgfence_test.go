@@ -97,7 +97,7 @@ func (f fixture) runConcurrently(action func(connection *pgx.Conn, token int64) 
 
 func TestFencing(t *testing.T) {
 	setup := fixture{T: t, url: postgrestest.StartForTest(t).URL}
-	require.ErrorContains(t, pgfence.Advance(t.Context(), setup.openConnection(), "a", 1), `"meridian.meridian_fence" does not exist`)
+	require.ErrorContains(t, pgfence.Advance(t.Context(), setup.openConnection(), "a", 1), "the table of marks is missing; call pgfence.CreateTable")
 	setup.runConcurrently(func(connection *pgx.Conn, _ int64) error { return pgfence.CreateTable(t.Context(), connection) })
 	_, err := setup.openConnection().Exec(t.Context(),
 		"CREATE TABLE ledger (lock_name text, row_index bigint, token bigint, PRIMARY KEY (lock_name, row_index))")

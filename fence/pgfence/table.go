@@ -38,12 +38,13 @@ BEGIN
 	-- The owner of the schema or the table can erase marks. A superuser is a member of every role.
 	SELECT array_agg(pg_roles.oid) INTO trusted_roles FROM pg_roles, pg_database
 	WHERE datname = current_database()
-		AND (rolname IN (current_user, 'pg_database_owner') OR pg_has_role(pg_roles.oid, datdba, 'MEMBER'));
+		AND (rolname IN (current_user, 'pg_database_owner', current_setting('meridian.fence_owner', true))
+			OR pg_has_role(pg_roles.oid, datdba, 'MEMBER'));
 	IF fence_schema.nspowner <> ALL (trusted_roles) OR fence_table.relowner <> ALL (trusted_roles) THEN
 		RAISE insufficient_privilege USING MESSAGE = format(
 			'schema meridian (owner %s) and its table meridian_fence (owner %s) must belong to the caller (%I), '
 			'the owner of the database or a superuser, because their owners can erase marks. '
-			'Change the owner if you trust the present one, and otherwise rename the schema',
+			'If you trust the present owner, name it in the setting meridian.fence_owner. Otherwise rename the schema',
 			fence_schema.nspowner::regrole, coalesce(fence_table.relowner::regrole::text, 'none'), current_user);
 	END IF;
 
@@ -59,7 +60,8 @@ BEGIN
 		IF fence_table.oid IS NULL THEN
 			RAISE object_not_in_prerequisite_state USING MESSAGE = format(
 				'table %1$s (owner %2$s) may have the marks of an older version. If your holders use it, run: '
-				'BEGIN; %3$sALTER TABLE %1$s SET SCHEMA meridian; COMMIT; Otherwise rename it',
+				'BEGIN; %3$sALTER TABLE %1$s SET SCHEMA meridian; GRANT CREATE ON SCHEMA meridian TO %2$s; COMMIT; '
+				'Otherwise rename it',
 				older_table.name, older_table.relowner::regrole, create_schema);
 		END IF;
 		-- Another role's table must neither stop nor delay the caller, and pg_relation_size takes a lock.
@@ -168,8 +170,8 @@ END $$`
 // CREATE privilege. If the table exists, it needs no privilege. Called by the owner of a table of
 // version 0.6.0, it adds the columns, the trigger and the functions for shared grants and permits.
 //
-// It fails if the schema or the table belongs to a role other than the caller, the database's owner
-// or a superuser. It also fails while the marks of version 0.6.0 or older may be in another schema;
+// It fails if the schema or the table belongs to a role other than the caller, the database's owner,
+// a superuser or the setting meridian.fence_owner. It also fails while the marks of version 0.6.0 or older may be in another schema;
 // the error has the statement that moves them.
 //
 // Concurrent calls are safe. database must not be in a transaction.

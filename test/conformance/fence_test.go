@@ -67,6 +67,7 @@ func runFenceScenario(t *testing.T, arguments ...string) {
 	d.checkUnsafeUseIsRejected()
 	d.checkFailureInSavepointIsFinal()
 	d.checkNoStatementIsPrepared()
+	d.executeLines("check l 1", "DO $$ BEGIN ASSERT current_setting('idle_in_transaction_session_timeout') = '10s'; END $$", "ROLLBACK")
 	isPython := strings.HasSuffix(arguments[0], "python")
 	if isPython {
 		d.checkUnconvertedNameIsRejected(arguments)
@@ -76,6 +77,7 @@ func runFenceScenario(t *testing.T, arguments ...string) {
 		d.requireResult("SELECT 1", transactionAborted)
 		d.executeLines("ROLLBACK")
 	}
+	d.checkAsynchronousStandbyIsRejected()
 	d.checkCanceledReplicationIsReported()
 	d.executeLines("autocommit")
 	d.requireResult("check l 1", "INVALID_ARGUMENT")
@@ -198,8 +200,9 @@ func (d *fenceDriver) checkTransactionsAreSerialized() {
 func (d *fenceDriver) checkUnsafeUseIsRejected() {
 	for statement, expected := range map[string]string{
 		"SAVEPOINT nested": "INVALID_ARGUMENT",
-		"ALTER TABLE meridian.meridian_fence SET UNLOGGED":      "FAILED_PRECONDITION",
-		"ALTER TABLE meridian.meridian_fence SET SCHEMA public": "FAILED_PRECONDITION",
+		"CREATE ROLE analyst; ALTER SCHEMA meridian OWNER TO analyst": "FAILED_PRECONDITION",
+		"ALTER TABLE meridian.meridian_fence SET UNLOGGED":            "FAILED_PRECONDITION",
+		"ALTER TABLE meridian.meridian_fence SET SCHEMA public":       "FAILED_PRECONDITION",
 	} {
 		d.executeLines(statement)
 		d.requireResult("check l 1", expected)
@@ -209,6 +212,16 @@ func (d *fenceDriver) checkUnsafeUseIsRejected() {
 	d.requireResult("check l 0", "INVALID_ARGUMENT")
 	d.requireResult("SELECT 1", transactionAborted)
 	d.executeLines("ROLLBACK")
+}
+
+func (d *fenceDriver) checkAsynchronousStandbyIsRejected() {
+	standby, err := pgconn.Connect(d.t.Context(), d.database.Config().ConnString()+"&replication=true")
+	require.NoError(d.t, err)
+	d.requireResult("advance l 1", "FAILED_PRECONDITION")
+	d.requireResult("advance read 3 true 0 0", "FAILED_PRECONDITION")
+	d.executeLines("SET meridian.allow_mark_loss = on", "COMMIT", "advance read 3 true 0 0", "RESET meridian.allow_mark_loss", "COMMIT")
+	require.NoError(d.t, standby.Close(d.t.Context()))
+	polltest.WaitUntil(d.t, stepTimeout, func() bool { return d.queryInteger("SELECT count(*) FROM pg_stat_replication") == 0 })
 }
 
 func (d *fenceDriver) checkCanceledReplicationIsReported() {

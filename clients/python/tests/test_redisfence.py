@@ -25,8 +25,8 @@ def socket_path() -> Iterator[str]:
         pytest.skip("valkey-server is not installed")
     with tempfile.TemporaryDirectory(dir="/tmp") as directory:
         path = Path(directory) / "socket"
-        flags = ["--port", "0", "--unixsocket", path, "--save", "", "--appendonly", "yes", "--appendfsync", "always"]
-        with subprocess.Popen(["valkey-server", *flags], cwd=directory) as server:
+        flags = ["--port", "0", "--save", "", "--appendonly", "yes", "--appendfsync", "always"]
+        with subprocess.Popen(["valkey-server", "--unixsocket", path, *flags], cwd=directory) as server:
             try:
                 while not path.exists():
                     assert server.poll() is None

@@ -1,12 +1,53 @@
 // Copies of the files in fence/pgfence/sql, with which test/repository compares them.
 
-export const RAISE_MARK = String.raw`INSERT INTO meridian.meridian_fence AS mark (lock_name, token) VALUES ($1, $2)
-ON CONFLICT (lock_name) DO UPDATE SET token = GREATEST(mark.token, EXCLUDED.token)
-RETURNING token, xmin::text::bigint <> mod(txid_current(), 4294967296),
-	(SELECT relpersistence = 'u' FROM pg_catalog.pg_class WHERE oid = 'meridian.meridian_fence'::regclass::oid)
+export const RAISE_MARK = String.raw`WITH server AS MATERIALIZED (SELECT CASE
+	WHEN relpersistence = 'u' THEN 'a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED'
+	WHEN EXISTS (SELECT FROM pg_catalog.unnest(ARRAY[nspowner, relowner]) AS owner_id
+		WHERE pg_get_userbyid(owner_id) NOT IN (current_user, 'pg_database_owner', coalesce(current_setting('meridian.fence_owner', true), ''))
+			AND NOT pg_has_role(owner_id, (SELECT datdba FROM pg_catalog.pg_database WHERE datname = current_database()), 'MEMBER'))
+		THEN 'the owners of schema meridian (' || pg_get_userbyid(nspowner) || ') and of its table meridian_fence (' || pg_get_userbyid(relowner)
+			|| ') can erase marks; each must be the caller, the owner of the database, a superuser or the value of the setting meridian.fence_owner'
+	WHEN current_setting('synchronous_standby_names') <> '' OR nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean THEN NULL
+	WHEN EXISTS (SELECT FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
+		WHERE datid IS NULL AND application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_streaming_backup', 'barman_receive_wal'))
+		THEN 'the promotion of an asynchronous standby would lose marks; set synchronous_standby_names, or accept that with meridian.allow_mark_loss = on'
+	WHEN ltrim(left(pg_walfile_name(pg_current_wal_lsn()), 8), '0') NOT IN ('1', coalesce(current_setting('meridian.verified_timeline', true), ''))
+		THEN 'the server was promoted or restored without synchronous_standby_names, and may lack marks; stop all former holders, and then run '
+			|| 'ALTER DATABASE ' || quote_ident(current_database()) || ' SET meridian.verified_timeline = '
+			|| quote_literal(ltrim(left(pg_walfile_name(pg_current_wal_lsn()), 8), '0')) || ', and reconnect'
+	END AS rejection,
+	CASE current_setting('idle_in_transaction_session_timeout') WHEN '0' THEN set_config('idle_in_transaction_session_timeout', '10s', true) END,
+	CASE current_setting('tcp_user_timeout') WHEN '0' THEN set_config('tcp_user_timeout', '10s', true) END
+	FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace ON pg_namespace.oid = relnamespace
+	WHERE pg_class.oid = 'meridian.meridian_fence'::regclass::oid), raised AS (
+	INSERT INTO meridian.meridian_fence AS mark (lock_name, token) SELECT $1::text, $2::bigint FROM server WHERE rejection IS NULL
+	ON CONFLICT (lock_name) DO UPDATE SET token = GREATEST(mark.token, EXCLUDED.token)
+	RETURNING token AS mark, xmin::text::bigint <> mod(txid_current(), 4294967296) AS is_in_savepoint)
+SELECT coalesce(mark, 0), coalesce(is_in_savepoint, false), rejection FROM server LEFT JOIN raised ON true
 `;
 
-export const RAISE_MODE_MARKS = String.raw`SELECT * FROM meridian.raise_mode_marks($1, $2, $3, $4)
+export const RAISE_MODE_MARKS = String.raw`WITH server AS MATERIALIZED (SELECT CASE
+	WHEN relpersistence = 'u' THEN 'a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED'
+	WHEN EXISTS (SELECT FROM pg_catalog.unnest(ARRAY[nspowner, relowner]) AS owner_id
+		WHERE pg_get_userbyid(owner_id) NOT IN (current_user, 'pg_database_owner', coalesce(current_setting('meridian.fence_owner', true), ''))
+			AND NOT pg_has_role(owner_id, (SELECT datdba FROM pg_catalog.pg_database WHERE datname = current_database()), 'MEMBER'))
+		THEN 'the owners of schema meridian (' || pg_get_userbyid(nspowner) || ') and of its table meridian_fence (' || pg_get_userbyid(relowner)
+			|| ') can erase marks; each must be the caller, the owner of the database, a superuser or the value of the setting meridian.fence_owner'
+	WHEN current_setting('synchronous_standby_names') <> '' OR nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean THEN NULL
+	WHEN EXISTS (SELECT FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
+		WHERE datid IS NULL AND application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_streaming_backup', 'barman_receive_wal'))
+		THEN 'the promotion of an asynchronous standby would lose marks; set synchronous_standby_names, or accept that with meridian.allow_mark_loss = on'
+	WHEN ltrim(left(pg_walfile_name(pg_current_wal_lsn()), 8), '0') NOT IN ('1', coalesce(current_setting('meridian.verified_timeline', true), ''))
+		THEN 'the server was promoted or restored without synchronous_standby_names, and may lack marks; stop all former holders, and then run '
+			|| 'ALTER DATABASE ' || quote_ident(current_database()) || ' SET meridian.verified_timeline = '
+			|| quote_literal(ltrim(left(pg_walfile_name(pg_current_wal_lsn()), 8), '0')) || ', and reconnect'
+	END AS rejection,
+	CASE current_setting('idle_in_transaction_session_timeout') WHEN '0' THEN set_config('idle_in_transaction_session_timeout', '10s', true) END,
+	CASE current_setting('tcp_user_timeout') WHEN '0' THEN set_config('tcp_user_timeout', '10s', true) END
+	FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace ON pg_namespace.oid = relnamespace
+	WHERE pg_class.oid = 'meridian.meridian_fence'::regclass::oid)
+SELECT coalesce(mark, 0), coalesce(is_in_savepoint, false), rejection
+FROM server LEFT JOIN meridian.raise_mode_marks(CASE WHEN rejection IS NULL THEN $1::text END, $2, $3, $4) ON true
 `;
 
 /** The statement that createTable runs, for use in a migration tool. */
@@ -40,12 +81,13 @@ BEGIN
 	-- The owner of the schema or the table can erase marks. A superuser is a member of every role.
 	SELECT array_agg(pg_roles.oid) INTO trusted_roles FROM pg_roles, pg_database
 	WHERE datname = current_database()
-		AND (rolname IN (current_user, 'pg_database_owner') OR pg_has_role(pg_roles.oid, datdba, 'MEMBER'));
+		AND (rolname IN (current_user, 'pg_database_owner', current_setting('meridian.fence_owner', true))
+			OR pg_has_role(pg_roles.oid, datdba, 'MEMBER'));
 	IF fence_schema.nspowner <> ALL (trusted_roles) OR fence_table.relowner <> ALL (trusted_roles) THEN
 		RAISE insufficient_privilege USING MESSAGE = format(
 			'schema meridian (owner %s) and its table meridian_fence (owner %s) must belong to the caller (%I), '
 			'the owner of the database or a superuser, because their owners can erase marks. '
-			'Change the owner if you trust the present one, and otherwise rename the schema',
+			'If you trust the present owner, name it in the setting meridian.fence_owner. Otherwise rename the schema',
 			fence_schema.nspowner::regrole, coalesce(fence_table.relowner::regrole::text, 'none'), current_user);
 	END IF;
 
@@ -61,7 +103,8 @@ BEGIN
 		IF fence_table.oid IS NULL THEN
 			RAISE object_not_in_prerequisite_state USING MESSAGE = format(
 				'table %1$s (owner %2$s) may have the marks of an older version. If your holders use it, run: '
-				'BEGIN; %3$sALTER TABLE %1$s SET SCHEMA meridian; COMMIT; Otherwise rename it',
+				'BEGIN; %3$sALTER TABLE %1$s SET SCHEMA meridian; GRANT CREATE ON SCHEMA meridian TO %2$s; COMMIT; '
+				'Otherwise rename it',
 				older_table.name, older_table.relowner::regrole, create_schema);
 		END IF;
 		-- Another role's table must neither stop nor delay the caller, and pg_relation_size takes a lock.

@@ -115,18 +115,16 @@ async function raiseMark(connection: Connection, lock: string, { token, shared, 
       if (!UNDEFINED_OBJECTS.includes(getSqlState(error))) throw error;
       throw new MeridianError(
         "FAILED_PRECONDITION",
-        "table meridian.meridian_fence is missing or outdated; call createTable as its owner",
+        "table meridian.meridian_fence is missing or outdated; call createTable as its owner, " +
+          "who needs the privilege CREATE on schema meridian",
       );
     });
-  const [mark, isInSavepoint, isUnlogged] = rows[0] as [string, string, string];
+  const [mark, isInSavepoint, rejection] = rows[0] as [string, string, string | null];
   checkArgument(
     isInSavepoint === "f",
     "connection must not be inside a savepoint, whose rollback would undo the check",
   );
-  if (isUnlogged !== "f") {
-    const detail = "a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED";
-    throw new MeridianError("FAILED_PRECONDITION", detail);
-  }
+  if (rejection !== null) throw new MeridianError("FAILED_PRECONDITION", rejection);
   if (token < BigInt(mark)) {
     const detail = `token ${String(token)} for lock ${JSON.stringify(lock)} is below the high-water mark ${mark}`;
     throw new MeridianError("STALE_TOKEN", detail);

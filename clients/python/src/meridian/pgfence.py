@@ -177,17 +177,16 @@ def _explain_missing_table() -> Iterator[None]:
         yield
     except (psycopg.errors.UndefinedTable, psycopg.errors.InvalidSchemaName, psycopg.errors.UndefinedFunction) as error:
         raise FailedPreconditionError(
-            "table meridian.meridian_fence is missing or outdated; call create_table as its owner"
+            "table meridian.meridian_fence is missing or outdated; call create_table as its owner, "
+            "who needs the privilege CREATE on schema meridian"
         ) from error
 
 
-def _compare_token(lock: str, token: int, mark: int, is_in_savepoint: bool, is_unlogged: bool) -> None:
+def _compare_token(lock: str, token: int, mark: int, is_in_savepoint: bool, rejection: str | None) -> None:
     if is_in_savepoint:
         raise InvalidArgumentError("connection must not be inside a savepoint, whose rollback would undo the check")
-    if is_unlogged:
-        raise FailedPreconditionError(
-            "a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED"
-        )
+    if rejection is not None:
+        raise FailedPreconditionError(rejection)
     if token < mark:
         raise StaleTokenError(f"token {token} for lock {lock!r} is below the high-water mark {mark}")
 

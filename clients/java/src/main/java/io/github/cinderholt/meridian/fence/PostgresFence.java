@@ -166,11 +166,9 @@ public final class PostgresFence {
       }
       ResultSet row = statement.executeQuery();
       row.next();
-      if (row.getBoolean(3)) {
-        throw new MeridianException(
-            Code.FAILED_PRECONDITION,
-            "a crash would erase the unlogged marks;"
-                + " run ALTER TABLE meridian.meridian_fence SET LOGGED");
+      String rejection = row.getString(3);
+      if (rejection != null) {
+        throw new MeridianException(Code.FAILED_PRECONDITION, rejection);
       }
       Arguments.check(
           !row.getBoolean(2),
@@ -186,7 +184,8 @@ public final class PostgresFence {
       if (UNDEFINED_OBJECTS.contains(String.valueOf(error.getSQLState()))) {
         throw new MeridianException(
             Code.FAILED_PRECONDITION,
-            "table meridian.meridian_fence is missing or outdated; call createTable as its owner");
+            "table meridian.meridian_fence is missing or outdated; call createTable as its owner,"
+                + " who needs the privilege CREATE on schema meridian");
       }
       throw error;
     }
