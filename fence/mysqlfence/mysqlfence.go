@@ -6,8 +6,6 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/cinderholt/meridian/fence"
 )
@@ -22,59 +20,97 @@ func Advance(ctx context.Context, database *sql.DB, lock string, token int64) er
 // AdvanceClaim is Advance for a grant of any mode. Once it has returned nil, no fenced transaction
 // of an earlier conflicting grant can commit.
 func AdvanceClaim(ctx context.Context, database *sql.DB, lock string, claim fence.Claim) error {
-	// Under SERIALIZABLE, the read of the mode would take a shared lock.
-	tx, err := database.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelRepeatableRead})
-	if err != nil {
-		return fmt.Errorf("begin a transaction for lock %q: %w", lock, err)
+	return useConnection(ctx, database, func(connection *sql.Conn) error {
+		check, err := prepareCheck(ctx, connection, lock, claim)
+		if err != nil {
+			return err
+		}
+		var mode markRow
+		if !claim.IsExclusive() {
+			if mode, err = (lockRows{ctx, connection, lock}).readSnapshot(modeSlot, ""); err != nil {
+				return err
+			}
+		}
+		tx, err := beginRepeatableRead(ctx, connection)
+		if err != nil {
+			return fmt.Errorf("begin a transaction for lock %q: %w", lock, err)
+		}
+		defer tx.Rollback() //nolint:errcheck // It fails after the commit.
+		rows := lockRows{ctx, tx, lock}
+		if mode.permits != claim.Permits {
+			if mode, err = waitForModeStart(rows, claim, mode); err != nil {
+				return err
+			}
+		}
+		if err := checkClaim(rows, check, mode.permits); err != nil {
+			return err
+		}
+		if err := tx.Commit(); err != nil {
+			return fmt.Errorf("commit the high-water mark %d of lock %q: %w", claim.Token, lock, err)
+		}
+		return nil
+	})
+}
+
+// beginRepeatableRead starts a transaction whose plain reads take no lock, as they would under SERIALIZABLE.
+func beginRepeatableRead(ctx context.Context, connection *sql.Conn) (*sql.Tx, error) {
+	if _, err := connection.ExecContext(ctx, endTransaction); err != nil {
+		return nil, err
 	}
-	defer tx.Rollback() //nolint:errcheck // It fails after the commit.
-	if err := checkClaims(ctx, tx, map[string]fence.Claim{lock: claim}, true); err != nil {
+	return connection.BeginTx(ctx, &sql.TxOptions{Isolation: sql.LevelRepeatableRead})
+}
+
+// waitForModeStart lets one grant at a time start a mode, and returns the mode after that wait. Without it, grants
+// that enter together would all request the exclusive lock, behind the first one's fenced transaction.
+func waitForModeStart(rows lockRows, claim fence.Claim, previousMode markRow) (markRow, error) {
+	if err := fence.CompareToken(rows.lock, claim.Token, previousMode.token); err != nil {
+		return markRow{}, err
+	}
+	if _, err := rows.lockRow(modeStartSlot, exclusiveLock); err != nil {
+		return markRow{}, err
+	}
+	return rows.readSnapshot(modeSlot, "") // This first plain read takes the transaction's snapshot.
+}
+
+type claimCheck struct {
+	lock  string
+	claim fence.Claim
+	// committedToken is, for a reader, a token that the row newestSlot has had. That row's token never decreases.
+	committedToken int64
+}
+
+// prepareCheck runs before the transaction, in which a plain read would fix the snapshot, and lock its row under SERIALIZABLE.
+func prepareCheck(ctx context.Context, connection *sql.Conn, lock string, claim fence.Claim) (claimCheck, error) {
+	if err := claim.Validate(lock); err != nil {
+		return claimCheck{}, err
+	}
+	if len(lock) > maxLockLength {
+		return claimCheck{}, fmt.Errorf("%w: the length of lock (%d) must be at most %d bytes", fence.ErrInvalidArgument, len(lock), maxLockLength)
+	}
+	if !claim.Shared {
+		return claimCheck{lock: lock, claim: claim}, nil
+	}
+	newest, err := lockRows{ctx, connection, lock}.readSnapshot(newestSlot, onlyIfCommitted)
+	return claimCheck{lock, claim, newest.token}, err
+}
+
+// checkClaim waits for the transactions that conflict with the claim, and raises the marks. It uses only locking reads,
+// because a plain one returns the transaction's snapshot. expectedMode is the probable column permits of the row modeSlot.
+func checkClaim(rows lockRows, check claimCheck, expectedMode int) error {
+	claim := check.claim
+	mode, err := lockMode(rows, claim, expectedMode)
+	if err != nil {
 		return err
 	}
-	if err := tx.Commit(); err != nil {
-		return fmt.Errorf("commit the high-water mark %d of lock %q: %w", claim.Token, lock, err)
-	}
-	return nil
-}
-
-// checkClaims locks the mode and the slot of every lock, and only then raises their marks. That step can take the
-// transaction's snapshot, which must follow every wait for a conflicting transaction.
-func checkClaims(ctx context.Context, tx *sql.Tx, claimsByLock map[string]fence.Claim, mayTakeSnapshot bool) (err error) {
-	locks := slices.Sorted(maps.Keys(claimsByLock))
-	modes, slots := make([]markRow, len(locks)), make([]markRow, len(locks))
-	for index, lock := range locks {
-		if modes[index], slots[index], err = lockMarks(lockRows{ctx, tx, lock}, claimsByLock[lock], mayTakeSnapshot); err != nil {
+	var slot markRow
+	if claim.Permits > 0 {
+		if slot, err = rows.lockRow(claim.Slot, exclusiveLock); err != nil {
 			return err
 		}
 	}
-	for index, lock := range locks {
-		if err := raiseMarks(lockRows{ctx, tx, lock}, claimsByLock[lock], modes[index], slots[index]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// lockMarks waits for the transactions that conflict with claim. Only locking reads can
-// reject a claim, because a plain one returns the transaction's snapshot.
-func lockMarks(rows lockRows, claim fence.Claim, mayTakeSnapshot bool) (mode, slot markRow, err error) {
-	if err := claim.Validate(rows.lock); err != nil {
-		return mode, slot, err
-	}
-	if len(rows.lock) > maxLockLength {
-		return mode, slot, fmt.Errorf("%w: the length of lock (%d) must be at most %d bytes", fence.ErrInvalidArgument, len(rows.lock), maxLockLength)
-	}
-	if mode, err = lockMode(rows, claim, mayTakeSnapshot); err == nil && claim.Permits > 0 {
-		slot, err = rows.lockRow(claim.Slot, exclusiveLock)
-	}
-	return mode, slot, err
-}
-
-// raiseMarks takes the results of lockMarks.
-func raiseMarks(rows lockRows, claim fence.Claim, mode, slot markRow) error {
 	marks := fence.Marks{Newest: fence.Claim{Token: mode.token}}
 	if mode.permits != exclusiveMode {
-		newestToken, err := readNewestToken(rows, claim, mode, slot)
+		newestToken, err := readNewestToken(rows, claim, mode, max(slot.token, check.committedToken))
 		if err != nil {
 			return err
 		}
@@ -107,17 +143,12 @@ func raiseMarks(rows lockRows, claim fence.Claim, mode, slot markRow) error {
 }
 
 // lockMode takes a shared lock if claim is a reader or a permit of the current mode, and otherwise an exclusive one.
-func lockMode(rows lockRows, claim fence.Claim, mayTakeSnapshot bool) (mode markRow, err error) {
+func lockMode(rows lockRows, claim fence.Claim, expectedMode int) (mode markRow, err error) {
 	if claim.IsExclusive() {
 		return rows.lockRow(modeSlot, exclusiveLock)
 	}
 	// Two grants that both start a mode would deadlock if each held the shared lock first.
-	if mayTakeSnapshot {
-		if mode, err = rows.readSnapshot(modeSlot, ""); err != nil {
-			return mode, err
-		}
-	}
-	if !mayTakeSnapshot || mode.permits == claim.Permits {
+	if expectedMode == claim.Permits {
 		if mode, err = rows.lockRow(modeSlot, sharedLock); err != nil || mode.permits == claim.Permits {
 			return mode, err
 		}
@@ -131,18 +162,9 @@ func lockMode(rows lockRows, claim fence.Claim, mayTakeSnapshot bool) (mode mark
 
 // readNewestToken returns the highest token of the current mode. If that is claim's mode and claim is
 // already recorded, it locks nothing, and may return any token from claim's up.
-func readNewestToken(rows lockRows, claim fence.Claim, mode, slot markRow) (int64, error) {
-	if !claim.IsExclusive() && mode.permits == claim.Permits {
-		known := slot
-		if claim.Shared {
-			var err error
-			if known, err = rows.readSnapshot(newestSlot, onlyIfCommitted); err != nil {
-				return 0, err
-			}
-		}
-		if known.token >= claim.Token {
-			return known.token, nil
-		}
+func readNewestToken(rows lockRows, claim fence.Claim, mode markRow, knownToken int64) (int64, error) {
+	if !claim.IsExclusive() && mode.permits == claim.Permits && knownToken >= claim.Token {
+		return knownToken, nil
 	}
 	newest, err := rows.lockRow(newestSlot, exclusiveLock)
 	return newest.token, err

@@ -44,6 +44,11 @@ func TestMySQLFence(t *testing.T) {
 		"UncommittedMarkIsNotTrusted":               checkUncommittedRead,
 		"SnapshotFollowsTheWaitForEveryLock":        checkSnapshotAfterSeveralLocks,
 		"NamesAreExactUnderEveryConnectionSetting":  checkNames,
+		"ServerThatLosesMarksIsRejected":            checkMarkLoss,
+		"ReadersThatEnterTogetherOverlap":           checkReadersEnterTogether,
+		"SerializableReadersOverlap":                checkSerializableReaders,
+		"OpenTransactionOfThePoolFailsNoCall":       checkOpenTransaction,
+		"PausedHolderIsDisconnected":                checkPausedHolder,
 		"TableMustBeTransactionalAndNeedsFewRights": checkTable,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -87,13 +92,14 @@ func (f fixture) countEntries(reader rowReader) (count int) {
 func (f fixture) startCall(call func() error) (result chan error, isWaiting bool) {
 	result = make(chan error, 1)
 	go func() { result <- call() }()
-	polltest.WaitUntil(f, time.Minute, func() bool {
-		var name string
-		var waitCount int
-		require.NoError(f, f.database.QueryRowContext(f.Context(), "SHOW GLOBAL STATUS LIKE 'Innodb_row_lock_current_waits'").Scan(&name, &waitCount))
-		return waitCount > 0 || len(result) > 0
-	})
+	polltest.WaitUntil(f, time.Minute, func() bool { return f.countLockWaits() > 0 || len(result) > 0 })
 	return result, len(result) == 0
+}
+
+func (f fixture) countLockWaits() (waitCount int) {
+	var name string
+	require.NoError(f, f.database.QueryRowContext(f.Context(), "SHOW GLOBAL STATUS LIKE 'Innodb_row_lock_current_waits'").Scan(&name, &waitCount))
+	return waitCount
 }
 
 func checkRule(f fixture) {

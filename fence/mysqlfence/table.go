@@ -35,21 +35,30 @@ const expectedEngine, expectedColumns = "InnoDB", "lock_name varbinary key, slot
 
 // CreateTable creates the table of marks if it is missing, and fails if it cannot fence: without InnoDB, it
 // would have neither row locks nor rollback. If the table exists, the call needs no privilege beyond a holder's.
+// Like every call, it also fails if the server can lose marks.
 func CreateTable(ctx context.Context, database *sql.DB) error {
-	if err := checkLayout(ctx, database); !errors.Is(err, sql.ErrNoRows) {
-		return err
-	}
-	for _, statement := range []string{CreateDatabaseStatement, CreateTableStatement} {
-		if _, err := database.ExecContext(ctx, statement); err != nil {
+	err := checkLayout(ctx, database)
+	if errors.Is(err, sql.ErrNoRows) {
+		if err := executeStatements(ctx, database, CreateDatabaseStatement, CreateTableStatement); err != nil {
 			return fmt.Errorf("create table %s: %w", tableName, err)
 		}
+		err = checkLayout(ctx, database)
 	}
-	return checkLayout(ctx, database)
+	if err != nil {
+		return err
+	}
+	return useConnection(ctx, database, func(connection *sql.Conn) error { return executeStatements(ctx, connection, endTransaction) })
 }
 
 func checkLayout(ctx context.Context, database *sql.DB) error {
+	// With autocommit = 0, a query outside a transaction would leave one open in the pool.
+	tx, err := database.BeginTx(ctx, nil)
+	if err != nil {
+		return fmt.Errorf("inspect table %s: %w", tableName, err)
+	}
+	defer tx.Rollback() //nolint:errcheck // The transaction only reads.
 	var engine, columns string
-	if err := database.QueryRowContext(ctx, selectLayout).Scan(&engine, &columns); err != nil {
+	if err := tx.QueryRowContext(ctx, selectLayout).Scan(&engine, &columns); err != nil {
 		return fmt.Errorf("inspect table %s: %w", tableName, err)
 	}
 	if engine != expectedEngine || columns != expectedColumns {

@@ -4,8 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"database/sql"
-	"database/sql/driver"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/cinderholt/meridian/fence"
 )
@@ -17,6 +18,9 @@ import (
 // If work returns an error or panics, Run rolls back. Nothing else can commit the transaction: tx.Commit and
 // statements that commit implicitly fail. After a deadlock no statement commits, even if work ignores the error.
 // The transaction has the connection's isolation level.
+//
+// Run fails if the server can lose marks, unless the connection has set @meridian_allow_mark_loss = 1.
+// The server ends a transaction that is idle for @meridian_idle_timeout seconds, by default 10.
 func Run(ctx context.Context, database *sql.DB, lock string, token int64, work func(tx *sql.Tx) error) error {
 	return RunWithClaims(ctx, database, map[string]fence.Claim{lock: {Token: token}}, work)
 }
@@ -28,22 +32,29 @@ func RunWithClaims(ctx context.Context, database *sql.DB, claimsByLock map[strin
 	if len(claimsByLock) == 0 {
 		return fmt.Errorf("%w: claimsByLock must not be empty", fence.ErrInvalidArgument)
 	}
-	return runXATransaction(ctx, database, func(tx *sql.Tx) error {
-		if err := checkClaims(ctx, tx, claimsByLock, false); err != nil {
-			return err
+	return useConnection(ctx, database, func(connection *sql.Conn) error {
+		checks := make([]claimCheck, 0, len(claimsByLock))
+		for _, lock := range slices.Sorted(maps.Keys(claimsByLock)) {
+			check, err := prepareCheck(ctx, connection, lock, claimsByLock[lock])
+			if err != nil {
+				return err
+			}
+			checks = append(checks, check)
 		}
-		return work(tx)
+		return runXATransaction(ctx, connection, func(tx *sql.Tx) error {
+			for _, check := range checks {
+				if err := checkClaim(lockRows{ctx, tx, check.lock}, check, check.claim.Permits); err != nil {
+					return err
+				}
+			}
+			return work(tx)
+		})
 	})
 }
 
 // runXATransaction commits work in one phase, so no prepared transaction can remain. MySQL ends an ordinary transaction
 // at a deadlock or an implicit commit, and commits each later statement without the fence. An XA transaction ends only by its ID.
-func runXATransaction(ctx context.Context, database *sql.DB, work func(*sql.Tx) error) error {
-	connection, err := database.Conn(ctx)
-	if err != nil {
-		return fmt.Errorf("begin a fenced transaction: %w", err)
-	}
-	defer connection.Close()
+func runXATransaction(ctx context.Context, connection *sql.Conn, work func(*sql.Tx) error) error {
 	// Unlike a sql.Conn, a sql.Tx closes the rows and statements that work leaves open.
 	tx, err := connection.BeginTx(ctx, nil)
 	if err != nil {
@@ -73,13 +84,13 @@ func runXATransaction(ctx context.Context, database *sql.DB, work func(*sql.Tx) 
 func rollBackXATransaction(ctx context.Context, connection *sql.Conn, id string) {
 	_, _ = connection.ExecContext(ctx, "XA END "+id) // It fails after a deadlock, or if it has already run.
 	if _, err := connection.ExecContext(ctx, "XA ROLLBACK "+id); err != nil {
-		_ = connection.Raw(func(any) error { return driver.ErrBadConn })
+		discardConnection(connection)
 	}
 }
 
-func executeStatements(ctx context.Context, tx *sql.Tx, statements ...string) error {
+func executeStatements(ctx context.Context, executor statementExecutor, statements ...string) error {
 	for _, statement := range statements {
-		if _, err := tx.ExecContext(ctx, statement); err != nil {
+		if _, err := executor.ExecContext(ctx, statement); err != nil {
 			return err
 		}
 	}

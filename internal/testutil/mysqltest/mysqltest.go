@@ -35,7 +35,7 @@ func StartForTest(t testing.TB) string {
 	flags := []string{
 		"--no-defaults", "--user=" + account.Username, "--datadir=" + filepath.Join(directory, "data"), "--tmpdir=" + directory,
 		"--socket=" + socket, "--skip-networking", "--loose-mysqlx=OFF", "--skip-log-bin", "--log-error-verbosity=1",
-		"--innodb-flush-method=nosync", "--innodb-doublewrite=OFF", "--innodb-flush-log-at-trx-commit=2", "--innodb-use-native-aio=OFF",
+		"--innodb-flush-method=nosync", "--innodb-doublewrite=OFF", "--innodb-use-native-aio=OFF",
 		"--innodb-redo-log-capacity=32M", "--performance-schema=OFF", "--auto-generate-certs=OFF",
 	}
 	output, err := exec.CommandContext(t.Context(), program, append(flags, "--initialize-insecure")...).CombinedOutput()

@@ -1,0 +1,112 @@
+package mysqlfence
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"hash/fnv"
+)
+
+// defaultIdleTimeoutSeconds is the default session TTL. The user variable @meridian_idle_timeout replaces it.
+const defaultIdleTimeoutSeconds = 10
+
+// serverRow selects the row whose token identifies the server on which the marks were written. No lock has an empty name.
+const serverRow = "lock_name = X'' AND slot = 0"
+
+const selectSettings = "SELECT @@innodb_flush_log_at_trx_commit, IF(@@log_bin, @@sync_binlog, 1), @@server_uuid, " +
+	"(SELECT token FROM " + tableName + " WHERE " + serverRow + "), " +
+	"@meridian_allow_mark_loss <=> 1, @meridian_idle_timeout, @@wait_timeout, @@net_write_timeout"
+
+// endTransaction ends the transaction that any statement leaves open with autocommit = 0, and COMMIT with completion_type = CHAIN.
+const endTransaction = "COMMIT AND NO CHAIN NO RELEASE"
+
+// useConnection calls work with a connection to a server that keeps marks. Meanwhile the server ends that
+// connection, and so its transaction, if the holder pauses between statements or while it receives a result.
+func useConnection(ctx context.Context, database *sql.DB, work func(*sql.Conn) error) error {
+	connection, err := database.Conn(ctx)
+	if err != nil {
+		return fmt.Errorf("connect to the database: %w", err)
+	}
+	defer connection.Close()
+	settings, err := checkServer(ctx, connection)
+	if err != nil {
+		_, _ = connection.ExecContext(ctx, endTransaction) // Its snapshot would hide the remedy.
+		return err
+	}
+	defer func() {
+		if setTimeouts(ctx, connection, settings.waitTimeout, settings.writeTimeout) != nil {
+			discardConnection(connection)
+		}
+	}()
+	idleTimeout := int64(defaultIdleTimeoutSeconds)
+	if settings.idleTimeout.Valid {
+		idleTimeout = settings.idleTimeout.V
+	}
+	if idleTimeout < 1 {
+		return fmt.Errorf("@meridian_idle_timeout (%d) must be a positive number of seconds", idleTimeout)
+	}
+	if err := setTimeouts(ctx, connection, min(settings.waitTimeout, idleTimeout), min(settings.writeTimeout, idleTimeout)); err != nil {
+		return fmt.Errorf("set the timeouts of a fenced transaction: %w", err)
+	}
+	return work(connection)
+}
+
+func setTimeouts(ctx context.Context, connection *sql.Conn, waitTimeout, writeTimeout int64) error {
+	_, err := connection.ExecContext(ctx, fmt.Sprintf("SET SESSION wait_timeout = %d, SESSION net_write_timeout = %d", waitTimeout, writeTimeout))
+	return err
+}
+
+func discardConnection(connection *sql.Conn) {
+	_ = connection.Raw(func(any) error { return driver.ErrBadConn })
+}
+
+type serverSettings struct {
+	flushMode, binlogSyncInterval int64
+	serverUUID                    string
+	recordedServer                sql.Null[int64]
+	allowsMarkLoss                bool
+	idleTimeout                   sql.Null[int64]
+	waitTimeout, writeTimeout     int64
+}
+
+// checkServer fails if a crash would lose marks, or if a failover may have. A holder lacks
+// the privileges to see replicas, so it compares the server with the one that the table records.
+func checkServer(ctx context.Context, connection *sql.Conn) (s serverSettings, err error) {
+	if err := connection.QueryRowContext(ctx, selectSettings).Scan(&s.flushMode, &s.binlogSyncInterval, &s.serverUUID,
+		&s.recordedServer, &s.allowsMarkLoss, &s.idleTimeout, &s.waitTimeout, &s.writeTimeout); err != nil {
+		return s, fmt.Errorf("read the server's settings: %w", err)
+	}
+	switch {
+	case s.allowsMarkLoss:
+		return s, nil
+	case s.flushMode != 1:
+		err = fmt.Errorf("innodb_flush_log_at_trx_commit (%d) must be 1, or a crash loses marks", s.flushMode)
+	case s.binlogSyncInterval != 1:
+		err = fmt.Errorf("sync_binlog (%d) must be 1, or a crash loses marks", s.binlogSyncInterval)
+	case !s.recordedServer.Valid:
+		return s, recordServer(ctx, connection, s.serverUUID)
+	case s.recordedServer.V != hashServerUUID(s.serverUUID):
+		err = errors.New("the marks are from a server with another server_uuid, and a failover or a restore may have lost some; " +
+			"stop all former holders, and then run DELETE FROM " + tableName + " WHERE lock_name = ''")
+	default:
+		return s, nil
+	}
+	return s, fmt.Errorf("%w. To accept stale writes instead, set @meridian_allow_mark_loss = 1", err)
+}
+
+// recordServer keeps an existing record.
+func recordServer(ctx context.Context, connection *sql.Conn, serverUUID string) error {
+	insert := fmt.Sprintf("INSERT IGNORE INTO %s (lock_name, slot, token) VALUES (X'', 0, %d)", tableName, hashServerUUID(serverUUID))
+	if err := executeStatements(ctx, connection, insert, endTransaction); err != nil {
+		return fmt.Errorf("record the server of the marks: %w", err)
+	}
+	return nil
+}
+
+func hashServerUUID(serverUUID string) int64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(serverUUID)) // It never fails.
+	return int64(hash.Sum64() >> 1)
+}

@@ -1,0 +1,133 @@
+package mysqlfence_test
+
+import (
+	"database/sql"
+	"errors"
+	"regexp"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cinderholt/meridian/fence"
+	"github.com/cinderholt/meridian/fence/mysqlfence"
+	"github.com/cinderholt/meridian/internal/testutil/mysqltest"
+	"github.com/cinderholt/meridian/internal/testutil/polltest"
+)
+
+func (f fixture) openWithSettings(settings string) fixture {
+	return fixture{f.T, f.dataSourceName, mysqltest.Open(f, f.dataSourceName+"?"+settings)}
+}
+
+func checkMarkLoss(f fixture) {
+	claim, allowing := fence.Claim{Token: 5}, f.openWithSettings("@meridian_allow_mark_loss=1")
+	requireRejection := func(expected string) {
+		for _, err := range []error{f.advanceClaim("lock", claim), f.commitCheck("lock", claim), mysqlfence.CreateTable(f.Context(), f.database)} {
+			require.ErrorContains(f, err, expected)
+		}
+		require.NoError(f, errors.Join(allowing.advanceClaim("lock", claim), allowing.commitCheck("lock", claim)))
+	}
+	func() {
+		defer f.execute("SET GLOBAL innodb_flush_log_at_trx_commit = 1")
+		f.execute("SET GLOBAL innodb_flush_log_at_trx_commit = 2")
+		requireRejection("innodb_flush_log_at_trx_commit (2) must be 1")
+	}()
+
+	// A promoted replica has the row that its source has written.
+	f.execute("UPDATE meridian.meridian_fence SET token = token ^ 1 WHERE lock_name = ''")
+	requireRejection("another server_uuid")
+	f.execute(regexp.MustCompile("DELETE .*''").FindString(f.advanceClaim("lock", claim).Error()))
+	require.NoError(f, f.advanceClaim("lock", claim))
+	require.ErrorIs(f, f.advanceClaim("lock", fence.Claim{Token: 4}), fence.ErrStaleToken)
+}
+
+// All readers wait behind a writer's transaction. Each then keeps its own transaction open until all have one.
+func checkReadersEnterTogether(f fixture) {
+	const readerCount = 8
+	f = f.openWithSettings("innodb_lock_wait_timeout=20&@meridian_idle_timeout=600")
+	for round := range int64(20) {
+		var readers errgroup.Group
+		var entered sync.WaitGroup
+		entered.Add(readerCount)
+		writer := fence.Claim{Token: 10*round + 1}
+		require.NoError(f, f.advanceClaim("lock", writer))
+		require.NoError(f, f.runWithClaim("lock", writer, func(*sql.Tx) error {
+			for index := range int64(readerCount) {
+				claim, reportEntry := fence.Claim{Token: 10*round + 2 + index, Shared: true}, sync.OnceFunc(entered.Done)
+				readers.Go(func() error {
+					defer reportEntry()
+					if err := f.advanceClaim("lock", claim); err != nil {
+						return err
+					}
+					return f.runWithClaim("lock", claim, func(*sql.Tx) error {
+						reportEntry()
+						entered.Wait()
+						return nil
+					})
+				})
+			}
+			polltest.WaitUntil(f, time.Minute, func() bool { return f.countLockWaits() == readerCount })
+			return nil
+		}))
+		require.NoError(f, readers.Wait())
+	}
+}
+
+func checkSerializableReaders(f fixture) {
+	for index, settings := range []string{"", "&autocommit=0"} {
+		readers := f.openWithSettings("transaction_isolation=%27SERIALIZABLE%27" + settings)
+		first, second := fence.Claim{Token: int64(2*index + 1), Shared: true}, fence.Claim{Token: int64(2*index + 2), Shared: true}
+		require.NoError(f, readers.advanceClaim("lock", first))
+		var result chan error
+		var isWaiting bool
+		require.NoError(f, readers.runWithClaim("lock", first, func(*sql.Tx) error {
+			result, isWaiting = f.startCall(func() error {
+				return errors.Join(readers.advanceClaim("lock", second), readers.commitCheck("lock", second))
+			})
+			return nil
+		}))
+		require.NoError(f, <-result)
+		require.False(f, isWaiting, settings)
+	}
+}
+
+func checkOpenTransaction(f fixture) {
+	for _, settings := range []string{"autocommit=0", "completion_type=1"} {
+		holder := f.openWithSettings(settings)
+		holder.database.SetMaxOpenConns(1)
+		require.NoError(f, mysqlfence.CreateTable(f.Context(), holder.database))
+		for range 2 {
+			require.NoError(f, holder.advanceClaim("lock", fence.Claim{Token: 1}), settings)
+			require.Zero(f, f.countEntries(holder.database))
+		}
+		require.NoError(f, holder.database.Close())
+	}
+}
+
+func checkPausedHolder(f fixture) {
+	const selectTimeouts = "SELECT CONCAT(@@wait_timeout, ' ', @@net_write_timeout)"
+	var timeouts string
+	f.database.SetMaxOpenConns(1)
+	require.NoError(f, mysqlfence.Run(f.Context(), f.database, "lock", 1, func(tx *sql.Tx) error {
+		return tx.QueryRowContext(f.Context(), selectTimeouts).Scan(&timeouts)
+	}))
+	require.Equal(f, "10 10", timeouts)
+	require.NoError(f, f.database.QueryRowContext(f.Context(), selectTimeouts).Scan(&timeouts))
+	require.Equal(f, "28800 60", timeouts)
+
+	// On a slow machine, the timeout can also end the holder before its pause.
+	hasPaused := false
+	for attemptCount := 0; !hasPaused; attemptCount++ {
+		require.Less(f, attemptCount, 10)
+		require.Error(f, f.openWithSettings("@meridian_idle_timeout=1").runWithClaim("lock", fence.Claim{Token: 1}, func(tx *sql.Tx) error {
+			if err := f.executeIn(tx, insertEntry); err != nil {
+				return err
+			}
+			hasPaused = true
+			require.NoError(f, f.advanceClaim("lock", fence.Claim{Token: 2}))
+			return nil
+		}))
+	}
+	require.Zero(f, f.countEntries(f.database))
+}
