@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/cinderholt/meridian/fence"
 )
@@ -45,6 +46,12 @@ func (f *Filter) SkipTo(offset int64) { f.state.NextOffset = max(f.state.NextOff
 // The reader drops the record after fence.ErrStaleToken, fence.ErrInvalidArgument or ErrRepeatedRecord.
 // ErrMissingRecords leaves the filter unchanged.
 func (f *Filter) CheckRecord(offset int64, resource fence.Resource, headerValues ...string) error {
+	return f.CheckRecordWithResources(offset, []fence.Resource{resource}, headerValues...)
+}
+
+// CheckRecordWithResources is CheckRecord for a record that changes the resources of several locks.
+// If the reader must drop the record for any of them, no mark changes.
+func (f *Filter) CheckRecordWithResources(offset int64, resources []fence.Resource, headerValues ...string) error {
 	switch {
 	case offset < f.state.NextOffset:
 		return fmt.Errorf("%w: offset (%d) is below the next offset (%d)", ErrRepeatedRecord, offset, f.state.NextOffset)
@@ -52,18 +59,28 @@ func (f *Filter) CheckRecord(offset int64, resource fence.Resource, headerValues
 		return fmt.Errorf("%w: offset (%d) is above the next offset (%d)", ErrMissingRecords, offset, f.state.NextOffset)
 	}
 	f.state.NextOffset++
-	claim, err := resource.ParseHeader(headerValues...)
-	if err != nil {
-		return err
+	if len(resources) == 0 {
+		return fmt.Errorf("%w: resources must not be empty", fence.ErrInvalidArgument)
 	}
-	marks := f.state.Marks[resource.Lock]
-	if err := marks.Raise(resource.Lock, claim); err != nil {
-		return err
+	raisedMarks := make(map[string]fence.Marks, len(resources))
+	for index, resource := range resources {
+		claim, err := resource.ParseHeader(headerValues...)
+		if err != nil {
+			return err
+		}
+		marks := f.state.Marks[resource.Lock]
+		if index < len(resources)-1 {
+			marks.Slots = maps.Clone(marks.Slots) // A later resource can still reject the record.
+		}
+		if err := marks.Raise(resource.Lock, claim); err != nil {
+			return err
+		}
+		raisedMarks[resource.Lock] = marks
 	}
 	if f.state.Marks == nil {
 		f.state.Marks = map[string]fence.Marks{}
 	}
-	f.state.Marks[resource.Lock] = marks
+	maps.Copy(f.state.Marks, raisedMarks)
 	return nil
 }
 

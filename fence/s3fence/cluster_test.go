@@ -66,11 +66,14 @@ func TestManifestRejectsAHolderThatIsCutOff(t *testing.T) {
 
 	settings, err := cluster.GetClientSettings(clusterRegion)
 	require.NoError(t, err)
-	example := exec.CommandContext(t.Context(), "go", "run", "./example", endpointURL, bucket)
-	example.Env = append(append(os.Environ(), settings.FormatEnvironment()...),
-		"AWS_REGION="+region, "AWS_ACCESS_KEY_ID="+accessKey, "AWS_SECRET_ACCESS_KEY="+secretKey, "AWS_EC2_METADATA_DISABLED=true")
-	output, err := example.CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	var output []byte
+	for _, command := range []string{"create", "publish"} {
+		example := exec.CommandContext(t.Context(), "go", "run", "./example", command, endpointURL, bucket)
+		example.Env = append(append(os.Environ(), settings.FormatEnvironment()...),
+			"AWS_REGION="+region, "AWS_ACCESS_KEY_ID="+accessKey, "AWS_SECRET_ACCESS_KEY="+secretKey, "AWS_EC2_METADATA_DISABLED=true")
+		output, err = example.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
 	require.Contains(t, string(output), "successor: accepted\nfirst holder, late: stale fencing token")
 }
 

@@ -15,7 +15,8 @@ import (
 // absentETag is the condition that an object does not exist.
 const absentETag = ""
 
-// errConflict reports a conditional write that has certainly not taken effect.
+// errConflict reports a write whose condition was false. The write can still have taken effect,
+// because the SDK or a proxy repeats a request whose response was lost.
 var errConflict = errors.New("another write has changed the object")
 
 type object struct {
@@ -48,7 +49,7 @@ func (o object) writeIf(ctx context.Context, etag string, data []byte) (string, 
 	} else {
 		input.IfMatch = &etag
 	}
-	output, err := o.store.PutObject(ctx, input, disableRetries)
+	output, err := o.store.PutObject(ctx, input)
 	if failure, ok := errors.AsType[smithy.APIError](err); ok && (failure.ErrorCode() == "PreconditionFailed" || failure.ErrorCode() == "ConditionalRequestConflict") {
 		return "", errConflict
 	} else if err != nil {
@@ -56,7 +57,3 @@ func (o object) writeIf(ctx context.Context, etag string, data []byte) (string, 
 	}
 	return aws.ToString(output.ETag), nil
 }
-
-// disableRetries is needed because the retry of a write that has taken effect reports a conflict,
-// after which the change would be applied twice.
-func disableRetries(options *s3.Options) { options.Retryer = aws.NopRetryer{} }

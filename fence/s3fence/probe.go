@@ -16,17 +16,17 @@ var ErrConditionsIgnored = errors.New("the store does not enforce conditional wr
 func probeConditions(ctx context.Context, manifest object) (err error) {
 	probe := manifest
 	probe.key += ".probe-" + rand.Text()
-	etag, err := probe.writeIf(ctx, absentETag, []byte("0"))
+	etag, err := writeProbe(ctx, probe, absentETag, "0")
 	if err != nil {
-		return fmt.Errorf("test conditional writes: %w", err)
+		return err
 	}
 	defer func() {
 		if _, deleteErr := probe.store.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &probe.bucket, Key: &probe.key}); deleteErr != nil {
 			err = errors.Join(err, fmt.Errorf("delete %s: %w", probe, deleteErr))
 		}
 	}()
-	if _, err := probe.writeIf(ctx, etag, []byte("1")); err != nil {
-		return fmt.Errorf("test conditional writes: %w", err)
+	if _, err := writeProbe(ctx, probe, etag, "1"); err != nil {
+		return err
 	}
 	for header, falseCondition := range map[string]string{"If-None-Match": absentETag, "If-Match": etag} {
 		if _, err := probe.writeIf(ctx, falseCondition, []byte("2")); err == nil {
@@ -36,4 +36,19 @@ func probeConditions(ctx context.Context, manifest object) (err error) {
 		}
 	}
 	return nil
+}
+
+// writeProbe makes a write whose condition is true, and returns the new ETag. A repetition of that write reports a conflict.
+func writeProbe(ctx context.Context, probe object, etag, text string) (string, error) {
+	etag, err := probe.writeIf(ctx, etag, []byte(text))
+	if errors.Is(err, errConflict) {
+		var data []byte
+		if data, etag, err = probe.readData(ctx); err == nil && string(data) != text {
+			err = fmt.Errorf("the store has rejected a true condition on %s", probe)
+		}
+	}
+	if err != nil {
+		return "", fmt.Errorf("test conditional writes: %w", err)
+	}
+	return etag, nil
 }

@@ -5,22 +5,19 @@ package s3fence
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/cinderholt/meridian/fence"
 )
 
-// These bound the random delay after a conflict.
-const initialBackoff, maxBackoff = 5 * time.Millisecond, 500 * time.Millisecond
-
-// manifestFormat is the version of document's encoding.
-const manifestFormat = 1
+// These are the versions of document's encoding. A manifest of version 0.7.0 has no ID, and keeps its format.
+// The holders of that version reject a newer one, whose ID they would drop.
+const formatWithoutID, manifestFormat = 1, 2
 
 // Location names a manifest, and the one lock that guards it.
 type Location struct {
@@ -29,28 +26,34 @@ type Location struct {
 
 // Manifest is an open manifest. It is safe for concurrent use.
 type Manifest struct {
-	object object
-	lock   string
+	object   object
+	lock     string
+	id       string
+	priority priorityObject
 }
 
 // document is the stored manifest.
 type document struct {
 	Format int    `json:"format"`
 	Lock   string `json:"lock"`
+	// ID tells a manifest from one that has replaced it.
+	ID string `json:"id,omitempty"`
 	// Revision gives each write a new ETag, so that no earlier write can take effect after it.
-	Revision int64           `json:"revision,string"`
-	Marks    fence.Marks     `json:"marks"`
-	Content  json.RawMessage `json:"content"`
+	Revision int64 `json:"revision,string"`
+	// RecentWriteIDs has the IDs of the writes that created the latest revisions, up to Revision.
+	RecentWriteIDs []string        `json:"recent_write_ids,omitempty"`
+	Marks          fence.Marks     `json:"marks"`
+	Content        json.RawMessage `json:"content"`
 }
 
 // Create is Open, but first stores a manifest with the content null if there is none. Call it once, when the data
-// is set up. A holder that called it would replace a deleted manifest, and with it the marks.
+// is set up. If it replaces a deleted manifest, every Manifest that was opened earlier fails.
 func Create(ctx context.Context, store *s3.Client, location Location) (*Manifest, error) {
 	manifest, err := probeLocation(ctx, store, location)
 	if err != nil {
 		return nil, err
 	}
-	data, err := json.Marshal(document{Format: manifestFormat, Lock: location.Lock})
+	data, err := json.Marshal(document{Format: manifestFormat, Lock: location.Lock, ID: rand.Text()})
 	if err != nil {
 		return nil, err
 	}
@@ -81,24 +84,30 @@ func Read(ctx context.Context, store *s3.Client, location Location) (json.RawMes
 // succeeded, no update of an earlier conflicting grant takes effect, nor one that had returned an error.
 // After any other error, call it again.
 func (m *Manifest) Advance(ctx context.Context, claim fence.Claim) (content json.RawMessage, err error) {
-	return m.replaceDocument(ctx, claim, func(current json.RawMessage) (json.RawMessage, error) { return current, nil })
+	return m.replaceDocument(ctx, claim, nil)
 }
 
 // Update replaces the content with the JSON that change returns, and raises the marks to claim, in one atomic
 // step. It returns fence.ErrStaleToken if claim is stale, and fence.ErrInvalidArgument if it is shared.
 //
-// If another write intervenes, Update calls change again with the new content, until ctx ends. After an error of the
-// store or the end of ctx, the update may take effect or not. Call Advance and inspect the content to find out.
+// If another write intervenes, Update calls change again with the new content, until ctx ends. At most one of its results takes effect.
+// After an error other than those two and change's own, the update may take effect or not. Call Advance and inspect the content to find out.
 func (m *Manifest) Update(ctx context.Context, claim fence.Claim, change func(current json.RawMessage) (json.RawMessage, error)) error {
 	if claim.Shared {
 		return fmt.Errorf("%w: a shared grant of lock %q must not update the manifest", fence.ErrInvalidArgument, m.lock)
+	}
+	if change == nil {
+		return fmt.Errorf("%w: change must not be nil", fence.ErrInvalidArgument)
 	}
 	_, err := m.replaceDocument(ctx, claim, change)
 	return err
 }
 
 func newManifest(store *s3.Client, location Location) *Manifest {
-	return &Manifest{object{store, location.Bucket, location.Key}, location.Lock}
+	return &Manifest{
+		object: object{store, location.Bucket, location.Key}, lock: location.Lock,
+		priority: priorityObject{object: object{store, location.Bucket, location.Key + priorityKeySuffix}},
+	}
 }
 
 func probeLocation(ctx context.Context, store *s3.Client, location Location) (*Manifest, error) {
@@ -110,9 +119,11 @@ func probeLocation(ctx context.Context, store *s3.Client, location Location) (*M
 }
 
 func (m *Manifest) checkDocument(ctx context.Context) (*Manifest, error) {
-	if _, _, err := m.readDocument(ctx); err != nil {
+	stored, _, err := m.readDocument(ctx)
+	if err != nil {
 		return nil, err
 	}
+	m.id = stored.ID
 	return m, nil
 }
 
@@ -124,40 +135,19 @@ func (m *Manifest) readDocument(ctx context.Context) (stored document, etag stri
 	switch err := json.Unmarshal(data, &stored); {
 	case err != nil:
 		return document{}, "", fmt.Errorf("object %s is not a manifest: %w", m.object, err)
-	case stored.Format != manifestFormat:
-		return document{}, "", fmt.Errorf("object %s is not a manifest: its format (%d) must be %d", m.object, stored.Format, manifestFormat)
+	case stored.Format != manifestFormat && stored.Format != formatWithoutID:
+		return document{}, "", fmt.Errorf("object %s is not a manifest: its format (%d) must be %d or %d",
+			m.object, stored.Format, formatWithoutID, manifestFormat)
 	case stored.Lock != m.lock:
 		return document{}, "", fmt.Errorf("%w: manifest %s belongs to lock %q, not %q", fence.ErrInvalidArgument, m.object, stored.Lock, m.lock)
 	}
 	return stored, etag, nil
 }
 
-func (m *Manifest) replaceDocument(ctx context.Context, claim fence.Claim, change func(json.RawMessage) (json.RawMessage, error)) (json.RawMessage, error) {
-	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		stored, etag, err := m.readDocument(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if err := stored.Marks.Raise(m.lock, claim); err != nil {
-			return nil, err
-		}
-		if stored.Content, err = change(stored.Content); err != nil {
-			return nil, err
-		}
-		stored.Revision++
-		data, err := json.Marshal(stored)
-		if err != nil {
-			return nil, fmt.Errorf("%w: the content must be JSON: %w", fence.ErrInvalidArgument, err)
-		}
-		if _, err := m.object.writeIf(ctx, etag, data); err == nil {
-			return stored.Content, nil
-		} else if !errors.Is(err, errConflict) {
-			return nil, err
-		}
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("replace manifest %s after a conflict: %w", m.object, ctx.Err())
-		case <-time.After(rand.N(backoff)):
-		}
+// readOpenDocument fails if the manifest is not the one that was opened.
+func (m *Manifest) readOpenDocument(ctx context.Context) (stored document, etag string, err error) {
+	if stored, etag, err = m.readDocument(ctx); err == nil && stored.ID != m.id {
+		err = fmt.Errorf("manifest %s was deleted and created again since Open, and has lost its marks: its ID is %q, not %q", m.object, stored.ID, m.id)
 	}
+	return stored, etag, err
 }

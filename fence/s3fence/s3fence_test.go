@@ -37,6 +37,10 @@ func TestManifest(t *testing.T) {
 		"LostResponseAppliesTheChangeOnce":     checkLostResponse,
 		"AdvanceExcludesAWriteThatWasInFlight": checkDelayedWrite,
 		"StoreThatIgnoresConditionsIsRejected": checkProbe,
+		"RepeatedWriteAppliesTheChangeOnce":    checkRepeatedWrite,
+		"ReplacedManifestAdmitsNoOpenHolder":   checkReplacedManifest,
+		"OpenOutlastsOneFailureOfEachRequest":  checkProbeRetries,
+		"DistantHolderIsNotStarved":            checkDistantHolder,
 		"BadInputChangesNothing":               checkBadInput,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -50,7 +54,7 @@ func TestManifest(t *testing.T) {
 func (f fixture) createManifest(sendWrite requestSender) *s3fence.Manifest {
 	var isCreated atomic.Bool
 	manifest, err := s3fence.Create(f.Context(), newStore(f.endpointURL, func(request *http.Request) (*http.Response, error) {
-		if sendWrite != nil && isCreated.Load() && request.Method == http.MethodPut {
+		if sendWrite != nil && isCreated.Load() && request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, f.location.Key) {
 			return sendWrite(request)
 		}
 		return http.DefaultClient.Do(request)
@@ -110,7 +114,8 @@ func checkLostResponse(f fixture) {
 		isLost = true
 		return nil, errors.Join(errors.New("connection reset by peer"), response.Body.Close())
 	})
-	require.Error(f, manifest.Update(f.Context(), fence.Claim{Token: 1}, incrementCount))
+	require.NoError(f, manifest.Update(f.Context(), fence.Claim{Token: 1}, incrementCount))
+	require.True(f, isLost)
 	f.requireContent("1")
 }
 

@@ -7,7 +7,7 @@ func init() {
 		{"fence-own-transaction", "../fence/pgfence/transaction.go", ", BeginQuery: beginOwnTransaction", ""},
 		{"fence-converted-name", "../fence/pgfence/encoding.go", "{unicodeEncoding, clientEncoding}", "{clientEncoding}"},
 		{"fence-misread-name", "../fence/pgfence/encoding.go", "{unicodeEncoding, clientEncoding}", "{unicodeEncoding}"},
-		{"fence-unlogged-table", "../fence/pgfence/pgfence.go", "case isUnlogged:", "case isUnlogged && false:"},
+		{"fence-rejected-server", "../fence/pgfence/pgfence.go", "case rejection != nil:", "case rejection != nil && false:"},
 		{"fence-schema-owner", "../fence/pgfence/table.go", "fence_schema.nspowner <> ALL (trusted_roles) OR ", ""},
 		{"fence-table-owner", "../fence/pgfence/table.go", " OR fence_table.relowner <> ALL (trusted_roles)", ""},
 		{"fence-older-table", "../fence/pgfence/table.go", "oid IS DISTINCT FROM fence_table.oid", "oid <> fence_table.oid"},
@@ -71,11 +71,15 @@ func init() {
 	const mysqlCheck, mysqlRows = "../fence/mysqlfence/mysqlfence.go", "../fence/mysqlfence/rows.go"
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"mysql-rollback", mysqlTransaction, "if !isCommitted {", "if !isCommitted && false {"},
-		{"mysql-discarded-connection", mysqlTransaction, "_ = connection.Raw(func(any) error { return driver.ErrBadConn })", "_ = driver.ErrBadConn"},
+		{"mysql-discarded-connection", mysqlTransaction, "discardConnection(connection)", ""},
 		{"mysql-shared-read", mysqlRows, `" LOCK IN SHARE MODE"`, `""`},
 		{"mysql-exclusive-read", mysqlRows, `" FOR UPDATE"`, `""`},
-		{"mysql-late-snapshot", mysqlTransaction, "claimsByLock, false)", "claimsByLock, true)"},
-		{"mysql-mode-start", mysqlCheck, "{lock: claim}, true)", "{lock: claim}, false)"},
+		{"mysql-late-snapshot", mysqlCheck, "\tclaim := check.claim\n", "\tclaim := check.claim\n\t_, _ = rows.readSnapshot(modeSlot, \"\")\n"},
+		{"mysql-mode-start", mysqlCheck, "check, mode.permits)", "check, claim.Permits)"},
+		{"mysql-mode-start-lock", mysqlCheck, "modeStartSlot, exclusiveLock)", "modeStartSlot, sharedLock)"},
+		{"mysql-flush-mode", "../fence/mysqlfence/connection.go", "case s.flushMode != 1:", "case s.flushMode < 0:"},
+		{"mysql-other-server", "../fence/mysqlfence/connection.go", "case s.recordedServer.V != hashServerUUID(s.serverUUID):", "case false:"},
+		{"mysql-idle-timeout", "../fence/mysqlfence/connection.go", "min(settings.waitTimeout, idleTimeout)", "settings.waitTimeout"},
 		{"mysql-newest-token", mysqlCheck, "isNewest || raisedMode != mode", "isNewest && raisedMode != mode"},
 		{"mysql-uncommitted-read", mysqlCheck, "newestSlot, onlyIfCommitted)", `newestSlot, "")`},
 		{"mysql-engine", "../fence/mysqlfence/table.go", "engine != expectedEngine || ", ""},
@@ -85,15 +89,19 @@ func init() {
 	const logFilter = "../fence/logfence/logfence.go"
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"log-repeated-record", logFilter, "case offset < f.state.NextOffset:", "case false:"},
+		{"log-dropped-slot", logFilter, "index < len(resources)-1", "index < 0"},
 		{"log-missing-record", logFilter, "case offset > f.state.NextOffset:", "case false:"},
 	}...)
 
 	// Without these, a manifest would take a late or repeated write.
-	const manifest, s3Object = "../fence/s3fence/s3fence.go", "../fence/s3fence/object.go"
+	const manifest, s3Replace = "../fence/s3fence/s3fence.go", "../fence/s3fence/replace.go"
 	unitTestMutations = append(unitTestMutations, []mutation{
-		{"s3-no-retry", s3Object, "input, disableRetries)", "input)"},
-		{"s3-revision", manifest, "stored.Revision++", ""},
-		{"s3-marks", manifest, "stored.Marks.Raise(m.lock, claim)", "claim.Validate(m.lock)"},
+		{"s3-own-write", s3Replace, "case slices.Contains(stored.RecentWriteIDs, r.priority.WriteID):", "case slices.Contains(stored.RecentWriteIDs, \"\"):"},
+		{"s3-displaced-write", s3Replace, "case stored.Revision-r.pendingRevision >= int64(len(stored.RecentWriteIDs)):", "case false:"},
+		{"s3-revision", s3Replace, "stored.Revision++", ""},
+		{"s3-marks", s3Replace, "stored.Marks.Raise(m.lock, r.claim)", "r.claim.Validate(m.lock)"},
+		{"s3-priority", s3Replace, "stored); pause > 0 {", "stored); pause > time.Hour {"},
+		{"s3-replaced-manifest", manifest, "stored.ID != m.id {", "false {"},
 		{"s3-lock", manifest, "case stored.Lock != m.lock:", "case false:"},
 		{"s3-probe", manifest, "return manifest, probeConditions(ctx, manifest.object)", "return manifest, ctx.Err()"},
 	}...)

@@ -20,9 +20,9 @@ import (
 )
 
 func main() {
-	err := errors.New("usage: example ENDPOINT_URL BUCKET")
-	if len(os.Args) == 3 {
-		err = runExample(context.Background(), os.Args[1], os.Args[2])
+	err := errors.New("usage: example create|publish ENDPOINT_URL BUCKET")
+	if len(os.Args) == 4 && (os.Args[1] == "create" || os.Args[1] == "publish") {
+		err = runExample(context.Background(), os.Args[1], os.Args[2], os.Args[3])
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "example:", err)
@@ -30,12 +30,7 @@ func main() {
 	}
 }
 
-func runExample(ctx context.Context, endpointURL, bucket string) error {
-	meridian, err := fenceexample.Connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer meridian.Close()
+func runExample(ctx context.Context, command, endpointURL, bucket string) error {
 	store := s3.New(s3.Options{
 		BaseEndpoint: &endpointURL, Region: os.Getenv("AWS_REGION"), UsePathStyle: true,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
@@ -43,10 +38,19 @@ func runExample(ctx context.Context, endpointURL, bucket string) error {
 		}),
 	})
 	location := s3fence.Location{Bucket: bucket, Key: "example/manifest.json", Lock: "us-east/reports"}
-	manifest, err := s3fence.Create(ctx, store, location)
+	if command == "create" {
+		_, err := s3fence.Create(ctx, store, location)
+		return err
+	}
+	manifest, err := s3fence.Open(ctx, store, location)
 	if err != nil {
 		return err
 	}
+	meridian, err := fenceexample.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer meridian.Close()
 	return fenceexample.ShowLateWrite(ctx, meridian, location.Lock, func(claim fence.Claim) error {
 		key := "example/reports/" + rand.Text()
 		if _, err := store.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: strings.NewReader("a report")}); err != nil {
