@@ -13,7 +13,7 @@ export history_parameters='FOUNDERS FAULTS HISTORIES CHANGES'
 export renewals_parameters='RENEWALS'
 export barrier_parameters='VALIDITY'
 export duplicates_parameters='JOINS RECOVERIES'
-export machines_parameters='HISTORIES CHANGES'
+export machines_parameters='HISTORIES CHANGES HAS_CLONE'
 export voters_parameters=''
 export successors_parameters='IS_VOTER'
 export inheritance_parameters='SIZE RESTARTS REQUESTS'
@@ -111,14 +111,16 @@ duplicates VERIFIED_STORES  0 1
 duplicates REPLACED_STORE   2 1
 duplicates FOREIGN_REJOIN   0 1
 duplicates MARKER_EXPIRY    0 1
-machines 0                  2 6
-machines 0                  3 3
-machines COUNT_NAMED        2 4
-machines MACHINE_PROOF      2 4
-machines MACHINE_WAIT       2 4
-machines NAME_BEFORE_WAIT   3 3
-machines PENDING_COUNTS_NOT 2 4
-machines SETTLE_NAMED       2 4
+machines 0                  2 6 0
+machines 0                  3 3 0
+machines 0                  2 4 1
+machines COUNT_CLONE        2 4 1
+machines COUNT_NAMED        2 4 0
+machines MACHINE_PROOF      2 4 0
+machines MACHINE_WAIT       2 4 0
+machines NAME_BEFORE_WAIT   3 3 0
+machines PENDING_COUNTS_NOT 2 4 0
+machines SETTLE_NAMED       2 4 0
 voters 0
 voters GROUP_APPLIES
 voters EVERY_GROUP
@@ -323,7 +325,8 @@ secondary 0 1 0 2 5 2
 inheritance 0 5 2 1
 residual 0 2 1 1 0 1
 residual 0 2 1 1 1 1
-machines 0 3 6
+machines 0 3 6 0
+machines 0 3 3 1
 barrier 0 2
 history 0 7 4 2 0
 history 0 7 3 2 2

@@ -9,6 +9,7 @@
 #define NAME_BEFORE_WAIT   4
 #define PENDING_COUNTS_NOT 5
 #define SETTLE_NAMED       6
+#define COUNT_CLONE        7
 
 #ifndef OMIT
 #define OMIT 0
@@ -19,18 +20,22 @@
 #ifndef CHANGES
 #define CHANGES 4
 #endif
+/* With 1, machines 0 and 3 have one hardware ID, and the operator has not declared the IDs unique. */
+#ifndef HAS_CLONE
+#define HAS_CLONE 0
+#endif
 
 #define GUARD(name, condition) (OMIT == name || (condition))
 /* Machines 0 and 3 have the same node name. A membership that names ANY counts both. */
 #define ANY 4
 #define HAS(set, machine) ((set) >> (machine) & 1)
 #define IN(machine, h) (history[machine] == (h))
-#define ADMITS(h, machine) (named[h] == ANY || named[h] == (machine))
+#define ADMITS(h, machine) (named[h] == ANY || named[h] == (machine) || HAS_CLONE)
 #define HAS_FIRST(h, guard) (IN(0, h) && GUARD(guard, ADMITS(h, 0)) || IN(3, h) && GUARD(guard, ADMITS(h, 3)))
 #define CAN_COMMIT(h) (HAS_FIRST(h, COUNT_NAMED) + IN(1, h) + IN(2, h) >= 2)
 #define IS_BARRED(machine, h) (history[machine] == 0 || IN(machine, h))
-#define IS_FIRST_BARRED(h) (GUARD(PENDING_COUNTS_NOT, !view_pending[h]) && IS_BARRED(view[h], h))
-#define HAS_BARRED_MACHINES(h) (IS_FIRST_BARRED(h) + IS_BARRED(1, h) + IS_BARRED(2, h) >= 2)
+#define IS_FIRST_BARRED(h) (GUARD(PENDING_COUNTS_NOT, !view_pending[h]) && (IS_BARRED(view[h], h) || HAS_CLONE && IS_BARRED(3 - view[h], h)))
+#define HAS_BARRED_MACHINES(h) (IS_FIRST_BARRED(h) + IS_BARRED(1, h) + IS_BARRED(2, h) >= (HAS_CLONE && OMIT != COUNT_CLONE -> 3 : 2))
 /* Such a history serves, or its replicas act as acceptors. */
 #define ACTS(h) ((view_history[h] == (h) || is_waiting[h]) && CAN_COMMIT(h))
 

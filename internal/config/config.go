@@ -43,9 +43,10 @@ func (c *Config) GetRebalanceThreshold() int {
 	return cmp.Or(c.RebalanceThreshold, defaultRebalanceThreshold)
 }
 
-// TrustsHardwareIDs reports whether a group may recover without its missing members, on the evidence of
-// hardware IDs. Turn recover_by_machines off if two machines may have one ID (journal/recorded-machines.md).
-func (c *Config) TrustsHardwareIDs() bool { return c.RecoverByMachines == nil || *c.RecoverByMachines }
+// TrustsHardwareIDs reports whether the operator has declared, by recover_by_machines, that no two machines have one
+// hardware ID. A group then recovers without its missing members, and without an attestation. It is off by default,
+// because one clone would give a lock two holders (journal/bugs/duplicate-hardware-id.md).
+func (c *Config) TrustsHardwareIDs() bool { return c.RecoverByMachines != nil && *c.RecoverByMachines }
 
 // Timing holds the cluster's timeouts.
 type Timing struct {

@@ -62,6 +62,11 @@ func (c *Cluster) buildConfig() *config.Config {
 			}
 		}
 	}
+	// A sole member would need an attestation after each reboot, although every node runs on this machine.
+	isSoleReplica := func(node config.Node) bool { return node.IsReplica() && len(cfg.ListReplicas(node.Group)) == 1 }
+	if len(cfg.ListVoters()) == 1 || slices.ContainsFunc(cfg.Nodes, isSoleReplica) {
+		cfg.RecoverByMachines = new(true)
+	}
 	if c.options.EditConfig != nil {
 		c.options.EditConfig(cfg)
 	}

@@ -33,6 +33,7 @@ func TestUnprovenLeaderStartsItsRoundOnlyWithEvidence(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
+			c.config.RecoverByMachines = new(true)
 			if intercept != nil {
 				c.interceptEnvelope = func(envelope *peerpb.Envelope) bool { return intercept(c, envelope) }
 			}

@@ -136,7 +136,7 @@ func (l *leader) checkRecord(key recordKey, record *meridianv1.GroupMembers, bar
 	mayRun := func(node string) bool {
 		return slices.Contains(check.awaited, node) || slices.Contains(check.unverified, node)
 	}
-	check.isEnded = check.isEnded || machines.IsMinority(record, mayRun) // Guard BARRIER_SUCCESSORS
+	check.isEnded = check.isEnded || machines.LacksMajority(record, mayRun, l.environment.Config().TrustsHardwareIDs()) // Guard BARRIER_SUCCESSORS
 	return check.isEnded
 }
 

@@ -38,10 +38,13 @@ var errOtherBoot = fmt.Errorf("%w: the node object describes another boot", ErrM
 // if the firmware has no UUID, and a disk image can contain it.
 var firmwareUUIDPattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 
-// placeholderUUIDs are defaults that vendors have shipped in many machines.
-var placeholderUUIDs = []string{
-	"03000200-0400-0500-0006-000700080009", "00020003-0004-0005-0006-000700080009",
-	"12345678-1234-5678-90ab-cddeefaabbcc", "78563412-3412-7856-90ab-cddeefaabbcc",
+// placeholderUUIDSuffixes end the defaults that vendors have shipped in many machines, and common examples.
+// Firmware reports the first three fields in either byte order, so only the last two are compared.
+var placeholderUUIDSuffixes = []string{
+	"0006-000700080009", "90ab-cddeefaabbcc", "0809-0a0b0c0d0e0f", "8899-aabbccddeeff", "0123-456789abcdef",
+	"1234-123456789012", "1234-123456789abc", "1234-1234567890ab", "1234-567812345678", "1234-56789abcdef0",
+	"a716-446655440000", "a456-426614174000", "a456-426655440000",
+	"c04f202020", // Dell derives the UUID from the service tag, which is blank on a replaced board.
 }
 
 // minDistinctDigits rejects fillers, such as all zeros. A random UUID has fewer with a probability below 1e-9.
@@ -65,7 +68,8 @@ func (n *nodeObject) getMachineID(bootID string) (string, error) {
 	}
 	uuid := strings.ToLower(n.Status.NodeInfo.SystemUUID)
 	digits := slices.Compact(slices.Sorted(slices.Values([]byte(strings.ReplaceAll(uuid, "-", "")))))
-	if !firmwareUUIDPattern.MatchString(uuid) || len(digits) < minDistinctDigits || slices.Contains(placeholderUUIDs, uuid) {
+	isPlaceholder := slices.ContainsFunc(placeholderUUIDSuffixes, func(suffix string) bool { return strings.HasSuffix(uuid, suffix) })
+	if !firmwareUUIDPattern.MatchString(uuid) || len(digits) < minDistinctDigits || isPlaceholder {
 		return "", fmt.Errorf("%w: systemUUID (%q) is a placeholder or not from firmware, and the node has no annotation %s",
 			ErrMachineUnknown, uuid, MachineIDAnnotation)
 	}

@@ -20,6 +20,10 @@ func TestMachineIDIsFromFirmwareOrTheOperator(t *testing.T) {
 		{"FFFFFFFF-FFFF-FFFF-FFFF-FFFFFFFFFFFF", "", "boot", ""},
 		{"03000200-0400-0500-0006-000700080009", "", "boot", ""},
 		{"12345678-1234-5678-90ab-cddeefaabbcc", "", "boot", ""},
+		{"00020003-0004-0005-0006-000700080009", "", "boot", ""},
+		{"4C4C4544-0000-2010-8020-80C04F202020", "", "boot", ""},
+		{"03020100-0504-0706-0809-0a0b0c0d0e0f", "", "boot", ""},
+		{"12345678-1234-1234-1234-123456789abc", "", "boot", ""},
 	} {
 		var node nodeObject
 		node.Metadata.Annotations = map[string]string{MachineIDAnnotation: test.annotation}

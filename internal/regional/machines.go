@@ -66,9 +66,15 @@ func (r *Replica) listUnbarredMachines(now clock.Instant) []string {
 }
 
 // hasBarredMachines is true of a record without machines, for which the start of the history has accounted for every node.
+// An attestation adds to the margin against a clone, but replaces no machine of the majority.
 func (r *Replica) hasBarredMachines(now clock.Instant) bool {
 	record := r.getRecord()
-	return len(record.GetMachines()) == 0 || 2*len(r.listUnbarredMachines(now)) < len(record.Nodes)
+	if len(record.GetMachines()) == 0 {
+		return true
+	}
+	unbarred := r.listUnbarredMachines(now)
+	mayRun := func(node string) bool { return slices.Contains(unbarred, node) && !r.member.IsAttested(node) }
+	return 2*len(unbarred) < len(record.Nodes) && machines.LacksMajority(record, mayRun, r.environment.Config().TrustsHardwareIDs())
 }
 
 // hasMachineQuorum reports whether this history has ended the earlier ones, and counts only the recorded machines.

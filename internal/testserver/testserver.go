@@ -89,7 +89,7 @@ func buildConfig(ctx context.Context, options Options, dataDirectory string, por
 		return address
 	}
 	peerAddress := selectAddress(0)
-	cfg = &config.Config{Cluster: devcluster.ClusterName, Timing: config.DefaultTiming(), Nodes: []config.Node{{
+	cfg = &config.Config{Cluster: devcluster.ClusterName, Timing: config.DefaultTiming(), RecoverByMachines: new(true), Nodes: []config.Node{{
 		Name: Name, Region: Name, Group: Name, Voter: true, DataDirectory: dataDirectory,
 		PeerAddress: peerAddress, PeerListenAddress: peerAddress,
 		ClientAddress: selectAddress(options.ClientPort), HTTPAddress: selectAddress(options.HTTPPort),

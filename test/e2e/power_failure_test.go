@@ -69,9 +69,7 @@ func TestEveryRegionGrantsAfterAPowerFailureOnceItsMissingMachineIsAttested(t *t
 
 func TestRebootDuringMaintenanceNeedsAnAttestationWithoutRecoveryByMachines(t *testing.T) {
 	const path = "vault/lock"
-	c := startCluster(t, devcluster.Options{
-		Regions: oneRegion, Timing: shortTiming, EditConfig: func(cfg *config.Config) { cfg.RecoverByMachines = new(false) },
-	})
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, Timing: shortTiming})
 	c.newCLI(usEast).runCommand("namespace", "create", "vault", "--policy", "pinned")
 	require.NoError(t, c.Terminate("us-east-3"))
 	previous := c.acquireLock("us-east-1", path)

@@ -10,11 +10,14 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
 // These tests have the default timing. They log each time, and bound it loosely for busy machines.
 const maxUnattendedRecoveryTime = time.Minute
+
+func declareUniqueIDs(cfg *config.Config) { cfg.RecoverByMachines = new(true) }
 
 // waitForMachines returns once the directory has recorded the machine of every voter of both tiers.
 func (c *testCluster) waitForMachines() {
@@ -35,7 +38,7 @@ func (c *testCluster) waitForMachines() {
 // Region sa-east is cut off during the power failure, and its takeover needs the confirmation of us-east.
 func TestRegionServesAndConfirmsTakeoversAfterAPowerFailureWithAMinorityDown(t *testing.T) {
 	const pinnedPath, takenPath = "vault/lock", "sa-east/lock"
-	c := startCluster(t, devcluster.Options{Regions: []string{usEast, euCentral, saEast}, ReplicaCount: 5})
+	c := startCluster(t, devcluster.Options{Regions: []string{usEast, euCentral, saEast}, ReplicaCount: 5, EditConfig: declareUniqueIDs})
 	c.newCLI(usEast).runCommand("namespace", "create", "vault", "--policy", "pinned", "--region", usEast)
 	c.waitForMachines()
 	down, rebooted := []string{"us-east-4", "us-east-5"}, []string{"us-east-1", "us-east-2", "us-east-3", "us-east-voter"}
@@ -61,7 +64,7 @@ func TestRegionServesAndConfirmsTakeoversAfterAPowerFailureWithAMinorityDown(t *
 }
 
 func TestVotersResumeAfterAPowerFailureWithAMinorityDown(t *testing.T) {
-	c := startCluster(t, devcluster.Options{Regions: []string{usEast, euCentral, saEast}})
+	c := startCluster(t, devcluster.Options{Regions: []string{usEast, euCentral, saEast}, EditConfig: declareUniqueIDs})
 	c.waitForMachines()
 	load, voters := c.startLoad(usEast, usEast), c.Config().ListVoters()
 	down, rebooted := voters[:len(voters)/2], voters[len(voters)/2:]

@@ -73,6 +73,7 @@ func startCluster(t *testing.T, binary string, nodes []config.Node) *cluster {
 		c.issueCertificate(node.Name)
 		m := c.addMachine(node.Name)
 		m.binary = binary
+		c.writeConfig(m)
 		command := c.newCommand(m, "init", "--first-cluster")
 		if binary != meridianBinary {
 			command = c.newCommand(m, "init")
@@ -138,6 +139,9 @@ func (c *cluster) writeConfig(m *machine) {
 		Cluster: devcluster.ClusterName, Timing: config.DefaultTiming(), TLS: config.TLS{Directory: c.getCertificateDirectory()},
 		Access:     []config.AccessRule{{Identity: devcluster.ClientIdentity, Namespaces: []string{"*"}, Rights: []string{"read", "lock", "admin"}}},
 		Namespaces: []config.Namespace{{Name: "a", Group: "a"}, {Name: "b", Group: "b"}},
+	}
+	if m.binary == meridianBinary { // Every machine has its own ID. Release 0.6.0 rejects the key.
+		cfg.RecoverByMachines = new(true)
 	}
 	cfg.Timing.DelegationDuration, cfg.Timing.FailbackHoldDown = delegationDuration, 2*time.Second
 	for _, node := range c.nodes {

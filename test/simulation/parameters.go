@@ -39,6 +39,8 @@ type parameters struct {
 	hasRelays bool
 	// hasBootstrapFaults starts the faults before the new global log has finished its first round.
 	hasBootstrapFaults bool
+	// hasUniqueIDs sets recover_by_machines.
+	hasUniqueIDs bool
 	// isUnattended keeps the operator from attesting any node as stopped.
 	isUnattended bool
 	// clusterAge is how far the wall time advances when that round ends. Token ranges grow for the first 10 hours.
@@ -158,6 +160,9 @@ func (p *parameters) formatNamespace(index int) string {
 // buildConfig returns the configuration of the founding members.
 func (p *parameters) buildConfig() *config.Config {
 	cfg := &config.Config{Cluster: "simulation", Timing: p.timing}
+	if p.hasUniqueIDs {
+		cfg.RecoverByMachines = new(true)
+	}
 	for regionIndex, size := range p.groupSizes {
 		region := formatRegion(regionIndex)
 		for i := range size {

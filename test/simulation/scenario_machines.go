@@ -46,14 +46,6 @@ func (r *role) getNodeStatus() *meridianv1.NodeStatus {
 	return r.replica.GetStatus()
 }
 
-// distrustHardwareIDs reloads every node with recover_by_machines = false.
-func (s *simulation) distrustHardwareIDs() {
-	edited := *s.config
-	edited.RecoverByMachines = new(false)
-	s.config = &edited
-	reloadConfig(s.nodes, s.config)
-}
-
 // getRecord returns the directory's record of the voters of g.
 func (s *simulation) getRecord(g *group) *meridianv1.GroupMembers {
 	if g == s.global {
@@ -110,7 +102,7 @@ func (s *simulation) runUnattendedRecovery(count int, isRolledBack bool) {
 // Expected: region b confirms the expiry, so another region grants the lock within 30 s.
 func runTakeoverAfterUnattendedRecovery(s *simulation) {
 	s.configureScript(3, 3, 3)
-	s.timing, s.witnessCount, s.livenessTimeout = config.DefaultTiming(), 2, time.Minute
+	s.timing, s.witnessCount, s.livenessTimeout, s.hasUniqueIDs = config.DefaultTiming(), 2, time.Minute, true
 	s.startScript()
 	s.holdLock("a", s.timing.DelegationDuration)
 	s.isolateNodes(s.selectRegion("a"))

@@ -222,8 +222,8 @@ func runFalseDestruction(s *simulation) {
 }
 
 // restoreAfterFastClocks lets the cluster recover from a power failure while its wall clocks are an
-// hour fast. It then corrects them, and restores an earlier backup. One replica keeps its markers.
-func (s *simulation) restoreAfterFastClocks(raisesGeneration bool) {
+// hour fast. It then corrects them, and restores an earlier backup. markerCount replicas keep their markers.
+func (s *simulation) restoreAfterFastClocks(markerCount int, raisesGeneration bool) (previous *grant) {
 	s.livenessTimeout += 2 * time.Minute
 	s.configureScript(3, 1, 1)
 	s.needsWallClocks = true
@@ -233,23 +233,24 @@ func (s *simulation) restoreAfterFastClocks(raisesGeneration bool) {
 		n.wallClockError = time.Hour
 		n.cutPower(s.now + exchangeTime)
 	}
-	s.waitForGrant(s.addContender("a"))
+	previous = s.waitForGrant(s.addContender("a"))
 	s.runFor(time.Second)
 	for _, n := range s.nodes {
 		n.wallClockError = 0
 	}
-	notRebooted := newNodeSet(s.groups[0].nodes[2:]...)
+	notRebooted := newNodeSet(s.groups[0].nodes[3-markerCount:]...)
 	s.restoreCluster(restorePlan{backup: backup, notRebooted: notRebooted, raisesGeneration: raisesGeneration})
 	for _, n := range s.selectNodes(allNodes.without(notRebooted).contains) {
 		n.cutPower(s.now + exchangeTime)
 	}
+	return previous
 }
 
 // runRestoreAfterFastClocksWithoutReboot empties every disk, and reboots every machine but one replica's.
 //
 // Expected: the lock's token rises.
 func runRestoreAfterFastClocksWithoutReboot(s *simulation) {
-	s.restoreAfterFastClocks(false)
+	s.restoreAfterFastClocks(1, false)
 	s.waitForGrant(s.addContender("a"))
 }
 
@@ -257,7 +258,7 @@ func runRestoreAfterFastClocksWithoutReboot(s *simulation) {
 //
 // Expected: the same.
 func runRestoreAfterFastClocksWithHigherGeneration(s *simulation) {
-	s.restoreAfterFastClocks(true)
+	s.restoreAfterFastClocks(1, true)
 	s.waitForGrant(s.addContender("a"))
 }
 

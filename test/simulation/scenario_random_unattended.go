@@ -22,7 +22,7 @@ func init() { Randomized = append(Randomized, RandomUnattended, RandomReverts) }
 func (s *simulation) runRandomUnattended() {
 	// A power failure of the whole cluster needs every node, with a store that shows its machine.
 	attendedNames := []string{"node destruction", "region destruction", "empty disk", "corrupt disk"}
-	s.isUnattended = true
+	s.isUnattended, s.hasUniqueIDs = true, true
 	s.startRandomRun()
 	faultDuration := s.faultsEndAt - s.now
 	s.faultsEndAt = time.Hour

@@ -325,9 +325,8 @@ func runSingleAttestation(s *simulation) {
 // Expected: those two grant again only once the third is attested as stopped, and the third's return costs no lock.
 func runRebootDuringMaintenance(s *simulation) {
 	s.configureScript(3, 1, 1)
-	s.policies = []string{"pinned"}
+	s.policies, s.hasUniqueIDs = []string{"pinned"}, false
 	s.startScript()
-	s.distrustHardwareIDs()
 	s.holdLock("a", scriptDuration)
 	order := s.random.Perm(3)
 	s.groups[0].nodes[order[0]].kill(time.Hour)

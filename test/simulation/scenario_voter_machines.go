@@ -40,7 +40,7 @@ func canCommit(voters ...*node) bool {
 // Expected: a namespace can move again within 30 s, and its holder keeps the lock.
 func runUnattendedVoterReboot(s *simulation) {
 	s.configureScript(3, 3, 3)
-	s.timing, s.witnessCount, s.livenessTimeout = config.DefaultTiming(), 2, time.Minute
+	s.timing, s.witnessCount, s.livenessTimeout, s.hasUniqueIDs = config.DefaultTiming(), 2, time.Minute, true
 	s.startScript()
 	held, logID := s.holdLock("a", probeTTL), s.directory.LogId
 	for position, index := range s.random.Perm(len(s.global.nodes)) {

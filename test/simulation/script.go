@@ -26,6 +26,7 @@ const (
 // before startScript.
 func (s *simulation) configureScript(groupSizes ...int) {
 	s.groupSizes, s.witnessCount, s.policies = groupSizes, 3-len(groupSizes), []string{"any-peer"}
+	s.hasUniqueIDs = slices.Contains(groupSizes, 1) // A sole replica would need an attestation after each reboot.
 	s.hasSeparateVoters, s.hasSeparateGateways, s.hasSpares = true, true, false
 	s.spareGroupSize, s.votersPerRegion, s.hasRelays, s.hasSharedNodes = 0, 1, false, false
 	s.wanDelay, s.lanDelay, s.diskDelay = 4*time.Millisecond, min(s.lanDelay, time.Millisecond), min(s.diskDelay, 2*time.Millisecond)

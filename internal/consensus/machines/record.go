@@ -98,13 +98,18 @@ func IsChange(current, request *meridianv1.GroupMembers) bool {
 		!slices.EqualFunc(current.GetMachines(), next.Machines, (*meridianv1.RecordedMachine).EqualVT)
 }
 
-// IsMinority reports whether the voters of record that match are fewer than half of them.
-func IsMinority(record *meridianv1.GroupMembers, matches func(node string) bool) bool {
-	matchCount := 0
+// LacksMajority reports whether the voters of record for which mayRun is true are fewer than half of them.
+// Unless areIDsUnique is set, they must be so together with the original of one other voter, whose answer may be a clone's.
+// If none may run, that original is alone, and package recovery covers a sole voter.
+func LacksMajority(record *meridianv1.GroupMembers, mayRun func(node string) bool, areIDsUnique bool) bool {
+	runningCount := 0
 	for _, node := range record.GetNodes() {
-		if matches(node) {
-			matchCount++
+		if mayRun(node) {
+			runningCount++
 		}
 	}
-	return 2*matchCount < len(record.GetNodes())
+	if runningCount > 0 && !areIDsUnique { // Guard COUNT_CLONE
+		runningCount++
+	}
+	return 2*runningCount < len(record.GetNodes())
 }

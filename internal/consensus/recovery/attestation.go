@@ -34,9 +34,14 @@ func (m *Machine) IsAttested(node string, now clock.Instant) bool {
 
 // IsStoreVerified reports whether this member's store shows that no other machine runs under its name.
 func (m *Machine) IsStoreVerified(local Local, now clock.Instant) bool {
+	return !local.IsStoreForeign || m.IsOnlyProcess(local, now)
+}
+
+// IsOnlyProcess reports whether no other process runs under this member's name, whatever its hardware ID shows.
+func (m *Machine) IsOnlyProcess(local Local, now clock.Instant) bool {
 	// A store that init has just created is the node's first if the group is new, or its leader knows of no other.
 	isFounder := local.Last.Index == FoundingIndex && (m.reportedCommitted.Position.Index <= FoundingIndex || m.leaderTerm != 0 && !m.hasPredecessor)
-	return !local.IsStoreForeign || isFounder || m.IsAttested(m.options.Node, now)
+	return isFounder || m.IsAttested(m.options.Node, now)
 }
 
 // getJoinID identifies the member's last JoinRequest that the group has committed.

@@ -64,6 +64,10 @@ func (l Local) getStoreID() uint64 {
 // isOnLatestMachine reports whether nothing shows that this member's node has moved to another machine. A store
 // that merely lacks a rejoin on the same machine, as after a power failure during that rejoin, shows no move.
 func (m *Machine) isOnLatestMachine(local Local, now clock.Instant) bool {
+	// The original of one clone is a majority only if it is the sole voter.
+	if local.MayBeClone && m.IsSoleVoter(m.getNewestMembership(local)) && !m.IsAttested(m.options.Node, now) { // Guard SOLE_CLONE
+		return false
+	}
 	return m.IsStoreVerified(local, now) ||
 		!local.HasOtherMachine && m.getNewestMembership(local).hasJoinedOn(m.options.Node, local.MachineIDs)
 }

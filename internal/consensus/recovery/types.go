@@ -83,6 +83,8 @@ type Local struct {
 	IsStoreForeign bool
 	// HasOtherMachine is set if a foreign store is not merely new or outdated: its node may have run on another machine.
 	HasOtherMachine bool
+	// MayBeClone is set if only a hardware ID shows that the store is from this machine, and that ID may not be unique.
+	MayBeClone bool
 	// MachineIDs identify the member's machine.
 	MachineIDs []uint64
 	// Record is zero unless the other tier has recently vouched for it.

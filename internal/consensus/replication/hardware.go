@@ -15,6 +15,8 @@ type hardwareState struct {
 	isStoreForeign, isSaving bool
 	// hasOtherMachine is recovery.Local.HasOtherMachine. Without it, a foreign store also records ownIDs.
 	hasOtherMachine bool
+	// isMatchedOnlyByID is set from a start without a marker on a machine with a stored ID, until the activation.
+	isMatchedOnlyByID bool
 }
 
 // getExpectedIDs returns what the store must record.
@@ -44,6 +46,7 @@ func (m *Member) loadHardwareIDs(hasReachedMarker bool) (err error) {
 	sharesID := slices.ContainsFunc(h.ownIDs, func(id string) bool { return slices.Contains(h.storedIDs, id) })
 	h.isStoreForeign = !sharesID && !hasReachedMarker || slices.Contains(h.storedIDs, foreignStoreID) // Guard UNKNOWN_MACHINE
 	h.hasOtherMachine = h.isStoreForeign && len(h.storedIDs) > 0 && !sharesID
+	h.isMatchedOnlyByID = sharesID && !hasReachedMarker
 	if !h.isStoreForeign || h.isSaved() {
 		return nil
 	}
@@ -53,16 +56,28 @@ func (m *Member) loadHardwareIDs(hasReachedMarker bool) (err error) {
 }
 
 // IsStoreForeign reports whether an earlier process of this node may still run on another machine, and matter there.
-func (m *Member) IsStoreForeign() bool { return m.hardware.isStoreForeign }
+func (m *Member) IsStoreForeign() bool {
+	return m.hardware.isStoreForeign || m.marker.value.MayHaveClone
+}
+
+// suspectClone precedes each recovery without a valid marker. It may supersede a process on a machine with the same
+// hardware ID, which no store would show. That matters only for a member whose superseded process can still act.
+func (m *Member) suspectClone() {
+	m.marker.value.MayHaveClone = m.options.IsPredecessorEffective != nil && !m.environment.Config().TrustsHardwareIDs()
+}
+
+// isPredecessorEffective reports whether a process that this active member may have superseded can still act.
+func (m *Member) isPredecessorEffective(now clock.Instant) bool {
+	local := m.describeLocal()
+	return m.options.IsPredecessorEffective != nil && !m.recovery.IsOnlyProcess(local, now) &&
+		(!m.recovery.HasAppliedVoteFloor(local) || m.options.IsPredecessorEffective())
+}
 
 // refreshHardwareIDs adopts the store after a recovery, which has superseded the member on any other machine.
 func (m *Member) refreshHardwareIDs(now clock.Instant) {
 	h := &m.hardware
-	if h.isStoreForeign && m.recovery.IsActive() {
-		local := m.describeLocal()
-		h.isStoreForeign = m.options.IsPredecessorEffective != nil && !m.recovery.IsStoreVerified(local, now) &&
-			(!m.recovery.HasAppliedVoteFloor(local) || m.options.IsPredecessorEffective())
-		h.hasOtherMachine = h.hasOtherMachine && h.isStoreForeign
+	if m.IsStoreForeign() && m.recovery.IsActive() && !m.isPredecessorEffective(now) {
+		h.isStoreForeign, h.hasOtherMachine, m.marker.value.MayHaveClone = false, false, false
 	}
 	if ids := h.getExpectedIDs(); !h.isSaving && !h.isSaved() {
 		h.isSaving = true

@@ -59,7 +59,7 @@ func (m *Member) loadMachineIDs() {
 // getMachineIDs returns the IDs of this machine, the preferred one first. The result must not be modified.
 func (m *Member) getMachineIDs() []uint64 { return m.marker.value.MachineIds }
 
-// GetUniqueMachineID returns the preferred ID of this machine, or 0 if another machine may have the same one.
+// GetUniqueMachineID returns the preferred ID of this machine, or 0 if it has none.
 func (m *Member) GetUniqueMachineID() uint64 {
 	if id := m.getMachineIDs()[0]; id != machines.Unidentified {
 		return id
@@ -70,11 +70,8 @@ func (m *Member) GetUniqueMachineID() uint64 {
 func (m *Member) refreshMachineIDs() {
 	state := &m.machines
 	ids := state.hardwareIDs
-	if len(ids) == 0 || !m.environment.Config().TrustsHardwareIDs() {
-		ids = append([]uint64{machines.Unidentified}, ids...)
-	}
-	if previous := m.getMachineIDs(); len(previous) > 0 && previous[0] != ids[0] && state.inheritedIDs == nil {
-		state.inheritedIDs = previous // The configuration was reloaded.
+	if len(ids) == 0 {
+		ids = []uint64{machines.Unidentified}
 	}
 	if m.Leader() != "" && m.getNamedMachine(m.environment.Node().Name) == ids[0] {
 		state.inheritedIDs = nil

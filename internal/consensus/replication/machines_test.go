@@ -153,12 +153,13 @@ func TestRestartWithAnotherHardwareIDIsNoMove(t *testing.T) {
 	require.Equal(t, []uint64{machines.HashHardwareID("other")}, followers[0].member.getMachineIDs())
 }
 
-func TestDistrustedHardwareIDIsNotRecorded(t *testing.T) {
+// A different ID shows a different machine, whether or not IDs are unique.
+func TestDistrustedHardwareIDIsRecorded(t *testing.T) {
 	g, leader, followers := startGroup(t)
 	leader.nameMachines(buildRecord())
 	g.config.RecoverByMachines = new(false)
 	g.runFor(time.Second)
-	require.EqualValues(t, machines.Unidentified, leader.findRequest(followers[0]).GetId())
+	require.Equal(t, machines.HashHardwareID("memory"), leader.findRequest(followers[0]).GetId())
 }
 
 func TestStoreOfAnotherMachineStaysUnverifiedOnTheNamedOne(t *testing.T) {

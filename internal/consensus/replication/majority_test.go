@@ -129,6 +129,7 @@ func TestPausedLeaderOfAnAbandonedTimelineGainsNoFollower(t *testing.T) {
 
 func TestMembersAbandonAMembershipThatOnlyARemovedNodeHas(t *testing.T) {
 	g, leader, followers := startGroup(t)
+	g.config.RecoverByMachines = new(true) // The newer membership has a sole voter, which would otherwise need an attestation.
 	images := g.copyDisks()
 	for _, node := range followers {
 		leader.executeRequest(newRemoval(node))

@@ -97,6 +97,9 @@ func (o Options) buildStoreOptions() storage.Options {
 }
 
 func (m *Member) startRecovery(marker recovery.Marker) {
+	if marker.Incarnation == 0 {
+		m.suspectClone() // Guard VOTER_CLONE
+	}
 	m.recovery = recovery.New(recovery.Options{
 		Node: m.environment.Node().Name, Random: m.environment.Random(), Marker: marker, ListConfiguredNodes: m.listConfiguredNodes,
 		ElectionTimeout: m.options.ElectionTimeout, QueryInterval: m.node.HeartbeatInterval(),

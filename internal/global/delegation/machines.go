@@ -28,13 +28,13 @@ func lacksMachineQuorum(group *meridianv1.Group, registration *peerpb.LogRegistr
 // PlanMachineErasure returns the command that lets a new history register on other machines than the recorded ones,
 // or nil. Those of a majority must be barred or attested. The erasure is logged while the attestation lasts, so
 // machines that start again later find no record that would vouch for them.
-func (s *State) PlanMachineErasure(registration *peerpb.LogRegistration, isAttested func(node string) bool) *Command {
+func (s *State) PlanMachineErasure(registration *peerpb.LogRegistration, isAttested func(node string) bool, areIDsUnique bool) *Command {
 	group := directory.FindGroup(s.Directory, registration.Group)
 	record := group.GetMembers()
 	mayRun := func(node string) bool { return slices.Contains(registration.UnfencedNodes, node) && !isAttested(node) }
 	if len(registration.UnfencedNodes) == 0 || len(record.GetMachines()) == 0 || s.IsFrozen() ||
 		registration.LogId != group.LogId || registration.MembersIndex != record.Index ||
-		!machines.IsMinority(record, mayRun) { // Guard ERASE_ATTESTED.
+		!machines.LacksMajority(record, mayRun, areIDsUnique) { // Guard ERASE_ATTESTED.
 		return nil
 	}
 	attested := &meridianv1.Group{Name: group.Name, Members: &meridianv1.GroupMembers{Index: record.Index}}

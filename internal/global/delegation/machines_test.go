@@ -58,7 +58,7 @@ func TestAttestationErasesMachinesOnlyForAMajority(t *testing.T) {
 	registration := f.newHistoryRegistration("a")
 	registration.UnfencedNodes = recordedNodes
 	planErasure := func(attested ...string) *Command {
-		return f.state.PlanMachineErasure(registration, func(node string) bool { return slices.Contains(attested, node) })
+		return f.state.PlanMachineErasure(registration, func(node string) bool { return slices.Contains(attested, node) }, true)
 	}
 	require.Nil(t, planErasure("a1"))
 	require.Nil(t, f.commitAction(planErasure("a1", "a2").Action))

@@ -63,7 +63,7 @@ func (b *builder) checkMembers(consensus Consensus, role string) {
 				"stop it, and delete the store of that "+role+"; a group must also be removed and added again")
 		case member.IsVoting() && len(member.UnverifiedNodes) > 0:
 			b.addWarning(SeverityWarning, "predecessor_may_run", member.Node,
-				fmt.Sprintf("%s %s has a new disk or machine, so it confirms no lease's expiry while its earlier process may run", role, member.Node), b.adviseAttestation())
+				fmt.Sprintf("%s %s has rebooted, or has a new disk or machine, so it confirms no lease's expiry while its earlier process may run", role, member.Node), b.adviseAttestation())
 		case consensus.isCutFromLeader(member):
 			b.addWarning(SeverityWarning, "node_not_voting", member.Node, fmt.Sprintf("%s %s receives nothing from its leader %s", role, member.Node, consensus.Leader),
 				"check the network between them before stopping another member")

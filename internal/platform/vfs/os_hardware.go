@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -62,6 +63,17 @@ func formatMachineID(id string) []string {
 	return []string{"machine=" + url.QueryEscape(id)}
 }
 
+// placeholderAddressPrefixes start the defaults of hypervisors and of unprogrammed adapters, and common examples.
+var placeholderAddressPrefixes = []string{
+	"00:00:00:", "02:00:00:00:00:", "ff:ff:ff:", "52:54:00:12:34:", "88:88:88:88:87:88", "00:a0:c9:00:00:",
+	"00:01:02:03:04:", "00:11:22:33:44:", "12:34:56:78:", "aa:bb:cc:dd:ee:", "de:ad:be:ef:",
+}
+
+func isPlaceholderAddress(address string) bool {
+	return address == "" ||
+		slices.ContainsFunc(placeholderAddressPrefixes, func(prefix string) bool { return strings.HasPrefix(address, prefix) })
+}
+
 func listHardwareIDs(root fs.FS) (addresses []string) {
 	const permanentAddressType = "0" // NET_ADDR_PERM in Linux's netdevice.h.
 	devices, _ := fs.Glob(root, "sys/class/net/*/device")
@@ -70,7 +82,10 @@ func listHardwareIDs(root fs.FS) (addresses []string) {
 			data, _ := fs.ReadFile(root, path.Join(path.Dir(device), name))
 			return strings.TrimSpace(string(data))
 		}
-		if address := readAttribute("address"); address != "" && readAttribute("addr_assign_type") == permanentAddressType {
+		// The USB interface of a management controller has one address on all boards of some vendors, and an adapter can move.
+		bus, _ := fs.ReadLink(root, path.Join(device, "subsystem"))
+		address := readAttribute("address")
+		if readAttribute("addr_assign_type") == permanentAddressType && path.Base(bus) != "usb" && !isPlaceholderAddress(address) {
 			addresses = append(addresses, address)
 		}
 	}

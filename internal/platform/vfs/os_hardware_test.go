@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -18,6 +19,23 @@ func TestHardwareIDsArePermanentAddressesOfPhysicalInterfaces(t *testing.T) {
 	require.Equal(t, []string{"address-of-eth0"}, listHardwareIDs(root))
 	delete(root, "sys/class/net/eth0/device") // A container's interface is virtual.
 	require.Empty(t, listHardwareIDs(root))
+}
+
+func TestHardwareIDsOmitUSBInterfacesAndPlaceholders(t *testing.T) {
+	root := fstest.MapFS{}
+	for name, attributes := range map[string]struct{ bus, address string }{
+		"enxbe3af2b6059f": {"usb", "be:3a:f2:b6:05:9f"},
+		"eth0":            {"pci", "3c:ec:ef:10:00:01"},
+		"eth1":            {"virtio", "52:54:00:12:34:56"},
+		"eth2":            {"pci", "00:00:00:00:00:00"},
+		"eth3":            {"virtio", "52:54:00:9d:41:07"},
+	} {
+		directory := "sys/class/net/" + name
+		root[directory+"/device/subsystem"] = &fstest.MapFile{Mode: fs.ModeSymlink, Data: []byte("../../../../bus/" + attributes.bus)}
+		root[directory+"/address"] = &fstest.MapFile{Data: []byte(attributes.address + "\n")}
+		root[directory+"/addr_assign_type"] = &fstest.MapFile{Data: []byte("0\n")}
+	}
+	require.Equal(t, []string{"3c:ec:ef:10:00:01", "52:54:00:9d:41:07"}, listHardwareIDs(root))
 }
 
 func TestPodHasOnlyTheHardwareIDThatItsPlatformSupplies(t *testing.T) {

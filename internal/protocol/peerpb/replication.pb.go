@@ -1125,7 +1125,9 @@ type Marker struct {
 	// The highest Directory.token_limit that a replica has applied on this machine. It outlives the store and the expiry.
 	TokenLimit int64 `protobuf:"varint,123,opt,name=token_limit,json=tokenLimit,proto3" json:"token_limit,omitempty"`
 	// The IDs under which the last process ran. They identify this machine even if its configuration has changed.
-	MachineIds    []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
+	MachineIds []uint64 `protobuf:"fixed64,60,rep,packed,name=machine_ids,json=machineIds,proto3" json:"machine_ids,omitempty"`
+	// Set while a superseded process of this voter may act on another machine with the same hardware ID.
+	MayHaveClone  bool `protobuf:"varint,61,opt,name=may_have_clone,json=mayHaveClone,proto3" json:"may_have_clone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1270,6 +1272,13 @@ func (x *Marker) GetMachineIds() []uint64 {
 		return x.MachineIds
 	}
 	return nil
+}
+
+func (x *Marker) GetMayHaveClone() bool {
+	if x != nil {
+		return x.MayHaveClone
+	}
+	return false
 }
 
 type CommittedEntry struct {
@@ -1854,7 +1863,7 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\ajoin_id\x18z \x01(\x04R\x06joinId\x12\x1f\n" +
 	"\vmachine_ids\x18< \x03(\x06R\n" +
 	"machineIds\x12\x19\n" +
-	"\bstore_id\x18= \x01(\x04R\astoreIdJ\x04\b\v\x10\f\"\xbb\x04\n" +
+	"\bstore_id\x18= \x01(\x04R\astoreIdJ\x04\b\v\x10\f\"\xe1\x04\n" +
 	"\x06Marker\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -1878,7 +1887,8 @@ const file_internal_protocol_peerpb_replication_proto_rawDesc = "" +
 	"\vtoken_limit\x18{ \x01(\x03R\n" +
 	"tokenLimit\x12\x1f\n" +
 	"\vmachine_ids\x18< \x03(\x06R\n" +
-	"machineIds\"[\n" +
+	"machineIds\x12$\n" +
+	"\x0emay_have_clone\x18= \x01(\bR\fmayHaveClone\"[\n" +
 	"\x0eCommittedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +

@@ -402,6 +402,7 @@ func (m *Marker) CloneVT() *Marker {
 	r.ExpiresAt = m.ExpiresAt
 	r.CaughtUp = m.CaughtUp.CloneVT()
 	r.TokenLimit = m.TokenLimit
+	r.MayHaveClone = m.MayHaveClone
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1272,6 +1273,9 @@ func (this *Marker) EqualVT(that *Marker) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MayHaveClone != that.MayHaveClone {
+		return false
 	}
 	if this.WrittenTerm != that.WrittenTerm {
 		return false
@@ -2571,6 +2575,18 @@ func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.MayHaveClone {
+		i--
+		if m.MayHaveClone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.MachineIds) > 0 {
 		for iNdEx := len(m.MachineIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3535,6 +3551,9 @@ func (m *Marker) SizeVT() (n int) {
 	}
 	if len(m.MachineIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MachineIds)*8)) + len(m.MachineIds)*8
+	}
+	if m.MayHaveClone {
+		n += 3
 	}
 	if m.WrittenTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenTerm))
@@ -6303,6 +6322,26 @@ func (m *Marker) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveClone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveClone = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrittenTerm", wireType)
@@ -9964,6 +10003,26 @@ func (m *Marker) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MachineIds", wireType)
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveClone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveClone = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WrittenTerm", wireType)

@@ -1,0 +1,186 @@
+package simulation
+
+// In these scenarios, a second machine has the hardware ID of one that still runs. The settings are the default ones.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/platform/vfs"
+)
+
+// MachinesWithOneHardwareID is one of KnownIssues.
+var MachinesWithOneHardwareID = Scenario{"machines-with-one-hardware-id", runMachinesWithOneHardwareID}
+
+func init() {
+	KnownIssues = append(KnownIssues, MachinesWithOneHardwareID)
+	LongDirected = append(LongDirected, []Scenario{
+		{"clone-with-one-hardware-id", func(s *simulation) { s.runClone("pinned", 3) }},
+		{"clone-under-any-peer", func(s *simulation) { s.runClone("any-peer", 3) }},
+		{"clone-of-sole-replica", func(s *simulation) { s.runClone("pinned", 1) }},
+		{"clone-of-acceptor", runCloneOfAcceptor},
+		{"clone-of-witness", func(s *simulation) { s.runCloneOfWitness(false) }},
+		{"original-after-clone-of-witness", func(s *simulation) { s.runCloneOfWitness(true) }},
+		{"clone-beside-rebuilt-replica", runCloneBesideRebuiltReplica},
+		{"attested-reboot-of-sole-replica", runAttestedRebootOfSoleReplica},
+		{"attested-power-failure", runAttestedPowerFailure},
+	}...)
+}
+
+// startCloneScript starts three regions and two witnesses, so that two regions have no global majority.
+func (s *simulation) startCloneScript(policy string, groupSizes ...int) {
+	s.configureScript(groupSizes...)
+	s.policies, s.witnessCount, s.needsWallClocks, s.hasUniqueIDs = []string{policy}, 2, true, false
+	s.startScript()
+}
+
+// isolateMajority cuts off a majority of g, with its leader, together with others. It returns that side.
+func (s *simulation) isolateMajority(g *group, others nodeSet) nodeSet {
+	servingSide := newNodeSet(g.nodes[:len(g.nodes)/2+1]...).with(others)
+	s.isolateNodes(servingSide)
+	return servingSide
+}
+
+// holdLockWithLeaderInMajority returns a grant in region a, after it has made the leader of g part of isolateMajority.
+func (s *simulation) holdLockWithLeaderInMajority(g *group) *grant {
+	s.transferLeadership(g, g.nodes[len(g.nodes)/2])
+	s.runFor(time.Second)
+	return s.holdLock("a", scriptDuration)
+}
+
+// startClone starts a copy of the disk of original, on a machine with the same hardware ID. servingSide still reaches original.
+func (s *simulation) startClone(original *node, servingSide nodeSet) *node {
+	clone := s.startSecondMachine(original, original.disk.Clone())
+	clone.predecessorPeers = servingSide
+	return clone
+}
+
+// expectNoGrantInRegionC expects that held stays the only grant for longer than a recovery takes.
+func (s *simulation) expectNoGrantInRegionC(held *grant) {
+	waiter := s.addWaiter("c")
+	s.runFor(8 * scriptDuration)
+	s.requireHeld(held)
+	s.expectWaiting(waiter)
+}
+
+// runClone starts a clone of a0, while a majority of group a serves behind a partition with region b.
+//
+// Expected: the holder keeps the lock, and the clone's side grants nothing.
+func (s *simulation) runClone(policy string, replicaCount int) {
+	s.startCloneScript(policy, replicaCount, 1, 1)
+	g := s.groups[0]
+	held := s.holdLockWithLeaderInMajority(g)
+	s.startClone(g.nodes[0], s.isolateMajority(g, s.selectRegion("b").with(newNodeSet(s.listGateways("a")...))))
+	s.expectNoGrantInRegionC(held)
+}
+
+// runCloneOfAcceptor starts a clone of b0, while the owner renews its lease with b0 and b1 behind a partition.
+//
+// Expected: the clone and b2 confirm no expiry, so the holder keeps the lock.
+func runCloneOfAcceptor(s *simulation) {
+	s.startCloneScript("any-peer", 1, 3, 1)
+	g := s.groups[1]
+	held := s.holdLockWithLeaderInMajority(g)
+	s.startClone(g.nodes[0], s.isolateMajority(g, s.selectRegion("a")))
+	s.expectNoGrantInRegionC(held)
+}
+
+// runCloneOfWitness cuts off the owner with both witnesses, and starts a clone of one on the other side. If isReversed,
+// the clone first joins the voters and is cut off instead, and its original then returns with its marker.
+//
+// Expected: the witness on the other side confirms no expiry, also after a restart, so the holder keeps the lock.
+func (s *simulation) runCloneOfWitness(isReversed bool) {
+	s.configureScript(3, 3, 3)
+	s.policies, s.witnessCount, s.hasSeparateVoters, s.votersPerRegion = []string{"majority"}, 2, false, 3
+	s.startScript()
+	held, original := s.holdLock("a", scriptDuration), s.listRegionNodes(witnessRegion)[0]
+	ownerSide := s.selectRegion("a").with(s.selectRegion(witnessRegion))
+	confirming := original
+	if isReversed {
+		cuts := s.isolateNodes(newNodeSet(original))
+		clone := s.startClone(original, 0)
+		s.runFor(3 * scriptDuration)
+		ownerSide = ownerSide.without(newNodeSet(original)).with(newNodeSet(clone))
+		clone.predecessorPeers = ^ownerSide
+		s.isolateNodes(ownerSide)
+		s.removeRules(cuts...)
+	} else {
+		s.isolateNodes(ownerSide)
+		confirming = s.startClone(original, ownerSide)
+	}
+	s.waitForCondition("the witness votes", func() bool { return s.global.isVoting(confirming) })
+	s.runFor(scriptDuration)
+	confirming.kill(s.now)
+	s.expectNoGrantInRegionC(held)
+}
+
+// runCloneBesideRebuiltReplica cuts off a0 and a1, which serve. A clone of a0 and an empty machine for a1 start on the
+// other side, so every name answers there.
+//
+// Expected: the holder keeps the lock, and the clone's side grants nothing.
+func runCloneBesideRebuiltReplica(s *simulation) {
+	s.startCloneScript("pinned", 3, 1, 1)
+	g := s.groups[0]
+	held := s.holdLockWithLeaderInMajority(g)
+	servingSide := s.isolateMajority(g, newNodeSet(s.listGateways("a")...))
+	s.startClone(g.nodes[0], servingSide)
+	s.replaceMachine(g.nodes[1], vfs.NewMemory()).predecessorPeers = servingSide
+	s.expectNoGrantInRegionC(held)
+}
+
+// runAttestedRebootOfSoleReplica restarts the only replica of a group after its marker has expired, and then reboots it.
+//
+// Expected: only the reboot needs an attestation, which status asks for.
+func runAttestedRebootOfSoleReplica(s *simulation) {
+	s.startCloneScript("pinned", 1, 1, 1)
+	replica := s.groups[0].nodes[0]
+	replica.kill(s.now + 2*scriptDuration)
+	s.releaseLock(s.holdLock("a", scriptDuration))
+	s.rebootNodes(replica)
+	waiter := s.addWaiter("a")
+	s.runFor(4 * scriptDuration)
+	s.expectWaiting(waiter)
+	s.attestAwaitedNodes()
+	s.waitForGrant(waiter)
+}
+
+// runAttestedPowerFailure reboots two replicas, while the third stays down.
+//
+// Expected: the pinned namespace grants after one attestation, and the return of the third replica costs no lock.
+func runAttestedPowerFailure(s *simulation) {
+	s.startCloneScript("pinned", 3, 1, 1)
+	g := s.groups[0]
+	g.nodes[0].cutPower(time.Hour)
+	s.rebootNodes(g.nodes[1:]...)
+	waiter := s.addWaiter("a")
+	s.runFor(4 * scriptDuration)
+	s.expectWaiting(waiter)
+	s.attestStopped(g.nodes[0])
+	s.requireReturnKeepsLock(s.waitForGrant(waiter))
+}
+
+// runMachinesWithOneHardwareID starts clones of two of three replicas, while their originals serve behind a partition.
+//
+// Expected: the clones do not grant the lock while the originals' holder has it.
+func runMachinesWithOneHardwareID(s *simulation) {
+	s.startCloneScript("pinned", 3, 1, 1)
+	g := s.groups[0]
+	held := s.holdLockWithLeaderInMajority(g)
+	servingSide := s.isolateMajority(g, newNodeSet(s.listGateways("a")...))
+	for _, original := range slices.Clone(g.nodes[:2]) {
+		s.startClone(original, servingSide)
+	}
+	s.expectKnownOverlap(held, 6*scriptDuration)
+}
+
+// expectKnownOverlap reports a grant in region b within duration as the known issue. That grant must still have a
+// higher token than held, so that a fence rejects the earlier holder.
+func (s *simulation) expectKnownOverlap(held *grant, duration time.Duration) {
+	delete(s.namespaces, scriptNamespace) // The general checks would report the known issue as an unexpected violation.
+	waiter := s.addWaiter("b")
+	s.runFor(duration)
+	if s.requireHeld(held); waiter.grant != nil {
+		s.expectCondition(waiter.grant.token > held.token, "%s has a higher token than %s", waiter.grant, held)
+		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
+	}
+}
