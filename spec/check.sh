@@ -7,6 +7,7 @@ set -euo pipefail
 export delegation_parameters='R DURATION MAX_INDEX MOVES TERMS REINSTATES'
 export acceptors_parameters='SECOND_SIZE FAULTS CHANGE'
 export restore_parameters='DIRECTORIES'
+export logs_parameters='RESTARTS'
 export recovery_parameters='FAULTS ELECTIONS ENTRIES MOVES'
 export revocation_parameters='TTL'
 export history_parameters='FOUNDERS FAULTS HISTORIES CHANGES'
@@ -249,6 +250,11 @@ restore KEEP_RUNNING     4
 restore FROZEN_UNRESPONSIVE    4
 restore BARRIER_UNREGISTERED 4
 restore BARRIER_EVERY_GROUP  4
+logs 0                        3
+logs REGISTERED_BEFORE_FINISH 3
+logs NO_RETURN_AFTER_REPORT   3
+logs REGISTER_AFTER_ROUND     3
+logs UNLISTED_REPORTS_LAST    3
 delegation 0                    2 2 4 0 0 1
 delegation 0                    1 1 4 0 0 1
 delegation 0                    2 1 4 1 0 0

@@ -63,7 +63,7 @@ func (f *Follower) AcceptConfirmation(voter string, confirmation *peerpb.Directo
 	if changed {
 		candidate = cmp.Or(confirmation.Directory, ApplyDelta(f.current, confirmation.DirectoryDelta))
 	}
-	if confirmation.Challenge == nil || changed && candidate == nil {
+	if confirmation.Challenge == nil || changed && (candidate == nil || f.prefersEstablishedLog(f.current, candidate)) {
 		return false
 	}
 	endorsedAt := f.getEndorsedAt(candidate, position, sentAt)

@@ -99,3 +99,11 @@ func (f *Follower) ListsConfiguredMajority(candidate *meridianv1.Directory) bool
 func (f *Follower) isBetterFirstDirectory(candidate *meridianv1.Directory) bool {
 	return f.confirmation.confirmedAt == 0 && !f.ListsConfiguredMajority(f.current) && f.ListsConfiguredMajority(candidate)
 }
+
+// prefersEstablishedLog reports whether a gateway routes by established, even if its own file confirms rival. That file
+// may be outdated, so a log that omits a voter of established counts only once every group has reported to it.
+func (f *Follower) prefersEstablishedLog(established, rival *meridianv1.Directory) bool {
+	isOmitted := func(voter *meridianv1.Voter) bool { return FindVoter(rival, voter.Node) == nil }
+	return f.isGateway && established.GetRecovery() == nil && len(ListAwaitedGroups(rival.GetRecovery())) > 0 && // Guard GATEWAY_KEEPS_LOG.
+		!Includes(rival, GetPosition(established)) && slices.ContainsFunc(established.GetVoters(), isOmitted)
+}

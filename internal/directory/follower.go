@@ -27,6 +27,8 @@ type Follower struct {
 	remote       sourceRotation
 	confirmation confirmationState
 	endorsement  endorsementState
+	// isGateway is false for a replica, which must follow a new log in order to report to it.
+	isGateway bool
 	// nextBroadcastAt is 0 before the first tick.
 	nextBroadcastAt clock.Instant
 	nextRepairAt    clock.Instant
@@ -49,6 +51,13 @@ func NewFollower(environment actor.Environment) *Follower {
 	}
 }
 
+// NewGatewayFollower is NewFollower for a gateway.
+func NewGatewayFollower(environment actor.Environment) *Follower {
+	follower := NewFollower(environment)
+	follower.isGateway = true
+	return follower
+}
+
 // Current returns the newest accepted directory, or nil before the first.
 func (f *Follower) Current() *meridianv1.Directory { return f.current }
 
@@ -58,6 +67,10 @@ func (f *Follower) Accept(directory *meridianv1.Directory) (changed bool) {
 	switch {
 	case Includes(f.current, GetPosition(directory)):
 	case Includes(directory, GetPosition(f.current)), f.isBetterFirstDirectory(directory):
+		f.setCurrent(directory)
+		return true
+	case f.prefersEstablishedLog(directory, f.current):
+		f.confirmation.confirmedAt = 0
 		f.setCurrent(directory)
 		return true
 	default:

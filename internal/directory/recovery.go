@@ -69,6 +69,17 @@ func ListAwaitedGroups(recovery *meridianv1.Recovery) []*meridianv1.RecoveryGrou
 	return slices.DeleteFunc(slices.Clone(recovery.GetGroups()), (*meridianv1.RecoveryGroup).GetReported)
 }
 
+// ListUnregisteredGroups returns the names of the groups that have reported to the recovery of current, and must still register.
+// Reports arrive at different times, so only the registrations show that all groups were in this log at one instant.
+func ListUnregisteredGroups(current *meridianv1.Directory) (names []string) {
+	for _, group := range current.GetGroups() {
+		if group.LogId == 0 && !group.Destroyed && FindRecoveryGroup(current.Recovery, group.Name).GetReported() {
+			names = append(names, group.Name)
+		}
+	}
+	return names
+}
+
 // DescribeRecovery tells a client or an operator what recovery waits for.
 func DescribeRecovery(recovery *meridianv1.Recovery) string {
 	const cause = "the cluster is starting or recovering, and waits "

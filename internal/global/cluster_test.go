@@ -86,7 +86,7 @@ func (n *testNode) routeEnvelope(envelope *peerpb.Envelope) {
 	if n.Node().Voter {
 		envelope.FromRole = meridianv1.Role_ROLE_VOTER
 	} else if directory.IsLogScoped(envelope) {
-		envelope.GlobalLogId = n.follower.Current().GetLogId()
+		envelope.GlobalLogId = cmp.Or(envelope.GlobalLogId, n.follower.Current().GetLogId())
 	}
 	recipient, arrivesAt := n.cluster.nodes[envelope.To], n.Now().Add(wanDelay)
 	if recipient.Node().Region == n.Node().Region {
@@ -213,18 +213,34 @@ func startCluster(t *testing.T) *testCluster {
 	return c
 }
 
-// reportRecovery sends the report of each group that the leader awaits.
-func (c *testCluster) reportRecovery() (isRecovering bool) {
+// sendRecoveryReports sends the report of each group that the leader awaits.
+func (c *testCluster) sendRecoveryReports() (isFrozen bool) {
 	leader := c.findLeader()
-	if leader == nil {
-		return true
-	}
 	recovery := leader.voter.Directory().GetRecovery()
 	for _, group := range slices.DeleteFunc(directory.ListAwaitedGroups(recovery), directory.IsPlaceholderGroup) {
 		report := &peerpb.RecoveryReport{Recovery: recovery, Group: group, BarredNodes: c.config.ListReplicas(group.Name), Challenge: leader.voter.leader.getReportChallenge()}
 		c.nodes[group.Name].Send(&peerpb.Envelope{To: leader.name, Body: &peerpb.Envelope_RecoveryReport{RecoveryReport: report}})
 	}
-	return recovery != nil
+	return leader.voter.promises.State().IsFrozen()
+}
+
+// reportRecovery sends each report and registration that the leader awaits.
+func (c *testCluster) reportRecovery() (isRecovering bool) {
+	leader := c.findLeader()
+	if leader == nil {
+		return true
+	}
+	c.sendRecoveryReports()
+	for _, group := range directory.ListUnregisteredGroups(leader.voter.Directory()) {
+		c.sendRegistration(group, 7, minGroupFormatVersions[directory.LatestVersion])
+	}
+	return leader.voter.Directory().GetRecovery() != nil
+}
+
+func (c *testCluster) sendRegistration(group string, logID uint64, formatVersion uint32) {
+	leader := c.findLeader()
+	registration := &peerpb.LogRegistration{Group: group, LogId: logID, FormatVersion: formatVersion}
+	c.nodes[group].Send(&peerpb.Envelope{To: leader.name, GlobalLogId: leader.voter.Directory().LogId, Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration}})
 }
 
 func (c *testCluster) setConfig(cfg *config.Config) {

@@ -28,17 +28,17 @@ func TestUpgradeWaitsForEveryVoterAndGroup(t *testing.T) {
 }
 
 func TestLatestFormatRegistersNoOutdatedGroup(t *testing.T) {
-	c := startCluster(t)
+	c := newCluster(t)
+	c.runUntil(time.Minute, func() bool { return c.findLeader() != nil && c.findLeader().voter.Directory().GetLogId() != 0 })
+	c.runUntil(time.Minute, func() bool { return !c.sendRecoveryReports() })
 	getLogIDAfterRegistration := func(formatVersion uint32) uint64 {
-		leader := c.findLeader()
-		registration := &peerpb.LogRegistration{Group: "a", LogId: 7, HistoryId: 7, FormatVersion: formatVersion}
-		c.nodes["a"].Send(&peerpb.Envelope{To: leader.Node().Name, Body: &peerpb.Envelope_LogRegistration{LogRegistration: registration}})
+		c.sendRegistration("a", 7, formatVersion)
 		c.runFor(time.Second)
-		return directory.FindGroup(leader.voter.Directory(), "a").LogId
+		return directory.FindGroup(c.findLeader().voter.Directory(), "a").LogId
 	}
 	require.Zero(t, getLogIDAfterRegistration(0))
-	require.Zero(t, getLogIDAfterRegistration(minGroupFormatVersion-1))
-	require.EqualValues(t, 7, getLogIDAfterRegistration(minGroupFormatVersion))
+	require.Zero(t, getLogIDAfterRegistration(6))
+	require.EqualValues(t, 7, getLogIDAfterRegistration(7))
 }
 
 func (c *testCluster) getVersionAfterReports(groups ...string) uint32 {

@@ -87,7 +87,7 @@ func TestAdminCalls(t *testing.T) {
 	require.Equal(t, created.Index, status.DirectoryIndex)
 	require.Len(t, status.Leases, 10)
 	require.Positive(t, status.Leases[1].RemainingMs)
-	require.EqualValues(t, 4, status.Counters[counterDirectoryChanges], "the bootstrap, two records of the machines, and the creation")
+	require.EqualValues(t, 5, status.Counters[counterDirectoryChanges], "the bootstrap, the registrations, two records of the machines, and the creation")
 }
 
 func TestOnlyTheOwnerCanReleaseOwnership(t *testing.T) {

@@ -36,6 +36,10 @@ func (r *Replica) registerLog(now clock.Instant) {
 		return
 	}
 	r.warnOfMissingRecordedMajority(now)
+	// A first registration shows that the group was still in this log after the round's last report.
+	if group.LogId == 0 && len(directory.ListAwaitedGroups(r.state.View().Recovery)) > 0 { // Guard REGISTER_AFTER_ROUND.
+		return
+	}
 	registration := &peerpb.LogRegistration{
 		Group: r.group, LogId: r.state.LogID(), ReplacedLogId: group.LogId,
 		HistoryId: r.state.HistoryID(), ReplacedHistoryId: group.HistoryId, HistoryAgeMs: r.getHistoryAge(now),

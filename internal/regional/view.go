@@ -20,6 +20,7 @@ type viewState struct {
 	// source is the view that the queued commands lead to, or its directory.
 	source     *meridianv1.Directory
 	reportedAt clock.Instant
+	change     logChange
 }
 
 // applyDirectory logs this group's part of the newest directory. One that does not
@@ -40,8 +41,10 @@ func (r *Replica) applyDirectory() {
 			r.sendRecoveryReport(r.describeContradiction(newest))
 		}
 		return
+	case !r.mayLeaveLog(newest.LogId): // Guard MEMBERS_CONFIRM_LOG.
+		return
 	}
-	view.queued = directory.GetPosition(newest)
+	view.queued, view.change = directory.GetPosition(newest), logChange{}
 	switch {
 	case lockstate.IsViewObsolete(newest, view.source):
 		return
@@ -68,11 +71,14 @@ func (r *Replica) contradictsDirectory(current *meridianv1.Directory) bool {
 	if current.LogId == queued.LogID {
 		return directory.Lacks(current, queued)
 	}
+	awaited := directory.FindRecoveryGroup(current.Recovery, r.group)
+	if queued.Index != 0 && awaited.GetReported() && !group.GetDestroyed() { // Guard NO_RETURN_AFTER_REPORT.
+		return true // The group may have served in another log since that report.
+	}
 	// A group registers in a log only after it has applied that log.
 	hasLeftCurrent := group.GetLogId() == r.state.LogID()
 	// Rolled-back voters await each group. Otherwise it is the group that has returned to an
 	// earlier log, and it may follow current unless that would register it without its tables.
-	awaited := directory.FindRecoveryGroup(current.Recovery, r.group)
 	isRolledBack := (awaited == nil || awaited.Reported) && (!r.member.IsHistoryProven() || group.GetHistoryId() != r.state.HistoryID())
 	hasServedAnotherLog := r.isRegistered() || hasLeftCurrent && !isRolledBack
 	return hasServedAnotherLog && group.GetLogId() != 0 && !group.Destroyed

@@ -22,16 +22,20 @@ type viewTestNode struct {
 	upgradingNode
 	replica *Replica
 	// confirmed is the result of the voter's linearizable reads.
-	confirmed        *meridianv1.Directory
-	confirmingVoter  string
-	lastReport       *peerpb.RecoveryReport
-	reportedMembers  *meridianv1.GroupMembers
-	copyMessageCount int
+	confirmed         *meridianv1.Directory
+	confirmingVoter   string
+	lastReport        *peerpb.RecoveryReport
+	reportedMembers   *meridianv1.GroupMembers
+	copyMessageCount  int
+	registrationCount int
 }
 
 func (n *viewTestNode) Send(envelope *peerpb.Envelope) {
 	if report := envelope.GetRecoveryReport(); report != nil {
 		n.lastReport = report
+	}
+	if envelope.GetLogRegistration() != nil {
+		n.registrationCount++
 	}
 	if isCopyMessage(envelope) {
 		n.copyMessageCount++

@@ -30,6 +30,10 @@ func init() {
 // startSoleVoterScript returns the voters that it has removed and stopped, and the file that every other node has.
 func (s *simulation) startSoleVoterScript() (addedVoters []*node, soleVoterConfig *config.Config) {
 	s.startPinnedScript(1, 1)
+	return s.removeAllVotersButFirst()
+}
+
+func (s *simulation) removeAllVotersButFirst() (addedVoters []*node, soleVoterConfig *config.Config) {
 	addedVoters = s.global.nodes[1:]
 	s.removeMembers(s.global, addedVoters)
 	for _, n := range addedVoters {

@@ -82,7 +82,7 @@ func NewRouter(environment actor.Environment) *Router {
 		now:         environment.Now(),
 		activeAt:    environment.Now(),
 		lastID:      environment.Random().Uint64() >> 1,
-		follower:    directory.NewFollower(environment),
+		follower:    directory.NewGatewayFollower(environment),
 		balancer:    steering.NewBalancer(environment),
 		routes:      map[string]route{},
 		connections: map[protocol.ConnectionID]*Connection{},

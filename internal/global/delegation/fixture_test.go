@@ -166,6 +166,11 @@ func (f *fixture) runFor(duration time.Duration) {
 				f.runAcceptor(id, promises)
 			}
 		}
+		for _, group := range directory.ListUnregisteredGroups(f.state.Directory) {
+			if !f.state.IsFrozen() && !slices.Contains(f.stoppedGroups, group) {
+				f.registerFirstLog(group)
+			}
+		}
 		for _, command := range f.planCommands() {
 			f.commitAction(command.Action)
 		}

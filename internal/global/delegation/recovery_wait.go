@@ -63,7 +63,8 @@ func (t *RecoveryTimer) GetElapsed(now clock.Instant) time.Duration {
 func (p *planner) planRestore(cfg *config.Config) {
 	id := p.state.Directory.Recovery.GetId()
 	p.recoveryTimer.ObserveState(p.state, p.now)
-	if p.GetRecoveryRemainder(p.state, cfg, p.now) == 0 {
+	if p.GetRecoveryRemainder(p.state, cfg, p.now) == 0 &&
+		len(directory.ListUnregisteredGroups(p.state.Directory)) == 0 { // Guard REGISTERED_BEFORE_FINISH.
 		p.addCommand(&Command_FinishRestore{&FinishRestoreCommand{RecoveryId: id}})
 	}
 }
