@@ -129,8 +129,10 @@ func (r *Report) explainRenewingHolder(observed LockObservation) (code, reason s
 	return code, reason
 }
 
-// quoteText also escapes backticks, which mark a command in a reason.
-func quoteText(text string) string { return strings.ReplaceAll(strconv.Quote(text), "`", `\x60`) }
+func quoteText(text string) string { return escapeBackticks(strconv.Quote(text)) }
+
+// escapeBackticks keeps users' text from marking a command in a reason or a warning.
+func escapeBackticks(text string) string { return strings.ReplaceAll(text, "`", `\x60`) }
 
 func formatWaits(chain []Wait) string {
 	clauses := make([]string, len(chain))

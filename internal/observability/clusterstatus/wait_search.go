@@ -79,7 +79,7 @@ func searchWaits(
 }
 
 func (s *waitSearcher) recordLimitation(format string, arguments ...any) {
-	s.result.Limitation = cmp.Or(s.result.Limitation, fmt.Sprintf(format, arguments...))
+	s.result.Limitation = cmp.Or(s.result.Limitation, escapeBackticks(fmt.Sprintf(format, arguments...)))
 }
 
 // readWaiters reads the namespace first, and each other one that has waiters.

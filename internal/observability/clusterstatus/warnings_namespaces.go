@@ -2,6 +2,8 @@ package clusterstatus
 
 import (
 	"fmt"
+	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -55,23 +57,33 @@ func (b *builder) checkNamespace(namespace Namespace) {
 	}
 }
 
+// plainPath matches the paths that need no quotes in a shell.
+var plainPath = regexp.MustCompile(`^[A-Za-z0-9_./-]+$`)
+
 func (b *builder) checkElectionSet(set ElectionSet) {
 	path := set.Namespace + "/" + set.Name
-	action := fmt.Sprintf("find the instances at fault with `meridian election-set show %s`", path)
+	name, argument := path, path
+	if !plainPath.MatchString(path) { // A client chose the name, and an operator may paste the command.
+		name, argument = quoteText(path), "'"+path+"'"
+		if strings.ContainsAny(path, "'`\\") || strings.ContainsFunc(path, func(character rune) bool { return !strconv.IsPrint(character) }) {
+			argument = set.Namespace + "/SET"
+		}
+	}
+	action := fmt.Sprintf("find the instances at fault with `meridian election-set show %s`", argument)
 	if set.Name == protocol.OmittedSetsName {
-		action = fmt.Sprintf("this entry sums the namespace's unlisted sets; check each with `meridian election-set show %s/SET`", set.Namespace)
+		name, action = path, fmt.Sprintf("this entry sums the namespace's unlisted sets; check each with `meridian election-set show %s/SET`", set.Namespace)
 	}
 	if set.LeaderlessCount > 0 {
 		b.addWarning(SeverityWarning, "elections_leaderless", path,
-			fmt.Sprintf("election set %s has no leader for %d of %s", path, set.LeaderlessCount, formatCount(int(set.ElectionCount), "election")), action)
+			fmt.Sprintf("election set %s has no leader for %d of %s", name, set.LeaderlessCount, formatCount(int(set.ElectionCount), "election")), action)
 	}
 	if set.UnresponsiveLeaderCount > 0 {
 		b.addWarning(SeverityWarning, "election_leaders_unresponsive", path,
 			fmt.Sprintf("election set %s has an unresponsive leader in %d of %s; a successor starts once its session expires",
-				path, set.UnresponsiveLeaderCount, formatCount(int(set.ElectionCount), "election")), action)
+				name, set.UnresponsiveLeaderCount, formatCount(int(set.ElectionCount), "election")), action)
 	}
 	if set.FailingMemberCount > 0 {
 		b.addWarning(SeverityWarning, "election_members_failing", path,
-			fmt.Sprintf("election set %s has recent failures in %d of %s", path, set.FailingMemberCount, formatCount(int(set.MemberCount), "instance")), action)
+			fmt.Sprintf("election set %s has recent failures in %d of %s", name, set.FailingMemberCount, formatCount(int(set.MemberCount), "instance")), action)
 	}
 }
