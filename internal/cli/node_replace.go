@@ -35,6 +35,8 @@ type nodeReplacer struct {
 	silentNodes []string
 	// gateway answered the last observation.
 	gateway string
+	// hasRight is set once a gateway has accepted this identity as an administrator.
+	hasRight bool
 }
 
 func newNodeCommand() *cobra.Command {
@@ -125,10 +127,23 @@ func (r *nodeReplacer) planStep(ctx context.Context) (replacement.Step, error) {
 	} else if err != nil {
 		return step, &exitError{exitConflict, err}
 	}
+	if step.Action != replacement.Finish && !r.hasRight {
+		if err := r.checkRight(ctx); err != nil {
+			return step, err
+		}
+	}
 	if step.Action == replacement.AddTable || step.Action == replacement.AnnounceNewNode || step.Action == replacement.StartNewNode {
 		err = r.ensureCertificate(view.File)
 	}
 	return step, err
+}
+
+// checkRight precedes every change, because the first steps edit files and restart nodes without a request that needs the right.
+func (r *nodeReplacer) checkRight(ctx context.Context) error {
+	action := &meridianv1.AdminRequest_AddMember{AddMember: &meridianv1.AddMember{Node: r.NewNode}}
+	_, err := r.Admin(ctx, &meridianv1.AdminRequest{Action: action, RequestTicket: true})
+	r.hasRight = err == nil
+	return err
 }
 
 // observeCluster reads the leaders last, because an unresponsive node delays the topology by seconds.

@@ -28,7 +28,7 @@ func (a *adminAction) buildRequest() *meridianv1.Request {
 func (a *adminAction) handleResponse(response *meridianv1.Response) {
 	ticket, isOK := response.Admin.GetTicket(), response.Status == meridianv1.Status_STATUS_OK
 	switch {
-	case isOK && ticket != 0:
+	case isOK && ticket != 0 && !a.Request.Admin.RequestTicket: // A caller that sets it wants only the ticket.
 		a.startStep(false, ticket)
 	case response.Admin.GetTicketExpired():
 		a.startStep(true, 0)
