@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -48,7 +49,7 @@ were initialized grant nothing until every group has reported to them and all ea
 			if isReplicaOnly {
 				return server.InitializeReplica(cfg, flags.node)
 			}
-			previous, err := restore.describePreviousCluster(command.Context(), cfg, command.Flags().Changed)
+			previous, err := restore.describePreviousCluster(command.Context(), cfg, command.Flags().Changed, command.ErrOrStderr())
 			if err != nil {
 				return err
 			}
@@ -85,7 +86,7 @@ To join a running cluster, start this node without init. To replace a cluster, o
 // describePreviousCluster returns the argument of server.Initialize. devcluster.FirstStartVariable stands for
 // --first-cluster without its checks, so it is accepted only under one cluster name.
 func (f *restoreFlags) describePreviousCluster(
-	ctx context.Context, cfg *config.Config, isFlagSet func(name string) bool,
+	ctx context.Context, cfg *config.Config, isFlagSet func(name string) bool, diagnostics io.Writer,
 ) (*meridianv1.Directory, error) {
 	isFirstStart, hasTokenFloor := os.Getenv(devcluster.FirstStartVariable) != "", isFlagSet("token-floor")
 	switch {
@@ -100,7 +101,7 @@ func (f *restoreFlags) describePreviousCluster(
 	case isFirstStart, f.isFirstCluster:
 		return nil, nil //nolint:nilnil // A nil directory means that there is no predecessor.
 	}
-	previous, err := f.readBackup(ctx, cfg, hasTokenFloor)
+	previous, err := f.readBackup(ctx, cfg, hasTokenFloor, diagnostics)
 	if err != nil {
 		return nil, err
 	}
@@ -113,13 +114,16 @@ Add --token-floor with a value that no earlier token exceeds, or with 0 if there
 }
 
 // readBackup returns an empty directory if there is no backup.
-func (f *restoreFlags) readBackup(ctx context.Context, cfg *config.Config, hasTokenFloor bool) (*meridianv1.Directory, error) {
+func (f *restoreFlags) readBackup(ctx context.Context, cfg *config.Config, hasTokenFloor bool, diagnostics io.Writer) (*meridianv1.Directory, error) {
 	if f.backupPath == "" {
 		return &meridianv1.Directory{}, nil
 	}
 	content, err := backup.ReadContent(f.backupPath, cfg.Cluster)
 	if err != nil {
 		return nil, err
+	}
+	if content.LacksSettings() {
+		printDiagnostic(diagnostics, "the command line of release 0.6.0 wrote this backup, and omitted the maximum TTLs, the history settings and the fast lease's duration; set them again after the restore")
 	}
 	saved, createdAt := content.Directory, content.CreatedAt
 	// During a recovery, the next ranges start at its floor.

@@ -63,6 +63,9 @@ func (d document) verifyChecksum() error {
 
 // Write replaces the file at path with a backup of the directory of cluster, atomically and durably.
 func Write(path, cluster string, directory *meridianv1.Directory, addresses ...*meridianv1.PeerAddress) error {
+	if version := directory.GetVersion(); version > latestVersion { // The encoding would drop its unknown fields.
+		return fmt.Errorf("the directory's version (%d) exceeds %d; use the command line of the servers' release", version, latestVersion)
+	}
 	encodedDirectory, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(directory)
 	if err != nil {
 		return fmt.Errorf("encode directory: %w", err)
@@ -102,6 +105,11 @@ type Content struct {
 	CreatedAt time.Time
 	// PeerAddresses is indexed by node. It is empty before version 5.
 	PeerAddresses map[string]string
+}
+
+// LacksSettings reports whether the command line of release 0.6.0 wrote the file for later servers. It drops the fields that it does not know.
+func (c Content) LacksSettings() bool {
+	return c.Directory.GetVersion() >= peerAddressVersion && len(c.PeerAddresses) == 0
 }
 
 // ReadContent is Read, and also returns the other fields.

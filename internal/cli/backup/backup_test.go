@@ -68,3 +68,22 @@ func TestNoFlippedBitChangesTheDirectory(t *testing.T) {
 	_, err = decodeDocument(bytes.ReplaceAll(data, []byte("\n"), []byte("\r\n")), "exchange")
 	require.NoError(t, err)
 }
+
+func TestWriteRejectsADirectoryOfALaterRelease(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup.json")
+	require.ErrorContains(t, Write(path, "prod", &meridianv1.Directory{Version: latestVersion + 1}), "use the command line of the servers' release")
+	require.NoFileExists(t, path)
+}
+
+func TestReadDetectsTheFileOfAnOutdatedCommandLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup.json")
+	isIncomplete := func(version uint32, addresses ...*meridianv1.PeerAddress) bool {
+		require.NoError(t, Write(path, "prod", &meridianv1.Directory{Version: version, Voters: []*meridianv1.Voter{{Node: "a"}}}, addresses...))
+		content, err := ReadContent(path, "prod")
+		require.NoError(t, err)
+		return content.LacksSettings()
+	}
+	require.True(t, isIncomplete(5))
+	require.False(t, isIncomplete(5, &meridianv1.PeerAddress{Node: "a", Address: "a:1"}))
+	require.False(t, isIncomplete(4))
+}

@@ -14,6 +14,9 @@ func (c *Connection) canRead(namespace string) bool {
 	return c.options.CanRead == nil || c.options.CanRead(namespace)
 }
 
+// pagedBackupVersion is the first global format version whose settings the command line of release 0.6.0 omits from a backup.
+const pagedBackupVersion = 5
+
 // getForwardedPage returns the page that the recipient of request may apply, or nil. A replica
 // knows no rights, and a voter must return a directory that the gateway can adopt.
 func getForwardedPage(connection *Connection, request *meridianv1.AdminRequest) *meridianv1.NamespacePage {

@@ -135,7 +135,7 @@ func (t *transition) restoreNamespaces(backup *meridianv1.Directory) error {
 	t.restoreDrains(backup)
 	p := newPlacement(t.State, nil)
 	for _, saved := range backup.Namespaces {
-		if saved.Deleted {
+		if saved.Deleted || isDeleting(saved) && !saved.Move.RequiresNoLocks {
 			continue
 		}
 		if err := protocol.ValidateNamespace(saved.Name); err != nil {
@@ -144,7 +144,8 @@ func (t *transition) restoreNamespaces(backup *meridianv1.Directory) error {
 		if !slices.Contains(policies, saved.Policy) {
 			return fmt.Errorf("policy (%d) of namespace %q is unknown", saved.Policy, saved.Name)
 		}
-		namespace, rejection := t.insertNamespace(saved.Name, saved.Policy, saved.FailoverRegions)
+		failoverRegions := slices.DeleteFunc(slices.Clone(saved.FailoverRegions), func(region string) bool { return len(t.listGroups(region)) == 0 })
+		namespace, rejection := t.insertNamespace(saved.Name, saved.Policy, failoverRegions)
 		if rejection != nil {
 			return errors.New(rejection.Message)
 		}
