@@ -9,12 +9,12 @@ func init() {
 			"sentAt"},
 		mutation{"endorsement-rivals", "directory/endorsement.go", "len(rivals) == 0", "len(rivals) >= 0"},
 		mutation{"RECOVERING_LOG", "regional/view.go", "!r.ignoresLog(newest)", "true"},
-		mutation{"MEMBERS_CONFIRM_LOG", "regional/view.go", "!r.mayLeaveLog(newest.LogId)", "false"},
 		mutation{"NO_RETURN_AFTER_REPORT", "regional/view.go", "queued.Index != 0 && awaited.GetReported()", "false"},
 		mutation{"REGISTER_AFTER_ROUND", "regional/registration.go", "group.LogId == 0 && len(", "false && len("},
 		mutation{"REGISTERED_BEFORE_FINISH", "global/delegation/recovery_wait.go", "(p.state.Directory)) == 0", "(p.state.Directory)) >= 0"},
 		mutation{"UNLISTED_REPORTS_LAST", "global/recovery.go", "if isEarlyUnlistedReport(", "if false && isEarlyUnlistedReport("},
-		mutation{"GATEWAY_KEEPS_LOG", "directory/endorsement.go", "return f.isGateway &&", "return false &&"},
 		mutation{"first-view", "regional/view.go", "view.queued.Index != 0 ||", "true ||"},
 	)
+	safetyMutations = append(safetyMutations, mutation{"GATEWAY_KEEPS_LOG", "directory/endorsement.go", "return f.isGateway &&", "return false &&"})
+	livenessMutations = append(livenessMutations, mutation{"MEMBERS_CONFIRM_LOG", "regional/view.go", "!r.mayLeaveLog(newest.LogId)", "false"})
 }
