@@ -53,10 +53,17 @@ func (f *Follower) getEndorsedAt(
 ) clock.Instant {
 	configured := f.environment.Config().ListVoters()
 	var instants []clock.Instant
+	// A voter that candidate omits may be a member of the cluster's log, whose other members have lost their disks or never joined.
+	mayCountAbstentions := !slices.ContainsFunc(configured, func(voter string) bool {
+		answer, hasAnswered := f.endorsement.answers[voter]
+		return FindVoter(candidate, voter) == nil && (!hasAnswered || !answer.endorses(position)) // Guard UNANIMOUS_ABSTENTIONS.
+	})
 	var rivals []string
 	for _, voter := range configured {
 		if answer, hasAnswered := f.endorsement.answers[voter]; hasAnswered && answer.endorses(position) {
-			instants = append(instants, answer.sentAt)
+			if mayCountAbstentions || answer.position != (Position{}) {
+				instants = append(instants, answer.sentAt)
+			}
 		} else if !Includes(candidate, answer.position) {
 			rivals = append(rivals, voter)
 		}

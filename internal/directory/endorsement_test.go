@@ -115,6 +115,7 @@ func TestUnconfirmedDirectoryYieldsToOneWithMostConfiguredVoters(t *testing.T) {
 	f = newTwoLogFollower(secondLog)
 	query := f.sendQuery()
 	f.AcceptConfirmation("b", NewAbstention(query))
+	f.AcceptConfirmation("c", NewAbstention(query))
 	f.answerQuery(query, secondLog, "a")
 	require.False(t, f.Accept(clusterLog), "a confirmed directory yields only to a confirmation")
 }
@@ -127,4 +128,15 @@ func TestAbstentionsEndorseNoDelayedAnswerFromAnEarlierLog(t *testing.T) {
 	f.answerQuery(query, clusterLog, "a")
 	f.answerQuery(delayedQuery, secondLog, "a")
 	require.Same(t, clusterLog, f.Current())
+}
+
+func TestAbstentionsConfirmNoLogWhileAnOmittedVoterMayRunAnother(t *testing.T) {
+	f := newTwoLogFollower(clusterLog)
+	query := f.sendQuery()
+	f.AcceptConfirmation("b", NewAbstention(query))
+	f.answerQuery(query, secondLog, "a")
+	require.Same(t, clusterLog, f.Current(), "c is silent")
+	f.answerQuery(query, clusterLog, "c")
+	f.answerQuery(query, secondLog, "a")
+	require.Same(t, clusterLog, f.Current(), "c names another log")
 }

@@ -13,6 +13,7 @@ func init() {
 		mutation{"REGISTER_AFTER_ROUND", "regional/registration.go", "group.LogId == 0 && len(", "false && len("},
 		mutation{"REGISTERED_BEFORE_FINISH", "global/delegation/recovery_wait.go", "(p.state.Directory)) == 0", "(p.state.Directory)) >= 0"},
 		mutation{"UNLISTED_REPORTS_LAST", "global/recovery.go", "if isEarlyUnlistedReport(", "if false && isEarlyUnlistedReport("},
+		mutation{"UNANIMOUS_ABSTENTIONS", "directory/endorsement.go", "if mayCountAbstentions ||", "if true || mayCountAbstentions ||"},
 		mutation{"first-view", "regional/view.go", "view.queued.Index != 0 ||", "true ||"},
 	)
 	safetyMutations = append(safetyMutations, mutation{"GATEWAY_KEEPS_LOG", "directory/endorsement.go", "return f.isGateway &&", "return false &&"})
