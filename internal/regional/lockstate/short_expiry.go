@@ -10,6 +10,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
@@ -27,7 +28,7 @@ func (t *Table) getSessionValidity(index lockstore.SessionSlot, c *call) uint32 
 	if !t.outlastsFastLease(index) || c.leaseMilliseconds == 0 || t.IsFrozen() {
 		return c.leaseMilliseconds
 	}
-	limit := directory.GetValidityLimit(t.Namespace, t.shared.fastTiming.Duration)
+	limit := directory.GetValidityLimit(t.Namespace, min(t.shared.fastTiming.Duration, protocol.MaxValidity)) // A recovery waits no longer.
 	return min(c.leaseMilliseconds+t.Namespace.LeaseOverrunMs, clock.ToMilliseconds(limit))
 }
 
