@@ -166,6 +166,14 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 	}
 }
 
+// startHistory also restarts globalLogTime, because the lost entries may have included a recovery of the global log.
+func (s *State) startHistory(id uint64) {
+	if s.version >= missedRecoveryVersion && id != s.historyID {
+		s.globalLogTime = s.clock.time
+	}
+	s.historyID = id
+}
+
 // newEmptyStore returns the records of a table that starts empty. Only the first owner of a name has the epoch 1.
 // An earlier cluster may have had that name too, but it grants nothing once this global log serves.
 func (s *State) newEmptyStore(namespace *meridianv1.Namespace) *lockstore.Store {

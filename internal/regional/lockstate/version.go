@@ -15,6 +15,8 @@ const (
 	// LatestVersion is the format version of a new group's entries and snapshots.
 	// Only the upgrade compares versions with it: each rule has its own constant.
 	LatestVersion = 7
+	// missedRecoveryVersion is the first version in which a new history restarts State.globalLogTime.
+	missedRecoveryVersion = 7
 	// CurrentRulesVersion is the first version that package locktable applies.
 	CurrentRulesVersion = 6
 	// FastPolicyVersion is the first version whose replicas know POLICY_FAST.
