@@ -20,12 +20,17 @@ import (
 const (
 	// tokenCursorVersion is the first format version whose ranges are disjoint.
 	tokenCursorVersion = 5
+	// exhaustedLeadVersion is the first format version with exhaustedLeadSize.
+	exhaustedLeadVersion = 6
 
 	// shareLead is how far shares may put the cursor ahead of the wall clock. The rest of tokenLead is for the
 	// minimal ranges that are assigned while no tokens are available.
 	shareLead = tokenLead / 2
 	// minTotalSize is the sum of the minimal ranges of all namespaces. It is 1 s of the wall clock.
 	minTotalSize = 1 << 30
+	// exhaustedLeadSize is the minimal range once such ranges have used up tokenLead. The wall clock supplies
+	// 3,800 of them in a second, which exceeds the rate at which the log can create and delete namespaces.
+	exhaustedLeadSize = 1 << 18
 	// maxDoubledSize bounds a range that doubles with its use while no tokens are available.
 	maxDoubledSize = 1 << 28
 	// maxCoveredLead exceeds the lead that a restore can cover by the wall clock. Beyond it, short ranges protect nothing.
@@ -50,6 +55,8 @@ type tokenSupply struct {
 	availableCount, namespaceCount, totalWeight protocol.Token
 	// isAheadOfClock is set if the wall clock does not bound the cursor, as after init --token-floor.
 	isAheadOfClock bool
+	// isLeadExhausted is set if one more entry of minimal ranges could exceed tokenLead.
+	isLeadExhausted bool
 }
 
 // measureTokenSupply uses the latest logged wall clock if clockToken is 0, as it is for a new leader.
@@ -63,6 +70,7 @@ func (s *State) measureTokenSupply(clockToken protocol.Token) *tokenSupply {
 		namespaceCount: protocol.Token(len(s.Directory.Namespaces)),
 		isAheadOfClock: clockToken != 0 && lead > maxCoveredLead,
 	}
+	supply.isLeadExhausted = s.Version >= exhaustedLeadVersion && clockToken != 0 && lead > tokenLead-minTotalSize
 	if supply.isAheadOfClock {
 		supply.coverFirstRanges()
 	}
@@ -85,6 +93,9 @@ func (s *tokenSupply) computeShare(namespace *meridianv1.Namespace) protocol.Tok
 	quarter, minSize := s.availableCount/4, protocol.Token(minRangeSize)
 	if !s.isAheadOfClock {
 		minSize = min(minSize, minTotalSize/s.namespaceCount)
+		if s.isLeadExhausted {
+			minSize = min(minSize, exhaustedLeadSize)
+		}
 	}
 	share := quarter/s.namespaceCount + quarter/s.totalWeight*getTokenWeight(namespace)
 	return min(max(share, minSize), maxRangeSize)

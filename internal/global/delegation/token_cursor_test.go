@@ -192,3 +192,15 @@ func TestRapidMovesBeforeTheCursorRaiseTokensWithinTheLead(t *testing.T) {
 	require.False(t, f.state.HasTokenCursor())
 	f.requireTokensWithinLead()
 }
+
+func TestCreationsAndDeletionsDoNotOutrunTheWallClock(t *testing.T) {
+	f := newFixture(t)
+	f.state.Directory.TokenLimit = minWallClock + int64(f.now) + shareLead
+	for range 2000 {
+		f.requireAdminSuccess(`create_namespace {name: "temporary" region: "b"}`)
+		f.requireAdminSuccess(`delete_namespace {name: "temporary" force: true}`)
+		f.releaseOwnership("temporary")
+		f.now = f.now.Add(time.Millisecond)
+	}
+	require.Less(t, f.state.Directory.TokenLimit, minWallClock+int64(f.now)+tokenLead)
+}
