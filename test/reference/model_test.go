@@ -33,8 +33,9 @@ type acquisition struct {
 	// connection is that of its latest ACQUIRE.
 	connection uint64
 	// A waiter with a promotion precedes all without. Lower values are earlier.
-	promotion, arrival     int
-	isOffered, isSuspended bool
+	promotion, arrival int
+	// isDeferred is set while the acquisition is suspended only for a predecessor's hold.
+	isOffered, isSuspended, isDeferred bool
 	// isUsed is set once a single-use acquisition must never start again.
 	isUsed bool
 }
@@ -261,7 +262,8 @@ func (m *model) acquire(a *acquisition, wait, existingOnly bool) meridianv1.Stat
 	case heldCount > 0:
 		return meridianv1.Status_STATUS_INVALID_ARGUMENT
 	case slices.Contains(m.waiters, a):
-		if a.isSuspended && !m.mustOutwaitPredecessor(a) {
+		m.resumeDeferred(a)
+		if a.isDeferred = a.isSuspended && m.mustOutwaitPredecessor(a); a.isSuspended && !a.isDeferred {
 			a.isSuspended = false
 			m.ruleCounts["resumption"]++
 			if m.canPassOffers(a) {
@@ -270,6 +272,9 @@ func (m *model) acquire(a *acquisition, wait, existingOnly bool) meridianv1.Stat
 		}
 	case existingOnly || a.isUsed:
 		return meridianv1.Status_STATUS_NOT_HELD
+	case m.resumeDeferred(a):
+		m.settle(nil)
+		return m.acquire(a, wait, existingOnly)
 	case m.hasOtherPermitCount(a):
 		a.isUsed = a.isSingleUse
 		m.ruleCounts["other number of permits"]++
@@ -288,6 +293,18 @@ func (m *model) acquire(a *acquisition, wait, existingOnly bool) meridianv1.Stat
 		return meridianv1.Status_STATUS_OK
 	}
 	return meridianv1.Status_STATUS_QUEUED
+}
+
+// resumeDeferred queues the waiters that share a lock with rival, if both have outlasted a predecessor's hold.
+func (m *model) resumeDeferred(rival *acquisition) (hasResumed bool) {
+	isDue := func(a *acquisition) bool { return a.minHold != 0 && !m.mustOutwaitPredecessor(a) }
+	for _, a := range m.waiters {
+		if a.isDeferred && isDue(a) && isDue(rival) && slices.ContainsFunc(rival.names, func(name string) bool { return slices.Contains(a.names, name) }) {
+			a.isDeferred, a.isSuspended, hasResumed = false, false, true
+			m.resumeDeferred(a)
+		}
+	}
+	return hasResumed
 }
 
 func (m *model) hasOtherPermitCount(a *acquisition) bool {
@@ -316,7 +333,8 @@ func (m *model) rejectTry(a *acquisition) meridianv1.Status {
 
 func (m *model) enqueue(a *acquisition) {
 	a.arrival, a.promotion, a.isOffered, a.isUsed = m.takeSequence(), 0, false, a.isSingleUse
-	if a.isSuspended = m.mustOutwaitPredecessor(a); a.isSuspended {
+	a.isDeferred = m.mustOutwaitPredecessor(a)
+	if a.isSuspended = a.isDeferred; a.isSuspended {
 		m.ruleCounts["wait for a predecessor's hold"]++
 	} else {
 		if len(a.names) == 1 && !a.isShared && a.session.missedLock == a.names[0] && !m.isReserved(a.names[0]) {

@@ -243,6 +243,9 @@ func loadRecords(records *lockstore.Store, data []byte, version uint32, load fun
 		if hold := record.Lock.GetHold(); hold != nil && version < locktable.ExactRepetitionVersion {
 			hold.MinHoldMs = 0
 		}
+		if record.Waiter != nil && version < locktable.DeferredWaiterVersion {
+			record.Waiter.Deferred = false
+		}
 		return load(record)
 	})
 }

@@ -226,7 +226,7 @@ func (t *Store) loadWaiter(encoded *statepb.Waiter) error {
 		Sender: Sender{
 			encoded.LastRequestId, protocol.ConnectionID(encoded.Connection), t.InternGateway(encoded.Gateway), encoded.SingleUse,
 		},
-		MinHoldMilliseconds: encoded.MinHoldMs, IsPromoted: encoded.Promoted,
+		MinHoldMilliseconds: encoded.MinHoldMs, IsPromoted: encoded.Promoted, IsDeferred: encoded.Deferred,
 		Mode: protocol.Mode(encoded.Mode), StartAge: ShortAge(encoded.StartAge),
 		IsAbandoned: encoded.Abandoned && encoded.LastRequestId != 0,
 	}, encoded.Value, string(encoded.AllNames))

@@ -170,6 +170,8 @@ type Waiter struct {
 	State    State
 	// IsPromoted places the waiter ahead of all that are not.
 	IsPromoted bool
+	// IsDeferred is set while the waiter is suspended only for an unknown minimum hold. It then precedes the lock's other suspended waiters.
+	IsDeferred bool
 	// IsAbandoned is set only before format 6.
 	IsAbandoned bool
 }

@@ -181,7 +181,7 @@ func (e *TableEncoder) writeWaiter(writer *RecordWriter, record *Waiter) {
 		LastRequestId: record.LastRequestID, Abandoned: record.IsAbandoned,
 		SingleUse: record.IsSingleUse, Promoted: record.IsPromoted, MinHoldMs: record.MinHoldMilliseconds,
 		Gateway: c.gateways[record.Gateway], Connection: uint64(record.Connection),
-		Mode: uint32(record.Mode), StartAge: uint32(record.StartAge),
+		Mode: uint32(record.Mode), StartAge: uint32(record.StartAge), Deferred: record.IsDeferred,
 	}
 	if record.State != StateQueued { // Earlier formats have only that state, and no such field.
 		e.waiter.State = statepb.AcquisitionState(record.State)

@@ -78,6 +78,9 @@ func (t *Table) Acquire(
 		return t.repeatAcquisition(t.GetAcquisition(waiterIndex), command), nil
 	case command.ExistingOnly, command.IsSingleUse && t.IsUsedID(sessionIndex, command.AcquireID):
 		return Grant{}, rejectionNotHeld
+	case t.resumeDeferredWaiters(command.MinHoldMilliseconds):
+		t.advanceQueues()
+		return t.Acquire(sessionIndex, command)
 	default:
 		return t.startAcquisition(
 			sessionIndex,
@@ -124,8 +127,12 @@ func (t *Table) repeatAcquisition(a Acquisition, command *AcquireCommand) Grant 
 		record := t.EditWaiter(index)
 		record.MinHoldMilliseconds = cmp.Or(record.MinHoldMilliseconds, command.MinHoldMilliseconds)
 	}
-	first := t.Waiters.Get(a[0])
-	if first.State == lockstore.StateSuspended && t.getUnknownHold(first.MinHoldMilliseconds) == 0 {
+	t.resumeDeferredWaiters(t.Waiters.Get(a[0]).MinHoldMilliseconds)
+	switch first := t.Waiters.Get(a[0]); {
+	case first.State != lockstore.StateSuspended:
+	case t.getUnknownHold(first.MinHoldMilliseconds) > 0:
+		t.deferAcquisition(a)
+	default:
 		t.resume(a)
 	}
 	return t.claimLocks(a)
@@ -244,6 +251,8 @@ func (t *Table) enqueue(
 	}
 	if template.State == lockstore.StateQueued {
 		t.takeMissedTurn(a[0], command)
+	} else {
+		t.deferAcquisition(a)
 	}
 	return a
 }
@@ -278,7 +287,7 @@ func (t *Table) findBlockingCause(command *AcquireCommand) *lockstore.Rejection 
 		var remainder time.Duration
 		switch {
 		case !t.getGrantOccupancy(index).admitsMode(command.Mode):
-			remainder = t.GetHold(t.FindOldestGrant(index)).EndAge - t.Age
+			remainder = t.getBlockingHoldEnd(index, command.Mode) - t.Age
 		case t.FindOffer(index) != 0:
 			continue
 		default:

@@ -32,6 +32,7 @@ func (t *Table) Activate() {
 			switch record := t.Waiters.Get(waiter); {
 			case t.getUnknownHold(record.MinHoldMilliseconds) > 0: // Guard ACTIVATION_HOLDS.
 				t.suspend(t.GetAcquisition(waiter))
+				t.deferAcquisition(t.GetAcquisition(waiter))
 			case record.State == lockstore.StateOffered:
 				t.setState(t.GetAcquisition(waiter), lockstore.StateQueued)
 			}

@@ -118,6 +118,7 @@ func (t *Table) checkWaiters(lockIndex lockstore.LockSlot) error {
 		case slices.ContainsFunc(a, hasOtherState):
 			return fmt.Errorf("the waiters of acquisition %d differ in their state", queued.AcquireID)
 		case (queued.State == lockstore.StateSuspended) != (position >= len(queue)),
+			queued.IsDeferred && (position < len(queue) || position > len(queue) && !t.Waiters.Get(queued.QueueLinks.Previous).IsDeferred),
 			queued.State == lockstore.StateQueued && t.hasTurn(a):
 			return fmt.Errorf(
 				"acquisition %d is %s at position %d, with %d in the queue",

@@ -22,7 +22,11 @@ func (t *Table) keepMissedTurn(key lockstore.WaiterKey, mode protocol.Mode, comm
 		return
 	}
 	if !command.IsSingleUse { // A single-use acquisition stays queued when its call times out.
-		owner.MissedLockChecksum = lockstore.ChecksumName(command.Names[0])
+		name := command.Names[0]
+		if *t.version >= contendedTurnVersion {
+			name = string(t.GetLockName(key.Lock))
+		}
+		owner.MissedLockChecksum = lockstore.ChecksumName(name)
 	}
 	if command.IsRemote {
 		record := t.EditLock(key.Lock)

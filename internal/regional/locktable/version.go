@@ -4,6 +4,10 @@ package locktable
 const (
 	// ExactRepetitionVersion rejects an ACQUIRE that differs from the acquisition with its ID, and adds Hold.min_hold_ms.
 	ExactRepetitionVersion = 7
+	// DeferredWaiterVersion keeps the order of the waiters that must outlast an unknown hold, and adds Waiter.deferred.
+	DeferredWaiterVersion = 7
+	// contendedTurnVersion credits the missed turn of several locks to a contended one.
+	contendedTurnVersion = 7
 	// sharedTombstoneKeyVersion rejects an attach for as long as any tombstone has its key.
 	sharedTombstoneKeyVersion = 7
 )

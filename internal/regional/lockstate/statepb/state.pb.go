@@ -2296,8 +2296,10 @@ type Waiter struct {
 	Gateway    string `protobuf:"bytes,13,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	Connection uint64 `protobuf:"fixed64,14,opt,name=connection,proto3" json:"connection,omitempty"`
 	// As in Lock. start_age is that of the acquisition's arrival.
-	Mode          uint32 `protobuf:"varint,15,opt,name=mode,proto3" json:"mode,omitempty"`
-	StartAge      uint32 `protobuf:"varint,16,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
+	Mode     uint32 `protobuf:"varint,15,opt,name=mode,proto3" json:"mode,omitempty"`
+	StartAge uint32 `protobuf:"varint,16,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
+	// The waiter is suspended only until it has outlasted an unknown minimum hold. From version 7.
+	Deferred      bool `protobuf:"varint,17,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2442,6 +2444,13 @@ func (x *Waiter) GetStartAge() uint32 {
 		return x.StartAge
 	}
 	return 0
+}
+
+func (x *Waiter) GetDeferred() bool {
+	if x != nil {
+		return x.Deferred
+	}
+	return false
 }
 
 type TableEnd struct {
@@ -2732,7 +2741,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\bidentity\x18\x03 \x01(\x06R\bidentity\x12-\n" +
 	"\x13validity_end_age_ms\x18\x04 \x01(\x04R\x10validityEndAgeMs\x12\x1c\n" +
 	"\tregion_id\x18\xd2\x01 \x01(\aR\bregionId\x12\x1e\n" +
-	"\vmin_hold_ms\x18\x05 \x01(\rR\tminHoldMs\"\xf1\x03\n" +
+	"\vmin_hold_ms\x18\x05 \x01(\rR\tminHoldMs\"\x8d\x04\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2755,7 +2764,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"connection\x18\x0e \x01(\x06R\n" +
 	"connection\x12\x12\n" +
 	"\x04mode\x18\x0f \x01(\rR\x04mode\x12\x1b\n" +
-	"\tstart_age\x18\x10 \x01(\rR\bstartAge\"\x8f\x02\n" +
+	"\tstart_age\x18\x10 \x01(\rR\bstartAge\x12\x1a\n" +
+	"\bdeferred\x18\x11 \x01(\bR\bdeferred\"\x8f\x02\n" +
 	"\bTableEnd\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12,\n" +
 	"\x12urgent_session_ids\x18\x02 \x03(\x06R\x10urgentSessionIds\x122\n" +

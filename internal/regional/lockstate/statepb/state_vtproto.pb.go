@@ -794,6 +794,7 @@ func (m *Waiter) CloneVT() *Waiter {
 	r.Connection = m.Connection
 	r.Mode = m.Mode
 	r.StartAge = m.StartAge
+	r.Deferred = m.Deferred
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2230,6 +2231,9 @@ func (this *Waiter) EqualVT(that *Waiter) bool {
 		return false
 	}
 	if this.StartAge != that.StartAge {
+		return false
+	}
+	if this.Deferred != that.Deferred {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4461,6 +4465,18 @@ func (m *Waiter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deferred {
+		i--
+		if m.Deferred {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.StartAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartAge))
 		i--
@@ -5657,6 +5673,9 @@ func (m *Waiter) SizeVT() (n int) {
 	}
 	if m.StartAge != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartAge))
+	}
+	if m.Deferred {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10761,6 +10780,26 @@ func (m *Waiter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deferred = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16171,6 +16210,26 @@ func (m *Waiter) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Deferred = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
