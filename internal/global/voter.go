@@ -16,6 +16,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/removalgate"
 )
 
 // groupName is the name of the consensus group and of its subdirectory.
@@ -65,6 +66,7 @@ type Voter struct {
 	publication publicationState
 	replicaSet  replicaSet
 	transfers   latestTransfers
+	removals    removalgate.Gate
 	// unlistedUntil has the last instant at which each unlisted node may have run during the current recovery.
 	unlistedUntil             map[unlistedSender]clock.Instant
 	awaitsUnlistedConnections bool
@@ -135,6 +137,8 @@ func (v *Voter) Receive(envelope *peerpb.Envelope) {
 	case *peerpb.Envelope_DirectoryQuery:
 		v.inferReplicaVersion(envelope, body.DirectoryQuery)
 		v.answerDirectoryQuery(envelope, body.DirectoryQuery)
+	case *peerpb.Envelope_HistoryRemovalReply:
+		v.removals.ReceiveReply(envelope.From, body.HistoryRemovalReply, v.environment.Now())
 	case *peerpb.Envelope_AcceptorReport:
 		if v.leader != nil {
 			v.leader.receiveAcceptorReport(envelope)
@@ -178,6 +182,7 @@ func (v *Voter) Tick() {
 		v.acceptor.RequestCatchUp()
 	}
 	v.tickUpgrade()
+	v.removals.Tick(v.environment)
 }
 
 // Flush implements actor.Actor.

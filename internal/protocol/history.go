@@ -44,8 +44,8 @@ func ValidateHistorySettings(settings *meridianv1.HistorySettings) error {
 		return fmt.Errorf("the retention of a history (%d ms) must be from 1 minute to 3660 days", settings.RetentionMs)
 	case settings.MaxSize != 0 && settings.MaxSize < MinHistorySize:
 		return fmt.Errorf("the maximum size of a history (%d bytes) must be at least 1 MiB", settings.MaxSize)
-	case settings.StartIndex != 0 || settings.IsFromCreation:
-		return errors.New("history.start_index and history.is_from_creation are reserved for servers")
+	case settings.StartIndex != 0 || settings.IsFromCreation || settings.Id != 0:
+		return errors.New("history.start_index, history.is_from_creation and history.id are reserved for servers")
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ package regional
 // answers. That one mechanism serves moves, takeovers, snapshots and lost disks. A gap that nobody can fill stays.
 
 import (
+	"cmp"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -25,6 +26,8 @@ const (
 	fetchGracePeriod = 2500 * time.Millisecond
 	// maxChecksPerJob also bounds the probes of one tick.
 	maxChecksPerJob = 16
+	// maxFetchedRangeCount bounds a request, which has the latest ranges.
+	maxFetchedRangeCount = 256
 	// maxQueuedPeerFetches bounds the requests of other replicas. They repeat one that is dropped.
 	maxQueuedPeerFetches = 256
 )
@@ -41,6 +44,8 @@ type grantFetch struct {
 	startedAt, dueAt clock.Instant
 	// hasProgress is set if source has sent blocks since the last check.
 	hasProgress bool
+	// firstProbeAt is the time of the first probe since the fetch last had a source, or 0.
+	firstProbeAt clock.Instant
 }
 
 type replicaAddress struct{ node, group string }
@@ -61,23 +66,42 @@ type fetchCheck struct {
 }
 
 func (f *grantFetches) startFetch(started lockstate.StartedRecording, now clock.Instant) {
-	id := grantlog.HistoryID{Namespace: started.Namespace, StartIndex: started.Settings.StartIndex}
+	id := grantlog.NewHistoryID(started.Namespace, started.Settings)
+	isNew := f.byHistory[id] == nil
+	fetch := f.extendFetch(id, started.Revision, now)
+	if isNew || fetch.probeInterval > fetchGracePeriod {
+		fetch.startedAt, fetch.dueAt = now, now
+	}
+	fetch.settings, fetch.probeInterval = started.Settings, minProbeInterval
+}
+
+// extendFetch makes a fetch cover lastRevision. It delays no read, and may be repeated without effect.
+func (f *grantFetches) extendFetch(id grantlog.HistoryID, lastRevision int64, now clock.Instant) *grantFetch {
 	fetch := f.byHistory[id]
 	if fetch == nil {
 		if f.byHistory == nil {
 			f.byHistory = map[grantlog.HistoryID]*grantFetch{}
 		}
-		fetch = &grantFetch{history: id, startedAt: now, dueAt: now}
+		fetch = &grantFetch{history: id, startedAt: now.Add(-fetchGracePeriod), dueAt: now, probeInterval: minProbeInterval}
 		f.byHistory[id], f.ring = fetch, append(f.ring, fetch)
-	} else if fetch.probeInterval > fetchGracePeriod {
-		fetch.startedAt, fetch.dueAt = now, now
 	}
-	fetch.settings, fetch.lastRevision, fetch.probeInterval = started.Settings, max(fetch.lastRevision, started.Revision), minProbeInterval
+	fetch.lastRevision = max(fetch.lastRevision, lastRevision)
+	return fetch
 }
 
 func (f *grantFetches) delaysReads(id grantlog.HistoryID, now clock.Instant) bool {
 	fetch := f.byHistory[id]
 	return fetch != nil && now.Sub(fetch.startedAt) < fetchGracePeriod
+}
+
+// countActiveFetches omits those that no replica answers.
+func (f *grantFetches) countActiveFetches(now clock.Instant) (count uint32) {
+	for _, fetch := range f.byHistory {
+		if fetch.firstProbeAt == 0 || now.Sub(fetch.firstProbeAt) < fetchGracePeriod {
+			count++
+		}
+	}
+	return count
 }
 
 // hurryFetch follows a read, so that a region which has returned is asked soon, and not only after maxProbeInterval.
@@ -95,8 +119,8 @@ func (f *grantFetches) takeDueChecks(view *meridianv1.Directory, group string, n
 		if f.byHistory[fetch.history] == fetch && now < fetch.dueAt {
 			continue
 		}
-		namespace := directory.FindNamespace(view, fetch.history.Namespace)
-		if f.byHistory[fetch.history] == fetch && (namespace.GetHistory().GetStartIndex() != fetch.history.StartIndex || directory.GetTableGroup(namespace) != group) {
+		namespace := findHistoryNamespace(view, fetch.history)
+		if f.byHistory[fetch.history] == fetch && (namespace == nil || directory.GetTableGroup(namespace) != group) {
 			delete(f.byHistory, fetch.history)
 		}
 		if f.byHistory[fetch.history] != fetch {
@@ -116,6 +140,7 @@ func (f *grantFetches) takeDueChecks(view *meridianv1.Directory, group string, n
 func (r *Replica) continueFetch(check *fetchCheck, isWritable bool, now clock.Instant) {
 	fetches := &r.grants.fetches
 	fetch := fetches.byHistory[check.history]
+	check.missing = check.missing[max(len(check.missing)-maxFetchedRangeCount, 0):]
 	switch {
 	case fetch == nil || check.err != nil || !isWritable:
 	case len(check.missing) == 0 && check.lastRevision == fetch.lastRevision:
@@ -124,27 +149,47 @@ func (r *Replica) continueFetch(check *fetchCheck, isWritable bool, now clock.In
 		fetch.missing, fetch.hasProgress = check.missing, false
 		r.sendFetch(fetch, fetch.source, false)
 	default:
-		fetch.missing, fetch.source = check.missing, replicaAddress{}
+		fetch.missing, fetch.source, fetch.firstProbeAt = check.missing, replicaAddress{}, cmp.Or(fetch.firstProbeAt, now)
 		fetch.dueAt, fetch.probeInterval = now.Add(fetch.probeInterval), min(2*fetch.probeInterval, maxProbeInterval)
-		for _, group := range r.state.View().Groups {
-			for _, node := range group.Members.GetNodes() {
-				if node != r.environment.Node().Name || group.Name != r.group {
-					r.sendFetch(fetch, replicaAddress{node, group.Name}, true)
-				}
-			}
+		for _, peer := range r.listOtherReplicas() {
+			r.sendFetch(fetch, peer, true)
 		}
 	}
 }
 
-func (r *Replica) sendFetch(fetch *grantFetch, recipient replicaAddress, isProbe bool) {
-	request := &peerpb.GrantFetch{Namespace: fetch.history.Namespace, StartIndex: fetch.history.StartIndex, Ranges: fetch.missing, IsProbe: isProbe}
-	r.environment.Send(&peerpb.Envelope{
-		To: recipient.node, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: recipient.group, Lane: peerpb.Lane_LANE_BULK,
-		Body: &peerpb.Envelope_GrantFetch{GrantFetch: request},
-	})
+func (r *Replica) getOwnAddress() replicaAddress {
+	return replicaAddress{r.environment.Node().Name, r.group}
 }
 
-func (r *Replica) receiveGrantFetch(envelope *peerpb.Envelope) {
+func (r *Replica) getSenderAddress(envelope *peerpb.Envelope) replicaAddress {
+	return replicaAddress{envelope.From, actor.GetSenderGroup(r.environment.Config(), envelope)}
+}
+
+// listOtherReplicas returns the recorded members of all groups, without this one.
+func (r *Replica) listOtherReplicas() (replicas []replicaAddress) {
+	for _, group := range r.state.View().Groups {
+		for _, node := range group.Members.GetNodes() {
+			if address := (replicaAddress{node, group.Name}); address != r.getOwnAddress() {
+				replicas = append(replicas, address)
+			}
+		}
+	}
+	return replicas
+}
+
+func (r *Replica) sendToReplica(recipient replicaAddress, envelope *peerpb.Envelope) {
+	envelope.To, envelope.ToRole, envelope.ToGroup = recipient.node, meridianv1.Role_ROLE_REPLICA, recipient.group
+	r.environment.Send(envelope)
+}
+
+func (r *Replica) sendFetch(fetch *grantFetch, recipient replicaAddress, isProbe bool) {
+	id := fetch.history
+	request := &peerpb.GrantFetch{Namespace: id.Namespace, StartIndex: id.StartIndex, HistoryId: id.RandomID, Ranges: fetch.missing, IsProbe: isProbe}
+	r.sendToReplica(recipient, &peerpb.Envelope{Lane: peerpb.Lane_LANE_BULK, Body: &peerpb.Envelope_GrantFetch{GrantFetch: request}})
+}
+
+// queuePeerRequest passes a GrantFetch or a GrantOffer to the archive.
+func (r *Replica) queuePeerRequest(envelope *peerpb.Envelope) {
 	if g := &r.grants; g.archive != nil && len(g.peerFetches) < maxQueuedPeerFetches {
 		g.peerFetches = append(g.peerFetches, envelope)
 		r.advanceGrantHistory(r.environment.Now())
@@ -154,21 +199,17 @@ func (r *Replica) receiveGrantFetch(envelope *peerpb.Envelope) {
 // sendFetchReply does nothing if reply is nil.
 func (r *Replica) sendFetchReply(request *peerpb.Envelope, reply *peerpb.GrantFetchReply) {
 	if reply != nil {
-		r.environment.Send(&peerpb.Envelope{
-			To: request.From, ToRole: meridianv1.Role_ROLE_REPLICA, ToGroup: actor.GetSenderGroup(r.environment.Config(), request), Lane: peerpb.Lane_LANE_BULK,
-			Body: &peerpb.Envelope_GrantFetchReply{GrantFetchReply: reply},
-		})
+		r.sendToReplica(r.getSenderAddress(request), &peerpb.Envelope{Lane: peerpb.Lane_LANE_BULK, Body: &peerpb.Envelope_GrantFetchReply{GrantFetchReply: reply}})
 	}
 }
 
 func (r *Replica) receiveGrantFetchReply(envelope *peerpb.Envelope, reply *peerpb.GrantFetchReply) {
 	g, now := &r.grants, r.environment.Now()
-	fetch := g.fetches.byHistory[grantlog.HistoryID{Namespace: reply.Namespace, StartIndex: reply.StartIndex}]
-	sender := replicaAddress{envelope.From, actor.GetSenderGroup(r.environment.Config(), envelope)}
+	fetch, sender := g.fetches.byHistory[grantlog.GetMessageHistoryID(reply)], r.getSenderAddress(envelope)
 	switch {
-	case fetch == nil:
+	case fetch == nil || fetch.settings == nil:
 	case reply.IsProbe && fetch.source == replicaAddress{}:
-		fetch.source, fetch.dueAt = sender, now.Add(fetchTimeout)
+		fetch.source, fetch.dueAt, fetch.firstProbeAt = sender, now.Add(fetchTimeout), 0
 		r.sendFetch(fetch, sender, false)
 	case !reply.IsProbe && fetch.source == sender:
 		for _, block := range reply.Blocks {

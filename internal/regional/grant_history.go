@@ -5,6 +5,7 @@ package regional
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,8 +21,14 @@ const (
 	maxQueuedGrantSize = 64 << 20
 	// minArchiveInterval is the time between two jobs that no request waits for. Each syncs the disk.
 	minArchiveInterval = 500 * time.Millisecond
-	// idleArchiveInterval is the time between the jobs that only enforce retentions.
+	// idleArchiveInterval is the time between the jobs that have nothing to write. They repeat a conversion that has failed.
 	idleArchiveInterval = 10 * time.Second
+	// idleEntryInterval bounds the time without an entry in a group with histories, and so how long before an outage a gap starts.
+	idleEntryInterval = 5 * time.Second
+	// idleScanInterval is the time between two searches for idle histories.
+	idleScanInterval = time.Second
+	// maxQueryClockSkew is how far in the future the period of a query may start.
+	maxQueryClockSkew = 2 * time.Second
 	// maxQueriesPerJob bounds how long reads and fetches delay the next write.
 	maxQueriesPerJob = 8
 )
@@ -34,32 +41,51 @@ type grantHistory struct {
 
 	writes     []grantlog.Write
 	queuedSize int
-	reads      []*lockstate.HistoryRead
-	// peerFetches has envelopes with a GrantFetch.
+	reads      historyReadQueue
+	// peerFetches has envelopes with a GrantFetch or a GrantOffer.
 	peerFetches []*peerpb.Envelope
 	fetches     grantFetches
-	retention   retentionClock
+	retention   retentionRounds
+	// limits is nil unless the next job deletes.
+	limits      *grantlog.Limits
+	maintenance grantlog.Maintenance
+	// offers is nil before the first query about the replica's removal. The next job fills it if isListingDue.
+	offers       *grantOffers
+	isListingDue bool
 
-	isJobRunning           bool
-	jobStartedAt, warnedAt clock.Instant
+	isJobRunning                                     bool
+	jobStartedAt, warnedAt, stampedAt, idleScannedAt clock.Instant
 }
 
 // archiveJob has the input and the results of one job.
 type archiveJob struct {
 	writes      []grantlog.Write
+	limits      *grantlog.Limits
 	reads       []*lockstate.HistoryRead
 	peerFetches []*peerpb.Envelope
 	checks      []fetchCheck
+	// offers is nil unless the job lists the histories that directory has.
+	offers    *grantOffers
+	directory *meridianv1.Directory
 
-	writeErr error
-	// pages and replies have nil for a failure.
+	maintenance       grantlog.Maintenance
+	stored            []grantlog.StoredRanges
+	writeErr, listErr error
+	// pages has nil for a failure.
 	pages   []*meridianv1.ListPage
-	replies []*peerpb.GrantFetchReply
+	answers []peerAnswer
+}
+
+// peerAnswer has the reply to a GrantFetch, or the ranges that the archive lacks up to the end of a GrantOffer.
+type peerAnswer struct {
+	reply   *peerpb.GrantFetchReply
+	missing []*peerpb.RevisionRange
+	err     error
 }
 
 // SetGrantArchive lets the replica keep the histories of its namespaces. It must precede the first input.
 func (r *Replica) SetGrantArchive(archive grantlog.Archive, readWallClock func() time.Time) {
-	r.grants.archive, r.grants.readWallClock = archive, readWallClock
+	r.grants.archive, r.grants.readWallClock, r.grants.retention.readings = archive, readWallClock, clockReadings{}
 }
 
 // getEntryStamp returns what the history needs in an entry that the leader proposes now.
@@ -70,6 +96,7 @@ func (r *Replica) getEntryStamp() (stamp lockstate.EntryStamp) {
 	// The time is in every entry, because a directory in the pipeline may enable a history.
 	if stamp.WallTime = r.grants.readWallClock().UnixMicro(); r.state.RecordsGrants() {
 		now := r.environment.Now()
+		r.grants.stampedAt = now
 		for policy := range lockstate.PolicyCount {
 			if r.getLeaseRemainder(policy, now) == 0 {
 				stamp.UnleasedPolicies |= 1 << policy
@@ -79,7 +106,23 @@ func (r *Replica) getEntryStamp() (stamp lockstate.EntryStamp) {
 	return stamp
 }
 
+// needsIdleEntry reports whether the leader should log the time, even without commands.
+func (r *Replica) needsIdleEntry() bool {
+	return r.state.RecordsGrants() && r.grants.archive != nil && r.environment.Now().Sub(r.grants.stampedAt) >= idleEntryInterval
+}
+
 func (r *Replica) tickGrantHistory(now clock.Instant) {
+	g := &r.grants
+	r.removals.Tick(r.environment)
+	if g.archive != nil && (g.maintenance.HasHistories || r.state.RecordsGrants()) {
+		if limits := r.advanceRetention(now); limits != nil {
+			g.limits = limits
+		}
+	}
+	if now.Sub(g.idleScannedAt) >= idleScanInterval {
+		g.idleScannedAt = now
+		r.state.CloseIdleBlocks()
+	}
 	if r.state.HasGrantWork() {
 		r.state.TickGrantRecorders(r.refreshContext())
 	}
@@ -104,11 +147,15 @@ func (r *Replica) advanceGrantHistory(now clock.Instant) {
 			g.queueWrite(write, now)
 		}
 		for _, read := range work.Reads {
-			g.reads = append(g.reads, read)
+			if err := g.checkPeriod(read.Query.List.History, now); err != nil {
+				read.Reject(r.refreshContext(), meridianv1.Status_STATUS_INVALID_ARGUMENT, err.Error())
+				continue
+			}
+			g.reads.reads = append(g.reads.reads, read)
 			g.fetches.hurryFetch(read.Query.History, now)
 		}
 	}
-	g.reads = slices.DeleteFunc(g.reads, func(read *lockstate.HistoryRead) bool {
+	g.reads.reads = slices.DeleteFunc(g.reads.reads, func(read *lockstate.HistoryRead) bool {
 		isRejected := g.archive == nil || read.IsOverdue(now)
 		if isRejected {
 			read.Reject(r.refreshContext(), meridianv1.Status_STATUS_UNAVAILABLE, "the archive of the history is too slow")
@@ -119,6 +166,18 @@ func (r *Replica) advanceGrantHistory(now clock.Instant) {
 	if g.archive != nil && !g.isJobRunning {
 		r.startArchiveJob(now)
 	}
+}
+
+// checkPeriod rejects a period in the future, during which every grant without an end would count as held.
+func (g *grantHistory) checkPeriod(query *meridianv1.HistoryQuery, now clock.Instant) error {
+	if g.archive == nil || query.GetSinceUs() == 0 || query.Follow {
+		return nil
+	}
+	since, present := time.UnixMicro(query.SinceUs), time.UnixMicro(max(g.readWallClock().UnixMicro(), g.estimateWallTime(now)))
+	if since.Sub(present) > maxQueryClockSkew {
+		return fmt.Errorf("the start of the period (%s) is in the future: the owner's time is %s", since.UTC().Format(time.RFC3339), present.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 func (g *grantHistory) queueWrite(write grantlog.Write, now clock.Instant) {
@@ -137,32 +196,33 @@ func (g *grantHistory) fetchLostWrite(write *grantlog.Write, now clock.Instant) 
 
 func (r *Replica) startArchiveJob(now clock.Instant) {
 	g := &r.grants
-	g.retention.observeLog(r.state.GetLogWallTime(), r.member.Leader() != "", now)
-	var reads []*lockstate.HistoryRead
-	g.reads = slices.DeleteFunc(g.reads, func(read *lockstate.HistoryRead) bool {
-		isTaken := len(reads) < maxQueriesPerJob && !g.fetches.delaysReads(read.Query.History, now)
-		if isTaken {
-			reads = append(reads, read)
-		}
-		return isTaken
-	})
+	reads := g.reads.takeReads(maxQueriesPerJob, func(read *lockstate.HistoryRead) bool { return !g.fetches.delaysReads(read.Query.History, now) })
 	checks, interval := g.fetches.takeDueChecks(r.state.View(), r.group, now), idleArchiveInterval
 	if len(g.writes) > 0 {
 		interval = minArchiveInterval
 	}
-	if len(reads)+len(checks)+len(g.peerFetches) == 0 && g.jobStartedAt != 0 && now.Sub(g.jobStartedAt) < interval && g.queuedSize < grantlog.MaxBlockSize {
+	isAwaited := len(reads)+len(checks)+len(g.peerFetches) > 0 || g.isListingDue || g.limits != nil || g.maintenance.HasMoreWork
+	if !isAwaited && g.jobStartedAt != 0 && now.Sub(g.jobStartedAt) < interval && g.queuedSize < grantlog.MaxBlockSize {
 		return
 	}
 	fetchCount := min(len(g.peerFetches), maxQueriesPerJob)
-	job := &archiveJob{writes: g.writes, reads: reads, checks: checks, peerFetches: g.peerFetches[:fetchCount:fetchCount]}
-	g.writes, g.queuedSize, g.peerFetches, g.isJobRunning, g.jobStartedAt = nil, 0, g.peerFetches[fetchCount:], true, now
-	wallTime := g.retention.getTime(g.readWallClock().UnixMicro(), now)
+	job := &archiveJob{writes: g.writes, limits: g.limits, reads: reads, checks: checks, peerFetches: g.peerFetches[:fetchCount:fetchCount]}
+	if g.isListingDue {
+		job.offers, job.directory, g.isListingDue = g.offers, r.directory.Current(), false
+	}
+	g.writes, g.queuedSize, g.limits, g.peerFetches, g.isJobRunning, g.jobStartedAt = nil, 0, nil, g.peerFetches[fetchCount:], true, now
+	wallTime := g.estimateWallTime(now)
 	r.environment.RunInBackground(func() error { return job.run(g.archive, wallTime) }, func(err error) { r.finishArchiveJob(job, err) })
 }
 
 func (job *archiveJob) run(archive grantlog.Archive, wallTime int64) error {
+	var maintenanceErr error
+	job.maintenance, maintenanceErr = archive.Maintain(job.limits)
 	job.writeErr = archive.Write(job.writes, wallTime)
-	failures := []error{job.writeErr}
+	if job.offers != nil {
+		job.stored, job.listErr = archive.ListStored(func(id grantlog.HistoryID) bool { return findHistoryNamespace(job.directory, id) != nil })
+	}
+	failures := []error{maintenanceErr, job.writeErr, job.listErr}
 	for _, read := range job.reads {
 		page, err := archive.ReadPage(&read.Query)
 		if failures = append(failures, err); err != nil {
@@ -171,8 +231,13 @@ func (job *archiveJob) run(archive grantlog.Archive, wallTime int64) error {
 		job.pages = append(job.pages, page)
 	}
 	for _, envelope := range job.peerFetches {
-		reply, err := archive.AnswerFetch(envelope.GetGrantFetch())
-		job.replies, failures = append(job.replies, reply), append(failures, err)
+		var answer peerAnswer
+		if offer := envelope.GetGrantOffer(); offer != nil {
+			answer.missing, answer.err = archive.ListMissing(grantlog.GetMessageHistoryID(offer), getLastRevision(offer.Ranges))
+		} else {
+			answer.reply, answer.err = archive.AnswerFetch(envelope.GetGrantFetch())
+		}
+		job.answers, failures = append(job.answers, answer), append(failures, answer.err)
 	}
 	for i := range job.checks {
 		check := &job.checks[i]
@@ -202,7 +267,21 @@ func (r *Replica) finishArchiveJob(job *archiveJob, err error) {
 		}
 	}
 	for i, envelope := range job.peerFetches {
-		r.sendFetchReply(envelope, job.replies[i])
+		if answer := &job.answers[i]; envelope.GetGrantOffer() == nil {
+			r.sendFetchReply(envelope, answer.reply)
+		} else if answer.err == nil {
+			r.answerOffer(envelope, answer.missing, context.Now)
+		}
+	}
+	if job.offers != nil && job.listErr == nil {
+		job.offers.setStoredRanges(job.stored)
+	}
+	if g.maintenance = job.maintenance; g.maintenance.HasMoreWork && g.limits == nil {
+		g.limits = job.limits
+	}
+	for _, trimmed := range job.maintenance.Incomplete {
+		g.fetches.extendFetch(trimmed.History, trimmed.TrimmedRevision, context.Now)
+		g.fetches.hurryFetch(trimmed.History, context.Now)
 	}
 	for i := range job.checks {
 		r.continueFetch(&job.checks[i], job.writeErr == nil, context.Now)

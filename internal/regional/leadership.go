@@ -186,7 +186,7 @@ func (r *Replica) isEntryDue() bool {
 	case len(leader.pendingCommands) > 0:
 		return !r.isAwaitingSync() && leader.pacer.IsDue(flowcontrol.GetLeaderPacing(), r.environment.Now()) && !r.deferWaiters()
 	default:
-		return len(leader.proposals) == 0 && (r.state.MayNeedReclaim() || r.state.NeedsClockEntry(r.refreshClock()))
+		return len(leader.proposals) == 0 && (r.state.MayNeedReclaim() || r.state.NeedsClockEntry(r.refreshClock()) || r.needsIdleEntry())
 	}
 }
 

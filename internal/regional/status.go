@@ -1,6 +1,7 @@
 package regional
 
 import (
+	"cmp"
 	"fmt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -17,7 +18,7 @@ func (r *Replica) receiveAdminCall(call *peerpb.AdminCall) {
 		return
 	}
 	if removal := call.Request.GetRemoveMember(); removal != nil && r.leadership != nil {
-		if err := r.checkMemberRemoval(removal.Node); err != nil {
+		if err := cmp.Or(r.checkMemberRemoval(removal.Node), r.checkHistoriesCopied(removal.Node)); err != nil {
 			r.member.ReplyToAdminCall(call, &meridianv1.Response{
 				Status: meridianv1.Status_STATUS_FAILED_PRECONDITION, Message: err.Error(), RetryAfterMs: clock.ToMilliseconds(acceptor.ReportInterval),
 			})
@@ -58,6 +59,7 @@ func (r *Replica) getStatusPage(page *meridianv1.NamespacePage) *meridianv1.Node
 		StateSize:            r.state.GetStateSize(r.getIdentityName),
 		Promises:             r.acceptor.ListPromises(context.Now),
 		Consensus:            r.member.GetStatus(),
+		FetchedHistoryCount:  r.grants.fetches.countActiveFetches(context.Now),
 		Counters: map[string]uint64{
 			"writes":              counters.Writes,
 			"reads":               counters.Reads,

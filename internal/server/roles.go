@@ -138,7 +138,7 @@ func (s *Server) openRole(r *role) (err error) {
 			replica.RequireManualUpgrade()
 		}
 		if err = r.setMember(replica, err); err == nil {
-			archive := grantarchive.New(regional.GetStoreDirectory(s.node, r.group) + "-history.db")
+			archive := grantarchive.New(regional.GetStoreDirectory(s.node, r.group) + "-history")
 			replica.SetGrantArchive(archive, r.loop.WallTime)
 			r.close = func() error { return errors.Join(replica.Member().Close(), archive.Close()) }
 		}

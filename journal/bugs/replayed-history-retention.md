@@ -11,5 +11,4 @@ the time of the last applied entry unless the log is idle (`TestRetentionUsesThe
 
 **Rejected.** The log's time alone: it does not cover the size limit, and an idle group would delete nothing.
 
-**Open.** A previous owner deletes by the last settings that it had, and does not fetch those records again if the namespace returns. They are then a `retention` gap.
-The same holds for a replica that has a leader, but waits more than 10 s for its snapshot.
+[A later fix](history-deleted-too-early.md) has replaced both rules, which a previous owner still broke.

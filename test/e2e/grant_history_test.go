@@ -182,6 +182,7 @@ func TestHistoryCommand(t *testing.T) {
 	require.Contains(t, cli.runFailingCommand(exitUsage, "namespace", "set-history", usEast, "5s"), "from 1m to 3660d")
 	require.Contains(t, cli.runFailingCommand(exitUsage, "history", path, "--at", "noon"), "must be a time")
 	cli.runCommand("namespace", "set-history", usEast, "30d", "--history-size", "20MiB")
+	require.Contains(t, cli.runFailingCommand(exitUsage, "history", path, "--at", "2100-01-01"), "is in the future")
 	require.Contains(t, cli.runCommand("namespace", "set-history", usEast, "24h"), "24h0m0s in at most 20 MiB")
 
 	firstToken := cli.acquireAndRelease(path)

@@ -2,14 +2,28 @@ package main
 
 // The conditions under which a block of the history of grants is final, or is deleted.
 func init() {
-	const recorder = "regional/lockstate/grant_recorder.go"
+	const recorder, retention = "regional/lockstate/grant_recorder.go", "regional/grant_retention.go"
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"GRANTS_AWAIT_COMMIT", recorder, "pending.lastIndex <= commitIndex && ", ""},
 		{"GRANTS_AWAIT_LEASE", recorder, " && pending.lastIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy]", ""},
 		{"GRANTS_AWAIT_SECONDARY", recorder, "t.tracker != nil && min(pending.dependency, ", "false && min(pending.dependency, "},
 		{"cursor-of-another-history", "regional/grantlog/archive.go", "case source != history:", "case false:"},
 		{"cursor-beyond-the-history", "regional/lockstate/grant_reads.go", " && cursor.Revision > int64(t.Revision):", " && false:"},
-		{"history-latest-settings", "regional/grantarchive/settings.go", "h.SettingsAtUs)) >= 0", "h.SettingsAtUs)) >= -1"},
-		{"history-retention-clock", "regional/grant_retention.go", "return min(c.logTime, wallTime)", "return wallTime"},
+		{"IDLE_NEEDS_OWNERSHIP", recorder, "isServing := !t.IsFrozen() && ", "isServing := "},
+		{"history-pending-share", recorder, "r.closedSize > maxPendingGrantSize/max(len(recording.busyRecorders), 1)", "true"},
+		{"history-reads-by-identity", "regional/lockstate/grant_reads.go", "case r.readCounts[c.identity] >=", "case len(r.reads) >="},
+		{"history-read-turns", "regional/grant_read_queue.go", "q.lastTurns[read.Identity] < q.lastTurns[q.reads[next].Identity]", "false"},
+		{"history-future-period", "regional/grant_history.go", "since.Sub(present) > maxQueryClockSkew", "false"},
+		{"history-random-id", "global/delegation/history.go", "settings.Id = t.BranchId", "settings.Id = 0"},
+		{"HISTORY_CONFIRMED_LIMITS", retention, "!r.directory.IsConfirmedSince(rounds.startedAt)", "false"},
+		{"HISTORY_SECOND_CLOCK", retention, "return times[(len(times)-1)/2], ", "return times[len(times)-1], "},
+		{"HISTORY_RECORDED_TIME", "regional/grantarchive/trim.go", ", oldest.Block.RecordedAtUs)", ")"},
+		{"HISTORY_REFETCH", "regional/grantarchive/write.go", "if !h.IsTrimmedRangeMissing {", "if true {"},
+		{"HISTORY_PAGE_CHECKSUMS", "regional/grantarchive/store.go", `s.queryNumber("PRAGMA checksum_verification") != 1 || `, ""},
+		{"LEGACY_PAGE_CHECKS", "regional/grantarchive/bolt_reader.go", " || depth > maxBoltDepth", ""},
+		{"LEGACY_WHOLE_SEGMENTS", "regional/grantarchive/legacy_import.go", "; partCount != segment.PartCount {", "; false {"},
+		{"OFFER_NEEDS_MAJORITY", "regional/grant_offers.go", "2*len(awaited) < memberCount", "len(awaited) < memberCount"},
+		{"REMOVAL_AWAITS_HISTORY", "removalgate/gate.go", `replica.obstacle != "" && `, "false && "},
+		{"group-removal-awaits-history", "global/admin.go", ", l.checkHistoriesCopied(call.Request.GetRemoveGroup().Name)", ""},
 	}...)
 }

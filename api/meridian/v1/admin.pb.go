@@ -1721,9 +1721,11 @@ type NodeStatus struct {
 	WaitDurations *DurationHistogram `protobuf:"bytes,320,opt,name=wait_durations,json=waitDurations,proto3" json:"wait_durations,omitempty"`
 	HoldDurations *DurationHistogram `protobuf:"bytes,321,opt,name=hold_durations,json=holdDurations,proto3" json:"hold_durations,omitempty"`
 	// Set by the global leader, for each lease.
-	Failbacks     []*FailbackStatus `protobuf:"bytes,340,rep,name=failbacks,proto3" json:"failbacks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Failbacks []*FailbackStatus `protobuf:"bytes,340,rep,name=failbacks,proto3" json:"failbacks,omitempty"`
+	// The number of histories of grants that a replica is fetching from others.
+	FetchedHistoryCount uint32 `protobuf:"varint,360,opt,name=fetched_history_count,json=fetchedHistoryCount,proto3" json:"fetched_history_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1964,6 +1966,13 @@ func (x *NodeStatus) GetFailbacks() []*FailbackStatus {
 		return x.Failbacks
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetFetchedHistoryCount() uint32 {
+	if x != nil {
+		return x.FetchedHistoryCount
+	}
+	return 0
 }
 
 // FailbackStatus says when the namespaces with one home group and policy start to return to that group.
@@ -2862,7 +2871,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x0epeer_addresses\x18F \x03(\v2\x18.meridian.v1.PeerAddressR\rpeerAddresses\";\n" +
 	"\vPeerAddress\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb7\v\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xec\v\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2898,7 +2907,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x0edefers_upgrade\x18\xae\x02 \x01(\bR\rdefersUpgrade\x12F\n" +
 	"\x0ewait_durations\x18\xc0\x02 \x01(\v2\x1e.meridian.v1.DurationHistogramR\rwaitDurations\x12F\n" +
 	"\x0ehold_durations\x18\xc1\x02 \x01(\v2\x1e.meridian.v1.DurationHistogramR\rholdDurations\x12:\n" +
-	"\tfailbacks\x18\xd4\x02 \x03(\v2\x1b.meridian.v1.FailbackStatusR\tfailbacks\x1a;\n" +
+	"\tfailbacks\x18\xd4\x02 \x03(\v2\x1b.meridian.v1.FailbackStatusR\tfailbacks\x123\n" +
+	"\x15fetched_history_count\x18\xe8\x02 \x01(\rR\x13fetchedHistoryCount\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x97\x01\n" +

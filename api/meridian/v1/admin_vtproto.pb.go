@@ -649,6 +649,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.DefersUpgrade = m.DefersUpgrade
 	r.WaitDurations = m.WaitDurations.CloneVT()
 	r.HoldDurations = m.HoldDurations.CloneVT()
+	r.FetchedHistoryCount = m.FetchedHistoryCount
 	if rhs := m.Leases; rhs != nil {
 		tmpContainer := make([]*LeaseStatus, len(rhs))
 		for k, v := range rhs {
@@ -2172,6 +2173,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 				return false
 			}
 		}
+	}
+	if this.FetchedHistoryCount != that.FetchedHistoryCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4194,6 +4198,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FetchedHistoryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FetchedHistoryCount))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Failbacks) > 0 {
 		for iNdEx := len(m.Failbacks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Failbacks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6016,6 +6027,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FetchedHistoryCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FetchedHistoryCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10645,6 +10659,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchedHistoryCount", wireType)
+			}
+			m.FetchedHistoryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FetchedHistoryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17012,6 +17045,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchedHistoryCount", wireType)
+			}
+			m.FetchedHistoryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FetchedHistoryCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,9 @@ import meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 // historyVersion is the first global format version with Namespace.history.
 const historyVersion = 5
 
+// historyIDVersion is the first with HistorySettings.id.
+const historyIDVersion = 6
+
 // newHistorySettings returns nil if requested is nil. previous is nil unless the namespace has a history, which then continues.
 func (t *transition) newHistorySettings(requested, previous *meridianv1.HistorySettings, isCreation bool) *meridianv1.HistorySettings {
 	if requested == nil || t.Version < historyVersion {
@@ -12,7 +15,9 @@ func (t *transition) newHistorySettings(requested, previous *meridianv1.HistoryS
 	}
 	settings := &meridianv1.HistorySettings{RetentionMs: requested.RetentionMs, MaxSize: requested.MaxSize, StartIndex: uint64(t.index), IsFromCreation: isCreation}
 	if previous != nil {
-		settings.StartIndex, settings.IsFromCreation = previous.StartIndex, previous.IsFromCreation
+		settings.StartIndex, settings.IsFromCreation, settings.Id = previous.StartIndex, previous.IsFromCreation, previous.Id
+	} else if t.Version >= historyIDVersion { // Another cluster, or a log that was restored or rolled back, uses the same indexes.
+		settings.Id = t.BranchId
 	}
 	return settings
 }

@@ -149,6 +149,7 @@ func TestReportWarnsOnceForEachRootCause(t *testing.T) {
 		"nearly full group": {func(c *fakeCluster) {
 			c.getReplica("b1").StateSize = &meridianv1.StateSize{Bytes: 75, MaxBytes: 100}
 		}, StateServing, []string{"state_nearly_full b"}},
+		"fetched history": {func(c *fakeCluster) { c.getReplica("b1").FetchedHistoryCount = 1 }, StateServing, []string{"history_incomplete b1"}},
 		"relayed link": {func(c *fakeCluster) {
 			c.statuses[nodeRole{"c1", roleGateway, ""}].Routes[1].Relay = "a1"
 			c.statuses[nodeRole{"b1", roleGateway, ""}].Routes[2].Relay = "a1"

@@ -12,6 +12,7 @@ import (
 func (b *builder) checkGroup(group Group) {
 	b.checkMembers(group.Consensus, "replica")
 	b.checkStateSize(group.Name)
+	b.checkHistoryFetches(group)
 	ownedCount := b.countNamespaces(func(namespace Namespace) bool { return namespace.Group == group.Name })
 	switch {
 	case directory.FindGroup(b.directory, group.Name).GetRemoving():

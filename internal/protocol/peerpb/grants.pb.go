@@ -297,9 +297,6 @@ type StoredHistory struct {
 	TrimmedRevision int64       `protobuf:"varint,3,opt,name=trimmed_revision,json=trimmedRevision,proto3" json:"trimmed_revision,omitempty"`
 	TrimmedAtUs     int64       `protobuf:"varint,4,opt,name=trimmed_at_us,json=trimmedAtUs,proto3" json:"trimmed_at_us,omitempty"`
 	TrimCause       v1.GapCause `protobuf:"varint,5,opt,name=trim_cause,json=trimCause,proto3,enum=meridian.v1.GapCause" json:"trim_cause,omitempty"`
-	// The last revision and the end of the block that settings came with.
-	SettingsRevision int64 `protobuf:"varint,6,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	SettingsAtUs     int64 `protobuf:"varint,7,opt,name=settings_at_us,json=settingsAtUs,proto3" json:"settings_at_us,omitempty"`
 	// The size limit that caused the last deletion, or 0.
 	TrimMaxSize uint64 `protobuf:"varint,8,opt,name=trim_max_size,json=trimMaxSize,proto3" json:"trim_max_size,omitempty"`
 	// The present limits would keep the latest of the deleted records, so they count as missing.
@@ -371,20 +368,6 @@ func (x *StoredHistory) GetTrimCause() v1.GapCause {
 		return x.TrimCause
 	}
 	return v1.GapCause(0)
-}
-
-func (x *StoredHistory) GetSettingsRevision() int64 {
-	if x != nil {
-		return x.SettingsRevision
-	}
-	return 0
-}
-
-func (x *StoredHistory) GetSettingsAtUs() int64 {
-	if x != nil {
-		return x.SettingsAtUs
-	}
-	return 0
 }
 
 func (x *StoredHistory) GetTrimMaxSize() uint64 {
@@ -655,9 +638,11 @@ type HistoryRemovalReply struct {
 	// The group of the replica that answers.
 	Group string `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Completes the sentence "the replica ...". Empty if the replica may be removed.
-	Obstacle      string `protobuf:"bytes,2,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Obstacle string `protobuf:"bytes,2,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// That of the query.
+	DirectoryIndex uint64 `protobuf:"varint,3,opt,name=directory_index,json=directoryIndex,proto3" json:"directory_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HistoryRemovalReply) Reset() {
@@ -702,6 +687,13 @@ func (x *HistoryRemovalReply) GetObstacle() string {
 		return x.Obstacle
 	}
 	return ""
+}
+
+func (x *HistoryRemovalReply) GetDirectoryIndex() uint64 {
+	if x != nil {
+		return x.DirectoryIndex
+	}
+	return 0
 }
 
 // GrantOffer tells a replica of a namespace's owner which records a replica that is to be removed has.
@@ -812,18 +804,16 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"open_count\x18\x05 \x01(\x04R\topenCount\x12\x1e\n" +
 	"\vlast_end_us\x18\x06 \x01(\x03R\tlastEndUs\x12$\n" +
 	"\x0efirst_event_us\x18\a \x01(\x03R\ffirstEventUs\x12\"\n" +
-	"\rlast_event_us\x18\b \x01(\x03R\vlastEventUs\"\x92\x03\n" +
+	"\rlast_event_us\x18\b \x01(\x03R\vlastEventUs\"\xcb\x02\n" +
 	"\rStoredHistory\x128\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1c.meridian.v1.HistorySettingsR\bsettings\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12)\n" +
 	"\x10trimmed_revision\x18\x03 \x01(\x03R\x0ftrimmedRevision\x12\"\n" +
 	"\rtrimmed_at_us\x18\x04 \x01(\x03R\vtrimmedAtUs\x124\n" +
 	"\n" +
-	"trim_cause\x18\x05 \x01(\x0e2\x15.meridian.v1.GapCauseR\ttrimCause\x12+\n" +
-	"\x11settings_revision\x18\x06 \x01(\x03R\x10settingsRevision\x12$\n" +
-	"\x0esettings_at_us\x18\a \x01(\x03R\fsettingsAtUs\x12\"\n" +
+	"trim_cause\x18\x05 \x01(\x0e2\x15.meridian.v1.GapCauseR\ttrimCause\x12\"\n" +
 	"\rtrim_max_size\x18\b \x01(\x04R\vtrimMaxSize\x127\n" +
-	"\x18is_trimmed_range_missing\x18\t \x01(\bR\x15isTrimmedRangeMissing\"\xbb\x01\n" +
+	"\x18is_trimmed_range_missing\x18\t \x01(\bR\x15isTrimmedRangeMissingJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbb\x01\n" +
 	"\n" +
 	"GrantFetch\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
@@ -845,10 +835,11 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"\fwall_time_us\x18\x01 \x01(\x03R\n" +
 	"wallTimeUs\">\n" +
 	"\x13HistoryRemovalQuery\x12'\n" +
-	"\x0fdirectory_index\x18\x01 \x01(\x04R\x0edirectoryIndex\"G\n" +
+	"\x0fdirectory_index\x18\x01 \x01(\x04R\x0edirectoryIndex\"p\n" +
 	"\x13HistoryRemovalReply\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
-	"\bobstacle\x18\x02 \x01(\tR\bobstacle\"\xbd\x01\n" +
+	"\bobstacle\x18\x02 \x01(\tR\bobstacle\x12'\n" +
+	"\x0fdirectory_index\x18\x03 \x01(\x04R\x0edirectoryIndex\"\xbd\x01\n" +
 	"\n" +
 	"GrantOffer\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +

@@ -101,8 +101,6 @@ func (m *StoredHistory) CloneVT() *StoredHistory {
 	r.TrimmedRevision = m.TrimmedRevision
 	r.TrimmedAtUs = m.TrimmedAtUs
 	r.TrimCause = m.TrimCause
-	r.SettingsRevision = m.SettingsRevision
-	r.SettingsAtUs = m.SettingsAtUs
 	r.TrimMaxSize = m.TrimMaxSize
 	r.IsTrimmedRangeMissing = m.IsTrimmedRangeMissing
 	if rhs := m.Settings; rhs != nil {
@@ -218,6 +216,7 @@ func (m *HistoryRemovalReply) CloneVT() *HistoryRemovalReply {
 	r := new(HistoryRemovalReply)
 	r.Group = m.Group
 	r.Obstacle = m.Obstacle
+	r.DirectoryIndex = m.DirectoryIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -385,12 +384,6 @@ func (this *StoredHistory) EqualVT(that *StoredHistory) bool {
 	if this.TrimCause != that.TrimCause {
 		return false
 	}
-	if this.SettingsRevision != that.SettingsRevision {
-		return false
-	}
-	if this.SettingsAtUs != that.SettingsAtUs {
-		return false
-	}
 	if this.TrimMaxSize != that.TrimMaxSize {
 		return false
 	}
@@ -545,6 +538,9 @@ func (this *HistoryRemovalReply) EqualVT(that *HistoryRemovalReply) bool {
 		return false
 	}
 	if this.Obstacle != that.Obstacle {
+		return false
+	}
+	if this.DirectoryIndex != that.DirectoryIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -843,16 +839,6 @@ func (m *StoredHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.SettingsAtUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsAtUs))
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.SettingsRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsRevision))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.TrimCause != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimCause))
 		i--
@@ -1150,6 +1136,11 @@ func (m *HistoryRemovalReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryIndex))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Obstacle) > 0 {
 		i -= len(m.Obstacle)
 		copy(dAtA[i:], m.Obstacle)
@@ -1354,12 +1345,6 @@ func (m *StoredHistory) SizeVT() (n int) {
 	if m.TrimCause != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimCause))
 	}
-	if m.SettingsRevision != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsRevision))
-	}
-	if m.SettingsAtUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsAtUs))
-	}
 	if m.TrimMaxSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimMaxSize))
 	}
@@ -1467,6 +1452,9 @@ func (m *HistoryRemovalReply) SizeVT() (n int) {
 	l = len(m.Obstacle)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DirectoryIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2177,44 +2165,6 @@ func (m *StoredHistory) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SettingsRevision", wireType)
-			}
-			m.SettingsRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SettingsRevision |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SettingsAtUs", wireType)
-			}
-			m.SettingsAtUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SettingsAtUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TrimMaxSize", wireType)
@@ -2841,6 +2791,25 @@ func (m *HistoryRemovalReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Obstacle = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryIndex", wireType)
+			}
+			m.DirectoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3702,44 +3671,6 @@ func (m *StoredHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SettingsRevision", wireType)
-			}
-			m.SettingsRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SettingsRevision |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SettingsAtUs", wireType)
-			}
-			m.SettingsAtUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SettingsAtUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TrimMaxSize", wireType)
@@ -4382,6 +4313,25 @@ func (m *HistoryRemovalReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Obstacle = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryIndex", wireType)
+			}
+			m.DirectoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

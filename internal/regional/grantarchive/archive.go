@@ -1,4 +1,4 @@
-// Package grantarchive stores a replica's histories of grants in one bbolt file (docs/design/grant-history.md).
+// Package grantarchive stores a replica's histories of grants in one SQLite file (docs/design/grant-history.md).
 package grantarchive
 
 import (
@@ -6,13 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"runtime/debug"
 	"sync"
-	"syscall"
-	"time"
 
-	"go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
+	"github.com/ncruces/go-sqlite3"
 
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
@@ -22,88 +18,98 @@ import (
 type Archive struct {
 	path  string
 	mutex sync.Mutex
-	// database is nil while the file is not open.
-	database *bbolt.DB
+	// store is nil while the file is not open.
+	store    *store
 	isClosed bool
-	// trimmedAt is the wall time of the last pass over all histories.
-	trimmedAt int64
-	builder   segmentBuilder
-	// isDiskLow is replaced by tests.
-	isDiskLow func(path string) bool
+	builder  segmentBuilder
+	legacy   legacyImport
+	// maxImportCost and isDiskLow are replaced by tests.
+	maxImportCost uint64
+	isDiskLow     func(path string) bool
 }
 
-// New does not access the disk.
-func New(path string) *Archive { return &Archive{path: path, isDiskLow: isDiskLow} }
+// New does not access the disk. The names of the files start with pathPrefix.
+func New(pathPrefix string) *Archive {
+	return &Archive{path: pathPrefix + ".sqlite", legacy: legacyImport{path: pathPrefix + ".db"}, maxImportCost: maxImportCost, isDiskLow: isDiskLow}
+}
 
 // Close waits for the call in progress. Later ones fail.
 func (a *Archive) Close() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.isClosed = true; a.database == nil {
+	a.isClosed = true
+	return a.closeStore()
+}
+
+func (a *Archive) closeStore() error {
+	closed := a.store
+	if a.store = nil; closed == nil {
 		return nil
 	}
-	return a.database.Close()
+	return convertPanic(closed.closeFile)
 }
 
 // hasFile is true for an open file that was unlinked.
 func (a *Archive) hasFile() bool {
-	if a.database != nil {
-		return true
-	}
-	_, err := os.Stat(a.path)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.store != nil || mayExist(a.path)
+}
+
+func mayExist(path string) bool {
+	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// runTransaction calls work in a transaction of run, which is Update or View.
-func (a *Archive) runTransaction(run func(*bbolt.DB, func(*bbolt.Tx) error) error, work func(*bbolt.Tx) error) error {
+// runTransaction commits the changes of work, unless the store has failed. Each failure closes
+// the file, so that the next transaction starts from what the disk has.
+func (a *Archive) runTransaction(work func(*store)) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.isClosed {
 		return fs.ErrClosed
 	}
-	err := convertPanic(func() (err error) {
-		if a.database == nil {
-			// Without a timeout, a file that a failed Open still locks would block forever.
-			a.database, err = bbolt.Open(a.path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+	err := convertPanic(func() error {
+		if a.store == nil {
+			a.store = &store{statements: map[string]*sqlite3.Stmt{}}
+			if err := a.store.openFile(a.path); err != nil {
+				return err
+			}
 		}
-		if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && !isSystemError && !errors.Is(err, bolterrors.ErrTimeout) {
-			return fmt.Errorf("%w: %w", grantlog.ErrCorrupt, err)
-		} else if err != nil {
-			return err
-		}
-		return run(a.database, work)
+		a.store.executeScript("BEGIN")
+		work(a.store)
+		a.store.executeScript("COMMIT")
+		return a.store.err
 	})
-	if errors.Is(err, grantlog.ErrCorrupt) {
-		if damaged := a.database; damaged != nil {
-			go damaged.Close() // It blocks if the panic has left one of bbolt's locks held.
-		}
-		a.database = nil
-		return errors.Join(fmt.Errorf("deleted %s: %w", a.path, err), os.Remove(a.path))
+	if err == nil {
+		return nil
 	}
-	return err
+	closeErr := a.closeStore()
+	if !isDamage(err) {
+		return errors.Join(fmt.Errorf("%s: %w", a.path, err), closeErr)
+	}
+	a.legacy = legacyImport{path: a.legacy.path}
+	if !errors.Is(err, grantlog.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", grantlog.ErrCorrupt, err)
+	}
+	return errors.Join(fmt.Errorf("deleted %s: %w", a.path, err), closeErr, os.Remove(a.path))
 }
 
-// convertPanic keeps a damaged file from ending the process: bbolt panics on one, or faults in its memory map.
+// convertPanic keeps the history from ending the process. The SQLite driver panics if it exhausts its memory limit.
 func convertPanic(work func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", grantlog.ErrCorrupt, cause)
+			err = fmt.Errorf("panic: %v", cause)
 		}
 	}()
 	return work()
 }
 
 // viewHistory passes an empty history to read if the archive has none with id.
-func (a *Archive) viewHistory(id grantlog.HistoryID, read func(*history) error) error {
+func (a *Archive) viewHistory(id grantlog.HistoryID, read func(*history)) error {
 	if !a.hasFile() {
-		return read(newEmptyHistory())
+		read(loadHistory(&store{}, 0))
+		return nil
 	}
-	return a.runTransaction((*bbolt.DB).View, func(transaction *bbolt.Tx) error {
-		stored, err := loadHistory(transaction.Bucket(encodeHistoryID(id)))
-		if err != nil {
-			return err
-		}
-		return read(stored)
-	})
+	return a.runTransaction(func(s *store) { read(loadHistory(s, s.findHistoryNumber(id))) })
 }

@@ -1,6 +1,7 @@
 package grantarchive
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -10,37 +11,67 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
-const (
-	maxFetchedRangeCount = 256
-	// fullReplySize is the uncompressed size from which a reply takes no further segment.
-	fullReplySize = 2 << 20
-)
+// fullReplySize is the uncompressed size from which a reply takes no further segment.
+const fullReplySize = 2 << 20
 
 // ListMissing implements grantlog.Archive.
 func (a *Archive) ListMissing(id grantlog.HistoryID, lastRevision int64) (missing []*peerpb.RevisionRange, err error) {
-	err = a.viewHistory(id, func(h *history) error {
+	err = a.viewHistory(id, func(h *history) {
 		var firstRevision int64
-		if first := h.findNextSegment(0); first != nil &&
-			(first.Block.GapCause == meridianv1.GapCause_GAP_CAUSE_UNSPECIFIED || first.Block.GapCause == meridianv1.GapCause_GAP_CAUSE_NOT_ENABLED) {
+		if first := h.findNextSegment(0); first != nil && startsHistory(first.Block) {
 			firstRevision = first.Block.After
 		}
 		missing = h.listMissing(firstRevision, lastRevision)
-		return h.err
 	})
-	return missing[max(len(missing)-maxFetchedRangeCount, 0):], err
+	return missing, err
+}
+
+// startsHistory reports whether no replica has recorded anything before block.
+func startsHistory(block *peerpb.GrantBlock) bool {
+	return block.GapCause == meridianv1.GapCause_GAP_CAUSE_UNSPECIFIED || block.GapCause == meridianv1.GapCause_GAP_CAUSE_NOT_ENABLED
+}
+
+// ListStored implements grantlog.Archive.
+func (a *Archive) ListStored(isSelected func(grantlog.HistoryID) bool) (stored []grantlog.StoredRanges, err error) {
+	if !a.legacy.isFinished {
+		return nil, errors.New("the file of format 1 is not converted yet")
+	} else if !a.hasFile() {
+		return nil, nil
+	}
+	err = a.runTransaction(func(s *store) {
+		for _, found := range s.listHistories() {
+			if id := decodeHistoryID(found.key); isSelected(id) {
+				stored = append(stored, grantlog.StoredRanges{History: id, Ranges: loadHistory(s, found.number).listStored()})
+			}
+		}
+	})
+	return stored, err
+}
+
+func (h *history) listStored() (ranges []*peerpb.RevisionRange) {
+	for segment := range h.iterateSegments(0) {
+		if count := len(ranges); count > 0 && ranges[count-1].Last == segment.Block.After {
+			ranges[count-1].Last = segment.Block.Last
+		} else {
+			ranges = append(ranges, &peerpb.RevisionRange{After: segment.Block.After, Last: segment.Block.Last})
+		}
+	}
+	return ranges
 }
 
 // AnswerFetch implements grantlog.Archive. It sends whole segments, which the recipient clips.
 func (a *Archive) AnswerFetch(fetch *peerpb.GrantFetch) (*peerpb.GrantFetchReply, error) {
-	reply := &peerpb.GrantFetchReply{Namespace: fetch.Namespace, StartIndex: fetch.StartIndex, IsProbe: fetch.IsProbe}
+	reply := &peerpb.GrantFetchReply{Namespace: fetch.Namespace, StartIndex: fetch.StartIndex, HistoryId: fetch.HistoryId, IsProbe: fetch.IsProbe}
 	var segments []*peerpb.GrantSegment
-	err := a.viewHistory(grantlog.HistoryID{Namespace: fetch.Namespace, StartIndex: fetch.StartIndex}, func(h *history) error {
-		if segments = h.selectSegments(fetch.Ranges); !fetch.IsProbe {
-			for _, segment := range slices.Backward(segments) {
-				reply.Blocks = append(reply.Blocks, h.encodeBlock(segment))
-			}
+	err := a.viewHistory(grantlog.GetMessageHistoryID(fetch), func(h *history) {
+		if segments = h.selectSegments(fetch.Ranges); fetch.IsProbe {
+			return
 		}
-		return h.err
+		for _, segment := range slices.Backward(segments) {
+			block := encodeBlock(segment, h.listRecords(segment))
+			block.Records = s2.Encode(nil, block.Records)
+			reply.Blocks = append(reply.Blocks, block)
+		}
 	})
 	if err != nil || fetch.IsProbe && len(segments) == 0 {
 		return nil, err
@@ -66,15 +97,13 @@ func (h *history) selectSegments(ranges []*peerpb.RevisionRange) (segments []*pe
 }
 
 // encodeBlock puts the starts in the order of their tokens, as in a replica's own block.
-func (h *history) encodeBlock(segment *peerpb.GrantSegment) *peerpb.GrantBlock {
-	var records []grantlog.Record
-	h.readSegment(segment, func(record *grantlog.Record) { records = append(records, *record) })
+func encodeBlock(segment *peerpb.GrantSegment, records []grantlog.Record) *peerpb.GrantBlock {
 	slices.SortFunc(records, compareGrants)
 	block := copyBlockHeader(segment.Block)
 	data := make([]byte, 0, segment.RawSize)
 	for i := range records {
 		data = grantlog.AppendRecord(data, grantlog.GetBase(block), &records[i])
 	}
-	block.Records = s2.Encode(nil, data)
+	block.Records = data
 	return block
 }

@@ -1,6 +1,6 @@
 package grantarchive
 
-// Each history is a bucket with these keys, whose numbers are big-endian:
+// Each history has these keys, whose numbers are big-endian:
 //
 //	'h'                  its StoredHistory
 //	'i', last revision   the GrantSegment of a range. Ranges do not overlap
@@ -14,12 +14,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"iter"
 
-	"go.etcd.io/bbolt"
-
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
@@ -30,26 +28,26 @@ const (
 	segmentKind = 'i'
 	partKind    = 'p'
 	spanKind    = 's'
-	// formatVersion starts the name of each bucket.
-	formatVersion = 1
-	// keyOverhead is what bbolt needs for an element besides its key and value.
+	// keyOverhead is what the file needs for an entry besides its key and value.
 	keyOverhead = 16
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// history is valid during one transaction. Its methods do nothing useful after a failure, which err keeps.
+// history is valid during one transaction.
 type history struct {
 	*peerpb.StoredHistory
-	// bucket is nil for a history that is not stored.
-	bucket *bbolt.Bucket
-	err    error
+	*store
+	// number is 0 for a history that is not stored.
+	number int64
 }
 
-func newEmptyHistory() *history { return &history{StoredHistory: &peerpb.StoredHistory{}} }
-
 func encodeHistoryID(id grantlog.HistoryID) []byte {
-	return append(binary.BigEndian.AppendUint64([]byte{formatVersion}, id.StartIndex), id.Namespace...)
+	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id.StartIndex), id.RandomID), id.Namespace...)
+}
+
+func decodeHistoryID(data []byte) grantlog.HistoryID {
+	return grantlog.HistoryID{StartIndex: binary.BigEndian.Uint64(data), RandomID: binary.BigEndian.Uint64(data[8:]), Namespace: string(data[16:])}
 }
 
 func encodeKey(kind byte, revision int64, suffix []byte) []byte {
@@ -57,59 +55,72 @@ func encodeKey(kind byte, revision int64, suffix []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(key, uint64(revision)), suffix...)
 }
 
-func loadHistory(bucket *bbolt.Bucket) (*history, error) {
-	h := newEmptyHistory()
-	if h.bucket = bucket; bucket != nil {
-		h.recordCorruption(h.UnmarshalVT(h.getValue([]byte{headerKind})))
-	}
-	return h, h.err
+func loadHistory(s *store, number int64) *history {
+	h := &history{&peerpb.StoredHistory{}, s, number}
+	h.recordCorruption(h.UnmarshalVT(h.getValue([]byte{headerKind})))
+	return h
 }
 
-func (h *history) recordError(err error) {
-	if h.err == nil {
-		h.err = err
+// createHistory returns the history with id. It adds one with settings if there is none.
+func createHistory(s *store, id grantlog.HistoryID, settings *meridianv1.HistorySettings) *history {
+	if number := s.findHistoryNumber(id); number != 0 {
+		return loadHistory(s, number)
 	}
+	return &history{&peerpb.StoredHistory{Settings: settings}, s, s.addHistory(id)}
 }
 
-func (h *history) recordCorruption(err error) {
-	if err != nil {
-		h.recordError(fmt.Errorf("%w: %w", grantlog.ErrCorrupt, err))
-	}
+func (h *history) putHeader() { h.putValue([]byte{headerKind}, protocol.Marshal(h.StoredHistory)) }
+
+func computeChecksum(key, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, checksumTable), checksumTable, value)
 }
 
-// putValue appends a checksum to value, which bbolt lacks, and takes ownership of it. It returns the size on disk.
+func verifyChecksum(key, stored []byte) (value []byte, isValid bool) {
+	size := len(stored) - crc32.Size
+	if size < 0 || computeChecksum(key, stored[:size]) != binary.BigEndian.Uint32(stored[size:]) {
+		return nil, false
+	}
+	return stored[:size], true
+}
+
+// putValue appends a checksum to value, because a page that a rollback restores gets a new one. It returns the size on disk.
 func (h *history) putValue(key, value []byte) uint64 {
-	value = binary.BigEndian.AppendUint32(value, crc32.Update(crc32.Checksum(key, checksumTable), checksumTable, value))
-	h.recordError(h.bucket.Put(key, value))
+	value = binary.BigEndian.AppendUint32(value, computeChecksum(key, value))
+	h.putEntry(h.number, key, value)
 	return uint64(len(key) + len(value) + keyOverhead)
 }
 
 // getValue returns nil if key has none.
-func (h *history) getValue(key []byte) []byte { return h.checkValue(key, h.bucket.Get(key)) }
-
-func (h *history) checkValue(key, stored []byte) []byte {
-	if stored == nil {
+func (h *history) getValue(key []byte) []byte {
+	if h.number == 0 {
 		return nil
 	}
-	size := len(stored) - crc32.Size
-	if size < 0 || crc32.Update(crc32.Checksum(key, checksumTable), checksumTable, stored[:size]) != binary.BigEndian.Uint32(stored[size:]) {
-		h.recordCorruption(errors.New("a value does not match its checksum"))
-		return nil
-	}
-	return stored[:size]
+	return h.checkValue(key, h.getEntry(h.number, key))
 }
 
-// iterateValues yields the values of kind from firstRevision on. The bucket must not change meanwhile.
+func (h *history) checkValue(key, stored []byte) []byte {
+	value, isValid := verifyChecksum(key, stored)
+	if stored != nil && !isValid {
+		h.recordCorruption(errors.New("a value does not match its checksum"))
+	}
+	return value
+}
+
+// iterateValues yields the values of kind from firstRevision on. They must not change meanwhile.
 func (h *history) iterateValues(kind byte, firstRevision int64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		if h.bucket == nil {
-			return
-		}
-		cursor := h.bucket.Cursor()
-		for key, stored := cursor.Seek(encodeKey(kind, firstRevision, nil)); key != nil && key[0] == kind; key, stored = cursor.Next() {
-			if value := h.checkValue(key, stored); h.err != nil || !yield(value) {
+		firstKey := encodeKey(kind, firstRevision, nil)
+		for count := 1; h.number != 0; count = min(4*count, maxRowsPerQuery) {
+			entries := h.listEntries(h.number, firstKey, count)
+			for _, entry := range entries {
+				if value := h.checkValue(entry.key, entry.value); h.err != nil || !yield(value) {
+					return
+				}
+			}
+			if len(entries) < count {
 				return
 			}
+			firstKey = append(entries[count-1].key, 0)
 		}
 	}
 }
@@ -149,16 +160,11 @@ func (h *history) findSegment(revision int64) *peerpb.GrantSegment {
 
 // findPreviousSegment returns the last segment that ends before revision, or nil.
 func (h *history) findPreviousSegment(revision int64) *peerpb.GrantSegment {
-	if h.bucket == nil {
+	if h.number == 0 {
 		return nil
 	}
-	cursor := h.bucket.Cursor()
-	step := cursor.Prev
-	if key, _ := cursor.Seek(encodeKey(segmentKind, revision, nil)); key == nil {
-		step = cursor.Last
-	}
-	if key, stored := step(); key != nil && key[0] == segmentKind {
-		return h.decodeSegment(h.checkValue(key, stored))
+	for _, entry := range h.listPreviousEntry(h.number, encodeKey(segmentKind, revision, nil)) {
+		return h.decodeSegment(h.checkValue(entry.key, entry.value))
 	}
 	return nil
 }
@@ -200,9 +206,9 @@ func (h *history) putSpan(record *grantlog.Record) {
 
 func (h *history) deleteSpan(record *grantlog.Record) {
 	key := encodeKey(spanKind, record.Token, record.Name)
-	if stored := h.bucket.Get(key); stored != nil {
+	if stored := h.getEntry(h.number, key); stored != nil {
 		h.Size -= uint64(len(key) + len(stored) + keyOverhead)
-		h.recordError(h.bucket.Delete(key))
+		h.deleteEntry(h.number, key)
 	}
 }
 

@@ -93,9 +93,8 @@ func (b *segmentBuilder) putParts(h *history, segment *peerpb.GrantSegment, reco
 	}
 	for number, part := range b.parts[:segment.PartCount] {
 		b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], part)
-		value := append(make([]byte, 0, len(b.compressed)+crc32.Size), b.compressed...)
 		segment.RawSize += uint64(len(part))
-		segment.StoredSize += h.putValue(encodePartKey(segment, uint32(number)), value)
+		segment.StoredSize += h.putValue(encodePartKey(segment, uint32(number)), b.compressed)
 		if b.parts[number] = part[:0]; cap(part) > grantlog.MaxBlockSize/16 { // A busy lock selects another part in each segment.
 			b.parts[number] = nil
 		}
@@ -109,14 +108,17 @@ func (h *history) readPart(segment *peerpb.GrantSegment, number uint32, visit fu
 		h.recordCorruption(errors.New("a part of a segment is missing"))
 		return
 	}
+	h.recordCorruption(decodePart(segment, compressed, visit))
+}
+
+func decodePart(segment *peerpb.GrantSegment, compressed []byte, visit func(*grantlog.Record)) error {
 	data, err := s2.Decode(nil, compressed)
-	h.recordCorruption(err)
 	var record grantlog.Record
 	decoder := grantlog.Decoder{Data: data, Base: grantlog.GetBase(segment.Block)}
 	for decoder.ReadRecord(&record) {
 		visit(&record)
 	}
-	h.recordError(decoder.Err)
+	return errors.Join(err, decoder.Err)
 }
 
 func (h *history) readSegment(segment *peerpb.GrantSegment, visit func(*grantlog.Record)) {
@@ -125,12 +127,17 @@ func (h *history) readSegment(segment *peerpb.GrantSegment, visit func(*grantlog
 	}
 }
 
+func (h *history) listRecords(segment *peerpb.GrantSegment) (records []grantlog.Record) {
+	h.readSegment(segment, func(record *grantlog.Record) { records = append(records, *record) })
+	return records
+}
+
 // deleteSegment leaves the spans as they are.
 func (h *history) deleteSegment(segment *peerpb.GrantSegment) {
 	for number := range segment.PartCount {
-		h.recordError(h.bucket.Delete(encodePartKey(segment, number)))
+		h.deleteEntry(h.number, encodePartKey(segment, number))
 	}
-	h.recordError(h.bucket.Delete(encodeKey(segmentKind, segment.Block.Last, nil)))
+	h.deleteEntry(h.number, encodeKey(segmentKind, segment.Block.Last, nil))
 	h.Size -= segment.StoredSize
 }
 

@@ -65,7 +65,7 @@ func (a *Archive) ReadPage(query *grantlog.Query) (*meridianv1.ListPage, error) 
 		since: selection.GetSinceUs(), until: cmp.Or(selection.GetUntilUs(), math.MaxInt64), isFollowing: selection.GetFollow(),
 		openStartTimes: map[partID]map[grantID]int64{},
 	}
-	err := a.viewHistory(query.History, func(h *history) error {
+	err := a.viewHistory(query.History, func(h *history) {
 		r.history = h
 		isComplete := r.listRanges()
 		if r.page.IsCurrent = isComplete && r.isFollowing; r.page.IsCurrent {
@@ -74,7 +74,6 @@ func (a *Archive) ReadPage(query *grantlog.Query) (*meridianv1.ListPage, error) 
 		if !isComplete || r.isFollowing {
 			r.page.NextPageToken = r.cursor.Encode(query.History)
 		}
-		return h.err
 	})
 	return r.page, err
 }
@@ -94,7 +93,7 @@ func (r *pageReader) iterateRanges(firstRevision int64, visitGap func(*gap) bool
 		return false
 	}
 	if previous := r.findPreviousSegment(firstRevision); previous != nil {
-		next = gap{after: previous.Block.Last, startedAt: previous.Block.EndedAtUs}
+		next = gap{after: previous.Block.Last, startedAt: getIdleEnd(previous.Block)}
 	}
 	visitGapUntil := func(last, endedAt int64, cause meridianv1.GapCause) bool {
 		if next.after > 0 {
@@ -112,10 +111,13 @@ func (r *pageReader) iterateRanges(firstRevision int64, visitGap func(*gap) bool
 		if r.cost += keyCost; !visitGapUntil(block.After, block.StartedAtUs, block.GapCause) || !visitSegment(segment) {
 			return false
 		}
-		next = gap{after: block.Last, startedAt: block.EndedAtUs}
+		next = gap{after: block.Last, startedAt: getIdleEnd(block)}
 	}
 	return visitGapUntil(r.cursor.LastRevision, r.query.GapEndedAt, r.query.GapCause)
 }
+
+// getIdleEnd returns the time before which no event follows block.
+func getIdleEnd(block *peerpb.GrantBlock) int64 { return max(block.EndedAtUs, block.IdleUntilUs) }
 
 // listRanges reports whether it has reached the end of the listing.
 func (r *pageReader) listRanges() bool {

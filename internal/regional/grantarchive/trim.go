@@ -2,10 +2,10 @@ package grantarchive
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"path/filepath"
 	"syscall"
-
-	"go.etcd.io/bbolt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -21,65 +21,71 @@ const (
 	maxTrimmedSize = 64 << 20
 )
 
-type trimLimits struct {
-	now       int64
-	isDiskLow bool
-}
-
 func isDiskLow(path string) bool {
 	var volume syscall.Statfs_t
 	return syscall.Statfs(filepath.Dir(path), &volume) == nil && volume.Bavail*uint64(volume.Bsize) < minFreeSize
 }
 
-func (l trimLimits) hasExpired(h *history, time int64) bool {
-	return (l.now-time)/1000 > int64(h.Settings.GetRetentionMs())
+// Maintain implements grantlog.Archive.
+func (a *Archive) Maintain(limits *grantlog.Limits) (result grantlog.Maintenance, err error) {
+	result.HasMoreWork, err = a.continueImport()
+	if result.HasHistories = a.hasFile(); limits == nil || !result.HasHistories {
+		return result, err
+	}
+	if limits.IsUpgradeFinished {
+		err = errors.Join(err, a.legacy.removeFile())
+	}
+	isDiskLow := a.isDiskLow(a.path)
+	return result, errors.Join(err, a.runTransaction(func(s *store) {
+		var trimmedSize uint64
+		for _, found := range s.listHistories() {
+			id, h := decodeHistoryID(found.key), loadHistory(s, found.number)
+			previous := h.CloneVT()
+			// A history that was disabled or deleted keeps its last settings.
+			h.Settings = cmp.Or(limits.FindSettings(id), h.Settings)
+			expiredBefore, maxSize := limits.Time-1000*int64(h.Settings.GetRetentionMs()), protocol.GetHistorySize(h.Settings)
+			trimmedSize += h.trimSegments(expiredBefore, maxSize)
+			h.IsTrimmedRangeMissing = h.TrimmedRevision > 0 && h.TrimmedAtUs >= expiredBefore && h.TrimMaxSize < maxSize && !isDiskLow
+			if h.IsTrimmedRangeMissing && !previous.IsTrimmedRangeMissing {
+				result.Incomplete = append(result.Incomplete, grantlog.TrimmedHistory{History: id, TrimmedRevision: h.TrimmedRevision})
+			}
+			if !h.EqualVT(previous) {
+				h.putHeader()
+			}
+			if trimmedSize >= maxTrimmedSize {
+				result.HasMoreWork = true
+				return
+			}
+		}
+	}))
 }
 
-// trimAllHistories also reaches the histories of namespaces that have moved away, or were deleted.
-func trimAllHistories(transaction *bbolt.Tx, limits trimLimits) error {
-	var names [][]byte
-	cursor := transaction.Cursor()
-	for name, _ := cursor.Seek([]byte{formatVersion}); name != nil && name[0] == formatVersion; name, _ = cursor.Next() {
-		names = append(names, bytes.Clone(name))
-	}
-	for _, name := range names {
-		h, err := loadHistory(transaction.Bucket(name))
-		if err != nil {
-			return err
-		}
-		if h.trimSegments(limits, h.Size) {
-			h.putValue([]byte{headerKind}, protocol.Marshal(h.StoredHistory))
-		}
-		if h.err != nil {
-			return h.err
-		}
-	}
-	return nil
-}
-
-// trimSegments deletes the oldest segments while they exceed a limit, and reports whether there were any.
-func (h *history) trimSegments(limits trimLimits, previousSize uint64) bool {
-	maxSize := protocol.GetHistorySize(h.Settings)
-	if limits.isDiskLow {
-		maxSize = min(maxSize, max(previousSize, minGrownSize))
-	}
-	var trimmedSize uint64
+// trimSegments deletes the oldest segments while they ended before expiredBefore or h exceeds maxSize, and returns their size.
+func (h *history) trimSegments(expiredBefore int64, maxSize uint64) (trimmedSize uint64) {
 	for trimmedSize < maxTrimmedSize && h.err == nil {
 		oldest := h.findNextSegment(0)
 		switch {
 		case oldest == nil:
-			return trimmedSize > 0
-		case limits.hasExpired(h, oldest.Block.EndedAtUs):
-			h.TrimCause = meridianv1.GapCause_GAP_CAUSE_RETENTION
+			return trimmedSize
+		// The times of a block are from the clock of one leader, which may have been behind. Guard HISTORY_RECORDED_TIME.
+		case max(oldest.Block.EndedAtUs, oldest.LastEventUs, oldest.Block.RecordedAtUs) < expiredBefore:
+			h.TrimCause, h.TrimMaxSize = meridianv1.GapCause_GAP_CAUSE_RETENTION, 0
 		case h.Size > maxSize:
-			h.TrimCause = meridianv1.GapCause_GAP_CAUSE_SIZE_LIMIT
+			h.TrimCause, h.TrimMaxSize = meridianv1.GapCause_GAP_CAUSE_SIZE_LIMIT, maxSize
 		default:
-			return trimmedSize > 0
+			return trimmedSize
 		}
 		h.trimSegment(oldest)
 		trimmedSize += oldest.StoredSize
 	}
-	return true
+	return trimmedSize
+}
+
+// shortenTrimmedRange precedes the insertion of a block that was deleted once.
+func (h *history) shortenTrimmedRange(block *peerpb.GrantBlock) {
+	if h.TrimmedRevision, h.TrimmedAtUs = block.After, block.StartedAtUs; startsHistory(block) {
+		h.TrimmedRevision, h.TrimmedAtUs = 0, 0
+	}
 }
 
 // trimSegment keeps the grants that outlast the segment, as spans.
@@ -104,4 +110,5 @@ func (h *history) trimSegment(oldest *peerpb.GrantSegment) {
 	})
 	h.deleteSegment(oldest)
 	h.TrimmedRevision, h.TrimmedAtUs = oldest.Block.Last, max(oldest.Block.EndedAtUs, oldest.LastEventUs)
+	h.IsTrimmedRangeMissing = false
 }

@@ -5,13 +5,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/klauspost/compress/s2"
-	"go.etcd.io/bbolt"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
@@ -21,71 +18,51 @@ const (
 	retentionDivisor = 16
 	// segmentOverhead is about the size of a GrantSegment on disk.
 	segmentOverhead = 128
-	// trimInterval is the time between passes over the histories that get no writes.
-	trimInterval = 10 * time.Second
 )
 
 // Write implements grantlog.Archive.
 func (a *Archive) Write(writes []grantlog.Write, now int64) error {
-	isTrimDue := max(now-a.trimmedAt, a.trimmedAt-now) >= trimInterval.Microseconds()
-	if len(writes) == 0 && (!isTrimDue || !a.hasFile()) {
+	if len(writes) == 0 {
 		return nil
 	}
-	limits := trimLimits{now: now, isDiskLow: a.isDiskLow(a.path)}
-	return a.runTransaction((*bbolt.DB).Update, func(transaction *bbolt.Tx) error {
-		latestWrites := findLatestWrites(writes)
+	isDiskLow := a.isDiskLow(a.path)
+	return a.runTransaction(func(s *store) {
 		for i := range writes {
-			if err := a.applyWrite(transaction, &writes[i], latestWrites[writes[i].GetHistoryID()], limits); err != nil {
-				return err
+			write := &writes[i]
+			h := createHistory(s, write.GetHistoryID(), write.Settings)
+			previousSize := h.Size
+			a.builder.insertWrite(h, write, now)
+			if h.insertHeldRecords(write.HeldRecords); isDiskLow {
+				h.trimSegments(0, max(previousSize, minGrownSize))
 			}
+			h.putHeader()
 		}
-		if !isTrimDue {
-			return nil
-		}
-		a.trimmedAt = now
-		return trimAllHistories(transaction, limits)
 	})
 }
 
-func (a *Archive) applyWrite(transaction *bbolt.Tx, write, latest *grantlog.Write, limits trimLimits) error {
-	bucket, err := transaction.CreateBucketIfNotExists(encodeHistoryID(write.GetHistoryID()))
-	if err != nil {
-		return err
+func (b *segmentBuilder) insertWrite(h *history, write *grantlog.Write, now int64) {
+	block := copyBlockHeader(write.Block)
+	if write.IsFetched {
+		var err error
+		block.Records, err = s2.Decode(nil, write.Block.Records)
+		h.recordError(err)
+	} else {
+		block.Records, block.RecordedAtUs = write.Block.Records, now
 	}
-	bucket.FillPercent = 1 // Keys of each kind arrive in ascending order.
-	h, err := loadHistory(bucket)
-	if err != nil {
-		return err
-	}
-	h.Settings = cmp.Or(h.Settings, write.Settings)
-	h.updateSettings(latest)
-	previousSize := h.Size
-	a.builder.insertBlock(h, write)
-	h.insertHeldRecords(write.HeldRecords)
-	h.trimSegments(limits, previousSize)
-	h.putValue([]byte{headerKind}, protocol.Marshal(h.StoredHistory))
-	return h.err
+	b.insertBlock(h, block)
 }
 
-// insertBlock stores the ranges of the block that h lacks. A restarted replica derives some a second time.
-func (b *segmentBuilder) insertBlock(h *history, write *grantlog.Write) {
-	block := write.Block
+// insertBlock stores the ranges of block that h lacks. A restarted replica derives some a second time.
+func (b *segmentBuilder) insertBlock(h *history, block *peerpb.GrantBlock) {
 	missing := h.listMissing(block.After, block.Last)
 	if len(missing) == 0 {
+		h.updateIdleTime(block)
 		return
 	}
 	defer func() {
 		clear(b.records)
 		b.records, b.starts = b.records[:0], b.starts[:0]
 	}()
-	if write.IsFetched {
-		records, err := s2.Decode(nil, block.Records)
-		if block = copyBlockHeader(block); err != nil {
-			h.recordError(err)
-			return
-		}
-		block.Records = records
-	}
 	if h.recordError(b.joinRecords(block)); h.err != nil {
 		return
 	}
@@ -97,22 +74,40 @@ func (b *segmentBuilder) insertBlock(h *history, write *grantlog.Write) {
 		if hole.After != block.After {
 			clipped.GapCause = meridianv1.GapCause_GAP_CAUSE_NOT_REPLICATED
 		}
+		if hole.Last != block.Last {
+			clipped.IdleUntilUs = 0
+		}
+		if hole.After < h.TrimmedRevision {
+			h.shortenTrimmedRange(clipped)
+		}
 		b.insertSegment(h, clipped, records)
 	}
 }
 
+// updateIdleTime notes that no event follows the last revision of block before its IdleUntilUs. That replaces a time from a clock that was ahead.
+func (h *history) updateIdleTime(block *peerpb.GrantBlock) {
+	if segment := h.findSegment(block.Last); segment != nil && segment.Block.Last == block.Last && block.IdleUntilUs != 0 {
+		segment.Block.IdleUntilUs = block.IdleUntilUs
+		h.putSegment(segment)
+	}
+}
+
 func copyBlockHeader(block *peerpb.GrantBlock) *peerpb.GrantBlock {
-	return &peerpb.GrantBlock{After: block.After, Last: block.Last, StartedAtUs: block.StartedAtUs, EndedAtUs: block.EndedAtUs, GapCause: block.GapCause}
+	return &peerpb.GrantBlock{
+		After: block.After, Last: block.Last, StartedAtUs: block.StartedAtUs, EndedAtUs: block.EndedAtUs, GapCause: block.GapCause,
+		RecordedAtUs: block.RecordedAtUs, IdleUntilUs: block.IdleUntilUs,
+	}
 }
 
 // insertSegment requires that h lacks the whole range of block.
 func (b *segmentBuilder) insertSegment(h *history, block *peerpb.GrantBlock, records []grantlog.Record) {
 	previous := h.findSegment(block.After)
 	if previous != nil && previous.RawSize < grantlog.MinSegmentSize &&
-		(block.EndedAtUs-previous.Block.StartedAtUs)/1000 < int64(h.Settings.RetentionMs/retentionDivisor) {
+		(block.EndedAtUs-previous.Block.StartedAtUs)/1000 < int64(h.Settings.GetRetentionMs()/retentionDivisor) {
 		records = h.mergeRecords(previous, records)
 		h.deleteSegment(previous)
 		block.After, block.StartedAtUs, block.GapCause = previous.Block.After, previous.Block.StartedAtUs, previous.Block.GapCause
+		block.RecordedAtUs = max(block.RecordedAtUs, previous.Block.RecordedAtUs)
 	}
 	segment := &peerpb.GrantSegment{Block: block, StoredSize: segmentOverhead, FirstEventUs: math.MaxInt64}
 	var lateEnds []*grantlog.Record
@@ -151,8 +146,7 @@ func countLateEnd(segment *peerpb.GrantSegment, end *grantlog.Record) {
 
 // mergeRecords returns the records of previous, followed by those of the next range.
 func (h *history) mergeRecords(previous *peerpb.GrantSegment, records []grantlog.Record) []grantlog.Record {
-	var earlier []grantlog.Record
-	h.readSegment(previous, func(record *grantlog.Record) { earlier = append(earlier, *record) })
+	earlier := h.listRecords(previous)
 	slices.SortFunc(earlier, compareGrants)
 	var merged segmentBuilder
 	for i := range earlier {
@@ -219,9 +213,11 @@ func (h *history) insertHeldRecords(data []byte) {
 	}
 }
 
-// listMissing returns the ranges above after, up to last, that are neither stored nor trimmed.
+// listMissing returns the ranges above after, up to last, that are neither stored nor beyond the limits.
 func (h *history) listMissing(after, last int64) (missing []*peerpb.RevisionRange) {
-	after = max(after, h.TrimmedRevision)
+	if !h.IsTrimmedRangeMissing { // Guard HISTORY_REFETCH.
+		after = max(after, h.TrimmedRevision)
+	}
 	for segment := range h.iterateSegments(after + 1) {
 		if segment.Block.After >= last {
 			break

@@ -17,20 +17,74 @@ const MinSegmentSize = 8 << 10
 
 // Archive stores the histories of one replica. Its methods block on the disk.
 type Archive interface {
-	// Write stores what it lacks of writes, and deletes what exceeds a history's limits at the wall time now.
+	// Write stores what it lacks of writes at the wall time now. It deletes only if the disk is almost full.
 	Write(writes []Write, now int64) error
+	// Maintain continues the conversion of an earlier format, and deletes what exceeds limits unless that is nil.
+	Maintain(limits *Limits) (Maintenance, error)
 	// ReadPage answers a client.
 	ReadPage(query *Query) (*meridianv1.ListPage, error)
-	// ListMissing returns the latest ranges up to lastRevision that another replica may have, in ascending order.
+	// ListMissing returns the ranges up to lastRevision that another replica may have, in ascending order.
 	ListMissing(history HistoryID, lastRevision int64) ([]*peerpb.RevisionRange, error)
+	// ListStored returns the ranges of the selected histories.
+	ListStored(isSelected func(HistoryID) bool) ([]StoredRanges, error)
 	// AnswerFetch returns nil for a probe of ranges in which it has nothing.
 	AnswerFetch(fetch *peerpb.GrantFetch) (*peerpb.GrantFetchReply, error)
 }
 
-// HistoryID distinguishes a history from the earlier ones of its namespace's name.
+// Limits decide what an archive deletes.
+type Limits struct {
+	// Time is a wall time in microseconds that had passed before the settings were read from the global group.
+	Time int64
+	// FindSettings returns nil for a history that was disabled or deleted.
+	FindSettings func(HistoryID) *meridianv1.HistorySettings
+	// IsUpgradeFinished is set once no release that needs a file of format 1 can run.
+	IsUpgradeFinished bool
+}
+
+// Maintenance is the result of Archive.Maintain.
+type Maintenance struct {
+	HasHistories bool
+	// HasMoreWork asks for another call with the same limits.
+	HasMoreWork bool
+	// Incomplete has the histories whose limits have come to cover deleted records.
+	Incomplete []TrimmedHistory
+}
+
+// TrimmedHistory lacks the revisions up to TrimmedRevision.
+type TrimmedHistory struct {
+	History         HistoryID
+	TrimmedRevision int64
+}
+
+// StoredRanges has the revisions that an archive has of History, in ascending order.
+type StoredRanges struct {
+	History HistoryID
+	Ranges  []*peerpb.RevisionRange
+}
+
+// HistoryID distinguishes a history from the others of its namespace's name, in any cluster.
 type HistoryID struct {
 	Namespace  string
 	StartIndex uint64
+	// RandomID is HistorySettings.id.
+	RandomID uint64
+}
+
+// NewHistoryID returns the ID of the history of namespace that has settings, which may be nil.
+func NewHistoryID(namespace string, settings *meridianv1.HistorySettings) HistoryID {
+	return HistoryID{namespace, settings.GetStartIndex(), settings.GetId()}
+}
+
+// HistoryMessage is a message between replicas that names a history.
+type HistoryMessage interface {
+	GetNamespace() string
+	GetStartIndex() uint64
+	GetHistoryId() uint64
+}
+
+// GetMessageHistoryID returns the history that message names.
+func GetMessageHistoryID(message HistoryMessage) HistoryID {
+	return HistoryID{message.GetNamespace(), message.GetStartIndex(), message.GetHistoryId()}
 }
 
 // Write has final events.
@@ -46,7 +100,7 @@ type Write struct {
 }
 
 // GetHistoryID returns the history that w belongs to.
-func (w *Write) GetHistoryID() HistoryID { return HistoryID{w.Namespace, w.Settings.StartIndex} }
+func (w *Write) GetHistoryID() HistoryID { return NewHistoryID(w.Namespace, w.Settings) }
 
 // GetBase returns the base of the records of block.
 func GetBase(block *peerpb.GrantBlock) Base { return Base{block.After, block.StartedAtUs} }
@@ -73,13 +127,16 @@ type Cursor struct {
 	LastRevision int64
 }
 
-// cursorFormat starts with its version and the HistoryID. A zero byte and the name follow it.
+// cursorFormat starts with its version and the HistoryID, whose RandomID follows it unless that is 0. A zero byte and the name come last.
 const cursorFormat = "1 %s %d %d %t %d"
 
 // Encode returns a page token that only history accepts.
 func (c Cursor) Encode(history HistoryID) string {
-	return base64.RawURLEncoding.EncodeToString(
-		fmt.Appendf(nil, cursorFormat+"\x00%s", history.Namespace, history.StartIndex, c.Revision, c.IsInGap, c.LastRevision, c.Name))
+	text := fmt.Appendf(nil, cursorFormat, history.Namespace, history.StartIndex, c.Revision, c.IsInGap, c.LastRevision)
+	if history.RandomID != 0 {
+		text = fmt.Appendf(text, "#%x", history.RandomID)
+	}
+	return base64.RawURLEncoding.EncodeToString(append(append(text, 0), c.Name...))
 }
 
 // DecodeCursor returns the position of token in history, which is its start for an empty token.
@@ -93,7 +150,7 @@ func DecodeCursor(token string, history HistoryID) (c Cursor, err error) {
 	if err == nil {
 		var fields string
 		fields, c.Name, _ = strings.Cut(string(text), "\x00")
-		_, err = fmt.Sscanf(fields, cursorFormat, &source.Namespace, &source.StartIndex, &c.Revision, &c.IsInGap, &c.LastRevision)
+		_, err = fmt.Sscanf(fields+"#0", cursorFormat+"#%x", &source.Namespace, &source.StartIndex, &c.Revision, &c.IsInGap, &c.LastRevision, &source.RandomID)
 	}
 	switch {
 	case err != nil || c.Revision < 0 || c.LastRevision < 0:
@@ -101,7 +158,7 @@ func DecodeCursor(token string, history HistoryID) (c Cursor, err error) {
 	case source.Namespace != history.Namespace:
 		return Cursor{}, fmt.Errorf("page_token is from the history of namespace %.80q, not of %s", source.Namespace, history.Namespace)
 	case source != history:
-		return Cursor{}, fmt.Errorf("page_token is from another history of namespace %s, which was deleted or disabled; start without a cursor", history.Namespace)
+		return Cursor{}, fmt.Errorf("page_token is from another history of namespace %s, which was deleted or disabled, or belongs to another cluster; start without a cursor", history.Namespace)
 	}
 	return c, nil
 }

@@ -14,13 +14,14 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
-// maxHistoryReadCount bounds the unanswered reads of one history.
+// maxHistoryReadCount bounds the unanswered reads of one history by one identity.
 const maxHistoryReadCount = 256
 
 // HistoryRead is a request that awaits Answer or Reject.
 type HistoryRead struct {
 	Query     grantlog.Query
 	ArrivedAt clock.Instant
+	Identity  protocol.IdentityID
 
 	recorder *grantRecorder
 	// The read waits for the block with revision.
@@ -47,7 +48,7 @@ func (t *Table) listHistory(c *call) {
 			"namespace %s has no history; enable it with: meridian namespace set-history %[1]s RETENTION", t.Namespace.Name)
 		return
 	}
-	history := grantlog.HistoryID{Namespace: t.Namespace.Name, StartIndex: r.settings.StartIndex}
+	history := grantlog.NewHistoryID(t.Namespace.Name, r.settings)
 	cursor, err := grantlog.DecodeCursor(c.request.List.PageToken, history)
 	switch {
 	case err != nil:
@@ -55,8 +56,8 @@ func (t *Table) listHistory(c *call) {
 	case c.leaseMilliseconds > 0 && cursor.Revision > int64(t.Revision):
 		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT,
 			"page_token is from another cluster: its revision (%d) exceeds that of namespace %s (%d)", cursor.Revision, t.Namespace.Name, t.Revision)
-	case r.readCount >= maxHistoryReadCount:
-		c.reject(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "%d reads of the history of namespace %s are in progress", r.readCount, t.Namespace.Name)
+	case r.readCounts[c.identity] >= maxHistoryReadCount:
+		c.reject(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "this identity has %d reads of the history of namespace %s in progress", maxHistoryReadCount, t.Namespace.Name)
 	case c.leaseMilliseconds > 0 && c.Output != nil:
 		t.shared.grants.leasedIndexes[t.Namespace.Policy] = t.shared.grants.lastIndex
 		cursor.LastRevision = min(cmp.Or(cursor.LastRevision, int64(t.Revision)), int64(t.Revision))
@@ -66,10 +67,10 @@ func (t *Table) listHistory(c *call) {
 		}
 		c.delayedBatch, c.isDeferred = cmp.Or(c.delayedBatch, &delayedBatch{}), true
 		c.delayedBatch.responseCount++
-		r.readCount++
+		r.readCounts[c.identity]++
 		r.queueRead(&HistoryRead{
 			Query:     grantlog.Query{History: history, List: list, Cursor: cursor},
-			ArrivedAt: c.Now, recorder: r, requestID: c.request.Id, term: c.Term, route: c.route, batch: c.delayedBatch,
+			ArrivedAt: c.Now, Identity: c.identity, recorder: r, requestID: c.request.Id, term: c.Term, route: c.route, batch: c.delayedBatch,
 		}, cursor.LastRevision)
 	}
 }
@@ -139,7 +140,11 @@ func (read *HistoryRead) Reject(context *Context, status meridianv1.Status, mess
 
 // sendResponse sends nothing after the read's term, because the gateway repeats the request at the next leader.
 func (read *HistoryRead) sendResponse(context *Context, response *meridianv1.Response) {
-	if read.recorder.readCount--; context.Output != nil && context.Term == read.term {
+	counts := read.recorder.readCounts
+	if counts[read.Identity]--; counts[read.Identity] == 0 {
+		delete(counts, read.Identity)
+	}
+	if context.Output != nil && context.Term == read.term {
 		response.Id = read.requestID
 		context.Output.SendResponse(read.route, response)
 		read.batch.finishResponse(context.Output, read.route.Gateway)

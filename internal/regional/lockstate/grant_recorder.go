@@ -11,6 +11,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -22,8 +23,12 @@ const (
 	blockDuration = time.Second
 	// awaitedBlockDuration keeps frequent reads from dividing a busy history into many segments, which would slow later reads.
 	awaitedBlockDuration = 200 * time.Millisecond
-	// maxPendingGrantSize bounds the memory of a group's closed blocks. Further ones become a gap.
+	// maxPendingGrantSize bounds the memory of a group's closed blocks. Beyond it, those of a history that exceeds its share become a gap.
 	maxPendingGrantSize = 64 << 20
+	// minIdleDuration is the time after which a history without events records that it had none.
+	minIdleDuration = 4 * time.Second
+	// idleScanBudget is the number of recorders that one CloseIdleBlocks visits.
+	idleScanBudget = 128
 	// heldScanBudget is the number of slots that one tick visits for grants from before the recording.
 	heldScanBudget = 8192
 )
@@ -38,6 +43,8 @@ type grantRecording struct {
 	// recorderCount is the number of tables that have a recorder. busyRecorders includes those with work.
 	recorderCount int
 	busyRecorders []*grantRecorder
+	// idleScanQueue has every recorder, and may have stopped ones.
+	idleScanQueue []*grantRecorder
 	finalWrites   []grantlog.Write
 	pendingSize   int
 	// hasReads is set while any recorder may have reads.
@@ -68,9 +75,12 @@ type grantRecorder struct {
 	// nextSlot continues the scan for grants up to firstRevision while isScanning is set.
 	nextSlot           lockstore.LockSlot
 	isScanning, isBusy bool
-	// reads wait for blocks. readCount adds those that the archive has.
-	reads           []*HistoryRead
-	readCount       int
+	// reads wait for blocks. readCounts adds those that the archive has.
+	reads      []*HistoryRead
+	readCounts map[protocol.IdentityID]int
+	// closedSize is that of closed. closedAt is the wall time of the last closed block.
+	closedSize      int
+	closedAt        int64
 	identity, label []byte
 }
 
@@ -87,9 +97,6 @@ func (b *pendingBlock) getSize() int { return len(b.block.Records) + len(b.heldR
 
 // RecordsGrants reports whether any table has a history.
 func (s *State) RecordsGrants() bool { return s.grants.recorderCount > 0 }
-
-// GetLogWallTime returns the wall time of the last applied entry, in microseconds.
-func (s *State) GetLogWallTime() int64 { return s.grants.wallTime }
 
 // EntryStamp is what a leader adds to an entry for the history, as in statepb.Entry.
 type EntryStamp struct {
@@ -122,7 +129,7 @@ func (s *State) finishGrantEntry(entry *statepb.Entry, index uint64) {
 // followHistorySettings follows each change of t.Namespace, before a new range of tokens raises the revision.
 func (t *Table) followHistorySettings(isRestored bool) {
 	settings := t.Namespace.History
-	if t.recorder != nil && settings.GetStartIndex() != t.recorder.settings.StartIndex {
+	if t.recorder != nil && grantlog.NewHistoryID("", settings) != grantlog.NewHistoryID("", t.recorder.settings) {
 		t.stopRecorder()
 	}
 	switch r := t.recorder; {
@@ -155,10 +162,10 @@ func (t *Table) startRecorder(isRestored bool) {
 	}
 	r := &grantRecorder{
 		table: t, settings: settings, open: pendingBlock{block: first}, firstRevision: first.After, finalRevision: first.After,
-		isScanning: true,
+		isScanning: true, readCounts: map[protocol.IdentityID]int{},
 	}
 	t.recorder, t.current.records.GrantObserver = r, r
-	recording.recorderCount++
+	recording.recorderCount, recording.idleScanQueue = recording.recorderCount+1, append(recording.idleScanQueue, r)
 	r.markBusy()
 	if first.GapCause == meridianv1.GapCause_GAP_CAUSE_NOT_REPLICATED || first.GapCause == meridianv1.GapCause_GAP_CAUSE_TAKEOVER {
 		recording.startedRecordings = append(recording.startedRecordings, StartedRecording{t.Namespace.Name, settings, first.After})
@@ -175,13 +182,11 @@ func (t *Table) stopRecorder() {
 	r.closeBlock()
 	isTransferred := t.IsFrozen() && !t.MayUnfreeze
 	r.releaseBlocks(func(pending *pendingBlock) bool { return isTransferred || r.isServed(pending) })
-	for i := range r.closed {
-		t.shared.grants.pendingSize -= r.closed[i].getSize()
-	}
+	t.shared.grants.pendingSize -= r.closedSize
 	for _, read := range r.reads {
 		read.Reject(t.getContext(), meridianv1.Status_STATUS_RETRY, "the namespace has changed its owner or its history")
 	}
-	r.closed, r.reads, r.isScanning = nil, nil, false
+	r.closed, r.closedSize, r.reads, r.isScanning = nil, 0, nil, false
 	t.recorder, t.current.records.GrantObserver = nil, nil
 	t.shared.grants.recorderCount--
 }
@@ -260,11 +265,12 @@ func (r *grantRecorder) closeBlock() {
 		next.Records = make([]byte, 0, len(block.Records)+len(block.Records)/8) // Growing it would copy megabytes during a request.
 	}
 	r.open, r.openedAt = pendingBlock{block: next}, 0
-	if recording.pendingSize > maxPendingGrantSize {
+	if recording.pendingSize > maxPendingGrantSize && r.closedSize > maxPendingGrantSize/max(len(recording.busyRecorders), 1) {
 		pending.block, pending.heldRecords = &peerpb.GrantBlock{After: block.Last, Last: block.Last}, nil
 		recording.startedRecordings = append(recording.startedRecordings, StartedRecording{t.Namespace.Name, r.settings, block.Last})
 	}
 	r.closed, recording.pendingSize = append(r.closed, pending), recording.pendingSize+pending.getSize()
+	r.closedSize, r.closedAt = r.closedSize+pending.getSize(), recording.wallTime
 	r.markBusy()
 }
 
@@ -290,7 +296,7 @@ func (r *grantRecorder) releaseBlocks(isFinal func(*pendingBlock) bool) {
 		pending := &r.closed[count]
 		recording.finalWrites = append(recording.finalWrites,
 			grantlog.Write{Namespace: r.table.Namespace.Name, Settings: r.settings, Block: pending.block, HeldRecords: pending.heldRecords})
-		r.finalRevision = pending.block.Last
+		r.finalRevision, r.closedSize = pending.block.Last, r.closedSize-pending.getSize()
 	}
 	r.closed = slices.Delete(r.closed, 0, count)
 }
@@ -340,6 +346,25 @@ func (s *State) TickGrantRecorders(context *Context) {
 			budget = r.scanHeldGrants(budget)
 		}
 		if r.table.recorder == r && r.isBlockDue(context.Now) {
+			r.closeBlock()
+		}
+	}
+}
+
+// CloseIdleBlocks lets some of the histories without recent events record that. A later gap then does not start at their last event.
+func (s *State) CloseIdleBlocks() {
+	recording := &s.grants
+	for range min(len(recording.idleScanQueue), idleScanBudget) {
+		r := recording.idleScanQueue[0]
+		t := r.table
+		if recording.idleScanQueue[0], recording.idleScanQueue = nil, recording.idleScanQueue[1:]; t.recorder != r {
+			continue
+		}
+		recording.idleScanQueue = append(recording.idleScanQueue, r)
+		// Another group may be granting the locks of a frozen table. Guard IDLE_NEEDS_OWNERSHIP.
+		isServing := !t.IsFrozen() && r.isServed(&pendingBlock{lastIndex: recording.lastIndex})
+		if !r.isBusy && isServing && max(recording.wallTime-r.closedAt, r.closedAt-recording.wallTime) >= minIdleDuration.Microseconds() {
+			r.open.block.IdleUntilUs = recording.wallTime
 			r.closeBlock()
 		}
 	}

@@ -27,7 +27,7 @@ type historyFixture struct {
 }
 
 func newHistoryFixture(t *testing.T, f *fixture) *historyFixture {
-	archive := grantarchive.New(filepath.Join(t.TempDir(), "history.db"))
+	archive := grantarchive.New(filepath.Join(t.TempDir(), "history"))
 	t.Cleanup(func() { require.NoError(t, archive.Close()) })
 	f.context.Stamp.WallTime = testWallTime
 	return &historyFixture{f, archive}
@@ -195,6 +195,7 @@ func TestHistoryAcceptsOnlyItsOwnCursors(t *testing.T) {
 	for expectedMessage, token := range map[string]string{
 		`of namespace "quotes"`: grantlog.Cursor{Revision: 1}.Encode(grantlog.HistoryID{Namespace: "quotes", StartIndex: own.StartIndex}),
 		"deleted or disabled":   grantlog.Cursor{Revision: 1}.Encode(grantlog.HistoryID{Namespace: own.Namespace, StartIndex: own.StartIndex - 1}),
+		"or belongs to another": grantlog.Cursor{Revision: 1}.Encode(grantlog.HistoryID{Namespace: own.Namespace, StartIndex: own.StartIndex, RandomID: 9}),
 		"from another cluster":  grantlog.Cursor{Revision: 1 << 62}.Encode(own),
 	} {
 		response := readFrom(token)

@@ -255,7 +255,7 @@ class PeerAddress(_message.Message):
     def __init__(self, node: _Optional[str] = ..., address: _Optional[str] = ...) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "unlisted_nodes", "topology_hash", "identity_name", "busy_percent", "dominant_namespace", "steering", "audit_failure", "release", "latest_cluster_version", "defers_upgrade", "wait_durations", "hold_durations", "failbacks")
+    __slots__ = ("node", "region", "role", "group", "directory_index", "consensus", "leases", "namespaces", "routes", "counters", "topology", "log_id", "state_size", "promises", "recovery_remaining_ms", "tokens_ahead_of_clock", "unfenced_nodes", "unlisted_nodes", "topology_hash", "identity_name", "busy_percent", "dominant_namespace", "steering", "audit_failure", "release", "latest_cluster_version", "defers_upgrade", "wait_durations", "hold_durations", "failbacks", "fetched_history_count")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -293,6 +293,7 @@ class NodeStatus(_message.Message):
     WAIT_DURATIONS_FIELD_NUMBER: _ClassVar[int]
     HOLD_DURATIONS_FIELD_NUMBER: _ClassVar[int]
     FAILBACKS_FIELD_NUMBER: _ClassVar[int]
+    FETCHED_HISTORY_COUNT_FIELD_NUMBER: _ClassVar[int]
     node: str
     region: str
     role: Role
@@ -323,7 +324,8 @@ class NodeStatus(_message.Message):
     wait_durations: DurationHistogram
     hold_durations: DurationHistogram
     failbacks: _containers.RepeatedCompositeFieldContainer[FailbackStatus]
-    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., tokens_ahead_of_clock: bool = ..., unfenced_nodes: _Optional[_Iterable[str]] = ..., unlisted_nodes: _Optional[_Iterable[str]] = ..., topology_hash: _Optional[int] = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ..., audit_failure: _Optional[str] = ..., release: _Optional[str] = ..., latest_cluster_version: _Optional[int] = ..., defers_upgrade: bool = ..., wait_durations: _Optional[_Union[DurationHistogram, _Mapping]] = ..., hold_durations: _Optional[_Union[DurationHistogram, _Mapping]] = ..., failbacks: _Optional[_Iterable[_Union[FailbackStatus, _Mapping]]] = ...) -> None: ...
+    fetched_history_count: int
+    def __init__(self, node: _Optional[str] = ..., region: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., group: _Optional[str] = ..., directory_index: _Optional[int] = ..., consensus: _Optional[_Union[ConsensusStatus, _Mapping]] = ..., leases: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., namespaces: _Optional[_Iterable[_Union[NamespaceStatus, _Mapping]]] = ..., routes: _Optional[_Iterable[_Union[RouteStatus, _Mapping]]] = ..., counters: _Optional[_Mapping[str, int]] = ..., topology: _Optional[_Iterable[_Union[NodeDescription, _Mapping]]] = ..., log_id: _Optional[int] = ..., state_size: _Optional[_Union[StateSize, _Mapping]] = ..., promises: _Optional[_Iterable[_Union[LeaseStatus, _Mapping]]] = ..., recovery_remaining_ms: _Optional[int] = ..., tokens_ahead_of_clock: bool = ..., unfenced_nodes: _Optional[_Iterable[str]] = ..., unlisted_nodes: _Optional[_Iterable[str]] = ..., topology_hash: _Optional[int] = ..., identity_name: _Optional[str] = ..., busy_percent: _Optional[int] = ..., dominant_namespace: _Optional[str] = ..., steering: _Optional[_Union[SteeringStatus, _Mapping]] = ..., audit_failure: _Optional[str] = ..., release: _Optional[str] = ..., latest_cluster_version: _Optional[int] = ..., defers_upgrade: bool = ..., wait_durations: _Optional[_Union[DurationHistogram, _Mapping]] = ..., hold_durations: _Optional[_Union[DurationHistogram, _Mapping]] = ..., failbacks: _Optional[_Iterable[_Union[FailbackStatus, _Mapping]]] = ..., fetched_history_count: _Optional[int] = ...) -> None: ...
 
 class FailbackStatus(_message.Message):
     __slots__ = ("group", "policy", "is_renewing", "remaining_ms")

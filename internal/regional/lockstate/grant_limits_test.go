@@ -1,0 +1,67 @@
+package lockstate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+)
+
+func TestGapStartsAfterTheLastIdleEntryWithALease(t *testing.T) {
+	f := newHistoryFixture(t, newFixture(t))
+	f.enableHistory()
+	f.acquire(1, "a")
+	f.archiveGrants(f.context.Index)
+	for hour, unleasedPolicies := range []uint32{0, 0, 1 << meridianv1.Policy_POLICY_ANY_PEER} {
+		f.context.Stamp = EntryStamp{testWallTime + int64(hour)*time.Hour.Microseconds(), unleasedPolicies}
+		f.apply()
+		f.state.CloseIdleBlocks()
+		f.archiveGrants(f.context.Index)
+	}
+	f.context.Stamp.UnleasedPolicies = 0
+	f.applyView(3, &meridianv1.Namespace{Group: "local", Epoch: 2, TableId: 3, History: newHistorySettings()})
+	require.Equal(t, "GAP_CAUSE_TAKEOVER", f.listHistory()[2])
+	require.Equal(t, testWallTime+time.Hour.Microseconds(), f.response.Page.History[2].GrantedAtUs)
+}
+
+func TestFrozenTableRecordsNoIdleTime(t *testing.T) {
+	f := newHistoryFixture(t, newFixture(t))
+	f.enableHistory()
+	f.archiveGrants(f.context.Index)
+	move := &meridianv1.Move{Id: 5, DestinationGroup: "remote"}
+	f.applyView(5, &meridianv1.Namespace{Group: "local", Epoch: 1, TableId: 1, History: newHistorySettings(), Move: move})
+	f.apply(&statepb.Command{Kind: &statepb.Command_Freeze{Freeze: &statepb.MoveStep{Namespace: testNamespace, MoveId: move.Id}}})
+	f.archiveGrants(f.context.Index)
+	require.True(t, f.getTable().IsFrozen())
+	f.context.Stamp.WallTime += time.Hour.Microseconds()
+	f.apply()
+	f.state.CloseIdleBlocks()
+	require.Empty(t, f.state.TakeGrantWork(f.context, f.context.Index).Writes)
+}
+
+func TestStalledHistoryDropsNoBlockOfAnother(t *testing.T) {
+	f := newHistoryFixture(t, newFixture(t))
+	f.enableHistory()
+	f.archiveGrants(f.context.Index)
+	f.state.grants.pendingSize += 2 * maxPendingGrantSize // The blocks of another namespace wait for its secondary.
+	f.acquire(1, "a")
+	require.Equal(t, []string{"a"}, f.archiveGrants(f.context.Index))
+
+	f.getTable().recorder.closedSize += 2 * maxPendingGrantSize
+	f.acquire(1, "b")
+	require.Empty(t, f.archiveGrants(f.context.Index), "the history that exceeds its share has a gap")
+}
+
+func TestEachIdentityHasItsOwnLimitOfHistoryReads(t *testing.T) {
+	f := newHistoryFixture(t, newFixture(t))
+	f.enableHistory()
+	for range maxHistoryReadCount {
+		f.read(buildHistoryRead())
+	}
+	require.Equal(t, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, f.read(buildHistoryRead()).Status)
+	f.identity++
+	require.NotEmpty(t, f.listHistory())
+}
