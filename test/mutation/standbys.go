@@ -3,6 +3,7 @@ package main
 func init() {
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"standby-certificate", "client/gatewaylink/standby.go", "d.config.TLS.VerifyConnection(stream.ConnectionState()) == nil", "stream != nil"},
+		{"standby-single-writer", "client/gatewaylink/standby.go", "case <-written:", "case <-time.After(0):"},
 		{"standby-probe", "client/gatewaylink/connection.go", " && !l.core.HasPendingProbe()", ""},
 		{"standby-requests", "gateway/client.go", "if r.isStandby {", "if false {"},
 		{"standby-waiters", "gateway/standby.go", "c.gateway.inbox.disconnect(previous)", ""},

@@ -46,11 +46,11 @@ type connection struct {
 	frames *protocol.FrameReader
 	// footprints is constant once the reader runs.
 	footprints netio.Footprints
-	// pingMutex keeps a standby's writes from overlapping.
-	pingMutex sync.Mutex
 
 	// Link.mutex guards the fields below.
 	hasReader, hasWriter, hasFailed bool
+	// pingWritten is the latest result of startPing, or nil.
+	pingWritten <-chan struct{}
 	// activation is nil unless it awaits the answer to a standby's activation.
 	activation  chan<- *meridianv1.Response
 	liveness    liveness

@@ -153,7 +153,7 @@ func (l *Link) offerStandby(c *connection) (isAccepted bool) {
 
 func (l *Link) pingStandby() {
 	l.standby.isReady = false
-	go l.writePing(l.standby.connection, true)
+	l.standby.connection.startPing(true)
 	l.scheduleStandbyStep(l.getStandbyPingDelay(), func() {
 		if l.standby.isReady && l.standby.degradedPongCount < maxDegradedPongCount {
 			l.pingStandby()
@@ -172,16 +172,22 @@ func (l *Link) getStandbyPingDelay() time.Duration {
 	return standbyPingInterval - clock.Now().Sub(l.connection.liveness.lastSentAt)%standbyPingStep
 }
 
-// writePing leaves the report of a failure to the reader.
-func (l *Link) writePing(c *connection, isStandby bool) {
-	c.pingMutex.Lock()
-	defer c.pingMutex.Unlock()
-	l.mutex.Lock()
+// startPing writes a PING after the earlier ones, and leaves the report of a failure to the reader.
+// The result is closed once all those writes have returned. The caller holds the mutex.
+func (c *connection) startPing(isStandby bool) <-chan struct{} {
 	frames := c.encodeStreamRequest(&meridianv1.Request{Id: clientcore.HandshakeID, Operation: meridianv1.Operation_OPERATION_PING, Standby: isStandby})
-	l.mutex.Unlock()
-	if _, err := c.stream.Write(frames); err != nil {
-		c.closeSocket()
-	}
+	previous, written := c.pingWritten, make(chan struct{})
+	c.pingWritten = written
+	go func() {
+		defer close(written)
+		if previous != nil {
+			<-previous
+		}
+		if _, err := c.stream.Write(frames); err != nil {
+			c.closeSocket()
+		}
+	}()
+	return written
 }
 
 // handleStandbyInput takes the result of a read from a connection that is not in use. Before the first
@@ -238,17 +244,13 @@ func (l *Link) activateStandby(ctx context.Context, endpoint string) (activated 
 	activation := make(chan *meridianv1.Response, 1)
 	l.standby.connection, c.activation = nil, activation
 	l.replaceStandby()
+	written := c.startPing(false)
 	l.endUpdate()
 
-	go l.writePing(c, false)
 	var pong *meridianv1.Response
 	isTrusted := l.dialer.isStillTrusted(c)
 	if isTrusted {
-		select {
-		case pong = <-activation:
-		case <-time.After(initialInactivityTimeout):
-		case <-ctx.Done():
-		}
+		pong = waitForActivation(ctx, written, activation)
 	}
 
 	l.mutex.Lock()
@@ -262,6 +264,24 @@ func (l *Link) activateStandby(ctx context.Context, endpoint string) (activated 
 		activated = c
 	}
 	return activated, c.address.resolved
+}
+
+// waitForActivation returns the answer to the PING, or nil. That can arrive before the
+// write has returned, and a socket allows only one writer at a time.
+func waitForActivation(ctx context.Context, written <-chan struct{}, activation <-chan *meridianv1.Response) *meridianv1.Response {
+	ctx, cancel := context.WithTimeout(ctx, initialInactivityTimeout)
+	defer cancel()
+	select {
+	case <-written:
+	case <-ctx.Done():
+		return nil
+	}
+	select {
+	case pong := <-activation:
+		return pong
+	case <-ctx.Done():
+		return nil
+	}
 }
 
 // isStillTrusted is false if the gateway's certificate has been revoked, or has expired, since the handshake of c.
