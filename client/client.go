@@ -85,7 +85,7 @@ func (c *Client) Region() string {
 	return c.link.Region()
 }
 
-// Close closes every session, which frees its locks at once, and then the
+// Close closes every session as [Session.Close] does, and then the
 // connection. It waits at most 2 s. After an error, the locks that were not freed
 // expire with their sessions. Calls in progress fail with ErrClosed. An election of
 // [Client.RunElector] is freed only after its call of Lead has returned.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 )
@@ -45,12 +46,19 @@ func (t *term) StartWork(finish func()) {
 	var ctx context.Context
 	ctx, t.stopWork = context.WithCancelCause(t.grant.ctx)
 	go func() {
+		// After runtime.Goexit, the goroutines that Lead has started may still be working.
+		releaseDelay := DefaultStopTimeout
 		defer t.finishCallback(func() {
 			t.stopWork(nil)
 			t.endCampaign(nil)
-			finish()
+			if releaseDelay == 0 {
+				finish()
+			} else {
+				time.AfterFunc(releaseDelay, func() { t.grant.client.runUpdate(finish) })
+			}
 		})
 		t.lead(ctx, t.election, &Leadership{&t.grant})
+		releaseDelay = 0
 	}()
 }
 

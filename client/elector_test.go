@@ -18,16 +18,19 @@ func TestElectorRepeatsCallbacksThatExitTheirGoroutines(t *testing.T) {
 	ctx, shutDown := context.WithTimeout(t.Context(), time.Minute)
 	defer shutDown()
 	var preparationCount atomic.Int32
+	var exitedAt time.Time
 	config := client.ElectorConfig{Set: "us-east/books", Elections: []string{"a"}, Label: "worker"}
 	config.Prepare = func(context.Context, string) (client.LeadFunc, error) {
 		if preparationCount.Add(1) == 1 {
 			runtime.Goexit()
 		}
 		return func(context.Context, string, *client.Leadership) {
+			exitedAt = time.Now()
 			shutDown()
 			runtime.Goexit()
 		}, nil
 	}
 	require.NoError(t, connection.RunElector(ctx, config))
 	require.ErrorIs(t, ctx.Err(), context.Canceled)
+	require.GreaterOrEqual(t, time.Since(exitedAt), client.DefaultStopTimeout, "the release must wait for the stop timeout")
 }

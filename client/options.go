@@ -8,11 +8,15 @@ import (
 // DefaultTTL is the TTL of a session created without WithTTL.
 const DefaultTTL = 10 * time.Second
 
+// DefaultStopTimeout is the stop timeout of a session created without WithStopTimeout.
+const DefaultStopTimeout = 500 * time.Millisecond
+
 // SessionOption configures Client.NewSession.
 type SessionOption func(*sessionOptions)
 
 type sessionOptions struct {
 	ttl           time.Duration
+	stopTimeout   time.Duration
 	label         string
 	releaseOnExit bool
 }
@@ -21,6 +25,12 @@ type sessionOptions struct {
 // to the namespace's maximum TTL, which is the delegation duration by default.
 func WithTTL(ttl time.Duration) SessionOption {
 	return func(options *sessionOptions) { options.ttl = ttl }
+}
+
+// WithStopTimeout sets how long the work under a grant needs to stop. A close of the
+// session or client waits that long for the grant's release, before it frees the lock.
+func WithStopTimeout(timeout time.Duration) SessionOption {
+	return func(options *sessionOptions) { options.stopTimeout = timeout }
 }
 
 // WithLabel names the session for operators and for Leadership.ResignTo.

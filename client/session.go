@@ -20,9 +20,12 @@ type Session struct {
 
 // NewSession returns a session. It sends nothing until its first acquisition.
 func (c *Client) NewSession(options ...SessionOption) (*Session, error) {
-	merged := sessionOptions{ttl: DefaultTTL}
+	merged := sessionOptions{ttl: DefaultTTL, stopTimeout: DefaultStopTimeout}
 	for _, option := range options {
 		option(&merged)
+	}
+	if merged.stopTimeout < 0 {
+		return nil, fmt.Errorf("%w: the stop timeout (%s) must not be negative", ErrInvalidArgument, merged.stopTimeout)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -30,7 +33,7 @@ func (c *Client) NewSession(options ...SessionOption) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	state.OutlivesProcess = !merged.releaseOnExit
+	state.OutlivesProcess, state.StopTimeout = !merged.releaseOnExit, min(merged.stopTimeout, merged.ttl)
 	return &Session{client: c, state: state}, nil
 }
 
@@ -66,8 +69,8 @@ func (s *Session) TryAcquireAsync(ctx context.Context, path string, done func(*G
 	s.acquireLockAsync(ctx, path, false, done, options)
 }
 
-// Close ends the session's grants and acquisitions with ErrClosed, and frees its
-// locks without an expiry wait. If ctx ends first, that continues in the background.
+// Close ends the session's grants and acquisitions with ErrClosed. It frees their locks once they
+// are released, or after the stop timeout. If ctx ends first, that continues in the background.
 func (s *Session) Close(ctx context.Context) error {
 	return s.client.awaitCall(ctx, s.state.Close, nil)
 }

@@ -45,7 +45,7 @@ A later [independent check](independent-check-of-clients-and-fences.md#asyncio) 
 
 ## What remains
 
-A task from `asyncio.create_task` that nothing cancels, a thread, and code that never awaits or that catches `CancelledError` in a loop. The first is the same object as a shared pool's task,
-and Python cannot preempt the others. Only a fence stops them.
+A thread, and code that never awaits or that catches `CancelledError` in a loop. Python cannot preempt them, so only a fence stops them.
+A task that nothing cancels [now ends with its term](bugs/asyncio-tasks-outlived-their-term.md).
 
 Tests: `test_cancel_scope.py` and `test_lost_terms.py`, on Python 3.11, 3.12 and 3.13.

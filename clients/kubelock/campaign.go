@@ -92,7 +92,8 @@ func (l *Lock) finishCampaign(c *campaign) error {
 	if c.err != nil {
 		return c.err
 	}
-	if l.isClosed { // Close frees the grant.
+	if l.isClosed {
+		c.grant.ReleaseAsync(nil)
 		return client.ErrClosed
 	}
 	if err := l.checkGrant(c.grant); err != nil {

@@ -64,9 +64,10 @@ func createElection(t *testing.T, kind string) string {
 
 // candidate has its own connection, through a proxy.
 type candidate struct {
-	t     *testing.T
-	proxy *wanproxy.ClientProxy
-	lock  *kubelock.Lock
+	t          *testing.T
+	proxy      *wanproxy.ClientProxy
+	lock       *kubelock.Lock
+	connection *client.Client
 	// Each term sends its token to started, and later to stopped.
 	started, stopped chan int64
 	leaders          chan string
@@ -84,7 +85,7 @@ func newCandidate(t *testing.T, path string, options kubelock.Options) *candidat
 	})
 	lock, err := kubelock.New(t.Context(), connection, path, options)
 	require.NoError(t, err)
-	return &candidate{t: t, proxy: proxy, lock: lock, started: make(chan int64, 8), stopped: make(chan int64, 8), leaders: make(chan string, 8)}
+	return &candidate{t: t, proxy: proxy, lock: lock, connection: connection, started: make(chan int64, 8), stopped: make(chan int64, 8), leaders: make(chan string, 8)}
 }
 
 func (c *candidate) runWork(ctx context.Context) {

@@ -42,7 +42,7 @@ func New(ctx context.Context, connection *client.Client, path string, options Op
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	session, err := connection.NewSession(client.WithTTL(options.TTL), client.WithLabel(options.Identity))
+	session, err := connection.NewSession(client.WithTTL(options.TTL), client.WithLabel(options.Identity), client.WithStopTimeout(options.getReserve()))
 	if err != nil {
 		return nil, err
 	}
@@ -97,18 +97,20 @@ func (l *Lock) Token(ctx context.Context) (int64, error) {
 }
 
 // Close ends the term, waits until its work has had time to stop, and frees the lock. That takes at most
-// RetryPeriod + RenewDeadline + StopTimeout and one request. Call it before closing the client, which does not wait.
+// RetryPeriod + RenewDeadline + StopTimeout and one request. Closing the client waits as long.
 func (l *Lock) Close(ctx context.Context) error {
 	l.mutex.Lock()
-	var releasableAt time.Time
 	l.isClosed = true
-	if l.term != nil {
+	t := l.term
+	if t != nil {
 		l.stopTerm()
-		releasableAt = l.term.releasableAt
 	}
 	l.mutex.Unlock()
-	if err := sleepUntil(ctx, releasableAt); err != nil {
-		return err
+	if t != nil {
+		if err := sleepUntil(ctx, t.releasableAt); err != nil {
+			return err
+		}
+		t.grant.ReleaseAsync(nil)
 	}
 	return l.session.Close(ctx)
 }

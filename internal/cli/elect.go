@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,8 @@ func newElectCommand() *cobra.Command {
 		Short: "Campaign in an election, and lead until a signal or a command ends",
 		Long: `Wait to become the leader, publish VALUE, and print the term.
 
-Without COMMAND, lead until a signal arrives, then resign and exit with 0. With
+Without COMMAND, lead until a signal arrives. Then close stdout, which tells its
+reader to stop working, resign after --stop-timeout, and exit with 0. With
 COMMAND, run it as "meridian lock" does and resign when it ends. The exit code is
 76 if leadership is lost.`,
 		Example: "  meridian elect --label blue --successor green us-east/matcher 10.0.0.5:9000 -- ./matcher",
@@ -32,12 +34,20 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 			if err := protocol.ValidateLabel(successor); err != nil {
 				return fmt.Errorf("--successor: %w", err)
 			}
+			if holder.stopTimeout < 0 {
+				return fmt.Errorf("--stop-timeout (%s) must not be negative", holder.stopTimeout)
+			}
+			if len(holder.commandLine) > 0 && command.Flags().Changed("stop-timeout") {
+				return errors.New("--stop-timeout has no effect with a COMMAND, whose end is awaited")
+			}
 			return requirePathArguments(2)(command, args)
 		},
 	}
 	command.SetErr(timeoutWriter{os.Stderr})
 	holder.addFlags(command)
 	command.Flags().StringVar(&successor, "successor", "", "resign to the candidate with this label, if there is one")
+	command.Flags().DurationVar(&holder.stopTimeout, "stop-timeout", client.DefaultStopTimeout,
+		"without COMMAND, the time that the reader of stdout needs to stop; 0 also lets a host agent release on exit")
 	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
 		holder.paths = call.args[:1]
 		return holder.holdLocks(ctx, call, func(grant *client.Grant) error {
@@ -59,6 +69,11 @@ func leadElection(call *invocation, holder *lockHolder, grant *client.Grant) err
 	}
 	select {
 	case <-holder.signals:
+		_ = os.Stdout.Close() // If that fails, the exit closes it.
+		select {
+		case <-time.After(holder.stopTimeout):
+		case <-grant.Context().Done():
+		}
 		return nil
 	case <-grant.Context().Done():
 		return fmt.Errorf("%s: %w", holder.formatPaths(), context.Cause(grant.Context()))

@@ -28,6 +28,8 @@ type lockHolder struct {
 	label               string
 	try                 bool
 	waitForAvailability bool
+	// stopTimeout is the time that another process needs to stop its work, if there is no command.
+	stopTimeout time.Duration
 
 	paths       []string
 	commandLine []string
@@ -96,8 +98,8 @@ func (h *lockHolder) acquireLocks(ctx context.Context, call *invocation, options
 		h.label = fmt.Sprintf("%.100s:%d", host, os.Getpid())
 	}
 	sessionOptions := []client.SessionOption{client.WithTTL(h.ttl), client.WithLabel(h.label)}
-	if len(h.commandLine) == 0 {
-		// With a command, the exit of this process would not prove that its processes are gone.
+	if len(h.commandLine) == 0 && h.stopTimeout == 0 {
+		// Otherwise the exit of this process would not prove that the work has stopped.
 		sessionOptions = append(sessionOptions, client.WithReleaseOnExit())
 	}
 	session, err := call.NewSession(sessionOptions...)

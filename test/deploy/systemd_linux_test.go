@@ -59,7 +59,7 @@ func testAgentUnit(t *testing.T, cluster *devcluster.Cluster, name string) {
 	require.EqualValues(t, 0o660, socket.Mode().Perm())
 
 	environment := []string{"MERIDIAN_ENDPOINTS=unix:" + socketPath}
-	leader := startProcess(t, newCommand(t, environment, meridianBinary, "elect", "us-east/unit", "blue"))
+	leader := startProcess(t, newCommand(t, environment, meridianBinary, "elect", "--stop-timeout=0", "us-east/unit", "blue"))
 	agent.waitUntil(t, func(collect *assert.CollectT) {
 		output, _ := newCommand(t, environment, meridianBinary, "get", "us-east/unit").Output()
 		require.Contains(collect, string(output), "blue")

@@ -70,7 +70,7 @@ func killProcess(p *process) {
 
 // startHolder returns a process that holds the lock through the Go API, and its token.
 func (a *testAgent) startHolder(cli commandRunner, ttl time.Duration) (*process, int64) {
-	holder := cli.startCommand("elect", "--wait-for-availability", "--ttl", ttl.String(), a.lockPath, "value")
+	holder := cli.startCommand("elect", "--stop-timeout=0", "--wait-for-availability", "--ttl", ttl.String(), a.lockPath, "value")
 	return holder, parseInteger(a.t, holder.waitForLine(`(\d+)`)[0])
 }
 
@@ -123,19 +123,20 @@ func TestAgent(t *testing.T) {
 	c.runStep("FrozenGateway", testAgentFrozenGateway)
 	c.runStep("FloodAndSlowReader", testAgentIsolatesClients)
 	for name, test := range map[string]func(*testing.T, *testCluster){
-		"ClientAPI":           testAgentClientAPI,
-		"StaleWatches":        testFrozenAgentMakesWatchesStale,
-		"PauseThenKill":       testAgentPauseThenKill,
-		"PausedHolderExpires": testAgentPausedHolderExpires,
-		"Hangup":              testAgentIgnoresHangup,
-		"Restart":             testAgentRestart,
-		"ExitWhileDown":       testAgentExitWhileDown,
-		"FallbackToGateway":   testAgentFallbackToGateway,
-		"SupervisedCommand":   testAgentSupervisedCommand,
-		"PIDNamespace":        testAgentPIDNamespace,
-		"Proxy":               testAgentProxy,
-		"TypeScriptClient":    testAgentTypeScriptClient,
-		"Socket":              testAgentSocket,
+		"ClientAPI":            testAgentClientAPI,
+		"StaleWatches":         testFrozenAgentMakesWatchesStale,
+		"PauseThenKill":        testAgentPauseThenKill,
+		"PausedHolderExpires":  testAgentPausedHolderExpires,
+		"Hangup":               testAgentIgnoresHangup,
+		"Restart":              testAgentRestart,
+		"ExitWhileDown":        testAgentExitWhileDown,
+		"FallbackToGateway":    testAgentFallbackToGateway,
+		"SupervisedCommand":    testAgentSupervisedCommand,
+		"ElectWithoutACommand": testAgentElectWithoutACommand,
+		"PIDNamespace":         testAgentPIDNamespace,
+		"Proxy":                testAgentProxy,
+		"TypeScriptClient":     testAgentTypeScriptClient,
+		"Socket":               testAgentSocket,
 	} {
 		c.runParallelTest(name, test)
 	}
@@ -186,7 +187,7 @@ func testAgentClientAPI(t *testing.T, c *testCluster) {
 
 func testAgentPauseThenKill(t *testing.T, c *testCluster) {
 	a := c.startAgent()
-	bystander := a.cli.startCommand("elect", "--ttl", agentTTL.String(), a.lockPath+"/other", "value")
+	bystander := a.cli.startCommand("elect", "--stop-timeout=0", "--ttl", agentTTL.String(), a.lockPath+"/other", "value")
 	bystander.waitForLine(`\d+`)
 	holder, token := a.startHolder(a.cli, agentTTL)
 	successor := a.startSuccessor()
@@ -265,11 +266,21 @@ func testAgentSupervisedCommand(t *testing.T, c *testCluster) {
 	}
 }
 
+// The reader of its output may still be working.
+func testAgentElectWithoutACommand(t *testing.T, c *testCluster) {
+	a := c.startAgent()
+	holder := a.cli.startCommand("elect", "--ttl", agentTTL.String(), a.lockPath, "value")
+	holder.waitForLine(`\d+`)
+	successor := a.startSuccessor()
+	killProcess(holder)
+	requireNoRelease(t, successor)
+}
+
 // Two holders are both PID 1, each in its own namespace.
 func testAgentPIDNamespace(t *testing.T, c *testCluster) {
 	a := c.startAgent()
 	startHolder := func(path string) *exec.Cmd {
-		command := exec.CommandContext(t.Context(), meridianBinary, "elect", "--ttl", agentTTL.String(), path, "value")
+		command := exec.CommandContext(t.Context(), meridianBinary, "elect", "--stop-timeout=0", "--ttl", agentTTL.String(), path, "value")
 		command.Env = a.cli.environment
 		command.SysProcAttr = &syscall.SysProcAttr{
 			Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWPID, UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
@@ -294,7 +305,7 @@ func testAgentProxy(t *testing.T, c *testCluster) {
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: a.socketPath + ".proxy"})
 	require.NoError(t, err)
 	defer listener.Close()
-	holder := a.cli.startCommand("elect", "--endpoints", "unix:"+listener.Addr().String(), a.lockPath, "value")
+	holder := a.cli.startCommand("elect", "--stop-timeout=0", "--endpoints", "unix:"+listener.Addr().String(), a.lockPath, "value")
 	require.NoError(t, listener.SetDeadline(time.Now().Add(stepTimeout)))
 	downstream, err := listener.Accept()
 	require.NoError(t, err)
@@ -386,7 +397,7 @@ func testAgentGatewayLoss(t *testing.T, c *testCluster) {
 	a := c.startAgent()
 	holder, token := a.startHolder(a.cli, agentTTL)
 	successor := a.startSuccessor()
-	survivor := a.cli.startCommand("elect", "--ttl", agentTTL.String(), a.lockPath+"/other", "value")
+	survivor := a.cli.startCommand("elect", "--stop-timeout=0", "--ttl", agentTTL.String(), a.lockPath+"/other", "value")
 	survivorToken := parseInteger(t, survivor.waitForLine(`(\d+)`)[0])
 
 	require.NoError(t, c.Kill(usEast))

@@ -68,7 +68,7 @@ func (c meridianConnection) EnsureNamespace(ctx context.Context, namespace, regi
 }
 
 func (c meridianConnection) OpenSession(_ context.Context, ttl time.Duration) (Session, error) {
-	session, err := c.client.NewSession(client.WithTTL(ttl), client.WithReleaseOnExit())
+	session, err := c.client.NewSession(client.WithTTL(ttl), client.WithReleaseOnExit(), client.WithStopTimeout(0))
 	if err != nil {
 		return nil, err
 	}

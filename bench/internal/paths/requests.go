@@ -127,7 +127,7 @@ func prepareSession(ctx context.Context, c *caller) (cycle, error) {
 	path := c.formatPath(0)
 	return func() error {
 		startTime := time.Now()
-		session, err := c.connection.NewSession()
+		session, err := c.connection.NewSession(client.WithStopTimeout(0))
 		if err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-"""A canceled scope ends its tasks at whichever step the cancellation arrives, and leaves other tasks alone."""
+"""A canceled scope ends its tasks at whichever step the cancellation arrives, and gives other tasks time."""
 
 import asyncio
 import contextlib
@@ -163,9 +163,9 @@ def test_expired_timeout_converts_no_cancellation():
     asyncio.run(run_scenario())
 
 
-def test_shared_task_and_shielded_cleanup_outlive_the_scope():
+def test_shared_task_and_shielded_cleanup_have_the_stop_timeout():
     async def run_scenario():
-        scope, pools, has_cleaned_up = CancelScope(lambda: False), [], asyncio.Event()
+        scope, pools, has_cleaned_up = CancelScope(lambda: False, TIMEOUT), [], asyncio.Event()
 
         async def run_pool():
             while True:

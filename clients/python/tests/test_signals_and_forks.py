@@ -38,7 +38,8 @@ def call_with_interruption(function, line_index, handler):
     [lambda grant: grant.is_valid(), lambda grant: grant.wait_until_ended(0.001), lambda grant: grant.proclaim("a")],
     ids=["is_valid", "wait_until_ended", "proclaim"],
 )
-def test_close_may_interrupt_any_line(server, client, path, call):
+def test_close_may_interrupt_any_line(server, client, path, call, monkeypatch):
+    monkeypatch.setattr("meridian._core.session.STOP_TIMEOUT", 0.001)  # Each of about 80 closes would wait for it.
     for line_index in itertools.count():
         with meridian.Client.connect(server.config) as other:
             grant = other.create_session().acquire(path)

@@ -1,6 +1,6 @@
 import { CLOCK_RESOLUTION_MS, readClock } from "./clock.js";
 import { MeridianError } from "./errors.js";
-import { Grant } from "./grant.js";
+import { Grant, STOP_TIMEOUT_MS } from "./grant.js";
 import { addDeadlineCheck } from "./signal.js";
 
 const REVOCATION_CHECK_INTERVAL_MS = 50;
@@ -57,15 +57,18 @@ export class Campaign {
       signal.throwIfAborted();
       if (!lead) return true;
       const grant = await acquire(signal);
+      let hasStopped = true;
       if (!signal.aborted) {
         this.grant = grant;
         onChange();
-        await this.#runWork(lead, grant);
+        hasStopped = await this.#runWork(lead, grant);
       }
       grant.isValid(); // A deadline that has passed unnoticed now aborts the work.
       const stopCause = this.#work.signal.reason as MeridianError | undefined;
       // NOT_HELD means that the work has released the grant unasked.
       const hasFailed = !signal.aborted && (!stopCause || stopCause.code === "NOT_HELD");
+      // A rejection, as of Promise.all, can leave a part of the work running.
+      if (!hasStopped) this.#endTerm(new MeridianError("NOT_HELD", "the term's work has rejected"), STOP_TIMEOUT_MS);
       // A release retries by itself, and has no effect on a lost or revoked grant.
       grant.release({ successor: this.successor }).catch(() => undefined);
       return hasFailed;
@@ -89,9 +92,14 @@ export class Campaign {
 
   /** Ends the grant. The work may rely on any deadline that it has read, so the release waits for the last. */
   revoke(): void {
+    const cause = new MeridianError("LOCK_LOST", "an operator has revoked the grant");
+    this.#endTerm(cause, this.grant?.getRemainingMs() ?? 0);
+  }
+
+  #endTerm(cause: MeridianError, releaseDelayMs: number): void {
     if (!this.grant?.isValid()) return;
-    const deadline = this.grant.getRemainingMs() + readClock() + CLOCK_RESOLUTION_MS;
-    const sendRelease = Grant.revoke(this.grant);
+    const deadline = releaseDelayMs + readClock() + CLOCK_RESOLUTION_MS;
+    const sendRelease = Grant.revoke(this.grant, cause);
     this.#revocation = new Promise((resolve) => {
       const timer = setInterval(() => {
         if (readClock() <= deadline) return;
@@ -102,13 +110,18 @@ export class Campaign {
     });
   }
 
-  async #runWork(lead: Lead, grant: Grant): Promise<void> {
+  /** Resolves to false if lead has rejected. */
+  async #runWork(lead: Lead, grant: Grant): Promise<boolean> {
     const stopWork = () => this.#work.abort(grant.signal.reason);
     if (grant.signal.aborted) stopWork();
     else grant.signal.addEventListener("abort", stopWork);
     const { signal } = this.#work;
     addDeadlineCheck(signal, () => grant.isValid());
-    await this.#runCallback(signal, () => lead({ election: this.election, grant, signal }));
+    const hasReturned = await this.#runCallback(signal, async () => {
+      await lead({ election: this.election, grant, signal });
+      return true;
+    });
+    return hasReturned ?? false;
   }
 
   /** The error of an application's callback only ends its campaign. It is reported unless signal has caused it. */

@@ -7,6 +7,8 @@ import type { Observation } from "./telemetry.js";
 import { checkLabel, encodeValue, type LockNames, type Mode } from "./validate.js";
 import { Operation, Status } from "./wire.js";
 
+/** How long a lock is kept after its grant has ended, unless the work is known to have stopped. */
+export const STOP_TIMEOUT_MS = 500;
 const MAX_QUEUED_PROCLAMATIONS = 1024;
 const RELEASED = new MeridianError("NOT_HELD", "the grant was released");
 
@@ -20,12 +22,16 @@ export class Grant {
   #controller: AbortController | undefined;
   readonly #dependent: Dependent = {
     handleNamespaceSessionEnd: (cause) => this.#end(cause),
-    handleSessionClose: (cause) => this.#end(cause),
+    handleSessionClose: (cause) => {
+      this.namespaceSession.closeDelays.push(new Promise((resolve) => (this.#endCloseDelay = resolve)));
+      this.#end(cause);
+    },
   };
   /** Only the first is ever sent, so the retry of an older value cannot overwrite a newer one. */
   readonly #proclamations: { call: Call; resolve(): void; reject(error: MeridianError): void }[] = [];
   #endCause: MeridianError | undefined;
   #release: Promise<void> | undefined;
+  #endCloseDelay: (() => void) | undefined;
 
   /** Use the methods of Session to obtain a grant. */
   constructor(
@@ -43,13 +49,13 @@ export class Grant {
     namespaceSession.dependents.add(this.#dependent);
   }
 
-  /** Ends grant with LOCK_LOST. Its session holds the lock until the returned function releases it. */
-  static revoke(grant: Grant): (successor: string) => Promise<void> {
+  /** Ends grant with cause. Its session holds the lock until the returned function releases it. */
+  static revoke(grant: Grant, cause: MeridianError): (successor: string) => Promise<void> {
     const { namespaceSession, token, names } = grant;
     // Without a dependent, the namespace session could end as idle, and the lock would wait for its expiry.
     const heldLock: Dependent = { handleNamespaceSessionEnd: () => undefined };
     namespaceSession.dependents.add(heldLock);
-    grant.#end(new MeridianError("LOCK_LOST", "an operator has revoked the grant"));
+    grant.#end(cause);
     return async (successor) => {
       namespaceSession.dependents.delete(heldLock);
       if (!namespaceSession.endCause)
@@ -92,6 +98,7 @@ export class Grant {
       successor: checkLabel(successor),
       ...this.names,
     };
+    this.#endCloseDelay?.();
     this.#throwIfEnded();
     // The promise exists before the abort listeners run, since they may call release. The request follows them.
     let resolveRelease!: (result: Promise<void>) => void;

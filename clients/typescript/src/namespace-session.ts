@@ -60,6 +60,8 @@ export class NamespaceSession {
   /** Until this instant, new acquisitions get this rejection locally, so that they do not delay renewals. */
   throttle: { until: number; cause: MeridianError } | undefined;
   readonly dependents = new Set<Dependent>();
+  /** One for each grant that the session's close has ended. It resolves when that grant is released. */
+  readonly closeDelays: Promise<void>[] = [];
   /** Keyed by acquire ID. */
   readonly waiters = new Map<bigint, Waiter>();
   /** The cleanups that found the owner unavailable. Only the first retries. */
@@ -283,7 +285,7 @@ export class NamespaceSession {
   #runMaintenance(): void {
     const now = readClock();
     // An idle namespace session is not renewed. It ends while its next command would still have time to be answered.
-    const isIdle = this.dependents.size === 0;
+    const isIdle = this.dependents.size === 0 && this.closeDelays.length === 0;
     if (isIdle && now - this.#extendedAt >= this.options.ttlMs / RENEWALS_PER_TTL) this.#expire("the session was idle");
     if (this.checkDeadline() === 0) return;
     if (now >= this.#renewAt) {

@@ -4,7 +4,7 @@ import type { CallOptions } from "./call.js";
 import type { Channel } from "./channel.js";
 import { runCleanup } from "./cleanup.js";
 import { MeridianError } from "./errors.js";
-import type { Grant } from "./grant.js";
+import { type Grant, STOP_TIMEOUT_MS } from "./grant.js";
 import type { Renewer } from "./renewer.js";
 import { checkLabel, checkRange, encodeValue, type ModeOptions, parseMode, parsePaths } from "./validate.js";
 import { Operation } from "./wire.js";
@@ -89,7 +89,7 @@ export class Session {
     return this.#startAcquisition(path, true, options, value);
   }
 
-  /** Ends the session's grants and acquisitions with CLOSED, and frees its locks without an expiry wait. */
+  /** Ends the session's grants and acquisitions with CLOSED. Their locks are freed at their release, or after 500 ms. */
   async close(): Promise<void> {
     if (!this.#closeCause) {
       const cause = (this.#closeCause = new MeridianError("CLOSED", "the session is closed"));
@@ -182,6 +182,14 @@ export class Session {
 
 async function closeNamespaceSession(namespaceSession: NamespaceSession, cause: MeridianError): Promise<void> {
   for (const dependent of namespaceSession.dependents) dependent.handleSessionClose?.(cause);
+  if (namespaceSession.closeDelays.length > 0) {
+    await new Promise((resolve) => {
+      const timer = setTimeout(resolve, STOP_TIMEOUT_MS);
+      void Promise.all(namespaceSession.closeDelays)
+        .then(resolve)
+        .finally(() => clearTimeout(timer));
+    });
+  }
   try {
     await runCleanup(namespaceSession, { operation: Operation.CLOSE_SESSION });
     namespaceSession.end(cause);

@@ -41,6 +41,8 @@ type Acquisition struct {
 	phase     phase
 	wasQueued bool
 	slot      uint16
+	// delaysClose is set from the close that has ended the grant until the first release.
+	delaysClose bool
 	call
 	acquireID uint64
 	token     int64

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"cmp"
+	"container/heap"
 	"errors"
 	"slices"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/clock"
 )
 
-// Close ends the session's grants and acquisitions with ErrClosed, and then
-// closes its namespace sessions. done receives the first error once all have ended.
+// Close ends the session's grants and acquisitions with ErrClosed, and closes its namespace sessions once those
+// grants are released or StopTimeout has passed. done receives the first error once all have ended.
 func (s *Session) Close(done Handler) {
 	s.isClosed = true
 	s.core.closeNamespaceSessions(s.namespaceSessions, newCloseGroup(done))
@@ -81,8 +82,11 @@ func (c *Core) closeNamespaceSessions(namespaceSessions []*namespaceSession, gro
 }
 
 func (c *Core) startClosure(a *namespaceSession) {
+	unreleasedCount := a.grants.length
 	for a.grants.head != nil {
-		a.grants.head.operation.(*Acquisition).loseGrant(ErrClosed)
+		grant := a.grants.head.operation.(*Acquisition)
+		grant.delaysClose = true
+		grant.loseGrant(ErrClosed)
 	}
 	for _, call := range a.commands.collect() {
 		// CLOSE_SESSION does the work of CANCEL. A release still gets its own result.
@@ -94,16 +98,30 @@ func (c *Core) startClosure(a *namespaceSession) {
 		c.endNamespaceSession(a, ErrClosed)
 		return
 	}
-	a.closure, a.renewAt = &closure{}, clock.Never
+	a.closure, a.renewAt = &closure{unreleasedCount: unreleasedCount}, clock.Never
 	a.closure.call = call{core: c, operation: a.closure, namespaceSession: a}
 	a.commands.moveToBack(&a.closure.call)
-	c.transmit(&a.closure.call)
+	if unreleasedCount > 0 && a.session.StopTimeout > 0 {
+		a.closure.dueAt = c.now.Add(a.session.StopTimeout)
+		heap.Push(&c.delayed, &a.closure.call)
+	} else {
+		c.transmit(&a.closure.call)
+	}
 }
 
 // closure is the CLOSE_SESSION command of one namespace session.
 type closure struct {
 	call
 	groups []*closeGroup
+	// unreleasedCount counts the grants that the close has ended, and whose work may still run.
+	unreleasedCount int
+}
+
+// recordRelease ends the wait for the stop timeout at the last release.
+func (c *closure) recordRelease() {
+	if c.unreleasedCount--; c.unreleasedCount == 0 && c.isDelayed {
+		c.core.transmit(&c.call)
+	}
 }
 
 func (c *closure) buildRequest() *meridianv1.Request {

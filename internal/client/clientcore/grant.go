@@ -59,6 +59,10 @@ func (a *Acquisition) Release(successor string, done Handler) {
 	case phaseReleasing:
 		a.done = joinHandlers(a.done, done)
 	default:
+		if a.delaysClose {
+			a.delaysClose = false
+			a.namespaceSession.closure.recordRelease()
+		}
 		a.core.QueueCompletion(done, a.releaseErr)
 	}
 }

@@ -15,6 +15,8 @@ import (
 type Session struct {
 	// OutlivesProcess keeps the session from being bound to its process. It must be set before the first command.
 	OutlivesProcess bool
+	// StopTimeout is how long a close waits for the release of the grants that it ends, before it frees their locks.
+	StopTimeout time.Duration
 
 	core  *Core
 	ttl   time.Duration

@@ -302,11 +302,11 @@ vectors:
       - *renewal
       - {respond: {renewals: [1], validity_ms: 60000}}
       - *released
-  - name: A grant ends before the close of its session is answered
+  - name: A close ends a grant, and frees its lock only after the stop timeout
     prefix: held
     steps:
       - {call: {operation: closeSession, target: session}}
-      - {request: {operation: OPERATION_CLOSE_SESSION, session_id: "${first.session_id}", incarnation: 7}}
+      - {request: {operation: OPERATION_CLOSE_SESSION, session_id: "${first.session_id}", incarnation: 7}, after: 450ms}
       - *wait_for_end
       - {result: {error: CLOSED}}
   - name: NOT_HELD for a proclamation ends the grant

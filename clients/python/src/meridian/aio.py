@@ -18,12 +18,13 @@ from meridian._elector.config import ElectorConfig
 from meridian._elector.elector import CampaignCallback, Elector, ElectorState
 from meridian._generated import wire_pb2 as wire
 from meridian._link.link import Link
+from meridian._tasks import create_detached_task
 from meridian._wire import MAX_TOKEN, Mode, check_range, parse_mode, parse_path
 from meridian.config import Config
 from meridian.errors import ClosedError, UnavailableError
 from meridian.events import ClientListener
 
-__all__ = ["Client", "Elector", "Grant", "Leadership", "Session", "Watch"]
+__all__ = ["Client", "Elector", "Grant", "Leadership", "Session", "Watch", "create_detached_task"]
 
 _CLOSE_TIMEOUT = 2.0
 _UPGRADE_STEP = (
@@ -234,8 +235,10 @@ class Client:
             raise TypeError("start_elector needs the keyword argument lead")
         return await self._start_elector(config, CampaignCallbacks(prepare, lead, clean_up).run_campaign, timeout)
 
-    async def _start_elector(self, config: ElectorConfig, callback: CampaignCallback, timeout: float | None) -> Elector:
-        elector = ElectorState(self._state, config, self._link.region, callback)
+    async def _start_elector(
+        self, config: ElectorConfig, callback: CampaignCallback, timeout: float | None, has_threads: bool = False
+    ) -> Elector:
+        elector = ElectorState(self._state, config, self._link.region, callback, has_threads)
         self._electors.add(elector)
         elector.result.add_done_callback(lambda _: self._electors.discard(elector))
         try:

@@ -4,9 +4,11 @@ import contextlib
 import dataclasses
 import math
 import threading
+import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
+from urllib.parse import parse_qs
 
 import tooz
 from oslo_utils.netutils import SplitResult
@@ -14,9 +16,9 @@ from tooz import coordination, locking, utils
 
 import meridian
 from meridian._clock import read_clock
-from meridian._core.session import DEFAULT_TTL
+from meridian._core.session import DEFAULT_TTL, STOP_TIMEOUT
 
-_DEFAULT_STOP_TIMEOUT = 0.5
+_SHORT_GRANT_RETRY_DELAY = 0.25
 _MAX_PROBE_COUNT = 3
 _TLS_OPTIONS = ("ca_file", "cert_file", "key_file")
 _OPTIONS = ("ttl", "stop_timeout", *_TLS_OPTIONS)
@@ -56,18 +58,20 @@ class MeridianDriver(coordination.CoordinationDriver):
         self._session: meridian.Session | None = None
         self._held_grants: set[meridian.Grant] = set()
         self._grant_removed = threading.Condition()
+        self.readers = _Readers()
         self.namespace = parsed_url.path.removeprefix("/")
         if not self.namespace or "/" in self.namespace:
             raise tooz.ToozError(f"the URL's path ({parsed_url.path!r}) must be /NAMESPACE")
         options = utils.collapse(options)
-        if unknown := sorted(options.keys() - _OPTIONS):
-            raise tooz.ToozError(f"the options {unknown} are not among {list(_OPTIONS)}")
+        # An application passes the same keyword arguments to every driver, but the URL is written for this one.
+        if unknown := sorted(parse_qs(parsed_url.query).keys() - _OPTIONS):
+            raise tooz.ToozError(f"the URL's options {unknown} are not among {list(_OPTIONS)}")
         tls_paths = [options[name] for name in _TLS_OPTIONS if name in options]
         if len(tls_paths) not in (0, len(_TLS_OPTIONS)):
             raise tooz.ToozError(f"the options {list(_TLS_OPTIONS)} must be set together")
         with _translate_errors():
             self._ttl = float(options.get("ttl", DEFAULT_TTL))
-            self.stop_timeout = float(options.get("stop_timeout", _DEFAULT_STOP_TIMEOUT))
+            self.stop_timeout = float(options.get("stop_timeout", STOP_TIMEOUT))
             endpoints = parsed_url.netloc
             self._config = meridian.Config(endpoints.split(",")) if endpoints else meridian.Config.from_environment()
         if not self.stop_timeout >= 0:
@@ -112,6 +116,7 @@ class MeridianDriver(coordination.CoordinationDriver):
             # The close frees every lock, and a holder works for stop_timeout after its last check.
             self._grant_removed.wait_for(lambda: not self._held_grants, self.stop_timeout)
             self._held_grants.clear()
+        self.readers.clear()
         if client is not None:
             with contextlib.suppress(meridian.UnavailableError):  # The locks then expire.
                 client.close()
@@ -140,6 +145,38 @@ class _Hold:
     is_lost: bool = False
 
 
+class _Readers:
+    """The shared holds of a coordinator. A thread re-enters its own through any lock object with that path."""
+
+    def __init__(self) -> None:
+        self._mutex = threading.Lock()
+        self._holds: dict[tuple[str, threading.Thread], _Hold] = {}
+
+    def add_hold(self, hold: _Hold) -> None:
+        with self._mutex:
+            self._holds[hold.grant.path, hold.thread] = hold
+
+    def reenter_hold(self, path: str, is_valid: Callable[[_Hold], bool]) -> _Hold | None:
+        with self._mutex:
+            if hold := self._holds.get((path, threading.current_thread())):
+                if not is_valid(hold):
+                    raise tooz.ToozError(f"the lock {path} was lost; release it before the next acquisition")
+                hold.acquisition_count += 1
+            return hold
+
+    def leave_hold(self, hold: _Hold) -> bool:
+        """Undoes one acquisition, and returns whether it was the last."""
+        with self._mutex:
+            hold.acquisition_count -= 1
+            if hold.acquisition_count == 0 and self._holds.get(key := (hold.grant.path, hold.thread)) is hold:
+                del self._holds[key]
+            return hold.acquisition_count == 0
+
+    def clear(self) -> None:
+        with self._mutex:
+            self._holds.clear()
+
+
 class MeridianLock(locking.Lock):
     """An exclusive or shared lock with a fencing token. Any thread may release it.
 
@@ -156,6 +193,7 @@ class MeridianLock(locking.Lock):
         self._mutex = threading.Lock()
         self._holds_changed = threading.Condition()
         self._holds: list[_Hold] = []
+        """One entry for each acquisition through this object."""
 
     @property
     def token(self) -> int:
@@ -192,13 +230,16 @@ class MeridianLock(locking.Lock):
                         if not self._holds_changed.wait_for(lambda: not self._holds, _get_wait_timeout(deadline)):
                             return False
                 with _translate_errors():
-                    grant = self._acquire_grant(shared, None if timeout is None else deadline - read_clock())
+                    grant = self._acquire_grant(shared, deadline)
                 self._driver.add_held_grant(grant)  # If it fails, the client's close frees the lock.
                 cleanup.pop_all()
         except TimeoutError:
             return False
+        hold = _Hold(grant, threading.current_thread())
+        if shared:
+            self._driver.readers.add_hold(hold)
         with self._holds_changed:
-            self._holds.append(_Hold(grant, threading.current_thread()))
+            self._holds.append(hold)
         return True
 
     def release(self) -> bool:
@@ -207,10 +248,10 @@ class MeridianLock(locking.Lock):
             if not (hold := self._find_hold()):
                 return False
             was_owner = self._is_valid(hold)
-            hold.acquisition_count -= 1
-            if hold.acquisition_count > 0:
-                return was_owner
             self._holds.remove(hold)
+            if hold.grant.shared and not self._driver.readers.leave_hold(hold):
+                self._holds_changed.notify_all()
+                return was_owner
         try:
             with contextlib.suppress(meridian.MeridianError):  # It continues in the background, or the grant expires.
                 hold.grant.release()
@@ -224,28 +265,31 @@ class MeridianLock(locking.Lock):
 
     def _reenter_shared_hold(self) -> bool:
         """A second grant would wait behind a writer, which waits for the first."""
-        with self._holds_changed:
-            hold = self._find_hold()
-            if not hold or not hold.grant.shared or hold.thread is not threading.current_thread():
-                return False
-            if not self._is_valid(hold):
-                raise tooz.ToozError(f"the lock {self.path} was lost; release it before the next acquisition")
-            hold.acquisition_count += 1
-            return True
+        if hold := self._driver.readers.reenter_hold(self.path, self._is_valid):
+            with self._holds_changed:
+                self._holds.append(hold)
+        return hold is not None
 
-    def _acquire_grant(self, shared: bool, timeout: float | None) -> meridian.Grant:
-        is_waiting = timeout is None or timeout > 0
-        grant = self._driver.get_session().acquire(
-            self.path, timeout=timeout, wait_for_availability=is_waiting, shared=shared
-        )
-        if grant.get_remaining() > self._driver.stop_timeout:
-            return grant
-        with contextlib.suppress(meridian.MeridianError):
-            grant.release()
-        raise meridian.UnavailableError(
-            f"the grant of {self.path} was released, because it did not outlast "
-            f"stop_timeout ({self._driver.stop_timeout} s)"
-        )
+    def _acquire_grant(self, shared: bool, deadline: float) -> meridian.Grant:
+        """An isolated owner's grants become shorter, so a waiting call tries again until deadline."""
+        is_waiting = deadline > read_clock()
+        while True:
+            timeout = None if deadline == math.inf else deadline - read_clock()
+            grant = self._driver.get_session().acquire(
+                self.path, timeout=timeout, wait_for_availability=is_waiting, shared=shared
+            )
+            if grant.get_remaining() > self._driver.stop_timeout:
+                return grant
+            with contextlib.suppress(meridian.MeridianError):
+                grant.release()
+            if not is_waiting:
+                raise meridian.UnavailableError(
+                    f"the grant of {self.path} was released, because it did not outlast "
+                    f"stop_timeout ({self._driver.stop_timeout} s)"
+                )
+            time.sleep(min(_SHORT_GRANT_RETRY_DELAY, _get_wait_timeout(deadline)))
+            if read_clock() >= deadline:
+                raise TimeoutError
 
     def _find_hold(self) -> _Hold | None:
         with self._holds_changed:

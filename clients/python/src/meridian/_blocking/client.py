@@ -243,7 +243,13 @@ class Client:
             callback = partial(run_on_thread, self._thread, starts, run_campaign)
         else:
             raise TypeError(f"run_campaign ({run_campaign!r}) must be a function or an ElectionListener")
-        start = partial(self._client._start_elector, config, callback, timeout)
+        start = partial(
+            self._client._start_elector,
+            config,
+            callback,
+            timeout,
+            has_threads=not isinstance(run_campaign, ElectionListener),
+        )
         elector = self._thread.run_coroutine(start, discard=lambda started: started._state.stop(None))
         return Elector(self._thread, elector)
 

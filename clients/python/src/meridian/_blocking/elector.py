@@ -9,6 +9,7 @@ from typing import Self
 from meridian import aio
 from meridian._blocking.latch import Latch
 from meridian._blocking.loop_thread import LoopThread
+from meridian._core.reserved_time import threaded_terms
 from meridian._elector.campaign import CampaignState, Term
 from meridian._threads import start_thread
 from meridian.errors import ClosedError, MeridianError
@@ -72,6 +73,7 @@ class Campaign:
 
     async def _wait_for_term(self) -> Term:
         grant = await self._state.wait_for_grant()
+        threaded_terms.add(grant)
         self._thread.waker.watch_grant_from_loop(grant, self._stop_requested.set)
         return Term(self._state, grant)
 
@@ -86,6 +88,7 @@ async def run_on_thread(
         campaign = Campaign(thread, state)
         outcome = start_thread(f"meridian-campaign-{state.election}", lambda: run_campaign(campaign))
     await asyncio.wait([outcome])
+    state.was_interrupted = isinstance(outcome.result(), BaseException)
     if isinstance(error := outcome.result(), Exception):
         raise error
     if isinstance(error, BaseException) and not isinstance(error, SystemExit):

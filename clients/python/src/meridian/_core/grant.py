@@ -66,6 +66,7 @@ class Grant:
         self._end_cause: MeridianError | None = None
         self._ended: asyncio.Future[MeridianError] = namespace_session.channel.loop.create_future()
         self._release: asyncio.Future[None] | None = None
+        self._close_delay: asyncio.Future[None] | None = None
         # Only the first is ever sent, so the retry of an older value cannot overwrite a newer one.
         self._proclamations: deque[_Proclamation] = deque()
         namespace_session.dependents[self] = None
@@ -136,6 +137,8 @@ class Grant:
             successor=check_text("successor", successor, MAX_LABEL_SIZE),
         )
         self._namespace_session.check_deadline()
+        if self._close_delay:
+            settle_future(self._close_delay, None)
         if self._end_cause:
             self._release = self._namespace_session.channel.loop.create_future()
             settle_future(self._release, self._end_cause)
@@ -181,4 +184,9 @@ class Grant:
         if self._observation:
             self._observation.report_end(cause, is_past_deadline=self._namespace_session.deadline.get_remaining() == 0)
 
-    handle_namespace_session_end = handle_session_close = _end
+    def handle_session_close(self, cause: MeridianError) -> None:
+        self._close_delay = self._namespace_session.channel.loop.create_future()
+        self._namespace_session.close_delays.append(self._close_delay)
+        self._end(cause)
+
+    handle_namespace_session_end = _end

@@ -10,7 +10,7 @@ from meridian._clock import read_clock, system_random
 from meridian._core.call import Call
 from meridian._core.channel import Channel
 from meridian._core.deadline import EXPIRY_MARGIN, Deadline
-from meridian._core.reserved_time import compute_reserved_time
+from meridian._core.reserved_time import compute_reserved_time, estimate_lease
 from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
 from meridian._wire import get_error_reason
@@ -95,6 +95,8 @@ class NamespaceSession:
         self.throttle: tuple[float, MeridianError] | None = None
         """Until that instant, new acquisitions get that error locally, so that they do not delay renewals."""
         self.dependents: dict[Dependent, None] = {}
+        self.close_delays: list[asyncio.Future[None]] = []
+        """One for each grant that the session's close has ended. It completes when that grant is released."""
         self.waiters: dict[int, Waiter] = {}
         """Keyed by acquire ID."""
         self.deferred_cleanups: dict[Call, None] = {}
@@ -230,7 +232,7 @@ class NamespaceSession:
         """Ends or renews the namespace session if that is due."""
         now = read_clock()
         # An idle namespace session is not renewed. It ends while its next command would still have time to be answered.
-        if not self.dependents and now - self._extended_at >= self.ttl / RENEWALS_PER_TTL:
+        if not (self.dependents or self.close_delays) and now - self._extended_at >= self.ttl / RENEWALS_PER_TTL:
             self.end(LockLostError("the session was idle"))
         if not self.check_deadline():
             return
@@ -264,10 +266,10 @@ class NamespaceSession:
     def _extend_deadline(self, sent_at: float, validity_ms: int) -> None:
         self._extended_at = max(self._extended_at, sent_at)
         validity = min(validity_ms / 1000, self.ttl)
-        # The reserved time must not fall with the validities of an isolated region.
         self._longest_validity = max(self._longest_validity, validity)
         self._abandon_at = max(self._abandon_at, sent_at + validity - EXPIRY_MARGIN)
-        self.deadline.extend(sent_at + validity - compute_reserved_time(self._longest_validity, read_clock() - sent_at))
+        lease = estimate_lease(validity, self._longest_validity)
+        self.deadline.extend(sent_at + validity - compute_reserved_time(lease, read_clock() - sent_at))
 
     def _record_notifications(self, count: int, delivered_count: int) -> None:
         """Takes the server's count from a message that delivers delivered_count notifications, and repairs any gap."""

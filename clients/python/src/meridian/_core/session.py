@@ -13,6 +13,7 @@ from meridian._core.namespace_session import NamespaceSession, SessionSettings
 from meridian._core.renewer import Renewer
 from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
+from meridian._tasks import create_detached_task
 from meridian._wire import (
     EXCLUSIVE,
     MAX_LABEL_SIZE,
@@ -27,6 +28,8 @@ from meridian._wire import (
 from meridian.errors import ClosedError, InvalidArgumentError, LockedError, LockLostError, MeridianError
 
 DEFAULT_TTL = 10.0
+STOP_TIMEOUT = 0.5
+"""The seconds for which a lock is kept after its grant has ended, unless the work is known to have stopped."""
 MIN_TTL = 1
 MAX_TTL = 86_400
 """Exceeds the maximum TTL of every namespace."""
@@ -116,7 +119,10 @@ class Session:
         return await self._run_acquisition(path, encode_value(value), True, timeout, wait_for_availability)
 
     async def close(self) -> None:
-        """Ends the session's grants and acquisitions with ClosedError, and frees its locks without an expiry wait."""
+        """Ends the session's grants and acquisitions with ClosedError.
+
+        It frees their locks once they are released, or after 0.5 s.
+        """
         await asyncio.shield(self.start_close())
 
     def start_close(self) -> asyncio.Task[None]:
@@ -126,7 +132,7 @@ class Session:
             for namespace_session in namespace_sessions:
                 for dependent in list(namespace_session.dependents):
                     dependent.handle_session_close(cause)
-            self._closure = self._client.channel.loop.create_task(
+            self._closure = create_detached_task(
                 wait_for_all(_close_namespace_session(each, cause) for each in namespace_sessions)
             )
         return self._closure
@@ -213,6 +219,8 @@ class Session:
 
 
 async def _close_namespace_session(namespace_session: NamespaceSession, cause: MeridianError) -> None:
+    if namespace_session.close_delays:
+        await asyncio.wait(namespace_session.close_delays, timeout=STOP_TIMEOUT)
     try:
         if namespace_session.deadline.is_started:
             await Cleanup(namespace_session, wire.Request(operation=wire.OPERATION_CLOSE_SESSION)).start()

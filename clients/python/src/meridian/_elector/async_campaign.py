@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from meridian._core.grant import Grant
+from meridian._core.session import STOP_TIMEOUT
 from meridian._elector.campaign import CampaignState, Term
 from meridian._elector.scope import CancelScope
 from meridian.errors import MeridianError
@@ -19,7 +20,8 @@ class Leadership(Term):
     def __init__(self, state: CampaignState, grant: Grant) -> None:
         super().__init__(state, grant)
         self.election = state.election
-        self._scope = CancelScope(lambda: not self.is_valid())
+        # The next term can follow a loss by 0.22 of the validity.
+        self._scope = CancelScope(lambda: not self.is_valid(), min(STOP_TIMEOUT, grant.get_remaining() / 10))
         self._stop_requested = asyncio.Event()
         self._errors: list[BaseException] = []
         state.add_stop_listener(self._handle_stop)
@@ -60,7 +62,8 @@ class Leadership(Term):
             await asyncio.wait([self.create_task(lead, name=f"meridian-lead-{self.election}")])
         finally:
             self._scope.cancel()
-            await self._scope.wait_for_members()
+            await self._scope.wait_for_tasks()
+            self._state.was_interrupted = self._scope.has_canceled_task
         if self._errors:
             raise self._errors[0]
 

@@ -7,7 +7,8 @@ from typing import Protocol
 
 from meridian._core.deadline import EXPIRY_MARGIN
 from meridian._core.grant import Grant
-from meridian._core.reserved_time import current_terms
+from meridian._core.reserved_time import current_terms, threaded_terms
+from meridian._core.session import STOP_TIMEOUT
 from meridian._elector.pacer import Pacer
 from meridian._fork import ForkDetector, create_fork_error
 from meridian.errors import LockLostError, MeridianError, NotHeldError
@@ -31,9 +32,11 @@ class CampaignState:
         self.stop_cause: MeridianError | None = None
         self.has_failed = False
         """Whether the application, not the elector, has caused the stop."""
-        self.revocation: LockLostError | None = None
+        self.was_interrupted = False
+        """Whether the work has ended without returning, so that a part of it may still run."""
+        self.revocation: MeridianError | None = None
         self.revocation_deadline: asyncio.Future[None] | None = None
-        """Completes at the last deadline of a revoked grant."""
+        """Completes when a revoked grant is to be released."""
         self.callback_task: asyncio.Task[None] | None = None
         self._owner = owner
         self._acquisition: asyncio.Task[None] | None = None
@@ -71,12 +74,21 @@ class CampaignState:
 
     def revoke_grant(self, cause: LockLostError) -> None:
         """Ends the term at once, and releases the grant at the last deadline that the application can have read."""
-        if self.grant and not self.revocation:
+        if self.grant:
+            self._end_term(self.grant, cause, self.grant.get_remaining() + EXPIRY_MARGIN)
+
+    def delay_release(self) -> None:
+        """Ends the term at once, and releases the grant after the stop timeout."""
+        if self.grant and self.grant.is_valid():
+            self._end_term(self.grant, NotHeldError("the campaign's work was interrupted"), STOP_TIMEOUT)
+
+    def _end_term(self, grant: Grant, cause: MeridianError, release_delay: float) -> None:
+        if not self.revocation:
             self.revocation = cause
-            self.grant._report_end(cause)
+            grant._report_end(cause)
             self.revocation_deadline = self._loop.create_future()
             self.revocation_deadline.add_done_callback(lambda _: self._start_release())
-            self._loop.call_later(self.grant.get_remaining() + EXPIRY_MARGIN, self.revocation_deadline.set_result, None)
+            self._loop.call_later(release_delay, self.revocation_deadline.set_result, None)
             self._report_stop(cause)
 
     def finish(self) -> None:
@@ -102,6 +114,7 @@ class CampaignState:
 
     def _handle_grant_end(self, cause: MeridianError) -> None:
         current_terms.discard(self.grant)
+        threaded_terms.discard(self.grant)
         self._report_stop(cause)
         self._owner.report_change()
 

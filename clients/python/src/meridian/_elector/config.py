@@ -36,6 +36,8 @@ class ElectorConfig:
     """Bounds Elector.close, which awaits successors for half of it."""
     release_on_exit: bool = False
     """That of the elector's session. See Client.create_session."""
+    max_handler_count: int = 1000
+    """Limits the elections of an elector with a thread for each campaign. More can learn of a loss too late."""
 
     def __post_init__(self) -> None:
         check_range("weight", self.weight, 1, MAX_WEIGHT)
@@ -44,12 +46,17 @@ class ElectorConfig:
             raise InvalidArgumentError(f"shutdown_timeout ({self.shutdown_timeout}) must be positive")
 
 
-def sort_elections(set_name: str, elections: Collection[str]) -> list[str]:
+def sort_elections(set_name: str, elections: Collection[str], max_handler_count: int | None) -> list[str]:
     """Validates a list, so that a wrong one does not stop a running elector. Code point order is UTF-8 byte order."""
     if isinstance(elections, str):
         raise InvalidArgumentError(f"elections ({elections!r}) must be a list of names")
     names = sorted(set(elections))
     check_range("election count", len(names), 0, MAX_ELECTION_COUNT)
+    if max_handler_count is not None and len(names) > max_handler_count:
+        raise InvalidArgumentError(
+            f"{len(names)} elections exceed max_handler_count ({max_handler_count}), so the last thread could learn "
+            "of a loss after its successor has started; use an ElectionListener"
+        )
     for name in names:
         check_text("an election's lock name", f"{set_name}/{name}", MAX_NAME_SIZE)
         check_name("election", name)

@@ -37,10 +37,13 @@ CampaignCallback = Callable[[CampaignState], Awaitable[None]]
 class ElectorState:
     """Whatever the assignment says, it releases an election only after its work has stopped or its grant has ended."""
 
-    def __init__(self, client: ClientState, config: ElectorConfig, region: str, callback: CampaignCallback) -> None:
+    def __init__(
+        self, client: ClientState, config: ElectorConfig, region: str, callback: CampaignCallback, has_threads: bool
+    ) -> None:
+        self._max_handler_count = config.max_handler_count if has_threads else None
         self._config, self._callback, self._loop = config, callback, client.channel.loop
         self._names, self._value = parse_path(config.set_path), encode_value(config.value)
-        elections = sort_elections(self._names.name, config.elections)
+        elections = sort_elections(self._names.name, config.elections, self._max_handler_count)
         self.session = Session(client, config.ttl, config.label, config.release_on_exit)
         self.result: asyncio.Future[None] = self._loop.create_future()
         self.term_pacer = Pacer()
@@ -59,7 +62,7 @@ class ElectorState:
     def set_elections(self, elections: Collection[str]) -> asyncio.Future[None]:
         if self._is_leaving:
             raise ClosedError("the elector is closed")
-        return self._poll.set_elections(sort_elections(self._names.name, elections))
+        return self._poll.set_elections(sort_elections(self._names.name, elections, self._max_handler_count))
 
     def handle_list_accepted(self) -> None:
         self._unstarted = [election for election in self._unstarted if election in self._poll.indexes]
@@ -164,6 +167,8 @@ class ElectorState:
         if (campaign.has_failed or not campaign.stop_cause) and (not campaign.grant or campaign.grant.is_valid()):
             self._declined.add(election)
             self._loop.call_later(DECLINE_DURATION, self._declined.discard, election)
+        if campaign.was_interrupted or outcome.cancelled() or error is not None:
+            campaign.delay_release()
         if campaign.revocation_deadline:
             campaign.revocation_deadline.add_done_callback(lambda _: self._remove_campaign(campaign))
             self.report_change()

@@ -9,6 +9,8 @@ from collections.abc import Callable, Coroutine, Generator
 from typing import Any, Self, TypeVar
 
 from meridian._core.call import settle_future
+from meridian._core.session import STOP_TIMEOUT
+from meridian._log import log_error
 
 Result = TypeVar("Result")
 
@@ -22,15 +24,21 @@ RETRY_DELAY = 0.02
 class CancelScope:
     """A set of member tasks. Once it is canceled or expired, each await of a member raises CancelledError.
 
-    Any other task that a member starts is a descendant. It may serve the whole process, as a connection pool's does,
-    so it becomes a member only when a member cancels it, directly or through gather or TaskGroup.
-    It takes no step while the cancellation may be on its way.
+    Any other task that a member starts is a descendant. It becomes a member when a member cancels it, directly or
+    through gather or TaskGroup, and takes no step while that cancellation may be on its way. Otherwise it may be a
+    shielded cleanup, so it becomes a member only stop_timeout seconds after the scope's cancellation.
     """
 
-    def __init__(self, is_expired: Callable[[], bool]) -> None:
+    def __init__(self, is_expired: Callable[[], bool], stop_timeout: float = STOP_TIMEOUT) -> None:
         self._is_expired, self._is_canceled = is_expired, False
         self.loop = asyncio.get_running_loop()
         self._members: set[asyncio.Task[Any]] = set()
+        self._descendants: dict[asyncio.Task[Any], _GuardedCoroutine[Any]] = {}
+        """Those that are neither members nor done."""
+        self._stop_timeout, self._adopts_at = stop_timeout, 0.0
+        self._adoption: asyncio.TimerHandle | None = None
+        self.has_canceled_task = False
+        """What such a task has awaited, such as a thread or a request, may continue."""
         self.change_count = 0
         """Counts the starts and ends of memberships."""
         self.is_member_running = False
@@ -55,12 +63,18 @@ class CancelScope:
             self._is_canceled = True
             was_member_running, self.is_member_running = self.is_member_running, True
             for task in list(self._members):
-                task.cancel()
+                self.has_canceled_task |= task.cancel()
             self.is_member_running = was_member_running
+            self._adopts_at = self.loop.time() + self._stop_timeout
+            self._schedule_adoption()
 
     async def wait_for_members(self) -> None:
         while self._members:
             await asyncio.wait(self._members)
+
+    async def wait_for_tasks(self) -> None:
+        while self._members or self._descendants:
+            await asyncio.wait([*self._members, *self._descendants])
 
     def add_descendant(self, task: asyncio.Task[Any], coroutine: "_GuardedCoroutine[Any]") -> None:
         """Overrides task.cancel, because polling Task.cancelling of all descendants would take quadratic time."""
@@ -72,7 +86,9 @@ class CancelScope:
             return cancel_task(*arguments, **options)
 
         task.cancel = cancel_descendant  # type: ignore[method-assign]
-        task.add_done_callback(lambda _: delattr(task, "cancel"))  # The override is a reference cycle.
+        self._descendants[task] = coroutine
+        task.add_done_callback(self._remove_descendant)
+        self._schedule_adoption()
 
     def adopt_if_awaited(self, coroutine: "_GuardedCoroutine[Any]") -> None:
         """Adopts the current descendant if a member that does not end may be waiting for its cancellation.
@@ -85,7 +101,27 @@ class CancelScope:
     def _adopt_descendant(self, task: asyncio.Task[Any], coroutine: "_GuardedCoroutine[Any]") -> None:
         if not coroutine.is_member:
             coroutine.is_member = True
+            self._descendants.pop(task, None)
             self._add_member(task)
+
+    def _remove_descendant(self, task: asyncio.Task[Any]) -> None:
+        self._descendants.pop(task, None)
+        delattr(task, "cancel")  # The override is a reference cycle.
+
+    def _schedule_adoption(self) -> None:
+        if self._is_canceled and self._descendants and not self._adoption:
+            self._adoption = self.loop.call_at(self._adopts_at, self._cancel_descendants)
+
+    def _cancel_descendants(self) -> None:
+        self._adoption = None
+        tasks = [task for task in self._descendants if not task.done()]
+        for task in tasks:
+            self._adopt_descendant(task, self._descendants[task])
+            self.has_canceled_task |= task.cancel()
+        if tasks:
+            log_error(
+                "%d tasks outlived their term and are canceled, among them %s", len(tasks), repr(tasks[0]), error=None
+            )
 
     def _add_member(self, task: asyncio.Task[Any]) -> None:
         self._members.add(task)

@@ -14,6 +14,7 @@ from meridian._link.host import read_host_id, read_process_name
 from meridian._link.liveness import DIAL_DELAY
 from meridian._link.standby import StandbyKeeper
 from meridian._link.tls import CredentialsLoader
+from meridian._tasks import create_detached_task
 from meridian.config import Config, parse_endpoint
 
 MIN_REDIAL_DELAY = 0.02
@@ -78,7 +79,7 @@ class Link:
 
     def _start_redirect(self, current: Connection, endpoint: str) -> None:
         if not self._dial_task or self._dial_task.done():
-            self._dial_task = asyncio.create_task(self._follow_redirect(current.first_pong, endpoint))
+            self._dial_task = create_detached_task(self._follow_redirect(current.first_pong, endpoint))
 
     def _retry_agent(self, current: Connection) -> None:
         if self._connection is current:
@@ -94,7 +95,7 @@ class Link:
                 return  # The search for a replacement continues.
         self._cancel_dialing()
         if not self._connection or self._connection.is_suspect:
-            self._dial_task = asyncio.create_task(self._replace_connection())
+            self._dial_task = create_detached_task(self._replace_connection())
 
     def _cancel_dialing(self) -> None:
         if self._dial_task:

@@ -20,6 +20,8 @@ import java.util.List;
  * @param ttl that of the elector's session
  * @param shutdownTimeout bounds {@link Elector#close}; successors are awaited for half of it
  * @param releaseOnExit that of the elector's session; see {@link SessionOptions}
+ * @param maxHandlerCount limits the elections of an elector with a thread for each campaign; more
+ *     than 1,000 can learn of a loss too late
  */
 public record ElectorConfig(
     String setPath,
@@ -31,7 +33,8 @@ public record ElectorConfig(
     String preferredRegion,
     Duration ttl,
     Duration shutdownTimeout,
-    boolean releaseOnExit) {
+    boolean releaseOnExit,
+    int maxHandlerCount) {
   private static final int MAX_WEIGHT = 1_000_000;
 
   public ElectorConfig {
@@ -58,6 +61,7 @@ public record ElectorConfig(
     private Duration ttl = SessionOptions.DEFAULT.ttl();
     private Duration shutdownTimeout = Duration.ofSeconds(20);
     private boolean releaseOnExit;
+    private int maxHandlerCount = 1000;
 
     private Builder(String setPath, String label) {
       this.setPath = setPath;
@@ -104,6 +108,11 @@ public record ElectorConfig(
       return this;
     }
 
+    public Builder maxHandlerCount(int maxHandlerCount) {
+      this.maxHandlerCount = maxHandlerCount;
+      return this;
+    }
+
     public ElectorConfig build() {
       return new ElectorConfig(
           setPath,
@@ -115,7 +124,8 @@ public record ElectorConfig(
           preferredRegion,
           ttl,
           shutdownTimeout,
-          releaseOnExit);
+          releaseOnExit,
+          maxHandlerCount);
     }
   }
 }

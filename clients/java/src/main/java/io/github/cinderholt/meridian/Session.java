@@ -59,8 +59,8 @@ public interface Session extends AutoCloseable {
   CompletableFuture<Grant> campaignAsync(String path, byte[] value, CallOptions options);
 
   /**
-   * Ends the session's grants and acquisitions with {@code CLOSED}, and frees its locks without an
-   * expiry wait.
+   * Ends the session's grants and acquisitions with {@code CLOSED}. It frees their locks once they
+   * are released, or after 500 ms.
    */
   @Override
   void close();

@@ -22,6 +22,7 @@ class MassLossTest extends ServerFixture {
     client.startElector(
         ElectorConfig.builder(path, "worker")
             .elections(elections)
+            .maxHandlerCount(elections.size())
             .ttl(Duration.ofSeconds(5))
             .build(),
         campaign -> {

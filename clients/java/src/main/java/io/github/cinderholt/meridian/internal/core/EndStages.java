@@ -18,6 +18,9 @@ final class EndStages {
   /** A response must leave this part of the validity, which covers two renewal intervals. */
   private static final double MIN_REMAINING_FRACTION = 2.0 / Renewer.RENEWALS_PER_TTL;
 
+  /** The default lease of the fast policy. */
+  private static final long FAST_LEASE_MS = 3500;
+
   private static final AtomicLong PENDING_COUNT = new AtomicLong();
 
   private long longestValidityMs;
@@ -30,14 +33,16 @@ final class EndStages {
 
   /**
    * Returns how long before the end of {@code validityMs} the grants of one namespace session must
-   * end. It does not fall with the validities of an isolated region.
+   * end. Validities fall in the same way when the owner is isolated and when its lease is
+   * shortened. The result follows them down to {@link #FAST_LEASE_MS}, so that the session outlasts
+   * a change of policy, and then stays, so that time remains reserved.
    */
   long getReservedMs(long validityMs, long roundTripMs) {
     longestValidityMs = Math.max(longestValidityMs, validityMs);
-    double neededMs =
-        PENDING_COUNT.get() * THREAD_START_MS - longestValidityMs * UNRESERVED_FRACTION;
-    double spareMs = longestValidityMs * (1 - MIN_REMAINING_FRACTION) - roundTripMs;
-    double limitMs = Math.min(spareMs, longestValidityMs * MAX_RESERVED_FRACTION);
+    long leaseMs = Math.max(validityMs, Math.min(longestValidityMs, FAST_LEASE_MS));
+    double neededMs = PENDING_COUNT.get() * THREAD_START_MS - leaseMs * UNRESERVED_FRACTION;
+    double spareMs = leaseMs * (1 - MIN_REMAINING_FRACTION) - roundTripMs;
+    double limitMs = Math.min(spareMs, leaseMs * MAX_RESERVED_FRACTION);
     return Math.round(Math.max(0, Math.min(neededMs, limitMs)));
   }
 }

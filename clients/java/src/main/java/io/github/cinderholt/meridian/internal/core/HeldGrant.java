@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.v1.Wire.Operation;
@@ -18,6 +19,9 @@ import meridian.v1.Wire.Response;
 
 /** The grant of an acquisition. The methods of {@link Grant} take the mutex. */
 public final class HeldGrant implements Grant, NamespaceSession.Dependent {
+  /** How long a lock is kept after its grant has ended, unless the work is known to be over. */
+  public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofMillis(500);
+
   private static final int MAX_QUEUED_PROCLAMATIONS = 1024;
   private static final MeridianException RELEASED =
       new MeridianException(Code.NOT_HELD, "the grant was released");
@@ -40,7 +44,8 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   private volatile MeridianException endCause;
   private volatile boolean isNoticeCounted;
   private Outcome<Void> release;
-  private Duration stopTimeout = Duration.ZERO;
+  private Duration stopTimeout = DEFAULT_STOP_TIMEOUT;
+  private volatile BooleanSupplier isWorkRunning = () -> false;
 
   /** Null unless the session's close has waited for this grant's release. */
   private Outcome<Void> closeDelay;
@@ -134,6 +139,14 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   }
 
   /**
+   * Makes the session's close leave its locks to expire, if {@code isRunning} returns true at the
+   * stop timeout. It is called under the mutex.
+   */
+  public void setWorkCheck(BooleanSupplier isRunning) {
+    isWorkRunning = isRunning;
+  }
+
+  /**
    * Tells the client's listeners of a loss that leaves the grant valid, because an elector or an
    * adapter has ended the work. Takes the mutex.
    */
@@ -215,6 +228,12 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
   public Optional<Outcome<Void>> startCloseDelay() {
     if (!stopTimeout.isZero()) {
       closeDelay = new Outcome<Void>(scheduler).limitTime(stopTimeout);
+      closeDelay.addListener(
+          (value, timeout) -> {
+            if (timeout != null && isWorkRunning.getAsBoolean()) {
+              namespaceSession.end(endCause);
+            }
+          });
     }
     return Optional.ofNullable(closeDelay);
   }

@@ -133,9 +133,25 @@ abstract class RunningCampaign {
 
   /** Releases the grant at the last deadline that the application can have read. */
   final void revokeTerm(MeridianException cause) {
-    if (term != null && !term.isRevoked()) {
+    if (term != null) {
+      endTerm(cause, term.grant.getTimeToDeadlineMs());
+    }
+  }
+
+  /** Follows an exception, which may have left a part of the work running. It is idempotent. */
+  final void delayRelease() {
+    if (term != null && term.grant.checkValidity() == null) {
+      hasFailed = hasResigned();
+      endTerm(
+          new MeridianException(Code.NOT_HELD, "the handler has thrown an exception"),
+          HeldGrant.DEFAULT_STOP_TIMEOUT.toMillis());
+    }
+  }
+
+  private void endTerm(MeridianException cause, long releaseDelayMs) {
+    if (!term.isRevoked()) {
       term.revoke(cause);
-      scheduler.schedule(term.grant.getTimeToDeadlineMs(), this::releaseRevokedGrant);
+      scheduler.schedule(releaseDelayMs, this::releaseRevokedGrant);
       isReleaseScheduled = true;
       reportLoss(cause);
     }

@@ -8,6 +8,7 @@ import io.github.cinderholt.meridian.Grant;
 import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.SessionOptions;
+import io.github.cinderholt.meridian.internal.core.Arguments;
 import io.github.cinderholt.meridian.internal.core.Channel;
 import io.github.cinderholt.meridian.internal.core.ClientSession;
 import io.github.cinderholt.meridian.internal.core.ClientState;
@@ -39,6 +40,7 @@ public final class SetMember implements Elector {
 
   private final ElectorConfig config;
   private final RunningCampaign.Factory factory;
+  private final boolean hasThreads;
   private final Channel channel;
   private final Scheduler scheduler;
   private final LockNames set;
@@ -52,16 +54,22 @@ public final class SetMember implements Elector {
 
   public SetMember(
       ClientState client, ElectorConfig config, String region, Campaign.Handler handler) {
-    this(client, config, region, createFactory(Objects.requireNonNull(handler, "handler")));
+    this(client, config, region, createFactory(Objects.requireNonNull(handler, "handler")), true);
   }
 
   public SetMember(
       ClientState client, ElectorConfig config, String region, ElectionListener listener) {
-    this(client, config, region, createFactory(Objects.requireNonNull(listener, "listener")));
+    this(
+        client, config, region, createFactory(Objects.requireNonNull(listener, "listener")), false);
   }
 
   private SetMember(
-      ClientState client, ElectorConfig config, String region, RunningCampaign.Factory factory) {
+      ClientState client,
+      ElectorConfig config,
+      String region,
+      RunningCampaign.Factory factory,
+      boolean hasThreads) {
+    this.hasThreads = hasThreads;
     this.config = config;
     this.factory = factory;
     channel = client.getChannel();
@@ -229,7 +237,14 @@ public final class SetMember implements Elector {
     if (isLeaving) {
       throw createClosedError();
     }
-    return poll.setElections(ElectionLists.sortElections(set.name(), elections));
+    List<String> sorted = ElectionLists.sortElections(set.name(), elections);
+    Arguments.check(
+        !hasThreads || sorted.size() <= config.maxHandlerCount(),
+        "%s elections exceed maxHandlerCount (%s), so the last thread could learn of a loss after"
+            + " its successor has started; use an ElectionListener",
+        sorted.size(),
+        config.maxHandlerCount());
+    return poll.setElections(sorted);
   }
 
   /** Hands each election to the successor that the planner names. */

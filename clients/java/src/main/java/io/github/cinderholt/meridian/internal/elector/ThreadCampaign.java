@@ -49,12 +49,15 @@ final class ThreadCampaign extends RunningCampaign implements Campaign {
   private final Outcome<Lease> leadership;
   private volatile boolean isThreadAwaitingStop;
 
+  /** Set during the handler's call, and after it unless it has returned normally. */
+  private volatile boolean mayBeWorking;
+
   ThreadCampaign(SetMember member, Scheduler scheduler, String election, Handler handler) {
     super(member, scheduler, election);
     leadership = new Outcome<>(scheduler);
     finish =
         campaign -> {
-          scheduler.runLocked(campaign::handleReturn);
+          scheduler.runLocked(this::handleThreadEnd);
           LOST_CAMPAIGNS.remove(this);
         };
     thread = Scheduler.createThread("campaign-" + election, () -> runHandler(handler));
@@ -188,7 +191,9 @@ final class ThreadCampaign extends RunningCampaign implements Campaign {
   private void runHandler(Handler handler) {
     try {
       if (!isStopping()) { // An interruption before the thread's start may have no effect.
+        mayBeWorking = true;
         handler.runCampaign(this);
+        mayBeWorking = false;
       }
     } catch (Exception error) {
       boolean isStop = error instanceof InterruptedException || error instanceof MeridianException;
@@ -199,6 +204,13 @@ final class ThreadCampaign extends RunningCampaign implements Campaign {
       delayExitInMassLoss();
       Watchdog.retryUntilMemoryIsFree(finish, this);
     }
+  }
+
+  private void handleThreadEnd() {
+    if (mayBeWorking) {
+      delayRelease();
+    }
+    handleReturn();
   }
 
   /**

@@ -38,11 +38,13 @@ class EndStagesTest {
   }
 
   @Test
-  void reservedTimeDoesNotFallWithTheValidity() {
+  void reservedTimeFallsToThatOfTheFastPolicyAndNoFurther() {
     addNotices(20_000);
     EndStages stages = new EndStages();
     assertEquals(3000, stages.getReservedMs(10_000, 0));
-    assertEquals(3000, stages.getReservedMs(1000, 0));
+    assertEquals(1500, stages.getReservedMs(5000, 0));
+    assertEquals(1050, stages.getReservedMs(3500, 0));
+    assertEquals(1050, stages.getReservedMs(1000, 0));
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Future;
 import net.javacrumbs.shedlock.core.AbstractSimpleLock;
+import net.javacrumbs.shedlock.core.ClockProvider;
 import net.javacrumbs.shedlock.core.ExtensibleLockProvider;
 import net.javacrumbs.shedlock.core.LockConfiguration;
 import net.javacrumbs.shedlock.core.SimpleLock;
@@ -23,7 +24,7 @@ import net.javacrumbs.shedlock.support.LockException;
  * Keeps a task's lock for as long as the task runs and its process lives. If the grant is about to
  * expire, the task's thread is interrupted. The service enforces {@code lockAtLeastFor}.
  */
-public class MeridianLockProvider implements ExtensibleLockProvider {
+public class MeridianLockProvider implements ExtensibleLockProvider, AutoCloseable {
   /** What happens to a task that is still running after {@code lockAtMostFor}. */
   public enum Overrun {
     /** It keeps the lock, so a task that hangs blocks all later runs. */
@@ -39,8 +40,10 @@ public class MeridianLockProvider implements ExtensibleLockProvider {
   private final Overrun overrun;
   private final PeriodMonitor periodMonitor = new PeriodMonitor();
 
-  /** The holds of the running tasks, by name. One stays here after a loss, until its unlock. */
-  private final ConcurrentMap<String, Hold> holds = new ConcurrentHashMap<>();
+  /** The locks of the running tasks, by name. One stays here after a loss, until its unlock. */
+  private final ConcurrentMap<String, TaskLock> locks = new ConcurrentHashMap<>();
+
+  private volatile boolean isClosed;
 
   /** Uses a stop timeout of 500 ms, and {@link Overrun#KEEP_LOCK}. */
   public MeridianLockProvider(Session session, String namespace) {
@@ -69,11 +72,11 @@ public class MeridianLockProvider implements ExtensibleLockProvider {
    * throws a {@link MeridianException} once the task must stop.
    */
   public long getToken(String name) {
-    Hold hold = holds.get(name);
-    if (hold == null) {
+    TaskLock lock = locks.get(name);
+    if (lock == null) {
       throw new MeridianException(Code.NOT_HELD, "no running task has the lock " + getPath(name));
     }
-    return hold.getToken();
+    return lock.hold.getToken();
   }
 
   @Override
@@ -84,7 +87,7 @@ public class MeridianLockProvider implements ExtensibleLockProvider {
         .recordAttempt(name, minHold, System.nanoTime())
         .ifPresent(warning -> LOGGER.log(Level.WARNING, warning));
     // A task that has lost its lock may still run here, and must not read its successor's token.
-    if (holds.containsKey(name)) {
+    if (isClosed || locks.containsKey(name)) {
       return Optional.empty();
     }
     long minHoldEnd = System.nanoTime() + minHold.toNanos();
@@ -94,12 +97,37 @@ public class MeridianLockProvider implements ExtensibleLockProvider {
     } catch (MeridianException error) {
       throw new LockException("cannot lock " + name + ": " + error.getMessage(), error);
     }
-    if (hold.isPresent() && holds.putIfAbsent(name, hold.get()) != null) {
-      hold.get().detachThread();
-      hold.get().release();
+    if (hold.isEmpty()) {
       return Optional.empty();
     }
-    return hold.map(acquired -> new TaskLock(configuration, acquired, minHoldEnd, minHoldEnd));
+    // Meanwhile, another host may have run the task and its minimum hold may have ended.
+    if (!minHold.isZero() && System.nanoTime() - minHoldEnd > 0) {
+      hold.get().detachThread();
+      hold.get().scheduleRelease(Duration.ZERO);
+      throw new LockException(
+          "cannot lock %s: the attempt outlasted lockAtLeastFor (%s), so the task may have run"
+              .formatted(name, minHold));
+    }
+    TaskLock lock = new TaskLock(configuration, hold.get(), minHoldEnd, minHoldEnd);
+    // In this order, a concurrent close either waits for the lock or prevents it.
+    if (locks.putIfAbsent(name, lock) != null || isClosed) {
+      lock.cancelOverrunTimer();
+      lock.hold.detachThread();
+      lock.hold.release();
+      locks.remove(name, lock);
+      return Optional.empty();
+    }
+    return Optional.of(lock);
+  }
+
+  /**
+   * Skips all later runs, and waits for each running task until its {@code lockAtMostFor}. Spring
+   * calls this before it closes the client, which would interrupt them.
+   */
+  @Override
+  public void close() {
+    isClosed = true;
+    locks.values().forEach(TaskLock::waitForTask);
   }
 
   private final class TaskLock extends AbstractSimpleLock {
@@ -134,7 +162,7 @@ public class MeridianLockProvider implements ExtensibleLockProvider {
       } else {
         hold.release();
       }
-      holds.remove(lockConfiguration.getName(), hold);
+      locks.remove(lockConfiguration.getName(), this);
       if (stopCause != null) {
         throw new LockException("the task was interrupted: " + stopCause.getMessage(), stopCause);
       }
@@ -145,7 +173,9 @@ public class MeridianLockProvider implements ExtensibleLockProvider {
       cancelOverrunTimer();
       long requestedEnd = System.nanoTime() + extended.getLockAtLeastFor().toNanos();
       long laterEnd = requestedEnd - extensionEnd > 0 ? requestedEnd : extensionEnd;
-      return Optional.of(new TaskLock(extended, hold, minHoldEnd, laterEnd));
+      TaskLock replacement = new TaskLock(extended, hold, minHoldEnd, laterEnd);
+      locks.replace(extended.getName(), this, replacement);
+      return Optional.of(replacement);
     }
 
     /** The inherited method invalidates this lock even if it fails, and so prevents the unlock. */
@@ -154,6 +184,11 @@ public class MeridianLockProvider implements ExtensibleLockProvider {
       return hold.getStopCause() == null
           ? super.extend(lockAtMostFor, lockAtLeastFor)
           : Optional.empty();
+    }
+
+    private void waitForTask() {
+      hold.waitForWork(
+          Duration.between(ClockProvider.now(), lockConfiguration.getLockAtMostUntil()));
     }
 
     private void cancelOverrunTimer() {

@@ -4,6 +4,7 @@ import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.Session;
 import io.github.cinderholt.meridian.internal.core.Arguments;
+import io.github.cinderholt.meridian.locks.internal.Exits;
 import io.github.cinderholt.meridian.locks.internal.Hold;
 import io.github.cinderholt.meridian.locks.internal.LockSource;
 import java.lang.System.Logger.Level;
@@ -14,11 +15,12 @@ import org.springframework.context.ApplicationEventPublisher;
 import org.springframework.context.ApplicationEventPublisherAware;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.integration.leader.Candidate;
-import org.springframework.integration.leader.event.DefaultLeaderEventPublisher;
+import org.springframework.integration.leader.event.OnGrantedEvent;
+import org.springframework.integration.leader.event.OnRevokedEvent;
 
 /**
  * Campaigns for a candidate's role, and publishes Spring's leader events. It releases the election
- * only after the candidate and the listeners have handled the revocation.
+ * one stop timeout after the candidate and the listeners have handled the revocation.
  */
 public class MeridianLeaderInitiator implements SmartLifecycle, ApplicationEventPublisherAware {
   private static final System.Logger LOGGER =
@@ -29,12 +31,12 @@ public class MeridianLeaderInitiator implements SmartLifecycle, ApplicationEvent
 
   private static final long RETRY_DELAY_MS = 1000;
 
-  private final DefaultLeaderEventPublisher publisher = new DefaultLeaderEventPublisher();
   private final LockSource source;
   private final Candidate candidate;
   private final String path;
   private final byte[] value;
   private volatile LeaderContext context;
+  private volatile ApplicationEventPublisher publisher = event -> {};
 
   /** The latest one, or null before the first start. */
   private volatile Campaigner campaigner;
@@ -67,7 +69,7 @@ public class MeridianLeaderInitiator implements SmartLifecycle, ApplicationEvent
 
   @Override
   public void setApplicationEventPublisher(ApplicationEventPublisher applicationEventPublisher) {
-    publisher.setApplicationEventPublisher(applicationEventPublisher);
+    publisher = applicationEventPublisher;
   }
 
   @Override
@@ -103,6 +105,7 @@ public class MeridianLeaderInitiator implements SmartLifecycle, ApplicationEvent
     if (campaigner != null) {
       campaigner.requestStop();
       if (campaigner.thread != Thread.currentThread()) {
+        Exits.completeOnExit(campaigner.termination, campaigner.thread);
         return campaigner.termination;
       }
     }
@@ -160,16 +163,27 @@ public class MeridianLeaderInitiator implements SmartLifecycle, ApplicationEvent
 
     /** Returns false after a failure. */
     private boolean runCampaign() throws InterruptedException {
+      Hold hold;
       try {
-        runTerm(source.acquire(path, value, LockSource.UNLIMITED_NANOS).orElseThrow());
-        return true;
+        hold = source.acquire(path, value, LockSource.UNLIMITED_NANOS).orElseThrow();
       } catch (RuntimeException error) {
         if (error instanceof MeridianException failure && failure.getCode() == Code.CLOSED) {
           throw new InterruptedException(failure.getMessage());
         }
-        LOGGER.log(Level.WARNING, "the campaign for " + path + " has failed", error);
+        logFailure(error);
         return false;
       }
+      try {
+        runTerm(hold);
+        return true;
+      } catch (Throwable error) { // Kotlin and Lombok code throws undeclared checked exceptions.
+        logFailure(error);
+        return false;
+      }
+    }
+
+    private void logFailure(Throwable error) {
+      LOGGER.log(Level.WARNING, "the campaign for " + path + " has failed", error);
     }
 
     private void runTerm(Hold hold) {
@@ -183,7 +197,8 @@ public class MeridianLeaderInitiator implements SmartLifecycle, ApplicationEvent
         }
         // A candidate may block in onGranted until its term ends.
         if (next.isLeader()) {
-          publisher.publishOnGranted(MeridianLeaderInitiator.this, next, next.getRole());
+          publisher.publishEvent(
+              new OnGrantedEvent(MeridianLeaderInitiator.this, next, next.getRole()));
         }
         while (next.isLeader()) {
           Thread.sleep(Long.MAX_VALUE);
@@ -199,6 +214,9 @@ public class MeridianLeaderInitiator implements SmartLifecycle, ApplicationEvent
             publishRevocation(next);
           }
         } finally {
+          // An endpoint's stop does not wait for its message, nor a publication for @Async methods.
+          hold.scheduleRelease(isGranted ? hold.getStopTimeout() : Duration.ZERO);
+          hold.getReleaseStart().join();
           hold.release();
           Thread.interrupted();
           setTerm(null);
@@ -210,7 +228,9 @@ public class MeridianLeaderInitiator implements SmartLifecycle, ApplicationEvent
       try {
         candidate.onRevoked(ended);
       } finally {
-        publisher.publishOnRevoked(MeridianLeaderInitiator.this, ended, ended.getRole());
+        OnRevokedEvent event =
+            new OnRevokedEvent(MeridianLeaderInitiator.this, ended, ended.getRole());
+        RevocationPublisher.publishEvent(publisher, event, this::logFailure);
       }
     }
   }

@@ -69,9 +69,9 @@ class ShedLockTest extends ServerFixture {
   void lockAtLeastForOutlastsTheUnlockAndEnds() throws Exception {
     MeridianLockProvider provider = createProvider();
     long startedAt = System.nanoTime();
-    provider.lock(configure(HOUR, Duration.ofSeconds(1))).orElseThrow().unlock();
+    provider.lock(configure(HOUR, Duration.ofSeconds(3))).orElseThrow().unlock();
     waitUntil(() -> tryLock(provider).isPresent());
-    assertTrue(System.nanoTime() - startedAt >= TimeUnit.SECONDS.toNanos(1));
+    assertTrue(System.nanoTime() - startedAt >= TimeUnit.SECONDS.toNanos(3));
   }
 
   /** The expected failure of docs/known-issues/lock-at-least-for-ends-before-the-next-run.md. */

@@ -30,6 +30,11 @@ public final class Hold {
   /** Held during an interruption, so that none follows detachThread. */
   private final Object interruptionLock = new Object();
 
+  private final Thread owner = Thread.currentThread();
+
+  /** Completes once the work is over, even if the release is delayed. */
+  private final CompletableFuture<Void> workEnd = new CompletableFuture<>();
+
   /** Null after the interruption, or after detachThread. */
   private volatile Thread thread = Thread.currentThread();
 
@@ -43,6 +48,9 @@ public final class Hold {
 
   static Hold start(Grant grant, Duration stopTimeout) {
     Hold hold = new Hold(grant, stopTimeout);
+    if (grant instanceof HeldGrant held) {
+      held.setWorkCheck(() -> !hold.workEnd.isDone() && hold.owner.isAlive());
+    }
     hold.checkPeriodically();
     // A grant ends before its deadline if its session is closed or revoked.
     grant.addEndListener(hold::stop);
@@ -124,8 +132,19 @@ public final class Hold {
     return releaseStart;
   }
 
+  /** Waits at most {@code timeout} for the work's end, unless the work waits for this call. */
+  public void waitForWork(Duration timeout) {
+    if (owner != Thread.currentThread() && owner.isAlive()) {
+      CompletableFuture<Void> end = workEnd.copy();
+      Exits.completeOnExit(end, owner);
+      end.completeOnTimeout(null, TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+      end.join();
+    }
+  }
+
   /** Waits for the release, so that the next attempt finds the lock free. */
   public void release() {
+    workEnd.complete(null);
     try {
       Interrupts.callUninterruptibly(
           () -> {
@@ -140,6 +159,7 @@ public final class Hold {
 
   /** Releases the grant after {@code delay}, without blocking. */
   public void scheduleRelease(Duration delay) {
+    workEnd.complete(null);
     schedule(
         delay,
         () -> {

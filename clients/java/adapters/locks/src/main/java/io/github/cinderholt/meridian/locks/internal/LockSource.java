@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 /** Acquires the locks of one namespace for an adapter. Each result outlasts the stop timeout. */
 public final class LockSource {
   /** A longer one would take too much of the 2.5 s that a holder in a fast namespace can pause. */
-  public static final Duration DEFAULT_STOP_TIMEOUT = Duration.ofMillis(500);
+  public static final Duration DEFAULT_STOP_TIMEOUT = HeldGrant.DEFAULT_STOP_TIMEOUT;
 
   /** A timeout that never elapses. */
   public static final long UNLIMITED_NANOS = Long.MAX_VALUE;
