@@ -15,11 +15,6 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// maxNamespaceSessionsPerGeneration bounds a connection's record of waiting sessions.
-// The waiters of a session that was evicted from it stay eligible after a
-// disconnect, until the session expires.
-const maxNamespaceSessionsPerGeneration = 16384
-
 // Deferred is what ConnectionOptions.Admit returns for a request that the caller
 // will later answer itself or pass to Submission.AddAdmittedRequest.
 var Deferred = &meridianv1.Response{}
@@ -78,10 +73,8 @@ type Connection struct {
 	// id is 0 until the first request is submitted.
 	id       protocol.ConnectionID
 	isClosed bool
-	// waiting holds the namespace sessions that have sent a waiting ACQUIRE, in two
-	// generations. When the first is full, it replaces the second.
-	waiting [2]map[namespaceSession]struct{}
-	watches map[uint64]*watch
+	waiting  waitingSessions
+	watches  map[uint64]*watch
 	// queuedRunCount runs of local requests wait in localWork.
 	queuedRunCount int
 
@@ -99,11 +92,6 @@ func (c *Connection) prefetchForSubmission() {
 	cpucache.Prefetch(&c.id)
 	cpucache.Prefetch(&c.meter)
 	cpucache.Prefetch(&c.steeringClient)
-}
-
-type namespaceSession struct {
-	namespace string
-	sessionID uint64
 }
 
 // NewConnection returns an open connection. Any goroutine may call it.
@@ -148,12 +136,7 @@ func (r *Router) Disconnect(connection *Connection) {
 	delete(r.connections, connection.id)
 	r.outages.removeConnection(connection.id)
 	r.removeWatches(listByKey(connection.watches))
-	namespaceSessions := slices.AppendSeq(slices.Collect(maps.Keys(connection.waiting[0])), maps.Keys(connection.waiting[1]))
-	clear(connection.waiting[:])
-	slices.SortFunc(namespaceSessions, func(a, b namespaceSession) int {
-		return cmp.Or(cmp.Compare(a.namespace, b.namespace), cmp.Compare(a.sessionID, b.sessionID))
-	})
-	for _, namespaceSession := range slices.Compact(namespaceSessions) {
+	for _, namespaceSession := range connection.takeWaitingSessions() {
 		item := protocol.AppendItem(nil, &meridianv1.Request{
 			Operation: meridianv1.Operation_OPERATION_DISCONNECT,
 			Namespace: namespaceSession.namespace,
@@ -216,30 +199,6 @@ func (c *Connection) sendResponse(requestID uint64, response *meridianv1.Respons
 		response.Id = requestID
 		c.options.Deliver(protocol.AppendItem(nil, response))
 	}
-}
-
-func (c *Connection) updateSession(namespace string, update sessionUpdate) {
-	key := namespaceSession{namespace: namespace, sessionID: update.sessionID}
-	if !update.isWaiting {
-		delete(c.waiting[0], key)
-		delete(c.waiting[1], key)
-		return
-	}
-	if c.waiting[0] == nil || len(c.waiting[0]) >= maxNamespaceSessionsPerGeneration {
-		c.waiting[0], c.waiting[1] = map[namespaceSession]struct{}{}, c.waiting[0]
-	}
-	c.waiting[0][key] = struct{}{}
-}
-
-func (c *Connection) hasWaiters(isAffected func(namespace string) bool) bool {
-	for _, generation := range c.waiting {
-		for namespaceSession := range generation {
-			if isAffected(namespaceSession.namespace) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // listByKey returns the values of entries in a deterministic order.

@@ -54,6 +54,8 @@ type Router struct {
 	retryHolds       retryHoldTable
 	outages          outageTable
 	connections      map[protocol.ConnectionID]*Connection
+	// waitingSessionCounts has the sum of each identity's sessionGeneration.chargedCount.
+	waitingSessionCounts map[protocol.IdentityID]int
 	// localGatewayCount is derived from windowConfig.
 	localGatewayCount int
 	windowConfig      *config.Config
@@ -77,17 +79,18 @@ type Router struct {
 // NewRouter returns a router that has no directory yet.
 func NewRouter(environment actor.Environment) *Router {
 	r := &Router{
-		environment: environment,
-		region:      environment.Node().Region,
-		now:         environment.Now(),
-		activeAt:    environment.Now(),
-		lastID:      environment.Random().Uint64() >> 1,
-		follower:    directory.NewGatewayFollower(environment),
-		balancer:    steering.NewBalancer(environment),
-		routes:      map[string]route{},
-		connections: map[protocol.ConnectionID]*Connection{},
-		batches:     map[uint64]*batch{},
-		outages:     outageTable{byNamespace: map[string]*outage{}},
+		environment:          environment,
+		region:               environment.Node().Region,
+		now:                  environment.Now(),
+		activeAt:             environment.Now(),
+		lastID:               environment.Random().Uint64() >> 1,
+		follower:             directory.NewGatewayFollower(environment),
+		balancer:             steering.NewBalancer(environment),
+		routes:               map[string]route{},
+		connections:          map[protocol.ConnectionID]*Connection{},
+		batches:              map[uint64]*batch{},
+		waitingSessionCounts: map[protocol.IdentityID]int{},
+		outages:              outageTable{byNamespace: map[string]*outage{}},
 	}
 	r.watches = newWatchTable(r)
 	r.admin = newAdminRelay(r)
