@@ -53,6 +53,7 @@ func TestOperatorCommandsWaitForTheOutcome(t *testing.T) {
 		{"namespace set-policy ns pinned", moving, inEast, exitConflict, "was aborted"},
 		{"namespace delete ns", newDirectoryResponse("east", &meridianv1.Move{Id: 5}), newDirectoryResponse("", nil), 0, "is deleted"},
 		{"region drain east", inEast, inWest, 0, "is drained"},
+		{"region drain east", newUnconfirmedMoveResponse(), inWest, 0, "group east to confirm the move of namespace ns"},
 		{"region drain east", newDrainResponse("north", "east"), newDrainResponse("north"), 0, "group west to complete the change of its lease's terms"},
 		{"region drain east", inEast, newDrainResponse("east"), 0, "while region east is stopped, no other region's any-peer namespaces can be taken over"},
 		{"member add b --group east", newStatus("a", "a"), newStatus("a", "a", "b"), 0, "b is a voting member"},
@@ -140,4 +141,11 @@ func TestBackupIsCompleteOrRejected(t *testing.T) {
 	saved, err := backup.Read(path, "")
 	require.NoError(t, err)
 	require.Equal(t, "east", saved.Namespaces[0].Group)
+}
+
+// newUnconfirmedMoveResponse has a namespace whose source may still renew its sessions.
+func newUnconfirmedMoveResponse() *meridianv1.AdminResponse {
+	response := newDirectoryResponse("west", nil)
+	response.Directory.Namespaces[0].ResidualValidity = &meridianv1.ResidualValidity{SourceGroup: "east"}
+	return response
 }

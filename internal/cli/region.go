@@ -27,13 +27,18 @@ func drainRegion(ctx context.Context, call *invocation) error {
 	return call.applyChange(ctx, newDrainRequest(region, true), "region "+region+" is drained", func() (string, error) {
 		current, err := readDirectory(ctx, call)
 		var remaining []string
+		var unconfirmed string
 		for _, namespace := range current.GetNamespaces() {
 			owner, destination := directory.FindGroup(current, namespace.Group), directory.FindGroup(current, namespace.Move.GetDestinationGroup())
 			if owner.GetRegion() == region || destination.GetRegion() == region {
 				remaining = append(remaining, namespace.Name)
+			} else if source := namespace.ResidualValidity.GetSourceGroup(); directory.FindGroup(current, source).GetRegion() == region {
+				unconfirmed = fmt.Sprintf("group %s to confirm the move of namespace %s", source, namespace.Name) // Until then, no moved session expires.
 			}
 		}
-		if len(remaining) == 0 {
+		if len(remaining) == 0 && unconfirmed != "" {
+			return unconfirmed, nil
+		} else if len(remaining) == 0 {
 			return checkTermsOmitRegion(call, current, region), err
 		}
 		return fmt.Sprintf("namespace %s to leave region %s, with %d more after it", remaining[0], region, len(remaining)-1), nil

@@ -25,6 +25,7 @@ type Coordinator struct {
 	// copyProgressAt has, by source group, the last progress of a table's first copy.
 	copyProgressAt map[string]clock.Instant
 	recoveryTimer  RecoveryTimer
+	groupStarts    groupStarts
 	residuals      *ResidualTimers
 	// outages has the latest takeover from each group.
 	outages     map[string]outage
@@ -123,6 +124,7 @@ func (c *Coordinator) Plan(state *State, cfg *config.Config, membership *peerpb.
 func (c *Coordinator) ObserveState(state *State, now clock.Instant) {
 	c.duration.observeDirectory(state.Directory)
 	c.census.observeDirectory(state.Directory)
+	c.groupStarts.observeState(state, now)
 	for _, voter := range slices.Concat(state.FormerVoters, state.Directory.Voters) {
 		if voter.Destroyed {
 			c.destroyedVoters.observeKey(voter.Node, now)

@@ -53,6 +53,9 @@ func (p *planner) havePromisesExpired(group *meridianv1.Group, lease *meridianv1
 	if lease.Policy == policyPinned {
 		return group.Destroyed
 	}
+	if p.isStarting(group, lease) {
+		return false
+	}
 	// A fast lease is revoked during the allowance for drift, so that the acceptors confirm as soon as their promises expire.
 	if lease.Policy == policyFast && p.hasLapsed(LeaseID{group.Name, lease.Policy}, lease) {
 		return true
