@@ -130,3 +130,7 @@ func TestRejectedInitFormatsNoStore(t *testing.T) {
 		f.runInit(0)
 	}
 }
+
+func TestInitOfAnUnknownNodeGivesNoAdviceOnClusters(t *testing.T) {
+	require.NotContains(t, newInitFixture(t, 0).runInit(exitFailure, "--first-cluster", "--node=mistyped"), "--first-cluster")
+}

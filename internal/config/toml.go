@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -25,9 +26,15 @@ func decodeTOML(data []byte, file *document) error {
 		return fmt.Errorf("line %d: unknown key %.80q", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := invalid.Position()
+		line, column := invalid.Position()
 		lines := bytes.Split(text, []byte("\n"))
-		return fmt.Errorf("line %d (%#.80q): %s", line, bytes.TrimSpace(lines[min(max(line, 1), len(lines))-1]), describeDecodeError(invalid))
+		content, message := lines[min(max(line, 1), len(lines))-1], describeDecodeError(invalid)
+		// The decoder prints only the first byte of a character.
+		character, _ := utf8.DecodeRune(content[min(max(column-1, 0), len(content)):])
+		if character >= utf8.RuneSelf && character != utf8.RuneError {
+			message = strings.Replace(message, fmt.Sprintf("%#U", string(character)[0]), fmt.Sprintf("%#U", character), 1)
+		}
+		return fmt.Errorf("line %d (%#.80q): %s", line, bytes.Trim(content, " \t\r"), message)
 	}
 	return err
 }

@@ -31,6 +31,10 @@ func (b *builder) describeResidualValidity(namespace *meridianv1.Namespace) *Res
 	if namespace.ResidualValidity == nil {
 		return nil
 	}
+	if directory.FindGroup(b.directory, namespace.SuspendedGroup).GetDestroyed() { // It may never serve again.
+		namespace = namespace.CloneVT()
+		namespace.SuspendedGroup = ""
+	}
 	return &ResidualValidity{
 		RemainingMs: b.getWaitMilliseconds(directory.GetResidualRemainder(namespace.ResidualValidity)),
 		SourceGroup: namespace.ResidualValidity.SourceGroup, SuspendedGroup: namespace.SuspendedGroup,

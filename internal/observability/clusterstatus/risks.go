@@ -84,6 +84,8 @@ func (b *builder) addFailureEffects(kind, subject string, next availability, nam
 			stopped = fmt.Sprintf("its %s namespaces", policy)
 		}
 		switch blocker := next.findBlocker(namespace); {
+		case blocker == BlockerNoCandidate && len(namespace.FailoverRegions) > 0:
+			b.addRisk(kind, subject, fmt.Sprintf("some %s namespaces, such as %s, stop with no takeover, because %s", policy, namespace.Name, blockerTexts[blocker].cause))
 		case blocker != "":
 			b.addRisk(kind, subject, fmt.Sprintf("%s stop with no takeover, because %s", stopped, blockerTexts[blocker].cause))
 		case !isLostRegion && next.canActivateSecondary(namespace):
