@@ -50,6 +50,7 @@ var scenarios = map[string]func(*fixture){
 	"RejectedAgentEndsWaits":           checkRejectedAgentEndsWaits,
 	"ClientReturnsToItsAgent":          checkClientReturnsToItsAgent,
 	"AgentReleasesOnExit":              checkAgentReleasesOnExit,
+	"AgentReleasesAnAbandonedSession":  checkAgentReleasesAnAbandonedSession,
 	"RejectedCertificateEndsConnect":   checkRejectedCertificateEndsConnect,
 	"InvalidInput":                     checkInvalidInput,
 	"ShorterDurationReducesTTL":        checkShorterDurationReducesTTL,

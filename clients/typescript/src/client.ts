@@ -233,7 +233,7 @@ export class Client {
       await Promise.race([timeout, waitForAll(closures)]);
     } finally {
       clearTimeout(timer);
-      for (const namespaceSession of this.#renewer.namespaceSessions.values()) namespaceSession.end(cause);
+      for (const namespaceSession of this.#renewer.namespaceSessions.values()) namespaceSession.abandon(cause);
       this.channel.close();
       if (this.channel.telemetry.hasListener) await this.channel.telemetry.waitUntilDrained();
     }

@@ -178,6 +178,12 @@ export class NamespaceSession {
     this.channel.sendRequest({ operation: Operation.BIND_SESSION, namespace, sessionId: this.id, ...binding });
   }
 
+  /** Like end, but a host agent keeps its binding, because an exit proves that the work has stopped. */
+  abandon(cause: MeridianError): void {
+    this.options.releaseOnExit = false;
+    this.end(cause);
+  }
+
   /** Ends the namespace session without closing it: the application may rely on the deadline while it stops. */
   end(cause: MeridianError): void {
     if (this.endCause) return;

@@ -67,7 +67,7 @@ export class Session {
   /** Leaves session to expire. Its grants end, because any command of theirs would extend it. */
   static stopRenewals(session: Session): void {
     const cause = new MeridianError("LOCK_LOST", "the elector's shutdown has timed out");
-    for (const namespaceSession of [...session.#sessionsByNamespace.values()]) namespaceSession.end(cause);
+    for (const namespaceSession of [...session.#sessionsByNamespace.values()]) namespaceSession.abandon(cause);
   }
 
   /** Waits in the FIFO queue of "namespace/name". An array takes up to 32 locks of one namespace, all or none. */

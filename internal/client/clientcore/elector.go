@@ -137,6 +137,7 @@ func (e *Elector) Abandon() {
 	e.session.core.QueueCompletion(e.done, errors.Join(e.err, err))
 	e.done = nil
 	if index, found := e.session.findNamespaceSession(e.Namespace); found && len(e.campaigns) > 0 {
+		e.session.namespaceSessions[index].binding = nil // It stays bound, because an exit proves that the work has stopped.
 		e.session.core.endNamespaceSession(e.session.namespaceSessions[index], errSessionAbandoned)
 	}
 }

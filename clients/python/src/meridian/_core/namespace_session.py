@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Protocol
 
 from meridian._clock import read_clock, system_random
@@ -145,6 +145,11 @@ class NamespaceSession:
         for dependent in list(self.dependents):
             if dependent in self.dependents:
                 dependent.handle_namespace_session_end(cause)
+
+    def abandon(self, cause: MeridianError) -> None:
+        """Like end, but a host agent keeps its binding, because an exit proves that the work has stopped."""
+        self._settings = replace(self._settings, release_on_exit=False)
+        self.end(cause)
 
     def address_request(self, request: wire.Request) -> wire.Request:
         """Sets the fields that make request a command of this namespace session."""

@@ -35,7 +35,7 @@ class Renewer:
     def close(self, cause: MeridianError) -> None:
         self._suspend_timer.cancel()
         for namespace_session in list(self.namespace_sessions.values()):
-            namespace_session.end(cause)
+            namespace_session.abandon(cause)
 
     def enqueue_renewal(self, namespace_session: NamespaceSession) -> None:
         if not self._due_by_namespace:

@@ -196,7 +196,7 @@ class ElectorState:
         running = sorted(self._campaigns)
         error = ShutdownTimeoutError(f"{len(running)} campaigns still run after {timeout} s, among them {running[:10]}")
         if namespace_session := self.session.find_namespace_session(self._names.namespace):
-            namespace_session.end(error)
+            namespace_session.abandon(error)
         settle_future(self.result, error)
 
 

@@ -142,7 +142,7 @@ public final class ClientSession implements Session {
   /** Ends the session's grants without freeing their locks, which the server then expires. */
   public void abandonGrants(MeridianException cause) {
     List.copyOf(namespaceSessions.values())
-        .forEach(namespaceSession -> namespaceSession.end(cause));
+        .forEach(namespaceSession -> namespaceSession.abandon(cause));
   }
 
   /** Returns the ID of the namespace session for {@code namespace}, or 0 if there is none. */

@@ -231,7 +231,7 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
       closeDelay.addListener(
           (value, timeout) -> {
             if (timeout != null && isWorkRunning.getAsBoolean()) {
-              namespaceSession.end(endCause);
+              namespaceSession.abandon(endCause);
             }
           });
     }

@@ -81,7 +81,7 @@ final class NamespaceSession {
   private final ClientSession session;
   private final Renewer renewer;
   private final Attach attach;
-  private final boolean releaseOnExit;
+  private boolean releaseOnExit;
   private long incarnation;
   private volatile MeridianException endCause;
 
@@ -168,6 +168,12 @@ final class NamespaceSession {
     endCause = cause;
     hasLostLocks = incarnation != 0 && dependents.size() > waiters.size();
     finishEnd();
+  }
+
+  /** Like {@link #end}, but a host agent keeps its binding: an exit proves the work's end. */
+  void abandon(MeridianException cause) {
+    releaseOnExit = false;
+    end(cause);
   }
 
   /** It is idempotent, and the renewer keeps the namespace session until it has succeeded. */

@@ -45,7 +45,7 @@ final class Renewer implements Channel.Listener {
   void close(MeridianException cause) {
     Scheduler.Timer.cancel(suspendTimer);
     List.copyOf(namespaceSessions.values())
-        .forEach(namespaceSession -> namespaceSession.end(cause));
+        .forEach(namespaceSession -> namespaceSession.abandon(cause));
   }
 
   /** Ends all namespace sessions, whose state may be inconsistent, and forgets the timers. */
@@ -55,7 +55,7 @@ final class Renewer implements Channel.Listener {
     dueByNamespace.clear();
     for (NamespaceSession namespaceSession : List.copyOf(namespaceSessions.values())) {
       if (namespaceSession.getEndCause() == null) {
-        namespaceSession.end(cause);
+        namespaceSession.abandon(cause);
       } else {
         namespaceSession.finishEnd();
       }
