@@ -75,7 +75,8 @@ export class Acquisition implements Dependent, Waiter {
   }
 
   handleSessionClose(cause: MeridianError): void {
-    this.#abandon(cause, false); // CLOSE_SESSION does the work of CANCEL.
+    // CLOSE_SESSION does the work of CANCEL, but keeps a minimum hold.
+    this.#abandon(cause, this.options.minHoldMs > 0 && this.#call.sendCount > 0);
   }
 
   /** Returns whether to restart. No restart can succeed while the round trip exceeds the session's TTL. */
@@ -158,8 +159,9 @@ export class Acquisition implements Dependent, Waiter {
     this.#unbindNamespaceSession();
     this.#fail(reason);
     if (!needsCancel) return;
-    const { names, acquireId } = this.options;
+    const { names, acquireId, minHoldMs } = this.options;
+    const request = { operation: Operation.CANCEL, acquireId, ...names };
     // The caller already has a result, and the cleanup retries by itself.
-    runCleanup(this.#namespaceSession, { operation: Operation.CANCEL, acquireId, ...names }).catch(() => undefined);
+    runCleanup(this.#namespaceSession, request, minHoldMs > 0).catch(() => undefined);
   }
 }

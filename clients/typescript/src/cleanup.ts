@@ -10,8 +10,13 @@ const UNEXECUTED_STATUSES = [Status.NOT_FOUND, Status.PERMISSION_DENIED, Status.
  * rejection with UNAVAILABLE or RESOURCE_EXHAUSTED and, except for CLOSE_SESSION, with UNEXECUTED_STATUSES.
  *
  * During an outage every failed acquisition adds a cleanup, so one of them retries for all.
+ * endsHold is for the CANCEL of an acquisition with a minimum hold.
  */
-export function runCleanup(namespaceSession: NamespaceSession, request: RequestFields): Promise<void> {
+export function runCleanup(
+  namespaceSession: NamespaceSession,
+  request: RequestFields,
+  endsHold = false,
+): Promise<void> {
   return new Promise((resolve, reject) => {
     const deferred = namespaceSession.deferredCleanups;
     const dependent = { handleNamespaceSessionEnd: finishCleanup };
@@ -32,6 +37,10 @@ export function runCleanup(namespaceSession: NamespaceSession, request: RequestF
           for (const other of deferred) other.transmit();
           deferred.clear();
         }
+        if (namespaceSession.holdCancellations.delete(call) && namespaceSession.holdCancellations.size === 0) {
+          namespaceSession.waitingClose?.call.transmit();
+          namespaceSession.waitingClose = undefined;
+        }
         if (response.status === Status.OK) {
           finishCleanup(successorError);
         } else if (request.successor) {
@@ -49,6 +58,7 @@ export function runCleanup(namespaceSession: NamespaceSession, request: RequestF
       },
       handleUnavailable(error) {
         reject(error);
+        namespaceSession.waitingClose?.reject(error);
         const [probe] = deferred.add(call);
         if (probe !== call) call.park();
       },
@@ -57,7 +67,10 @@ export function runCleanup(namespaceSession: NamespaceSession, request: RequestF
       reject(namespaceSession.endCause);
     } else {
       namespaceSession.dependents.add(dependent);
-      call.transmit();
+      if (endsHold) namespaceSession.holdCancellations.add(call);
+      if (request.operation === Operation.CLOSE_SESSION && namespaceSession.holdCancellations.size > 0)
+        namespaceSession.waitingClose = { call, reject };
+      else call.transmit();
     }
   });
 }

@@ -62,6 +62,10 @@ export class NamespaceSession {
   readonly dependents = new Set<Dependent>();
   /** One for each grant that the session's close has ended. It resolves when that grant is released. */
   readonly closeDelays: Promise<void>[] = [];
+  /** The unanswered CANCELs of acquisitions with a minimum hold, which an earlier CLOSE_SESSION would keep. */
+  readonly holdCancellations = new Set<Call>();
+  /** The CLOSE_SESSION that waits for them. */
+  waitingClose: { call: Call; reject(error: MeridianError): void } | undefined;
   /** Keyed by acquire ID. */
   readonly waiters = new Map<bigint, Waiter>();
   /** The cleanups that found the owner unavailable. Only the first retries. */

@@ -151,6 +151,10 @@ func (a *Acquisition) handleResponse(response *meridianv1.Response) {
 	case a.endedSession != nil:
 		a.endedSession, a.sendCount = nil, 0
 		a.core.transmit(&a.call)
+	case a.phase == phaseCanceling && a.namespaceSession.closure != nil:
+		a.failAcquisition(nil, false)
+		a.namespaceSession.closure.cancellationCount--
+		a.namespaceSession.closure.schedule()
 	case a.isCleanup() && isRejectedUnexecuted(response.Status):
 		a.report(GetResponseError(response))
 		a.namespaceSession.parkRejectedCleanup(a)
@@ -178,6 +182,9 @@ func (a *Acquisition) handleUnavailable(err error) bool {
 	if a.isCleanup() {
 		if !a.WaitForAvailability {
 			a.report(err)
+		}
+		if closing := a.namespaceSession.closure; closing != nil && closing.cancellationCount > 0 {
+			closing.handleUnavailable(err)
 		}
 		return a.namespaceSession.deferCleanup(a)
 	}

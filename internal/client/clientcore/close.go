@@ -88,25 +88,25 @@ func (c *Core) startClosure(a *namespaceSession) {
 		grant.delaysClose = true
 		grant.loseGrant(ErrClosed)
 	}
+	cancellationCount := 0
+	a.retryingCleanup = nil
 	for _, call := range a.commands.collect() {
-		// CLOSE_SESSION does the work of CANCEL. A release still gets its own result.
+		// CLOSE_SESSION does the work of CANCEL, but keeps a minimum hold. A release still gets its own result.
 		if acquisition := call.operation.(*Acquisition); acquisition.phase != phaseReleasing {
-			acquisition.failAcquisition(ErrClosed, false)
+			needsCancel := acquisition.MinHoldMs != 0 && acquisition.sendCount > 0 && acquisition.endedSession == nil
+			if acquisition.failAcquisition(ErrClosed, needsCancel); needsCancel {
+				cancellationCount++
+			}
 		}
 	}
 	if a.deadline == clock.Never { // Nothing was ever sent.
 		c.endNamespaceSession(a, ErrClosed)
 		return
 	}
-	a.closure, a.renewAt = &closure{unreleasedCount: unreleasedCount}, clock.Never
-	a.closure.call = call{core: c, operation: a.closure, namespaceSession: a}
+	a.closure, a.renewAt = &closure{unreleasedCount: unreleasedCount, cancellationCount: cancellationCount}, clock.Never
+	a.closure.call = call{core: c, operation: a.closure, namespaceSession: a, dueAt: c.now.Add(a.session.StopTimeout)}
 	a.commands.moveToBack(&a.closure.call)
-	if unreleasedCount > 0 && a.session.StopTimeout > 0 {
-		a.closure.dueAt = c.now.Add(a.session.StopTimeout)
-		heap.Push(&c.delayed, &a.closure.call)
-	} else {
-		c.transmit(&a.closure.call)
-	}
+	a.closure.schedule()
 }
 
 // closure is the CLOSE_SESSION command of one namespace session.
@@ -115,6 +115,19 @@ type closure struct {
 	groups []*closeGroup
 	// unreleasedCount counts the grants that the close has ended, and whose work may still run.
 	unreleasedCount int
+	// cancellationCount counts the unanswered CANCELs of acquisitions with a minimum hold.
+	cancellationCount int
+}
+
+// schedule sends the command after the last of those CANCELs, and after the stop timeout if work may still run.
+func (c *closure) schedule() {
+	switch {
+	case c.cancellationCount > 0:
+	case c.unreleasedCount > 0 && c.dueAt > c.core.now:
+		heap.Push(&c.core.delayed, &c.call)
+	default:
+		c.core.transmit(&c.call)
+	}
 }
 
 // recordRelease ends the wait for the stop timeout at the last release.

@@ -36,6 +36,36 @@ vectors:
       - {respond: {status: STATUS_UNAVAILABLE}}
       - {result: {error: UNAVAILABLE}}
       - {request: {operation: OPERATION_CANCEL, min_hold_ms: null}}
+  - name: A close waits for the cancellation of an acquisition with a minimum hold
+    prefix: created
+    steps:
+      - {call: {operation: acquire, target: session, paths: ["${ns}/a"], durationMs: 1500}, as: lock}
+      - {request: {operation: OPERATION_ACQUIRE}, as: first}
+      - {respond: {status: STATUS_QUEUED, incarnation: 7, validity_ms: 60000}}
+      - {quiet: 100ms}
+      - {call: {operation: closeSession, target: session}, as: close}
+      - &cancellation {request: {operation: OPERATION_CANCEL, acquire_id: "${first.acquire_id}"}}
+      - {result: {error: CLOSED}, of: lock}
+      - {respond: {status: STATUS_RETRY}}
+      - *cancellation
+      - {quiet: 100ms, pending: close}
+      - {respond: {validity_ms: 60000}}
+      - {request: {operation: OPERATION_CLOSE_SESSION}}
+      - {respond: {}}
+      - {result: {}, of: close}
+  - name: A close waits for no cancellation at an owner that was never reached
+    prefix: created
+    steps:
+      - {call: {operation: acquire, target: session, paths: ["${ns}/a"], durationMs: 1500}}
+      - {request: {operation: OPERATION_ACQUIRE}}
+      - {call: {operation: closeSession, target: session}, as: close}
+      - {request: {operation: OPERATION_CANCEL}}
+      - {respond: {status: STATUS_UNAVAILABLE}}
+      - {result: {}, of: close}
+      - {request: {operation: OPERATION_CANCEL}}
+      - {respond: {incarnation: 7, validity_ms: 60000}}
+      - {request: {operation: OPERATION_CLOSE_SESSION}}
+      - {respond: {}}
   - name: A minimum hold outside its range is not sent
     prefix: created
     steps:

@@ -179,4 +179,4 @@ class Session:
             grant = await acquire(timeout=timeout, wait_for_availability=wait_for_availability)
             return grant, Grant(self._thread, grant)
 
-        return self._thread.run_coroutine(acquire_and_wrap, discard=lambda grants: grants[0].start_release())[1]
+        return self._thread.run_coroutine(acquire_and_wrap, discard=lambda grants: grants[0]._withdraw())[1]

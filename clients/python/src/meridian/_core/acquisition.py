@@ -59,7 +59,7 @@ class Acquisition(Command):
             return await self._result
         except asyncio.CancelledError:
             if self._grant:
-                self._grant.start_release()
+                self._grant._withdraw()
             elif not self.is_finished:
                 self.handle_fatal_error(NotHeldError("the acquisition was canceled"))
             raise
@@ -71,6 +71,8 @@ class Acquisition(Command):
         self._grant = Grant(
             self.namespace_session, self._names, granted.token, self._mode, granted.slot, self._observation
         )
+        if self.request.min_hold_ms:
+            self._grant._cancellation = self._create_request(wire.OPERATION_CANCEL)
         if self._observation:
             self._observation.report_grant(granted.token)
         if not self._result.cancelled():
@@ -125,7 +127,8 @@ class Acquisition(Command):
         self._abandon(error, needs_cancel=self.send_count > 0)
 
     def handle_session_close(self, cause: MeridianError) -> None:
-        self._abandon(cause, needs_cancel=False)  # CLOSE_SESSION does the work of CANCEL.
+        # CLOSE_SESSION does the work of CANCEL, but keeps a minimum hold.
+        self._abandon(cause, needs_cancel=self.request.min_hold_ms > 0 and self.send_count > 0)
 
     def handle_namespace_session_end(self, cause: MeridianError) -> None:
         is_past_deadline = self.namespace_session.deadline.get_remaining() == 0
@@ -173,4 +176,5 @@ class Acquisition(Command):
             self._observation.report_failure(error)
         settle_future(self._result, error)
         if needs_cancel:
-            Cleanup(self.namespace_session, self._create_request(wire.OPERATION_CANCEL)).start()
+            cancellation = Cleanup(self.namespace_session, self._create_request(wire.OPERATION_CANCEL))
+            cancellation.start(ends_hold=self.request.min_hold_ms > 0)

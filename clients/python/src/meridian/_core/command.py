@@ -56,11 +56,18 @@ class Cleanup(Command):
         self._result: asyncio.Future[None] = self.channel.loop.create_future()
         self._successor_error: MeridianError | None = None
 
-    def start(self) -> asyncio.Future[None]:
-        if self.namespace_session.end_cause:
-            self._complete(self.namespace_session.end_cause)
+    def start(self, *, ends_hold: bool = False) -> asyncio.Future[None]:
+        """ends_hold is for the CANCEL of an acquisition with a minimum hold."""
+        namespace_session = self.namespace_session
+        if namespace_session.end_cause:
+            self._complete(namespace_session.end_cause)
+            return self._result
+        namespace_session.dependents[self] = None
+        if ends_hold:
+            namespace_session.hold_cancellations.add(self)
+        if self.request.operation == wire.OPERATION_CLOSE_SESSION and namespace_session.hold_cancellations:
+            namespace_session.waiting_close = self
         else:
-            self.namespace_session.dependents[self] = None
             self.transmit()
         return self._result
 
@@ -71,6 +78,10 @@ class Cleanup(Command):
             for other in deferred:
                 other.transmit()
             deferred.clear()
+        self.namespace_session.hold_cancellations.discard(self)
+        if (close := self.namespace_session.waiting_close) and not self.namespace_session.hold_cancellations:
+            self.namespace_session.waiting_close = None
+            close.transmit()
         if response.status == wire.STATUS_OK:
             self._complete(self._successor_error)
         elif self.request.successor:
@@ -87,6 +98,8 @@ class Cleanup(Command):
     def handle_unavailable(self, error: MeridianError, are_sessions_lost: bool) -> None:
         # During an outage every failed acquisition adds a cleanup, so the first retries for all.
         settle_future(self._result, error)
+        if isinstance(close := self.namespace_session.waiting_close, Cleanup):
+            settle_future(close._result, error)
         self.namespace_session.deferred_cleanups[self] = None
         if next(iter(self.namespace_session.deferred_cleanups)) is not self:
             self.park()

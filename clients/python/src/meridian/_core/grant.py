@@ -67,6 +67,8 @@ class Grant:
         self._ended: asyncio.Future[MeridianError] = namespace_session.channel.loop.create_future()
         self._release: asyncio.Future[None] | None = None
         self._close_delay: asyncio.Future[None] | None = None
+        self._cancellation: wire.Request | None = None
+        """Set if the grant has a minimum hold, which a RELEASE would keep."""
         # Only the first is ever sent, so the retry of an older value cannot overwrite a newer one.
         self._proclamations: deque[_Proclamation] = deque()
         namespace_session.dependents[self] = None
@@ -146,6 +148,16 @@ class Grant:
             self._end(NotHeldError("the grant was released"))
             self._release = Cleanup(self._namespace_session, request).start()
         return self._release
+
+    def _withdraw(self) -> None:
+        """Frees the locks of a grant that the application will never get."""
+        if self._cancellation and not self._release:
+            self._release = Cleanup(self._namespace_session, self._cancellation).start(ends_hold=True)
+            if not self._end_cause:
+                self._end(NotHeldError("the grant was released"))
+            if self._close_delay:
+                settle_future(self._close_delay, None)
+        self.start_release()
 
     async def proclaim(self, value: str | bytes) -> None:
         """Replaces the lock's value and keeps the token. Concurrent calls take effect in order."""

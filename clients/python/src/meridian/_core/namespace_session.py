@@ -97,6 +97,10 @@ class NamespaceSession:
         self.dependents: dict[Dependent, None] = {}
         self.close_delays: list[asyncio.Future[None]] = []
         """One for each grant that the session's close has ended. It completes when that grant is released."""
+        self.hold_cancellations: set[Call] = set()
+        """The unanswered CANCELs of acquisitions with a minimum hold, which an earlier CLOSE_SESSION would keep."""
+        self.waiting_close: Call | None = None
+        """The CLOSE_SESSION that waits for them."""
         self.waiters: dict[int, Waiter] = {}
         """Keyed by acquire ID."""
         self.deferred_cleanups: dict[Call, None] = {}

@@ -199,6 +199,7 @@ class Session:
                 # Other tasks may have blocked the event loop since the response arrived.
                 if grant.is_valid():
                     return grant
+                grant._withdraw()
 
     def _get_namespace_session(self, namespace: str) -> NamespaceSession:
         if self._closure:

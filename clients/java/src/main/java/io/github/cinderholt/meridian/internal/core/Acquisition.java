@@ -142,7 +142,8 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
 
   @Override
   public void handleSessionClose(MeridianException cause) {
-    abandon(cause, false); // CLOSE_SESSION does the work of CANCEL.
+    // CLOSE_SESSION does the work of CANCEL, but keeps a minimum hold.
+    abandon(cause, request.getMinHoldMs() > 0 && sendCount > 0);
   }
 
   @Override
@@ -182,8 +183,19 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     return names.createRequest(Operation.OPERATION_CANCEL).setAcquireId(request.getAcquireId());
   }
 
+  private Outcome<Void> startCancellation() {
+    Cleanup cleanup = new Cleanup(namespaceSession, createCancellation());
+    if (request.getMinHoldMs() > 0) {
+      namespaceSession.holdCancellations.add(cleanup);
+    }
+    cleanup.start();
+    return cleanup.outcome;
+  }
+
   private void withdraw() {
-    if (grant != null) {
+    if (grant != null && request.getMinHoldMs() > 0) {
+      grant.withdraw(this::startCancellation); // A RELEASE would keep the hold.
+    } else if (grant != null) {
       grant.startRelease("");
     } else if (!isFinished()) {
       handleFatalError(new MeridianException(Code.NOT_HELD, "the acquisition was withdrawn"));
@@ -207,7 +219,7 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     finish();
     leaveNamespaceSession();
     if (needsCancel) {
-      new Cleanup(namespaceSession, createCancellation()).start();
+      startCancellation();
     }
     if (observation != null) {
       observation.reportFailure(error);

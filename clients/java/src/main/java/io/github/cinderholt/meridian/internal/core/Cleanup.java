@@ -31,7 +31,12 @@ final class Cleanup extends Command implements NamespaceSession.Dependent {
       complete(namespaceSession.getEndCause());
     } else {
       namespaceSession.dependents.add(this);
-      transmit();
+      if (request.getOperation() == Operation.OPERATION_CLOSE_SESSION
+          && !namespaceSession.holdCancellations.isEmpty()) {
+        namespaceSession.waitingClose = this;
+      } else {
+        transmit();
+      }
     }
   }
 
@@ -40,6 +45,12 @@ final class Cleanup extends Command implements NamespaceSession.Dependent {
     if (namespaceSession.deferredCleanups.remove(this)) {
       namespaceSession.deferredCleanups.forEach(Call::transmit);
       namespaceSession.deferredCleanups.clear();
+    }
+    namespaceSession.holdCancellations.remove(this);
+    Cleanup close = namespaceSession.waitingClose;
+    if (close != null && namespaceSession.holdCancellations.isEmpty()) {
+      namespaceSession.waitingClose = null;
+      close.transmit();
     }
     if (response.getStatus() == Status.STATUS_OK) {
       complete(successorError);
@@ -66,6 +77,9 @@ final class Cleanup extends Command implements NamespaceSession.Dependent {
       park();
     }
     outcome.settle(error);
+    if (namespaceSession.waitingClose != null) {
+      namespaceSession.waitingClose.outcome.settle(error);
+    }
   }
 
   @Override

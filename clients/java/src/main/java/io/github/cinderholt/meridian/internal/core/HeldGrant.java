@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.v1.Wire.Operation;
 import meridian.v1.Wire.Request;
@@ -257,6 +258,17 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
       }
     }
     return release;
+  }
+
+  /** Ends a grant that the application will never get, with a CANCEL instead of the RELEASE. */
+  void withdraw(Supplier<Outcome<Void>> startCancellation) {
+    if (release == null) {
+      release = startCancellation.get();
+      if (endCause == null) {
+        end(RELEASED);
+      }
+    }
+    startRelease(""); // It only ends the delay of a close.
   }
 
   private Outcome<Void> startProclamation(byte[] value) {

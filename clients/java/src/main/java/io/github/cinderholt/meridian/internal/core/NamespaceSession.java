@@ -68,6 +68,15 @@ final class NamespaceSession {
   final Set<Call> rejectedCleanups = new LinkedHashSet<>();
 
   /**
+   * The unanswered CANCELs of acquisitions with a minimum hold, which an earlier CLOSE_SESSION
+   * would keep.
+   */
+  final Set<Call> holdCancellations = new LinkedHashSet<>();
+
+  /** The CLOSE_SESSION that waits for them, or null. */
+  Cleanup waitingClose;
+
+  /**
    * Until this instant, new acquisitions get throttleCause locally, so that they do not delay
    * renewals.
    */
