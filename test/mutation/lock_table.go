@@ -61,7 +61,7 @@ func init() {
 		{"SUCCESSOR_OF_RETAINED", "regional/electionset/move.go", "!lock.IsRetained ||", "true ||"},
 		{"EXACT_REPETITION", "regional/locktable/repetition.go", "*t.version >= ExactRepetitionVersion", "false"},
 		{"repetition-has-all-names", "regional/locktable/repetition.go", "!isExact || waiterIndex == 0 ||", "true ||"},
-		{"repetition-has-one-revision", "regional/locktable/repetition.go", "(!isExact || next.revision == existing.revision)", "true"},
+		{"repetition-has-one-revision", "regional/locktable/repetition.go", "(!isExact || next == existing)", "true"},
 		{"late-urgent-lock-is-reclaimed", "regional/locktable/reclaim.go", "if !isUrgent && t.Sessions", "if false && t.Sessions"},
 		{"shared-tombstone-key", "regional/locktable/sessions.go", "*t.version < sharedTombstoneKeyVersion", "true"},
 		{"table-request-id-order", "regional/locktable/sessions.go", "sender.RequestID <= record.LastRequestID", "false"},

@@ -29,7 +29,7 @@ func (t *Table) checkRepetition(sessionIndex lockstore.SessionSlot, command *Acq
 		next := t.findTerms(key, command)
 		// Format 6 compares only the states, and the mode of the last lock.
 		hasSameNames = hasSameNames && existing.revision != 0 && next.revision != 0 && next.isGranted == existing.isGranted &&
-			(!isExact || next.revision == existing.revision)
+			(!isExact || next == existing)
 		existing = next
 	}
 	const status = meridianv1.Status_STATUS_INVALID_ARGUMENT
