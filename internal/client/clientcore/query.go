@@ -1,6 +1,8 @@
 package clientcore
 
 import (
+	"errors"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -55,12 +57,21 @@ func (q *Query) handleResponse(response *meridianv1.Response) {
 	if q.Request.ElectionMove != nil && response.Status == meridianv1.Status_STATUS_FAILED_PRECONDITION && q.sendCount > 1 {
 		err = newUnknownOutcomeError(err)
 	}
-	q.completeCall(err)
+	q.completeCall(q.qualifyRejection(err))
+}
+
+// qualifyRejection accounts for an earlier transmission of a FORCE_RELEASE. Only the table's NOT_HELD covers that too.
+func (q *Query) qualifyRejection(err error) error {
+	if err == nil || q.Request.Operation != meridianv1.Operation_OPERATION_FORCE_RELEASE || q.sendCount <= 1 ||
+		errors.Is(err, ErrNotHeld) || errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	return newUnknownOutcomeError(err)
 }
 
 func (q *Query) handleUnavailable(err error) bool {
 	if !q.WaitForAvailability {
-		q.completeCall(err)
+		q.completeCall(q.qualifyRejection(err))
 	}
 	return q.WaitForAvailability
 }

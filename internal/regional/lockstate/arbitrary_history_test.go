@@ -92,9 +92,10 @@ func (h *arbitraryHistory) buildRequest() *meridianv1.Request {
 	case choice < 23:
 		request.Operation, request.SessionId = meridianv1.Operation_OPERATION_RELEASE, cmp.Or(holderID, request.SessionId)
 		request.Name, request.Token, request.ValueSequence = name, token, h.random.Uint64N(3)
-		if choice == 21 {
+		switch choice {
+		case 21:
 			request.Successor = getSessionLabel(1 + h.random.Uint64N(6))
-		} else if choice == 22 {
+		case 22:
 			request.Operation, request.Value = meridianv1.Operation_OPERATION_PROCLAIM, pickItem(h.random, nil, []byte("next"))
 		}
 	case choice < 27:

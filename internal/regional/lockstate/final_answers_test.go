@@ -8,8 +8,8 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-func buildForcedRelease(callID uint64, name string, token int64) *meridianv1.Request {
-	return &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, AcquireId: callID, Name: name, Token: token}
+func buildForcedRelease(callID uint64, token int64) *meridianv1.Request {
+	return &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, AcquireId: callID, Name: "job", Token: token}
 }
 
 func TestRenewalReportsNoExpiryThatTheSecondaryLacks(t *testing.T) {
@@ -22,7 +22,7 @@ func TestRenewalReportsNoExpiryThatTheSecondaryLacks(t *testing.T) {
 		require.Zero(t, response.Renewals[0])
 		return !response.Stale
 	}
-	f.send(false, buildForcedRelease(1, "job", granted.Token))
+	f.send(false, buildForcedRelease(1, granted.Token))
 	require.False(t, isReportedExpired())
 	f.synchronize()
 	require.True(t, isReportedExpired())
@@ -33,24 +33,24 @@ func TestRepeatedForcedReleaseOfAHoldSucceeds(t *testing.T) {
 	token := f.complete(true, buildAcquireWithHold(1)).Token
 	f.complete(true, buildRelease(1, token, "job"))
 	for range 2 {
-		response := f.complete(false, buildForcedRelease(100, "job", token))
+		response := f.complete(false, buildForcedRelease(100, token))
 		require.Equal(t, statusOK, response.Status)
 		require.Equal(t, token, response.State.RetainedToken)
 	}
 	next := f.takeOver().newLeader()
 	next.setFastLease(fastLeaseMilliseconds)
-	require.Equal(t, statusOK, next.write(buildForcedRelease(100, "job", token)).Status)
-	require.Equal(t, statusNotHeld, next.write(buildForcedRelease(101, "job", token)).Status)
+	require.Equal(t, statusOK, next.write(buildForcedRelease(100, token)).Status)
+	require.Equal(t, statusNotHeld, next.write(buildForcedRelease(101, token)).Status)
 }
 
 func TestRepeatedForcedReleaseOfAHolderSucceedsAndKeepsItsHold(t *testing.T) {
 	f := newFixture(t)
 	token := f.write(buildAcquireWithHold(1)).Token
 	for range 2 {
-		require.True(t, f.write(buildForcedRelease(100, "job", token)).State.Held)
+		require.True(t, f.write(buildForcedRelease(100, token)).State.Held)
 	}
 	f.apply(f.advanceClock(2 * testTTL)...)
-	response := f.write(buildForcedRelease(100, "job", token))
+	response := f.write(buildForcedRelease(100, token))
 	require.Equal(t, statusOK, response.Status)
 	require.Equal(t, token, response.State.Token)
 	require.Equal(t, token, f.getLock("job").RetainedToken)
