@@ -12,9 +12,17 @@ type interruptibleBody struct {
 	body     io.ReadCloser
 	claimCtx context.Context
 	chunk    []byte
-	// runningCalls is read-locked during each call of body. Unlike a sync.WaitGroup, it allows a
-	// goroutine that has outlasted the handler to start a call during the wait.
-	runningCalls sync.RWMutex
+
+	// Unlike a sync.WaitGroup, these allow a goroutine that has outlasted the handler to start a call during the wait.
+	mutex        sync.Mutex
+	finished     sync.Cond
+	runningCount int
+}
+
+func newInterruptibleBody(body io.ReadCloser) *interruptibleBody {
+	b := &interruptibleBody{body: body}
+	b.finished.L = &b.mutex
+	return b
 }
 
 func (b *interruptibleBody) Read(buffer []byte) (int, error) {
@@ -37,14 +45,24 @@ func (b *interruptibleBody) Close() error {
 }
 
 func (b *interruptibleBody) startCall(call func()) {
-	b.runningCalls.RLock()
+	b.addRunningCalls(1)
 	go func() {
-		defer b.runningCalls.RUnlock()
+		defer b.addRunningCalls(-1)
 		call()
 	}()
 }
 
+func (b *interruptibleBody) addRunningCalls(count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.runningCount += count
+	b.finished.Broadcast()
+}
+
 func (b *interruptibleBody) waitForCalls() {
-	b.runningCalls.Lock()
-	defer b.runningCalls.Unlock()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for b.runningCount > 0 {
+		b.finished.Wait()
+	}
 }

@@ -61,7 +61,7 @@ func serveClaim(guard *servicefence.Guard, lock string, claim fence.Claim, handl
 
 	interruptible := &interruptibleWriter{ResponseWriter: writer}
 	defer interruptible.runningCalls.Wait() // writer must not be used after the middleware has returned or panicked.
-	body, isAborted := &interruptibleBody{body: request.Body}, false
+	body, isAborted := newInterruptibleBody(request.Body), false
 	defer func() {
 		if isAborted {
 			body.waitForCalls() // After a panic, net/http reuses the connection's buffer without waiting for a read.

@@ -1,14 +1,17 @@
 package mysqlfence_test
 
 import (
+	"context"
 	"database/sql"
 	"errors"
+	"net"
 	"regexp"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cinderholt/meridian/fence"
 	"github.com/cinderholt/meridian/fence/mysqlfence"
@@ -42,36 +45,63 @@ func checkMarkLoss(f fixture) {
 	require.ErrorIs(f, f.advanceClaim("lock", fence.Claim{Token: 4}), fence.ErrStaleToken)
 }
 
-// All readers wait behind a writer's transaction. Each then keeps its own transaction open until all have one.
-func checkReadersEnterTogether(f fixture) {
-	const readerCount = 8
-	f = f.openWithSettings("innodb_lock_wait_timeout=20&@meridian_idle_timeout=600")
-	for round := range int64(20) {
-		var readers errgroup.Group
-		var entered sync.WaitGroup
-		entered.Add(readerCount)
-		writer := fence.Claim{Token: 10*round + 1}
-		require.NoError(f, f.advanceClaim("lock", writer))
-		require.NoError(f, f.runWithClaim("lock", writer, func(*sql.Tx) error {
-			for index := range int64(readerCount) {
-				claim, reportEntry := fence.Claim{Token: 10*round + 2 + index, Shared: true}, sync.OnceFunc(entered.Done)
-				readers.Go(func() error {
-					defer reportEntry()
-					if err := f.advanceClaim("lock", claim); err != nil {
-						return err
-					}
-					return f.runWithClaim("lock", claim, func(*sql.Tx) error {
-						reportEntry()
-						entered.Wait()
-						return nil
-					})
-				})
-			}
-			polltest.WaitUntil(f, time.Minute, func() bool { return f.countLockWaits() == readerCount })
-			return nil
-		}))
-		require.NoError(f, readers.Wait())
+// pausingConnection calls pause before it sends a statement that has pattern.
+type pausingConnection struct {
+	net.Conn
+	pattern string
+	pause   func()
+}
+
+func (c pausingConnection) Write(data []byte) (int, error) {
+	if strings.Contains(string(data), c.pattern) {
+		c.pause()
 	}
+	return c.Conn.Write(data)
+}
+
+// The slow reader has read the writer's mode. Before it locks any row, or that of the mode, another reader enters and stays.
+func checkReadersEnterTogether(f fixture) {
+	for _, pattern := range []string{"INSERT", ", -1)"} {
+		lock, fastClaim := pattern, fence.Claim{Token: 4, Shared: true}
+		require.NoError(f, errors.Join(f.advanceClaim(lock, fence.Claim{Token: 1, Shared: true}), f.advanceClaim(lock, fence.Claim{Token: 2})))
+		fastResult, entered, finished := make(chan error, 1), make(chan struct{}, 1), make(chan struct{})
+		pause := sync.OnceFunc(func() {
+			go func() {
+				fastResult <- errors.Join(f.advanceClaim(lock, fastClaim), f.runWithClaim(lock, fastClaim, func(*sql.Tx) error {
+					entered <- struct{}{}
+					<-finished
+					return nil
+				}))
+			}()
+			polltest.WaitUntil(f, time.Minute, func() bool { return len(entered) > 0 || f.countLockWaits() > 0 })
+		})
+		config, err := mysql.ParseDSN(f.dataSourceName + "?innodb_lock_wait_timeout=5")
+		require.NoError(f, err)
+		config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := new(net.Dialer).DialContext(ctx, network, address)
+			return pausingConnection{connection, pattern, pause}, err
+		}
+		connector, err := mysql.NewConnector(config)
+		require.NoError(f, err)
+		slowPool := sql.OpenDB(connector)
+		slowErr := mysqlfence.AdvanceClaim(f.Context(), slowPool, lock, fence.Claim{Token: 3, Shared: true})
+		close(finished)
+		require.NoError(f, errors.Join(slowErr, <-fastResult, slowPool.Close()), pattern)
+	}
+}
+
+// If AdvanceClaim took the shared lock before the exclusive one, it would deadlock with a reader that has not advanced.
+func checkModeStartBesideACheck(f fixture) {
+	var advanceResult chan error
+	checkResult := make(chan error, 1)
+	require.NoError(f, f.advanceClaim("lock", fence.Claim{Token: 1}))
+	require.NoError(f, mysqlfence.Run(f.Context(), f.database, "lock", 1, func(*sql.Tx) error {
+		advanceResult, _ = f.startCall(func() error { return f.advanceClaim("lock", fence.Claim{Token: 2, Shared: true}) })
+		go func() { checkResult <- f.commitCheck("lock", fence.Claim{Token: 3, Shared: true}) }()
+		polltest.WaitUntil(f, time.Minute, func() bool { return f.countLockWaits() == 2 })
+		return nil
+	}))
+	require.NoError(f, errors.Join(<-advanceResult, <-checkResult))
 }
 
 func checkSerializableReaders(f fixture) {

@@ -46,6 +46,7 @@ func TestMySQLFence(t *testing.T) {
 		"NamesAreExactUnderEveryConnectionSetting":  checkNames,
 		"ServerThatLosesMarksIsRejected":            checkMarkLoss,
 		"ReadersThatEnterTogetherOverlap":           checkReadersEnterTogether,
+		"ModeStartBesideACheckDoesNotDeadlock":      checkModeStartBesideACheck,
 		"SerializableReadersOverlap":                checkSerializableReaders,
 		"OpenTransactionOfThePoolFailsNoCall":       checkOpenTransaction,
 		"PausedHolderIsDisconnected":                checkPausedHolder,

@@ -71,7 +71,7 @@ func init() {
 	const mysqlCheck, mysqlRows = "../fence/mysqlfence/mysqlfence.go", "../fence/mysqlfence/rows.go"
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"mysql-rollback", mysqlTransaction, "if !isCommitted {", "if !isCommitted && false {"},
-		{"mysql-discarded-connection", mysqlTransaction, "discardConnection(connection)", ""},
+		{"mysql-discarded-connection", "../fence/mysqlfence/connection.go", "_ = connection.Raw(func(any) error { return driver.ErrBadConn })", "_ = driver.ErrBadConn"},
 		{"mysql-shared-read", mysqlRows, `" LOCK IN SHARE MODE"`, `""`},
 		{"mysql-exclusive-read", mysqlRows, `" FOR UPDATE"`, `""`},
 		{"mysql-late-snapshot", mysqlCheck, "\tclaim := check.claim\n", "\tclaim := check.claim\n\t_, _ = rows.readSnapshot(modeSlot, \"\")\n"},
