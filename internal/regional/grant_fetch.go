@@ -94,6 +94,13 @@ func (f *grantFetches) delaysReads(id grantlog.HistoryID, now clock.Instant) boo
 	return fetch != nil && now.Sub(fetch.startedAt) < fetchGracePeriod
 }
 
+// restartFetches follows the loss of the archive.
+func (f *grantFetches) restartFetches(now clock.Instant) {
+	for _, fetch := range f.ring {
+		fetch.startedAt, fetch.dueAt, fetch.firstProbeAt = now, now.Add(minProbeInterval), 0
+	}
+}
+
 // countActiveFetches omits those that no replica answers.
 func (f *grantFetches) countActiveFetches(now clock.Instant) (count uint32) {
 	for _, fetch := range f.byHistory {

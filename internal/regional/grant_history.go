@@ -258,6 +258,7 @@ func (r *Replica) finishArchiveJob(job *archiveJob, err error) {
 	}
 	if errors.Is(err, grantlog.ErrCorrupt) {
 		r.state.RestartGrantScans()
+		g.fetches.restartFetches(context.Now)
 	}
 	for i, read := range job.reads {
 		if job.pages[i] == nil {

@@ -23,4 +23,8 @@ has finished, so 0.7.0 can use it after a rollback, and a second upgrade merges 
 **Cost.** `BenchmarkBusySecond`, one run each: 35 ms per second of the peak against 31, 22.6 bytes per grant against 23.7, and 84,000 listed grants per second against 101,000.
 The conversion needs room for a second copy, and pauses below 2 GiB of free disk.
 
-**Not covered.** A disk that acknowledges a write and later returns the page's previous content passes the checksum.
+**A wrong guess.** Page checksums seemed enough. But a lost or misdirected write leaves a page with a valid one, and `TestMisplacedPageInventsAndHidesNoGrant` then listed grants twice.
+Keys must now rise, each value's checksum covers its history, and a grant is listed as held only if the table holds it (`TestGrantWhoseEndTheArchiveLacksIsNotListedAsHeld`).
+Such a grant then has the end cause `unknown`, which may lack a gap. A read is repeated once if a listed grant has just ended, which takes up to 0.2 s in a busy namespace.
+
+One run flipped every bit of a file in turn, and one flipped each bit of the first 48 bytes of each page of format 1, and every 127th elsewhere. Neither gave a wrong answer.

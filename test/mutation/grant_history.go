@@ -10,6 +10,7 @@ func init() {
 		{"cursor-of-another-history", "regional/grantlog/archive.go", "case source != history:", "case false:"},
 		{"cursor-beyond-the-history", "regional/lockstate/grant_reads.go", " && cursor.Revision > int64(t.Revision):", " && false:"},
 		{"IDLE_NEEDS_OWNERSHIP", recorder, "isServing := !t.IsFrozen() && ", "isServing := "},
+		{"HELD_NEEDS_TABLE", "regional/lockstate/grant_reads.go", "} else if isOpen {", "} else if false {"},
 		{"history-pending-share", recorder, "r.closedSize > maxPendingGrantSize/max(len(recording.busyRecorders), 1)", "true"},
 		{"history-reads-by-identity", "regional/lockstate/grant_reads.go", "case r.readCounts[c.identity] >=", "case len(r.reads) >="},
 		{"history-read-turns", "regional/grant_read_queue.go", "q.lastTurns[read.Identity] < q.lastTurns[q.reads[next].Identity]", "false"},

@@ -108,8 +108,8 @@ func convertPanic(work func() error) (err error) {
 // viewHistory passes an empty history to read if the archive has none with id.
 func (a *Archive) viewHistory(id grantlog.HistoryID, read func(*history)) error {
 	if !a.hasFile() {
-		read(loadHistory(&store{}, 0))
+		read(loadHistory(&store{}, id, 0))
 		return nil
 	}
-	return a.runTransaction(func(s *store) { read(loadHistory(s, s.findHistoryNumber(id))) })
+	return a.runTransaction(func(s *store) { read(loadHistory(s, id, s.findHistoryNumber(id))) })
 }

@@ -178,6 +178,10 @@ func (m *model) requireComplete(t *testing.T, random *rand.Rand, archive *Archiv
 	}
 }
 
+func isInGaps(gaps []*meridianv1.HistoryRecord, time int64) bool {
+	return slices.ContainsFunc(gaps, func(gap *meridianv1.HistoryRecord) bool { return gap.GrantedAtUs < time && time <= gap.EndedAtUs })
+}
+
 // requireSound requires that each listed grant has happened, and that each other one started in a gap.
 func (m *model) requireSound(t *testing.T, archive *Archive) (gaps []*meridianv1.HistoryRecord) {
 	listed := map[grantID]*meridianv1.HistoryRecord{}
@@ -189,9 +193,7 @@ func (m *model) requireSound(t *testing.T, archive *Archive) (gaps []*meridianv1
 			listed[id] = record
 		}
 	}
-	isInGap := func(time int64) bool {
-		return slices.ContainsFunc(gaps, func(gap *meridianv1.HistoryRecord) bool { return gap.GrantedAtUs < time && time <= gap.EndedAtUs })
-	}
+	isInGap := func(time int64) bool { return isInGaps(gaps, time) }
 	for _, grant := range m.grants {
 		id, expected := grantID{grant.Token, string(grant.Name)}, grant.Describe()
 		record := listed[id]

@@ -41,7 +41,7 @@ func (a *Archive) ListStored(isSelected func(grantlog.HistoryID) bool) (stored [
 	err = a.runTransaction(func(s *store) {
 		for _, found := range s.listHistories() {
 			if id := decodeHistoryID(found.key); isSelected(id) {
-				stored = append(stored, grantlog.StoredRanges{History: id, Ranges: loadHistory(s, found.number).listStored()})
+				stored = append(stored, grantlog.StoredRanges{History: id, Ranges: loadHistory(s, id, found.number).listStored()})
 			}
 		}
 	})

@@ -12,6 +12,7 @@ package grantarchive
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -28,6 +29,8 @@ const (
 	segmentKind = 'i'
 	partKind    = 'p'
 	spanKind    = 's'
+	// historyIDPrefixSize is that of the numbers before the namespace in an encoded HistoryID.
+	historyIDPrefixSize = 16
 	// keyOverhead is what the file needs for an entry besides its key and value.
 	keyOverhead = 16
 )
@@ -40,6 +43,8 @@ type history struct {
 	*store
 	// number is 0 for a history that is not stored.
 	number int64
+	// checksumSeed depends on the history's ID.
+	checksumSeed uint32
 }
 
 func encodeHistoryID(id grantlog.HistoryID) []byte {
@@ -47,7 +52,7 @@ func encodeHistoryID(id grantlog.HistoryID) []byte {
 }
 
 func decodeHistoryID(data []byte) grantlog.HistoryID {
-	return grantlog.HistoryID{StartIndex: binary.BigEndian.Uint64(data), RandomID: binary.BigEndian.Uint64(data[8:]), Namespace: string(data[16:])}
+	return grantlog.HistoryID{StartIndex: binary.BigEndian.Uint64(data), RandomID: binary.BigEndian.Uint64(data[8:]), Namespace: string(data[historyIDPrefixSize:])}
 }
 
 func encodeKey(kind byte, revision int64, suffix []byte) []byte {
@@ -55,37 +60,40 @@ func encodeKey(kind byte, revision int64, suffix []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(key, uint64(revision)), suffix...)
 }
 
-func loadHistory(s *store, number int64) *history {
-	h := &history{&peerpb.StoredHistory{}, s, number}
+func loadHistory(s *store, id grantlog.HistoryID, number int64) *history {
+	h := &history{&peerpb.StoredHistory{}, s, number, crc32.Checksum(encodeHistoryID(id), checksumTable)}
 	h.recordCorruption(h.UnmarshalVT(h.getValue([]byte{headerKind})))
 	return h
 }
 
 // createHistory returns the history with id. It adds one with settings if there is none.
 func createHistory(s *store, id grantlog.HistoryID, settings *meridianv1.HistorySettings) *history {
-	if number := s.findHistoryNumber(id); number != 0 {
-		return loadHistory(s, number)
+	number := s.findHistoryNumber(id)
+	if number == 0 {
+		number = s.addHistory(id)
 	}
-	return &history{&peerpb.StoredHistory{Settings: settings}, s, s.addHistory(id)}
+	h := loadHistory(s, id, number)
+	h.Settings = cmp.Or(h.Settings, settings)
+	return h
 }
 
 func (h *history) putHeader() { h.putValue([]byte{headerKind}, protocol.Marshal(h.StoredHistory)) }
 
-func computeChecksum(key, value []byte) uint32 {
-	return crc32.Update(crc32.Checksum(key, checksumTable), checksumTable, value)
+func computeChecksum(seed uint32, key, value []byte) uint32 {
+	return crc32.Update(crc32.Update(seed, checksumTable, key), checksumTable, value)
 }
 
-func verifyChecksum(key, stored []byte) (value []byte, isValid bool) {
+func verifyChecksum(seed uint32, key, stored []byte) (value []byte, isValid bool) {
 	size := len(stored) - crc32.Size
-	if size < 0 || computeChecksum(key, stored[:size]) != binary.BigEndian.Uint32(stored[size:]) {
+	if size < 0 || computeChecksum(seed, key, stored[:size]) != binary.BigEndian.Uint32(stored[size:]) {
 		return nil, false
 	}
 	return stored[:size], true
 }
 
-// putValue appends a checksum to value, because a page that a rollback restores gets a new one. It returns the size on disk.
+// putValue appends a checksum to value, because that of a page does not cover its position or its age. It returns the size on disk.
 func (h *history) putValue(key, value []byte) uint64 {
-	value = binary.BigEndian.AppendUint32(value, computeChecksum(key, value))
+	value = binary.BigEndian.AppendUint32(value, computeChecksum(h.checksumSeed, key, value))
 	h.putEntry(h.number, key, value)
 	return uint64(len(key) + len(value) + keyOverhead)
 }
@@ -99,7 +107,7 @@ func (h *history) getValue(key []byte) []byte {
 }
 
 func (h *history) checkValue(key, stored []byte) []byte {
-	value, isValid := verifyChecksum(key, stored)
+	value, isValid := verifyChecksum(h.checksumSeed, key, stored)
 	if stored != nil && !isValid {
 		h.recordCorruption(errors.New("a value does not match its checksum"))
 	}

@@ -116,7 +116,7 @@ func (m *legacyImporter) readHeader(bucket boltElement) (id grantlog.HistoryID, 
 	id = grantlog.HistoryID{StartIndex: binary.BigEndian.Uint64(bucket.key[1:]), Namespace: string(bucket.key[9:])}
 	m.visitBucket(bucket.value, nil, func(first boltElement) bool {
 		decoded := &peerpb.StoredHistory{}
-		if value, isValid := verifyChecksum(first.key, first.value); isValid && first.key[0] == headerKind &&
+		if value, isValid := verifyChecksum(0, first.key, first.value); isValid && first.key[0] == headerKind &&
 			decoded.UnmarshalVT(value) == nil && decoded.Settings.GetStartIndex() == id.StartIndex {
 			header = decoded
 		}
@@ -129,7 +129,7 @@ func (m *legacyImporter) readHeader(bucket boltElement) (id grantlog.HistoryID, 
 func (m *legacyImporter) visitValues(bucket []byte, visit func(value []byte)) bool {
 	isComplete, kind := true, m.nextKey[0]
 	m.visitBucket(bucket, m.nextKey, func(element boltElement) bool {
-		value, isValid := verifyChecksum(element.key, element.value)
+		value, isValid := verifyChecksum(0, element.key, element.value)
 		switch {
 		case !isValid:
 			m.isDamaged = true
@@ -169,7 +169,7 @@ func (m *legacyImporter) importSegment(h *history, bucket, value []byte) {
 	var records []grantlog.Record
 	var partCount uint32
 	m.visitBucket(bucket, encodePartKey(segment, 0), func(part boltElement) bool {
-		compressed, isValid := verifyChecksum(part.key, part.value)
+		compressed, isValid := verifyChecksum(0, part.key, part.value)
 		if partCount == segment.PartCount || !isValid || !bytes.Equal(part.key, encodePartKey(segment, partCount)) ||
 			decodePart(segment, compressed, func(record *grantlog.Record) { records = append(records, *record) }) != nil {
 			return false

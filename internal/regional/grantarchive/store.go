@@ -4,6 +4,7 @@ package grantarchive
 // work, and verifies the checksum of each page before it interprets any byte of it.
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -155,7 +156,11 @@ func (s *store) addHistory(id grantlog.HistoryID) int64 {
 
 func (s *store) listHistories() (rows []row) {
 	s.runStatement("SELECT id, number FROM histories ORDER BY id", func(result *sqlite3.Stmt) {
-		rows = append(rows, row{key: result.ColumnBlob(0, nil), number: result.ColumnInt64(1)})
+		if id := result.ColumnBlob(0, nil); len(id) > historyIDPrefixSize {
+			rows = append(rows, row{key: id, number: result.ColumnInt64(1)})
+		} else {
+			s.recordCorruption(errors.New("the ID of a history is too short"))
+		}
 	}, 0)
 	return rows
 }
@@ -186,10 +191,23 @@ func (s *store) deleteEntry(history int64, key []byte) {
 // listEntries returns up to count entries from firstKey on that have its kind, which must not be partKind.
 func (s *store) listEntries(history int64, firstKey []byte, count int) []row {
 	text := fmt.Sprint("SELECT key, value FROM entries WHERE history = ?1 AND key >= ?2 AND key < ?3 ORDER BY key LIMIT ", count)
-	return s.queryRows(text, history, firstKey, []byte{firstKey[0] + 1})
+	endKey := []byte{firstKey[0] + 1}
+	return s.checkOrder(s.queryRows(text, history, firstKey, endKey), firstKey, endKey)
 }
 
 // listPreviousEntry returns the last entry before key that has its kind, if there is one.
 func (s *store) listPreviousEntry(history int64, key []byte) []row {
-	return s.queryRows("SELECT key, value FROM entries WHERE history = ?1 AND key < ?2 AND key >= ?3 ORDER BY key DESC LIMIT 1", history, key, key[:1])
+	const text = "SELECT key, value FROM entries WHERE history = ?1 AND key < ?2 AND key >= ?3 ORDER BY key DESC LIMIT 1"
+	return s.checkOrder(s.queryRows(text, history, key, key[:1]), key[:1], key)
+}
+
+// checkOrder returns rows if their keys rise from firstKey, and precede endKey. A misplaced page could otherwise make an iteration endless.
+func (s *store) checkOrder(rows []row, firstKey, endKey []byte) []row {
+	for i, current := range rows {
+		if bytes.Compare(current.key, firstKey) < 0 || bytes.Compare(current.key, endKey) >= 0 || i > 0 && bytes.Compare(current.key, rows[i-1].key) <= 0 {
+			s.recordCorruption(errors.New("the keys are out of order"))
+			return nil
+		}
+	}
+	return rows
 }

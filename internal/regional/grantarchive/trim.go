@@ -39,13 +39,14 @@ func (a *Archive) Maintain(limits *grantlog.Limits) (result grantlog.Maintenance
 	return result, errors.Join(err, a.runTransaction(func(s *store) {
 		var trimmedSize uint64
 		for _, found := range s.listHistories() {
-			id, h := decodeHistoryID(found.key), loadHistory(s, found.number)
+			id := decodeHistoryID(found.key)
+			h := loadHistory(s, id, found.number)
 			previous := h.CloneVT()
 			// A history that was disabled or deleted keeps its last settings.
 			h.Settings = cmp.Or(limits.FindSettings(id), h.Settings)
 			expiredBefore, maxSize := limits.Time-1000*int64(h.Settings.GetRetentionMs()), protocol.GetHistorySize(h.Settings)
 			trimmedSize += h.trimSegments(expiredBefore, maxSize)
-			h.IsTrimmedRangeMissing = h.TrimmedRevision > 0 && h.TrimmedAtUs >= expiredBefore && h.TrimMaxSize < maxSize && !isDiskLow
+			h.IsTrimmedRangeMissing = limits.Time != 0 && h.TrimmedRevision > 0 && h.TrimmedAtUs >= expiredBefore && h.TrimMaxSize < maxSize && !isDiskLow
 			if h.IsTrimmedRangeMissing && !previous.IsTrimmedRangeMissing {
 				result.Incomplete = append(result.Incomplete, grantlog.TrimmedHistory{History: id, TrimmedRevision: h.TrimmedRevision})
 			}

@@ -33,7 +33,7 @@ type Archive interface {
 
 // Limits decide what an archive deletes.
 type Limits struct {
-	// Time is a wall time in microseconds that had passed before the settings were read from the global group.
+	// Time is a wall time in microseconds that had passed before the settings were read from the global group, or 0.
 	Time int64
 	// FindSettings returns nil for a history that was disabled or deleted.
 	FindSettings func(HistoryID) *meridianv1.HistorySettings

@@ -65,3 +65,30 @@ func TestEachIdentityHasItsOwnLimitOfHistoryReads(t *testing.T) {
 	f.identity++
 	require.NotEmpty(t, f.listHistory())
 }
+
+func TestGrantWhoseEndTheArchiveLacksIsNotListedAsHeld(t *testing.T) {
+	f := newHistoryFixture(t, newFixture(t))
+	f.enableHistory()
+	token := f.acquire(1, "a").Token
+	f.acquire(1, "b")
+	f.archiveGrants(f.context.Index)
+	f.write(buildRelease(1, token, "a"))
+	f.getTable().recorder.open.block.Records = nil // As if the disk had lost the page with that end.
+	require.Equal(t, []string{"GAP_CAUSE_NOT_ENABLED", "a session-b END_CAUSE_UNKNOWN", "b session-b END_CAUSE_UNSPECIFIED"}, f.listHistory())
+}
+
+func TestGrantThatEndsDuringAReadHasItsEnd(t *testing.T) {
+	f := newHistoryFixture(t, newFixture(t))
+	f.enableHistory()
+	token := f.acquire(1, "a").Token
+	f.archiveGrants(f.context.Index)
+	f.read(buildHistoryRead())
+	read := f.state.TakeGrantWork(f.context, f.context.Index).Reads[0]
+	page, err := f.archive.ReadPage(&read.Query)
+	require.NoError(t, err)
+	f.write(buildRelease(1, token, "a"))
+	f.response = nil
+	read.Answer(f.context, page)
+	f.archiveGrants(f.context.Index)
+	require.Equal(t, meridianv1.EndCause_END_CAUSE_RELEASED, f.response.Page.History[1].EndCause)
+}

@@ -112,7 +112,8 @@ func (read *HistoryRead) Answer(context *Context, page *meridianv1.ListPage) {
 		return
 	}
 	page.History = slices.DeleteFunc(page.History, func(record *meridianv1.HistoryRecord) bool {
-		if record.EndCause != meridianv1.EndCause_END_CAUSE_UNKNOWN {
+		isOpen := record.Token != 0 && record.EndCause == meridianv1.EndCause_END_CAUSE_UNSPECIFIED && !read.Query.List.History.GetFollow()
+		if !isOpen && record.EndCause != meridianv1.EndCause_END_CAUSE_UNKNOWN {
 			return false
 		}
 		key, index := grantKey{record.Name, record.Token}, t.FindGrantByToken(record.Name, protocol.Token(record.Token))
@@ -122,6 +123,8 @@ func (read *HistoryRead) Answer(context *Context, page *meridianv1.ListPage) {
 		}
 		if unheldGrants[key] = unheld; !unheld {
 			record.EndCause, record.EndedAtUs = meridianv1.EndCause_END_CAUSE_UNSPECIFIED, 0
+		} else if isOpen { // The archive has lost its end, or that is in a gap after the listing. Guard HELD_NEEDS_TABLE.
+			record.EndCause, record.EndedAtUs = meridianv1.EndCause_END_CAUSE_UNKNOWN, t.shared.grants.wallTime
 		}
 		return unheld && record.EndedAtUs < read.Query.List.History.GetSinceUs()
 	})
