@@ -177,8 +177,8 @@ func TestLongerRetentionFetchesWhatAPeerStillHas(t *testing.T) {
 	require.True(t, g.hasBlock("a"))
 }
 
-func (g *historyGroup) checkRemoval(node string) error {
-	return g.replicas[g.replicas["b"].member.Leader()].checkHistoriesCopied(node)
+func (g *historyGroup) checkRemovalOfA() error {
+	return g.replicas[g.replicas["b"].member.Leader()].checkHistoriesCopied("a")
 }
 
 func TestRemovalWaitsUntilAMajorityHasTheHistory(t *testing.T) {
@@ -188,14 +188,14 @@ func TestRemovalWaitsUntilAMajorityHasTheHistory(t *testing.T) {
 	g.runFor(5 * time.Second)
 	g.dropsFetches = true
 	g.writeBlock("a", "b")
-	require.ErrorContains(t, g.checkRemoval("a"), "has not yet answered")
+	require.ErrorContains(t, g.checkRemovalOfA(), "has not yet answered")
 	g.runFor(40 * time.Second)
-	require.ErrorContains(t, g.checkRemoval("a"), "still fetching (namespace orders")
+	require.ErrorContains(t, g.checkRemovalOfA(), "still fetching (namespace orders")
 	require.EqualValues(t, 1, g.replicas["c"].GetStatus().FetchedHistoryCount)
 
 	g.dropsFetches = false
 	g.runFor(15 * time.Second)
-	require.NoError(t, g.checkRemoval("a"))
+	require.NoError(t, g.checkRemovalOfA())
 	require.True(t, g.hasBlock("c"))
 	require.Zero(t, g.replicas["c"].GetStatus().FetchedHistoryCount)
 }
@@ -205,9 +205,9 @@ func TestStoppedReplicaIsRemovedWithoutItsHistory(t *testing.T) {
 	g.writeBlock("a")
 	g.mutedNode = "a"
 	g.runFor(5 * time.Second)
-	require.Error(t, g.checkRemoval("a"))
+	require.Error(t, g.checkRemovalOfA())
 	g.runFor(11 * time.Second)
-	require.NoError(t, g.checkRemoval("a"))
+	require.NoError(t, g.checkRemovalOfA())
 }
 
 func TestIdleGroupWithAHistoryLogsTheTime(t *testing.T) {

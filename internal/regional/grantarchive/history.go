@@ -17,6 +17,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"iter"
+	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -128,7 +129,7 @@ func (h *history) iterateValues(kind byte, firstRevision int64) iter.Seq[[]byte]
 			if len(entries) < count {
 				return
 			}
-			firstKey = append(entries[count-1].key, 0)
+			firstKey = slices.Concat(entries[count-1].key, []byte{0})
 		}
 	}
 }
