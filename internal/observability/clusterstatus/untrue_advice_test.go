@@ -22,7 +22,7 @@ func TestCountdownOfARecoveryExceptsLongNamespaces(t *testing.T) {
 	cluster.directory.LogId, cluster.directory.Recovery = 7, &meridianv1.Recovery{Id: 7}
 	cluster.directory.Namespaces = append(cluster.directory.Namespaces, &meridianv1.Namespace{Name: "long.jobs"})
 	cluster.statuses[nodeRole{"a1", roleVoter, ""}].RecoveryRemainingMs = 25_000
-	require.Contains(t, cluster.buildReport(t).Warnings[0].Message, `; those with the prefix "long." may wait another 5m0s plus drift`)
+	require.Contains(t, cluster.buildReport(t).Warnings[0].Message, `, except that those with the prefix "long." may wait another 5m0s plus drift`)
 }
 
 func TestDestroyedGroupIsNotToBeRestored(t *testing.T) {
