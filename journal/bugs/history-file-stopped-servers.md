@@ -21,7 +21,7 @@ has finished, so 0.7.0 can use it after a rollback, and a second upgrade merges 
 `TestArchiveIsUsableAfterAFailure`, and `TestFormat1OpensWhole` with files that 0.7.0 wrote.
 
 **Cost.** `BenchmarkBusySecond`, one run each: 35 ms per second of the peak against 31, 22.6 bytes per grant against 23.7, and 84,000 listed grants per second against 101,000.
-The conversion needs room for a second copy, and pauses below 2 GiB of free disk.
+The binary grows from about 43 to 53 MB, and its first build takes 45 s more of CPU time. The conversion needs room for a second copy, and pauses below 2 GiB of free disk.
 
 **A wrong guess.** Page checksums seemed enough. But a lost or misdirected write leaves a page with a valid one, and `TestMisplacedPageInventsAndHidesNoGrant` then listed grants twice.
 Keys must now rise, each value's checksum covers its history, and a grant is listed as held only if the table holds it (`TestGrantWhoseEndTheArchiveLacksIsNotListedAsHeld`).

@@ -2,13 +2,16 @@ package grantarchive
 
 import (
 	"bytes"
+	"errors"
 	"flag"
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -92,6 +95,15 @@ func TestLostPagesGiveNoWrongAnswer(t *testing.T) {
 		m.requireSameOrDeleted(t, t.TempDir(), zeroed, offset)
 		m.requireSameOrDeleted(t, t.TempDir(), content[:offset+1+offset%7*500], offset)
 	}
+}
+
+func TestFileWithoutPageChecksumsIsDeleted(t *testing.T) {
+	archive := newTestArchive(t)
+	connection, err := sqlite3.Open(archive.path)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(connection.Exec(fmt.Sprint(schema, "; PRAGMA user_version = ", formatVersion)), connection.Close()))
+	_, err = archive.ListMissing(testHistory, 1)
+	require.ErrorIs(t, err, grantlog.ErrCorrupt)
 }
 
 func TestArchiveIsUsableAfterAFailure(t *testing.T) {

@@ -137,6 +137,12 @@ func TestDamagedFormat1GivesNoWrongAnswer(t *testing.T) {
 	}
 	require.NotZero(t, gapCount)
 
+	for _, damaged := range [][]byte{linkBranchesToThemselves(content), nil, content[:100], content[:usedSize/2]} {
+		require.NotZero(t, requireSoundImport(t, m, damaged, source))
+	}
+}
+
+func linkBranchesToThemselves(content []byte) []byte {
 	cyclic := bytes.Clone(content)
 	for id := range uint64(len(content) / testPageSize) {
 		if page := cyclic[id*testPageSize:]; boltOrder.Uint64(page) == id && boltOrder.Uint16(page[8:]) == boltBranch {
@@ -144,7 +150,28 @@ func TestDamagedFormat1GivesNoWrongAnswer(t *testing.T) {
 			boltOrder.PutUint16(page[10:], 1)
 		}
 	}
-	for _, damaged := range [][]byte{cyclic, nil, content[:100], content[:usedSize/2]} {
-		require.NotZero(t, requireSoundImport(t, m, damaged, source))
+	return cyclic
+}
+
+// limitedReader fails after remainingCount reads.
+type limitedReader struct {
+	io.ReaderAt
+	remainingCount int
+}
+
+func (r *limitedReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if r.remainingCount--; r.remainingCount < 0 {
+		return 0, errors.New("too many reads")
 	}
+	return r.ReaderAt.ReadAt(buffer, offset)
+}
+
+func TestCycleOfPagesEnds(t *testing.T) {
+	content := linkBranchesToThemselves(readLegacyFixture(t, "whole"))
+	reader := &boltReader{file: &limitedReader{bytes.NewReader(content), 100}, fileSize: uint64(len(content))}
+	reader.visitBucket(reader.readRootBucket(), nil, func(bucket boltElement) bool {
+		return reader.visitBucket(bucket.value, nil, func(boltElement) bool { return true })
+	})
+	require.NoError(t, reader.ioErr)
+	require.True(t, reader.isDamaged)
 }
