@@ -43,6 +43,7 @@ test: build clients-build
 
 test-unit:
 	@go test $(TEST_FLAGS) $(UNIT_PACKAGES)
+	@go test $(TEST_FLAGS) -tags countvisits -run ^TestStepWork ./internal/regional/lockstate
 
 # Each job needs up to 1 GiB.
 test-spec:

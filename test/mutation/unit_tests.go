@@ -59,7 +59,7 @@ func checkUnchangedTest(packages []string, name string) error {
 
 // runTests runs selectedTest, or every test if that is empty. It returns the first that fails, or "".
 func runTests(overlayPath string, packages []string, selectedTest string) (string, error) {
-	arguments := []string{"test", "-vet=off", "-failfast", "-overlay=" + overlayPath}
+	arguments := []string{"test", "-vet=off", "-failfast", "-tags=countvisits", "-overlay=" + overlayPath}
 	if selectedTest != "" {
 		arguments = append(arguments, "-run=^"+selectedTest+"$")
 	}

@@ -15,7 +15,9 @@ import (
 func (t *Table) ConvertRecords() {
 	for index := range t.Waiters.Iterate(0, t.Waiters.GetCapacity()) {
 		record := t.EditWaiter(index)
-		record.IsAbandoned, record.IsSingleUse = false, t.Sessions.Get(record.Session).UsedAcquireIDs != 0
+		last := record.Sender
+		record.IsAbandoned, last.IsSingleUse = false, t.Sessions.Get(record.Session).UsedAcquireIDs != 0
+		t.SetSender(index, last)
 	}
 	for index, record := range t.Locks.Iterate(0, t.Locks.GetCapacity()) {
 		if record.Waiters != 0 {

@@ -17,10 +17,11 @@ type currentRules struct {
 	records *locktable.Table
 	// probes is indexed by the slot of an acquisition's first waiter. Only a leader keeps it (probes.go).
 	probes []acquisitionProbe
-	// waiterCheckTimes is indexed by the slot of a session. No probe of its waiters is due earlier.
-	waiterCheckTimes []clock.Instant
-	// No retained grant can end before nextRetentionCheck (retention.go).
-	nextRetentionCheck clock.Instant
+	// waiterChecks is indexed by the slot of a session.
+	waiterChecks []waiterCheck
+	// dueSessions has the sessions whose waiters await their visit, in the order of their arrival.
+	dueSessions []lockstore.SessionSlot
+	retentions  retentionSchedule
 }
 
 func newCurrentRules(table *Table) *currentRules {
@@ -123,9 +124,9 @@ func (r *currentRules) acquire(c *call, index lockstore.SessionSlot) (isRenewal 
 }
 
 func (r *currentRules) forceRelease(c *call) bool {
-	r.nextRetentionCheck = 0
-	r.table.scheduleScan(c.Now)
-	return r.records.ForceRelease(c.request.Name, c.getToken())
+	hasGrant := r.records.ForceRelease(c.request.Name, c.getToken())
+	r.scheduleRetentionEnd(r.records.FindGrantByToken(c.request.Name, c.getToken()))
+	return hasGrant
 }
 
 func (r *currentRules) revokeGrant(index lockstore.LockSlot) {
@@ -211,11 +212,12 @@ func (r *currentRules) isEligible(index lockstore.WaiterSlot) bool {
 	return r.records.IsResponsive(index)
 }
 
-func (r *currentRules) findCandidate(index lockstore.LockSlot, label string) *lockstore.Waiter {
-	if successor := r.records.FindSuccessor(index, label); successor != 0 {
-		return r.records.Waiters.Get(successor)
+func (r *currentRules) findCandidate(index lockstore.LockSlot, label string) (record *lockstore.Waiter, skippedCount int) {
+	successor, skippedCount := r.records.FindSuccessor(index, label)
+	if successor != 0 {
+		record = r.records.Waiters.Get(successor)
 	}
-	return nil
+	return record, skippedCount
 }
 
 func (r *currentRules) getVisibleWaiters() scannable[lockstore.Waiter] {

@@ -52,7 +52,8 @@ type fixture struct {
 	onApply       func(entry []byte)
 	onRequest     func(*meridianv1.Request)
 	// hasLockModes makes most of the random acquisitions shared ones or permits.
-	hasLockModes bool
+	hasLockModes    bool
+	skipsInvariants bool
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -141,7 +142,7 @@ func (f *fixture) apply(commands ...*statepb.Command) {
 		f.onApply(entry)
 	}
 	for _, table := range f.state.tables {
-		if table.current != nil && table.Sessions.GetCapacity() <= lockstore.RecordsPerPage && table.Locks.GetCapacity() <= lockstore.RecordsPerPage {
+		if !f.skipsInvariants && table.current != nil && table.Sessions.GetCapacity() <= lockstore.RecordsPerPage && table.Locks.GetCapacity() <= lockstore.RecordsPerPage {
 			require.NoError(f.t, table.current.records.CheckInvariants())
 		}
 	}

@@ -113,13 +113,14 @@ func (r *legacyRules) isHidden(index lockstore.LockSlot) bool {
 
 func (r *legacyRules) isEligible(index lockstore.WaiterSlot) bool { return r.records.IsEligible(index) }
 
-func (r *legacyRules) findCandidate(index lockstore.LockSlot, label string) *lockstore.Waiter {
+func (r *legacyRules) findCandidate(index lockstore.LockSlot, label string) (record *lockstore.Waiter, skippedCount int) {
 	for record := range r.records.IterateVisibleQueue(index) {
 		if r.records.IsNamedSuccessor(record, label) {
-			return record
+			return record, skippedCount
 		}
+		skippedCount++
 	}
-	return nil
+	return nil, skippedCount
 }
 
 func (r *legacyRules) getVisibleWaiters() scannable[lockstore.Waiter] {

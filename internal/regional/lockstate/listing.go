@@ -29,7 +29,7 @@ func (t *Table) listRecords(c *call) {
 		return
 	}
 	if query.GetCandidateLabel() != "" {
-		c.response.Page = &meridianv1.ListPage{Waiters: t.listCandidate(query.Prefix, query.CandidateLabel)}
+		t.listCandidate(c, query.Prefix, query.CandidateLabel)
 		return
 	}
 	scope := fmt.Sprintf("%d.%d.%d.%d.", c.view.LogId, t.Namespace.TableId, c.Term, query.GetKind())
@@ -112,16 +112,22 @@ func (t *Table) describeWaiter(record *lockstore.Waiter, name string) *meridianv
 	}
 }
 
-// listCandidate returns the first waiter for the lock name that a release to label would accept, if there is one.
-func (t *Table) listCandidate(name, label string) []*meridianv1.WaiterState {
-	lockIndex := t.FindLock(name)
-	if lockIndex == 0 {
-		return nil
+// maxBatchScannedRecords is more than the pages of one batch visit.
+const maxBatchScannedRecords = 16 * protocol.MaxScannedRecords
+
+// listCandidate answers with the first waiter for the lock name that a release to label would accept, if there is one.
+func (t *Table) listCandidate(c *call, name, label string) {
+	if c.scannedCount > maxBatchScannedRecords {
+		c.reject(meridianv1.Status_STATUS_RETRY, "earlier searches in the same batch have visited %d records (limit %d)", c.scannedCount, maxBatchScannedRecords)
+		return
 	}
-	if record := t.rules.findCandidate(lockIndex, label); record != nil {
-		return []*meridianv1.WaiterState{t.describeWaiter(record, name)}
+	c.response.Page = &meridianv1.ListPage{}
+	if lockIndex := t.FindLock(name); lockIndex != 0 {
+		record, skippedCount := t.rules.findCandidate(lockIndex, label)
+		if c.scannedCount += skippedCount; record != nil {
+			c.response.Page.Waiters = []*meridianv1.WaiterState{t.describeWaiter(record, name)}
+		}
 	}
-	return nil
 }
 
 type scannable[Record comparable] interface {

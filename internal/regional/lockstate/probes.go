@@ -37,6 +37,14 @@ type acquisitionProbe struct {
 	roundTrip time.Duration
 }
 
+// waiterCheck is the next visit of a session's waiters.
+type waiterCheck struct {
+	// No probe of those waiters is due before time.
+	time clock.Instant
+	// isRequested is false for a periodic visit. isDue is set while dueSessions has the session.
+	isRequested, isDue bool
+}
+
 // getProbe accepts any waiter of the acquisition. The next call may invalidate the result.
 func (r *currentRules) getProbe(index lockstore.WaiterSlot) *acquisitionProbe {
 	index = r.records.GetFirstWaiter(index)
@@ -50,13 +58,13 @@ func (r *currentRules) getProbe(index lockstore.WaiterSlot) *acquisitionProbe {
 }
 
 func (r *currentRules) restartProbes() {
-	r.probes, r.waiterCheckTimes, r.nextRetentionCheck = nil, nil, 0
+	r.probes, r.waiterChecks, r.dueSessions, r.retentions = nil, nil, nil, retentionSchedule{}
 }
 
 // scheduleWaiterCheck makes checkWaiters visit the waiters of a session at checkTime.
 func (r *currentRules) scheduleWaiterCheck(index lockstore.SessionSlot, checkTime clock.Instant) {
-	if int(index) < len(r.waiterCheckTimes) {
-		r.waiterCheckTimes[index] = min(r.waiterCheckTimes[index], checkTime)
+	if int(index) < len(r.waiterChecks) && checkTime <= r.waiterChecks[index].time {
+		r.waiterChecks[index].time, r.waiterChecks[index].isRequested = checkTime, true
 	}
 	r.table.scheduleCheck(index, checkTime)
 }
@@ -157,32 +165,62 @@ func (r *currentRules) checkWaiters(sessionIndex lockstore.SessionSlot, due *tim
 		return
 	}
 	r.visitDueWaiters(sessionIndex, due)
-	if inactivityTime := t.getInactivityTime(sessionIndex); now < inactivityTime {
+	record := t.Sessions.Get(sessionIndex)
+	switch inactivityTime := t.getInactivityTime(sessionIndex); {
+	case now < inactivityTime:
 		t.scheduleRoundedCheck(sessionIndex, inactivityTime, now)
-	} else if !t.Sessions.Get(sessionIndex).IsDisconnected || t.HasSessionWaiter(sessionIndex, r.records.IsResponsive) {
-		due.unresponsive = append(due.unresponsive, sessionIndex)
+	case record.IsDisconnected && record.SingleUseWaiterCount == 0:
+	case due.suspensionBudget <= 0:
+		t.scheduleCheck(sessionIndex, now)
+	default:
+		due.suspensionBudget -= int(record.WaiterCount)
+		if !record.IsDisconnected || t.HasSessionWaiter(sessionIndex, r.records.IsResponsive) {
+			due.unresponsive = append(due.unresponsive, sessionIndex)
+		}
 	}
-	isNative := func(index lockstore.WaiterSlot) bool { return !t.Waiters.Get(index).IsSingleUse }
-	if t.HasSessionWaiter(sessionIndex, isNative) && t.checkBecameStale(sessionIndex, now) {
+	if int(record.WaiterCount) > int(record.SingleUseWaiterCount) && t.checkBecameStale(sessionIndex, now) {
 		due.stale = append(due.stale, sessionIndex)
 	}
 }
 
 // visitDueWaiters postpones a visit that scheduleWaiterCheck has not requested until reprobeInterval after the last one.
-// All active sessions are checked in the same tick of each scanInterval, and each may have hundreds of waiters.
+// All active sessions are checked in the same tick of each scanInterval, and each may have thousands of waiters.
+// So those visits are left to visitDueSessions, and delay no requested one.
 func (r *currentRules) visitDueWaiters(sessionIndex lockstore.SessionSlot, due *timeouts) {
-	t, now := r.table, r.table.getContext().Now
-	for int(sessionIndex) >= len(r.waiterCheckTimes) {
-		r.waiterCheckTimes = append(r.waiterCheckTimes, 0)
+	for int(sessionIndex) >= len(r.waiterChecks) {
+		r.waiterChecks = append(r.waiterChecks, waiterCheck{})
 	}
-	if checkTime := r.waiterCheckTimes[sessionIndex]; now < checkTime {
-		t.scheduleCheck(sessionIndex, checkTime)
-		return
+	switch check := &r.waiterChecks[sessionIndex]; {
+	case r.table.getContext().Now < check.time:
+		r.table.scheduleCheck(sessionIndex, check.time)
+	case check.isRequested && due.requestedBudget > 0:
+		due.requestedBudget -= r.visitWaiters(sessionIndex, due)
+	case !check.isDue:
+		check.isDue, r.dueSessions = true, append(r.dueSessions, sessionIndex)
 	}
-	r.waiterCheckTimes[sessionIndex] = t.roundDownToScan(now.Add(reprobeInterval))
+}
+
+// visitDueSessions visits about budget waiters, and leaves the others to the next tick.
+func (r *currentRules) visitDueSessions(budget int, due *timeouts) {
+	for ; len(r.dueSessions) > 0 && budget > 0; r.dueSessions = r.dueSessions[1:] {
+		index := r.dueSessions[0]
+		r.waiterChecks[index].isDue, budget = false, budget-1
+		if record := r.records.Sessions.Get(index); record.WaiterCount > 0 && !record.HasEnded {
+			budget -= r.visitWaiters(index, due)
+		}
+	}
+	if len(r.dueSessions) > 0 {
+		r.table.scheduleScan(r.table.getContext().Now)
+	}
+}
+
+func (r *currentRules) visitWaiters(sessionIndex lockstore.SessionSlot, due *timeouts) (waiterCount int) {
+	t, check := r.table, &r.waiterChecks[sessionIndex]
+	check.time, check.isRequested = t.roundDownToScan(t.getContext().Now.Add(reprobeInterval)), false
 	for index := range t.IterateSessionWaiters(sessionIndex) {
 		r.checkWaiter(index, due)
 	}
+	return int(t.Sessions.Get(sessionIndex).WaiterCount)
 }
 
 // checkWaiter depends only on the replicated state and on r.probes, so it also continues the work of an earlier leader.

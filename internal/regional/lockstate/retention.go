@@ -1,7 +1,10 @@
 package lockstate
 
 import (
+	"cmp"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -9,6 +12,26 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 	"github.com/cinderholt/meridian/internal/regional/locktable"
 )
+
+// retentionSchedule is a leader's index of the retained grants.
+type retentionSchedule struct {
+	// ends is nil until its first entry. It has at least one for each retained grant whose hold the scan has passed.
+	ends *btree.BTreeG[retentionEnd]
+	// A new leader scans the holds in slices, and continues at nextHold.
+	nextHold       lockstore.Slot[lockstore.Hold]
+	isScanComplete bool
+}
+
+// retentionEnd is when to check a grant, which may have ended by then.
+type retentionEnd struct {
+	time  clock.Instant
+	token protocol.Token
+	index lockstore.LockSlot
+}
+
+func (e retentionEnd) precedesEnd(other retentionEnd) bool {
+	return cmp.Or(cmp.Compare(e.time, other.time), cmp.Compare(e.token, other.token), cmp.Compare(e.index, other.index)) < 0
+}
 
 // recordRetention schedules the end of a retained grant. Only a leader knows when it last validated a revoked token.
 func (r *currentRules) recordRetention(retained locktable.Event) {
@@ -20,8 +43,22 @@ func (r *currentRules) recordRetention(retained locktable.Event) {
 		revoked := t.getRevokedGrant(index)
 		revoked.notBefore = t.getValidityEnd(revoked, retained.Key.Session)
 	}
-	r.nextRetentionCheck = min(r.nextRetentionCheck, r.getRetentionEnd(index))
-	t.scheduleScan(r.nextRetentionCheck)
+	r.scheduleRetentionEnd(index)
+}
+
+// scheduleRetentionEnd follows each event that may advance the end of a retained grant. It ignores any other index.
+func (r *currentRules) scheduleRetentionEnd(index lockstore.LockSlot) {
+	t := r.table
+	if index == 0 || t.Locks.Get(index).State != lockstore.StateRetained || t.getContext().Output == nil {
+		return
+	}
+	if r.retentions.ends == nil {
+		r.retentions.ends = btree.NewBTreeGOptions(retentionEnd.precedesEnd, btree.Options{NoLocks: true})
+	}
+	end := retentionEnd{r.getRetentionEnd(index), t.Locks.Get(index).Token, index}
+	r.retentions.ends.Set(end)
+	t.shared.clock.keepRunning(t.GetHold(index).EndAge - t.Age)
+	t.scheduleScan(end.time)
 }
 
 // getRetentionEnd follows, on a leader, the minimum hold of a retained grant and every validity of its token.
@@ -37,36 +74,52 @@ func (r *currentRules) getRetentionEnd(index lockstore.LockSlot) clock.Instant {
 	return max(endTime, revoked.notBefore)
 }
 
+// scanHolds schedules the grants that were retained before this leader's term, in budget slots.
+func (r *currentRules) scanHolds(budget int) {
+	t, schedule := r.table, &r.retentions
+	if schedule.ends != nil && schedule.ends.Len() > 4*t.Holds.GetCount()+tickBudget {
+		*schedule = retentionSchedule{} // Most of its grants have ended.
+	}
+	if schedule.isScanComplete {
+		return
+	}
+	start := schedule.nextHold
+	schedule.nextHold += lockstore.Slot[lockstore.Hold](budget)
+	for _, terms := range t.Holds.Iterate(start, schedule.nextHold) {
+		t.shared.clock.keepRunning(max(terms.EndAge, terms.ValidityEndAge) - t.Age)
+		r.scheduleRetentionEnd(terms.Lock)
+	}
+	if schedule.isScanComplete = schedule.nextHold >= t.Holds.GetCapacity(); !schedule.isScanComplete {
+		t.scheduleScan(t.getContext().Now)
+	}
+}
+
 // appendRetentionCommand appends the command that ends the retained grants that are due. It repeats
 // that until it is applied, because a freeze discards it.
-func (r *currentRules) appendRetentionCommand(commands []*statepb.Command) []*statepb.Command {
-	t, now := r.table, r.table.getContext().Now
-	if now < r.nextRetentionCheck {
-		t.scheduleScan(r.nextRetentionCheck)
+func (r *currentRules) appendRetentionCommand(commands []*statepb.Command, budget int) []*statepb.Command {
+	r.scanHolds(budget)
+	t, now, ends := r.table, r.table.getContext().Now, r.retentions.ends
+	if ends == nil {
 		return commands
 	}
 	list := &statepb.GrantList{Namespace: t.Namespace.Name, TableId: t.Namespace.TableId}
-	r.nextRetentionCheck = clock.Never
-	for _, terms := range t.Holds.Iterate(0, t.Holds.GetCapacity()) {
-		t.shared.clock.keepRunning(max(terms.EndAge, terms.ValidityEndAge) - t.Age)
-		if t.Locks.Get(terms.Lock).State != lockstore.StateRetained {
+	for ; ends.Len() > 0; budget-- {
+		end, _ := ends.Min()
+		if now < end.time || budget == 0 || len(list.Grants) == maxEndedRetentions {
+			t.scheduleScan(end.time)
+			break
+		}
+		ends.PopMin()
+		if record := t.Locks.GetOrZero(end.index); record.State != lockstore.StateRetained || record.Token != end.token {
 			continue
 		}
-		endTime := r.getRetentionEnd(terms.Lock)
-		if now >= endTime {
-			if endTime = now.Add(scanInterval); len(list.Grants) < maxEndedRetentions {
-				list.Grants = append(
-					list.Grants,
-					&statepb.Grant{
-						Name:  string(t.GetLockName(terms.Lock)),
-						Token: int64(t.Locks.Get(terms.Lock).Token),
-					},
-				)
-			}
+		if end.time = r.getRetentionEnd(end.index); now >= end.time {
+			end.time = now.Add(scanInterval)
+			list.Grants = append(list.Grants, &statepb.Grant{Name: string(t.GetLockName(end.index)), Token: int64(end.token)})
 		}
-		r.nextRetentionCheck = min(r.nextRetentionCheck, endTime)
+		ends.Set(end)
 	}
-	if t.scheduleScan(r.nextRetentionCheck); len(list.Grants) == 0 {
+	if len(list.Grants) == 0 {
 		return commands
 	}
 	return append(commands, &statepb.Command{Kind: &statepb.Command_EndRetention{EndRetention: list}})
@@ -121,5 +174,6 @@ func (r *currentRules) setValidityEnds(list *statepb.GrantList) {
 		endAge := time.Duration(grant.ValidityEndAgeMs) * time.Millisecond
 		r.records.SetValidityEnd(grant.Name, protocol.Token(grant.Token), endAge)
 		r.table.shared.clock.keepRunning(endAge - r.table.Age)
+		r.scheduleRetentionEnd(r.records.FindGrantByToken(grant.Name, protocol.Token(grant.Token)))
 	}
 }

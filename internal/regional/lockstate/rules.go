@@ -43,8 +43,8 @@ type tableRules interface {
 	isHidden(index lockstore.LockSlot) bool
 	// IsEligible reports whether a waiter would get its turn.
 	isEligible(index lockstore.WaiterSlot) bool
-	// findCandidate returns the first waiter that a release to label would accept, or nil.
-	findCandidate(index lockstore.LockSlot, label string) *lockstore.Waiter
+	// findCandidate returns the first waiter that a release to label would accept, or nil, and the number of those that it has passed.
+	findCandidate(index lockstore.LockSlot, label string) (record *lockstore.Waiter, skippedCount int)
 	// getVisibleWaiters returns the waiters that a listing shows.
 	getVisibleWaiters() scannable[lockstore.Waiter]
 }
@@ -53,6 +53,8 @@ type tableRules interface {
 type timeouts struct {
 	expiredLeaders, expired, unresponsive, stale []lockstore.SessionSlot
 	silent                                       []*statepb.Acquisition
+	// Each budget is the number of waiters that the scan may still visit for one purpose.
+	probeBudget, requestedBudget, suspensionBudget int
 }
 
 // selectRules must follow the loading of the table's records, and each change of the state's version.

@@ -15,6 +15,10 @@ const (
 	probeLeadTime = 500 * time.Millisecond
 	// staleTimeout is how long a request shows that its client is alive.
 	staleTimeout = 250 * time.Millisecond
+	// tickBudget is the number of records that the scans of one tick visit for each purpose, in all tables together.
+	tickBudget = 1 << 14
+	// maxProbeOverrun is the number of further visits, for the starts of the queues only.
+	maxProbeOverrun = 2 * tickBudget
 )
 
 // appendTimeoutCommands appends the commands for the sessions, waiters and retained grants whose time has
@@ -22,7 +26,7 @@ const (
 //
 // A renewal does not update checkTimes, which is only a lower bound on each
 // session's next timeout. The scan reads 8 bytes for most sessions.
-func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context) []*statepb.Command {
+func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Context, budget int) []*statepb.Command {
 	if t.IsFrozen() {
 		t.publishDueVacancies(context)
 		return commands
@@ -31,7 +35,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	t.publishDueVacancies(context)
 	t.refreshAge()
 	earliestCheckTime := clock.Never
-	var due timeouts
+	due := timeouts{probeBudget: budget, requestedBudget: budget, suspensionBudget: budget}
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now {
 			earliestCheckTime = min(earliestCheckTime, checkTime)
@@ -39,7 +43,9 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 			t.checkSession(lockstore.SessionSlot(i), context, &due)
 		}
 	}
-	t.scheduleScan(earliestCheckTime)
+	if t.scheduleScan(earliestCheckTime); t.current != nil {
+		t.current.visitDueSessions(budget, &due)
+	}
 	if len(due.stale) > 0 {
 		commands = append(
 			commands,
@@ -68,7 +74,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 		)
 	}
 	if t.current != nil {
-		commands = t.current.appendRetentionCommand(t.current.appendValidityCommand(commands))
+		commands = t.current.appendRetentionCommand(t.current.appendValidityCommand(commands), budget)
 	}
 	return t.appendTrimCommand(commands, context.Now)
 }
@@ -81,7 +87,7 @@ func (t *Table) checkSession(index lockstore.SessionSlot, context *Context, due 
 	case context.Now < t.getExpiryTime(index, context.Drift) && record.LockCount+record.WaiterCount == 0:
 		t.scheduleIdleCheck(index, context)
 	case context.Now < t.getExpiryTime(index, context.Drift):
-		t.checkUnexpiredSession(index, context)
+		t.checkUnexpiredSession(index, context, due)
 		t.rules.checkWaiters(index, due)
 	case t.LeadsElection(index):
 		known.isExpiring, due.expiredLeaders = true, append(due.expiredLeaders, index)
@@ -92,30 +98,33 @@ func (t *Table) checkSession(index lockstore.SessionSlot, context *Context, due 
 
 // checkUnexpiredSession probes the waiters for the locks of a session that is about to expire, and schedules the next
 // check.
-func (t *Table) checkUnexpiredSession(index lockstore.SessionSlot, context *Context) {
+func (t *Table) checkUnexpiredSession(index lockstore.SessionSlot, context *Context, due *timeouts) {
 	nextCheckTime := t.getExpiryTime(index, context.Drift)
 	if probeTime := nextCheckTime.Add(-probeLeadTime); context.Now < probeTime {
 		nextCheckTime = probeTime
 	} else if known := t.liveness.get(index); !known.hasProbedWaiters {
 		known.hasProbedWaiters = true
-		t.probeWaiters(index, context.Now)
+		t.probeWaiters(index, context.Now, due)
 	}
 	t.scheduleRoundedCheck(index, nextCheckTime, context.Now)
 }
 
 // probeWaiters precedes the expiry of holder. A native client that answers is granted its lock directly then.
-func (t *Table) probeWaiters(holder lockstore.SessionSlot, now clock.Instant) {
+func (t *Table) probeWaiters(holder lockstore.SessionSlot, now clock.Instant, due *timeouts) {
 	for lockIndex := range t.IterateHeldLocks(t.Sessions.Get(holder).UrgentLocks) {
 		// Thousands of readers may expire together, so each visits only the start of the queue.
 		depth, isExclusive := 0, t.Locks.Get(lockIndex).Mode == protocol.ModeExclusive
 		for index := range t.IterateLockQueue(t.GetHead(lockIndex)) {
-			if depth++; depth > protocol.ProbeDepth && !isExclusive {
+			if depth, due.probeBudget = depth+1, due.probeBudget-1; depth > protocol.ProbeDepth && (!isExclusive || due.probeBudget < 0) {
 				break
 			}
 			owner := t.Waiters.Get(index).Session
 			known := t.liveness.get(owner)
 			known.earliestStaleTime = now.Add(probeLeadTime + staleTimeout)
 			t.rules.probeWaiter(index, t.Sessions.Get(owner).IsStale || now.Sub(known.heardAt) >= staleTimeout)
+		}
+		if due.probeBudget--; due.probeBudget < -maxProbeOverrun {
+			return // The other waiters get offers, which take one round trip longer.
 		}
 	}
 }

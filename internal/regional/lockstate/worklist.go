@@ -89,12 +89,16 @@ func (t *Table) setScanTime(scanTime clock.Instant) {
 	}
 }
 
+// minTableBudget is a table's part of tickBudget while the scans of many others are due.
+const minTableBudget = tickBudget / 16
+
 // ListTimeoutCommands returns the commands of Table.appendTimeoutCommands for all tables.
 func (s *State) ListTimeoutCommands(context *Context) (commands []*statepb.Command) {
 	s.context = context
 	s.tickElectionSets(context)
-	for _, table := range s.getWorklist().scans.appendDueTables(nil, 0, context.Now) {
-		commands = table.appendTimeoutCommands(commands, context)
+	dueTables := s.getWorklist().scans.appendDueTables(nil, 0, context.Now)
+	for _, table := range dueTables {
+		commands = table.appendTimeoutCommands(commands, context, max(tickBudget/len(dueTables), minTableBudget))
 	}
 	return s.appendSetCommands(commands, context.Now)
 }

@@ -12,5 +12,5 @@ func (t *Store) ReleaseEmptyPages() {
 	}
 	t.Sessions, t.Locks, t.Waiters, t.Holds, t.Cells = slab[Session]{}, slab[Lock]{}, slab[Waiter]{}, slab[Hold]{}, slab[cell]{}
 	t.SessionIndex, t.LockIndex, t.waiterIndex = hashIndex[Session]{}, hashIndex[Lock]{}, hashIndex[Waiter]{}
-	t.LikelySession, t.LikelyLock = 0, 0
+	t.LikelySession, t.LikelyLock, t.siblings = 0, 0, nil
 }

@@ -54,6 +54,8 @@ type Session struct {
 	UrgentLocks, OtherLocks LockSlot
 	Waiters                 WaiterSlot
 	LockCount, WaiterCount  uint32
+	// SingleUseWaiterCount is included in WaiterCount.
+	SingleUseWaiterCount int32
 	// An ended session holds nothing, though its records may not be reclaimed yet.
 	// IsDisconnected and IsStale last until the session's next command.
 	HasEnded, IsRevoked, IsDisconnected, IsStale bool

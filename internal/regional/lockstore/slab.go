@@ -36,6 +36,9 @@ type Pages[T comparable] []*[RecordsPerPage]T
 func (p Pages[T]) Get(index Slot[T]) *T {
 	// Indexing the page would check it for nil by loading its first cache line.
 	page := p[index/RecordsPerPage]
+	if CountsVisits { // A call would count against the inlining budget of every caller.
+		VisitCount.Add(1)
+	}
 	return (*T)(unsafe.Add(unsafe.Pointer(page), uintptr(index%RecordsPerPage)*unsafe.Sizeof(page[0])))
 }
 

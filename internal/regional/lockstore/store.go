@@ -33,6 +33,9 @@ type Store struct {
 	waiterIndex  hashIndex[Waiter]
 	grantIndex   grantIndex
 	sharingIndex
+	// siblings is indexed by waiter slot.
+	siblings     []siblingLinks
+	queueIndexes map[LockSlot]*queueIndex
 	// RequestName is the lock name of the request in progress.
 	RequestName HashedName
 	// LikelySession and LikelyLock are guesses for that request, or 0. A lookup tries them before the index.
@@ -46,10 +49,10 @@ type Store struct {
 	SizesByIdentity IdentitySizes
 	Capacity        *GroupCapacity
 
-	holderList                   listEditor[Lock]
-	QueueList, sessionWaiterList listEditor[Waiter]
-	lockVersion                  uint32
-	nameBuffer, idRangeBuffer    []byte
+	holderList                             listEditor[Lock]
+	QueueList, sessionWaiterList           listEditor[Waiter]
+	lockVersion                            uint32
+	nameBuffer, idRangeBuffer, labelBuffer []byte
 	// OnLockChange is called when the holder or the value of a lock changes.
 	OnLockChange func(LockSlot)
 	OnSessionEnd func(SessionSlot)

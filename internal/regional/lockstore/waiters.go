@@ -6,26 +6,9 @@ import (
 	"strings"
 )
 
-// NameSeparator joins the names of an acquisition. No valid name contains it.
-const NameSeparator = "\x00"
-
 // IterateQueue yields one list of a lock's waiters.
 func IterateQueue(waiters Pages[Waiter], first WaiterSlot) iter.Seq[WaiterSlot] {
 	return IterateList(first, func(index WaiterSlot) WaiterSlot { return waiters.Get(index).QueueLinks.Next })
-}
-
-// AppendAcquisition appends every waiter of the acquisition that index is part of.
-func (t *Store) AppendAcquisition(waiters []WaiterSlot, index WaiterSlot) []WaiterSlot {
-	record := t.Waiters.Get(index)
-	if record.AllNames == 0 {
-		return append(waiters, index)
-	}
-	for name := range strings.SplitSeq(string(AppendBytes(nil, t.Cells.Pages, record.AllNames)), NameSeparator) {
-		if sibling := t.FindWaiter(WaiterKey{record.Session, t.FindLock(name), record.AcquireID}); sibling != 0 {
-			waiters = append(waiters, sibling)
-		}
-	}
-	return waiters
 }
 
 // GatewayIndex stands for the name of a gateway. 0 is unknown.
@@ -56,14 +39,6 @@ func (t *Store) FindWaiter(key WaiterKey) WaiterSlot {
 	)
 }
 
-// getWaiterList returns the list of a lock that has its waiters in waiterState.
-func (l *Lock) getWaiterList(waiterState State) *WaiterSlot {
-	if waiterState == StateSuspended {
-		return &l.Suspended
-	}
-	return &l.Waiters
-}
-
 // CreateWaiter appends a copy of template, with value and AllNames, to the list for its state.
 func (t *Store) CreateWaiter(template Waiter, value []byte, allNames string) WaiterSlot {
 	index, record := t.Waiters.Allocate()
@@ -71,11 +46,16 @@ func (t *Store) CreateWaiter(template Waiter, value []byte, allNames string) Wai
 	record.value, record.AllNames = StoreBytes(&t.Cells, value), StoreBytes(&t.Cells, allNames)
 	t.waiterIndex.insert(hashWaiterKey(record.WaiterKey), index)
 	awaited, owner := t.EditLock(record.Lock), t.Sessions.Edit(record.Session)
-	t.QueueList.PushBack(awaited.getWaiterList(record.State), index)
+	if record.State == StateSuspended {
+		t.QueueList.PushBack(&awaited.Suspended, index)
+	} else {
+		t.InsertIntoQueue(index, 0)
+	}
 	t.sessionWaiterList.PushBack(&owner.Waiters, index)
 	t.countWaiter(index, 1)
 	awaited.WaiterCount++
 	owner.WaiterCount++
+	t.countSingleUseWaiter(record, 1)
 	t.addSize(record.Session, t.getWaiterSize(record))
 	t.ReportWaiterChange(record.Lock, record.Session)
 	return index
@@ -93,7 +73,15 @@ func (t *Store) EditWaiter(index WaiterSlot) *Waiter {
 func (t *Store) SetSender(index WaiterSlot, last Sender) {
 	record := t.EditWaiter(index)
 	t.addSize(record.Session, t.getSenderSize(last)-t.getSenderSize(record.Sender))
+	t.countSingleUseWaiter(record, -1)
 	record.Sender = last
+	t.countSingleUseWaiter(record, 1)
+}
+
+func (t *Store) countSingleUseWaiter(record *Waiter, delta int32) {
+	if record.IsSingleUse {
+		t.Sessions.Edit(record.Session).SingleUseWaiterCount += delta
+	}
 }
 
 // DeleteWaiter leaves the lock's record, even if that has become empty.
@@ -103,10 +91,20 @@ func (t *Store) DeleteWaiter(index WaiterSlot) {
 	t.countWaiter(index, -1)
 	t.waiterIndex.remove(hashWaiterKey(record.WaiterKey), index)
 	awaited, owner := t.EditLock(record.Lock), t.Sessions.Edit(record.Session)
-	t.QueueList.Remove(awaited.getWaiterList(record.State), index)
+	if record.State == StateSuspended {
+		t.QueueList.Remove(&awaited.Suspended, index)
+	} else {
+		t.RemoveFromQueue(index)
+	}
+	if record.AllNames != 0 {
+		t.unlinkSiblings(index)
+	}
 	t.sessionWaiterList.Remove(&owner.Waiters, index)
-	awaited.WaiterCount--
+	if awaited.WaiterCount--; awaited.WaiterCount == minIndexedWaiterCount-1 {
+		delete(t.queueIndexes, record.Lock)
+	}
 	owner.WaiterCount--
+	t.countSingleUseWaiter(&record, -1)
 	t.addSize(record.Session, -t.getWaiterSize(&record))
 	freeBytes(&t.Cells, record.value)
 	freeBytes(&t.Cells, record.AllNames)

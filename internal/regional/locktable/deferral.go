@@ -54,7 +54,6 @@ func (t *Table) resumeDeferredWaiters(minHoldMilliseconds uint32) bool {
 			}
 		}
 	}
-	// The latest is inserted first, so that no search for a position passes the others.
 	slices.SortFunc(due, func(a, b Acquisition) int {
 		return cmp.Compare(t.Waiters.Get(b[0]).Revision, t.Waiters.Get(a[0]).Revision)
 	})

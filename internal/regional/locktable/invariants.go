@@ -19,8 +19,12 @@ func (t *Table) CheckInvariants() error {
 		}
 	}
 	for index, record := range t.Sessions.Iterate(0, t.Sessions.GetCapacity()) {
+		if t.hasUnlistedFrontWaiter(index) {
+			return fmt.Errorf("session %016x has a waiter at the front of a queue that is not in its list", record.ID)
+		}
 		lockCount, waiterCount := len(t.ListHeldLocks(index)), len(slices.Collect(t.IterateSessionWaiters(index)))
-		if lockCount != int(record.LockCount) || waiterCount != int(record.WaiterCount) ||
+		singleUseCount := len(t.ListSessionWaiters(index, func(waiter lockstore.WaiterSlot) bool { return t.Waiters.Get(waiter).IsSingleUse }))
+		if lockCount != int(record.LockCount) || waiterCount != int(record.WaiterCount) || singleUseCount != int(record.SingleUseWaiterCount) ||
 			record.LegacySession != (lockstore.LegacySession{}) {
 			return fmt.Errorf(
 				"session %016x has %d locks and %d waiters, but the record %+v",
@@ -109,6 +113,9 @@ func (t *Table) checkWaiters(lockIndex lockstore.LockSlot) error {
 			len(suspended),
 			record.WaiterCount,
 		)
+	}
+	if !t.IsQueueIndexConsistent(lockIndex) {
+		return errors.New("the queue differs from its index")
 	}
 	var previousRevision protocol.Token // 0 while all were promoted.
 	for position, index := range slices.Concat(queue, suspended) {

@@ -48,7 +48,7 @@ func (t *Table) takeMissedTurn(index lockstore.WaiterSlot, command *AcquireComma
 	if takesRemoteTurn {
 		awaited.RemoteTurnCount--
 	}
+	t.RemoveFromQueue(index)
 	owner.PromotedAcquireID, t.EditWaiter(index).IsPromoted = max(owner.PromotedAcquireID, key.AcquireID), true
-	t.QueueList.Remove(&awaited.Waiters, index)
 	t.insertInOrder(index)
 }

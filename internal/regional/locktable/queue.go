@@ -3,7 +3,6 @@ package locktable
 import (
 	"slices"
 
-	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
@@ -27,21 +26,26 @@ func (t *Table) advanceQueues() {
 			t.advanceWaiter(t.FindNextWaiter(index))
 		}
 	}
-	t.changedLocks = t.changedLocks[:0]
+	t.changedLocks, t.blockedRevision = t.changedLocks[:0], 0
 }
 
 // advanceWaiter takes the next step for a waiter that is unresponsive, or is the next of a lock that has room.
 func (t *Table) advanceWaiter(index lockstore.WaiterSlot) {
-	a, record := t.GetAcquisition(index), t.Waiters.Get(index)
+	record := t.Waiters.Get(index)
+	if t.recordFrontWaiter(record.Session, index); record.Revision == t.blockedRevision {
+		t.reportIfBlocking(index)
+		return
+	}
+	a := t.GetAcquisition(index)
+	t.blockedRevision = 0
 	switch owner := t.Sessions.Get(record.Session); {
 	case owner.HasEnded || owner.IsRevoked:
 		t.remove(a)
 	case !t.IsResponsive(index):
 		t.suspend(a)
 	case !t.hasTurn(a): // Guard FIRST_IN_ALL.
-		if t.IsBlocking(index) {
-			t.reportBlocking(index)
-		}
+		t.blockedRevision = record.Revision
+		t.reportIfBlocking(index)
 	case record.Revision == t.claimantRevision:
 		t.grant(a)
 	case t.NeedsOffer(index):
@@ -85,6 +89,12 @@ func (t *Table) IsBlocking(index lockstore.WaiterSlot) bool {
 		t.getOccupancy(record.Lock).isOpen()
 }
 
+func (t *Table) reportIfBlocking(index lockstore.WaiterSlot) {
+	if t.IsBlocking(index) {
+		t.reportBlocking(index)
+	}
+}
+
 func (t *Table) reportBlocking(index lockstore.WaiterSlot) {
 	t.events = append(t.events, Event{Kind: EventBlocking, Key: t.Waiters.Get(t.GetFirstWaiter(index)).WaiterKey})
 }
@@ -97,17 +107,14 @@ func (t *Table) FindOffer(index lockstore.LockSlot) lockstore.WaiterSlot {
 	return 0
 }
 
-// insertInOrder puts a waiter that is in no list into its queue. Such a waiter
-// is promoted or has had its turn, so the search from the front is short.
+// insertInOrder puts a waiter that is in no list into its queue.
 func (t *Table) insertInOrder(index lockstore.WaiterSlot) {
 	record := t.Waiters.Get(index)
-	var successor lockstore.WaiterSlot
-	for other := range t.IterateLockQueue(record.Lock) {
-		if t.precedesWaiter(record, other) {
-			successor = other
-			break
-		}
+	revision := record.Revision
+	if record.IsPromoted {
+		revision = 0
 	}
+	successor := t.FindLaterWaiter(record.Lock, revision)
 	if successor != 0 && t.Waiters.Get(successor).State == lockstore.StateOffered {
 		t.withdrawOffers(successor)
 	}
@@ -123,25 +130,21 @@ func (t *Table) precedesWaiter(record *lockstore.Waiter, other lockstore.WaiterS
 // insertBefore puts a waiter that is in no list ahead of successor, or at the end of its queue if that is 0.
 func (t *Table) insertBefore(index, successor lockstore.WaiterSlot) {
 	lockIndex := t.Waiters.Get(index).Lock
-	if queue := &t.EditLock(lockIndex).Waiters; successor == 0 {
-		t.QueueList.PushBack(queue, index)
-	} else {
-		t.QueueList.InsertBefore(queue, index, successor)
-	}
+	t.InsertIntoQueue(index, successor)
 	t.MarkUrgent(lockIndex)
 	t.changedLocks = append(t.changedLocks, lockIndex)
 }
 
 // FindSuccessor returns the first waiter that a release to label would accept, or 0.
-func (t *Table) FindSuccessor(lockIndex lockstore.LockSlot, label string) lockstore.WaiterSlot {
-	for index := range t.IterateLockQueue(lockIndex) {
-		record := t.Waiters.Get(index)
-		if record.AllNames == 0 && record.Mode == protocol.ModeExclusive && t.IsResponsive(index) &&
-			lockstore.EqualsBytes(t.Cells.Pages, t.Sessions.Get(record.Session).Label, label) {
-			return index
+// skippedCount unresponsive waiters with that label precede it.
+func (t *Table) FindSuccessor(lockIndex lockstore.LockSlot, label string) (successor lockstore.WaiterSlot, skippedCount int) {
+	for index := range t.IterateLabeledWaiters(lockIndex, label) {
+		if t.IsResponsive(index) {
+			return index, skippedCount
 		}
+		skippedCount++
 	}
-	return 0
+	return 0, skippedCount
 }
 
 // SuspendCommand names an acquisition that has not answered.

@@ -52,6 +52,7 @@ func (t *Table) Reclaim(isUrgent bool, budget int) int {
 		}
 		record := t.Sessions.Get(index)
 		t.AppendTombstone(lockstore.GetTombstoneKey(record.ID, record.Nonce), record.Identity)
+		delete(t.frontWaiters, index)
 		t.DeleteSession(index)
 	}
 	return budget

@@ -44,7 +44,6 @@ func (t *Table) promoteNamedSuccessor(lockIndex lockstore.LockSlot, command *Rel
 	if failure := t.requireExclusive(lockIndex, "a release to a successor"); failure != nil {
 		return failure
 	}
-	record := t.EditLock(lockIndex)
 	if command.Sequence != 0 && command.Sequence <= t.GetHold(lockIndex).RejectedReleaseSequence {
 		return lockstore.NewRejection(
 			meridianv1.Status_STATUS_FAILED_PRECONDITION,
@@ -53,7 +52,10 @@ func (t *Table) promoteNamedSuccessor(lockIndex lockstore.LockSlot, command *Rel
 			command.Names[0],
 		)
 	}
-	index := t.FindSuccessor(lockIndex, command.Successor)
+	index, skippedCount := t.FindSuccessor(lockIndex, command.Successor)
+	if skippedCount > maxSkippedSuccessors && *t.version >= skippedSuccessorVersion {
+		t.withdrawSkippedSuccessors(lockIndex, command.Successor, skippedCount)
+	}
 	if index == 0 {
 		if command.Sequence != 0 {
 			t.EditHold(lockIndex).RejectedReleaseSequence = command.Sequence
@@ -65,9 +67,27 @@ func (t *Table) promoteNamedSuccessor(lockIndex lockstore.LockSlot, command *Rel
 			command.Names[0],
 		)
 	}
+	t.RemoveFromQueue(index)
 	t.EditWaiter(index).IsPromoted = true
-	t.QueueList.MoveToFront(&record.Waiters, index)
+	t.InsertIntoQueue(index, t.Locks.Get(lockIndex).Waiters)
 	return nil
+}
+
+// maxSkippedSuccessors is part of the rules for applying an entry.
+const maxSkippedSuccessors = 64
+
+// withdrawSkippedSuccessors gives the first count waiters with label, which are unresponsive, their turn.
+// They leave the queue, so that no later search visits them.
+func (t *Table) withdrawSkippedSuccessors(lockIndex lockstore.LockSlot, label string, count int) {
+	skipped := make([]lockstore.WaiterSlot, 0, count)
+	for index := range t.IterateLabeledWaiters(lockIndex, label) {
+		if skipped = append(skipped, index); len(skipped) == count {
+			break
+		}
+	}
+	for _, index := range skipped {
+		t.advanceWaiter(index)
+	}
 }
 
 // CancelCommand ends an acquisition, whether that waits or was granted.

@@ -1,6 +1,9 @@
 package locktable
 
 import (
+	"cmp"
+	"slices"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
@@ -118,34 +121,20 @@ func (t *Table) mayPredateTable(attach *meridianv1.Attach, current *meridianv1.D
 }
 
 // listAcquisitions returns the waiting acquisitions of a session, oldest first.
-func (t *Table) listAcquisitions(sessionIndex lockstore.SessionSlot) (acquisitions []Acquisition) {
-	var lastRevision protocol.Token
-	for _, index := range t.ListSessionWaiters(sessionIndex, func(lockstore.WaiterSlot) bool { return true }) {
-		if revision := t.Waiters.Get(index).Revision; revision != lastRevision {
-			acquisitions, lastRevision = append(acquisitions, t.GetAcquisition(index)), revision
-		}
-	}
-	return acquisitions
+func (t *Table) listAcquisitions(sessionIndex lockstore.SessionSlot) []Acquisition {
+	return t.collectAcquisitions(slices.Collect(t.IterateSessionWaiters(sessionIndex)))
 }
 
-// Disconnect follows the loss of the session's connection. Its waiters are suspended only at their turn, so most keep
-// their places in their queues. It counts as a notification, so that a live client sends them again, which clears the
-// mark.
-func (t *Table) Disconnect(sessionIndex lockstore.SessionSlot) {
-	t.Sessions.Edit(sessionIndex).IsDisconnected = true
-	t.countNotification(sessionIndex)
-	for _, a := range t.listAcquisitions(sessionIndex) {
-		switch first := t.Waiters.Get(a[0]); {
-		case first.IsSingleUse:
-		case first.State == lockstore.StateOffered:
-			t.suspend(a)
-		default:
-			for _, index := range a {
-				t.changedLocks = append(t.changedLocks, t.Waiters.Get(index).Lock)
-			}
-		}
+// collectAcquisitions returns the acquisitions of waiters, oldest first. It overwrites waiters.
+func (t *Table) collectAcquisitions(waiters []lockstore.WaiterSlot) (acquisitions []Acquisition) {
+	compareRevisions := func(a, b lockstore.WaiterSlot) int {
+		return cmp.Compare(t.Waiters.Get(a).Revision, t.Waiters.Get(b).Revision)
 	}
-	t.advanceQueues()
+	slices.SortFunc(waiters, compareRevisions)
+	for _, index := range slices.CompactFunc(waiters, func(a, b lockstore.WaiterSlot) bool { return compareRevisions(a, b) == 0 }) {
+		acquisitions = append(acquisitions, t.GetAcquisition(index))
+	}
+	return acquisitions
 }
 
 // SuspendSession suspends every waiter of a session that has been silent for long.

@@ -44,11 +44,6 @@ func (t *Table) GetAcquisition(index lockstore.WaiterSlot) Acquisition {
 	return t.AppendAcquisition(make([]lockstore.WaiterSlot, 0, 1), index)
 }
 
-// GetFirstWaiter returns the waiter that stands for the whole acquisition of the waiter index.
-func (t *Table) GetFirstWaiter(index lockstore.WaiterSlot) lockstore.WaiterSlot {
-	return t.GetAcquisition(index)[0]
-}
-
 // setState changes only the state. The caller keeps the waiters in the list for it.
 func (t *Table) setState(a Acquisition, next lockstore.State) {
 	for _, index := range a {
@@ -92,9 +87,8 @@ func (t *Table) suspend(a Acquisition) {
 	t.setState(a, lockstore.StateSuspended)
 	for _, index := range a {
 		record := t.EditWaiter(index)
-		awaited := t.EditLock(record.Lock)
-		t.QueueList.Remove(&awaited.Waiters, index)
-		t.QueueList.PushBack(&awaited.Suspended, index)
+		t.RemoveFromQueue(index)
+		t.QueueList.PushBack(&t.EditLock(record.Lock).Suspended, index)
 		record.IsPromoted, t.changedLocks = false, append(t.changedLocks, record.Lock)
 	}
 	t.notifyClient(EventSuspended, t.Waiters.Get(a[0]), Grant{}) // Guard SUSPEND_NOTIFIES.

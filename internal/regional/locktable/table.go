@@ -22,6 +22,10 @@ type Table struct {
 	changedLocks []lockstore.LockSlot
 	// claimantRevision identifies the waiting acquisition whose own ACQUIRE is in progress, or is 0.
 	claimantRevision protocol.Token
+	// blockedRevision is 0, or identifies an acquisition that advanceQueues has found to lack its turn, with no change since.
+	blockedRevision protocol.Token
+	// frontWaiters has lists for some of the sessions that have lost a connection (disconnection.go).
+	frontWaiters map[lockstore.SessionSlot][]lockstore.WaiterSlot
 	// lockSlots is reused across commands.
 	lockSlots []lockstore.LockSlot
 }
@@ -29,7 +33,7 @@ type Table struct {
 // New requires a store that is empty, or has the records of the current format.
 func New(records *lockstore.Store, version *uint32) *Table {
 	records.HasHeader = true
-	return &Table{Store: records, version: version}
+	return &Table{Store: records, version: version, frontWaiters: map[lockstore.SessionSlot][]lockstore.WaiterSlot{}}
 }
 
 // eventKind is what an event reports.

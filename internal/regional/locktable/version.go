@@ -10,4 +10,8 @@ const (
 	contendedTurnVersion = 7
 	// sharedTombstoneKeyVersion rejects an attach for as long as any tombstone has its key.
 	sharedTombstoneKeyVersion = 7
+	// frontDisconnectionVersion lets a DISCONNECT advance only the queues at whose front the session has an acquisition.
+	frontDisconnectionVersion = 7
+	// skippedSuccessorVersion suspends the unresponsive waiters that a release to a successor passes, if they are many.
+	skippedSuccessorVersion = 7
 )

@@ -1,0 +1,6 @@
+//go:build !countvisits
+
+package lockstore
+
+// CountsVisits is set by the build tag countvisits.
+const CountsVisits = false
