@@ -64,7 +64,7 @@ were initialized grant nothing until every group has reported to them and all ea
 To join a running cluster, start this node without init. To replace a cluster, omit --first-cluster on every node`, err)
 				}
 			}
-			return server.Initialize(cfg, flags.node, previous)
+			return server.Initialize(cfg, flags.node, previous, command.Flags().Changed("token-floor"))
 		},
 	}
 	flags.register(command)

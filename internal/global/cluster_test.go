@@ -196,7 +196,7 @@ func newCluster(t *testing.T) *testCluster {
 			continue
 		}
 		fs := vfs.NewMemory()
-		require.NoError(t, Initialize(fs, cfg, &entry, nil))
+		require.NoError(t, Initialize(fs, cfg, &entry, nil, false))
 		node.startVoter(fs)
 	}
 	return c

@@ -14,7 +14,7 @@ import (
 
 func (n *testNode) initializeVoter(cfg *config.Config) {
 	fs := vfs.NewMemory()
-	require.NoError(n.cluster.t, Initialize(fs, cfg, n.Node(), nil))
+	require.NoError(n.cluster.t, Initialize(fs, cfg, n.Node(), nil, false))
 	n.startVoter(fs)
 	n.mayFail = true
 }

@@ -24,17 +24,26 @@ const groupName = "global"
 
 // Initialize formats the voter's part of the data directory of node. Every voter must
 // be given the same topology and previous, which delegation.NewState describes.
-func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node, previous *meridianv1.Directory) error {
+// hasTokenFloor is set if the operator has stated that previous.TokenLimit may be ahead of the wall clock.
+func Initialize(fs vfs.FS, cfg *config.Config, node *config.Node, previous *meridianv1.Directory, hasTokenFloor bool) error {
 	state, err := delegation.NewState(cfg, previous)
 	if err != nil {
 		return err
+	}
+	if hasTokenFloor {
+		state.StartClockAtTokenFloor()
 	}
 	snapshot, err := delegation.EncodeState(state)
 	if err != nil {
 		return err
 	}
 	identity := storage.Identity{Cluster: cfg.Cluster, Generation: cfg.Generation, Group: groupName, Node: node.Name}
-	return replication.Initialize(fs, filepath.Join(node.DataDirectory, groupName), identity, cfg.ListVoters(), snapshot)
+	storeDirectory := filepath.Join(node.DataDirectory, groupName)
+	if err := replication.Initialize(fs, storeDirectory, identity, cfg.ListVoters(), snapshot); err != nil {
+		return err
+	}
+	_ = fs.CreateStartMarker(storeDirectory, nameStartMarker(cfg, node)) // A start without it is safe, and its leader logs the cost.
+	return nil
 }
 
 // Environment adds the wall clock, which only a voter may read.
@@ -59,6 +68,8 @@ type Voter struct {
 	// highestMedian is the highest wall clock that this process has computed as a leader, or applied from the log.
 	highestMedian int64
 
+	// isFirstStart is set if no other process has used the store since init (first_start.go).
+	isFirstStart bool
 	// hasFailed keeps the rest of the current Flush from building on a skipped entry.
 	hasFailed bool
 	// replayCost is the number of namespaces, summed over the entries since the last snapshot.
@@ -104,6 +115,7 @@ func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter
 	if err != nil {
 		return nil, fmt.Errorf("open the global log: %w", err)
 	}
+	v.isFirstStart = fs.ConsumeStartMarker(filepath.Join(node.DataDirectory, groupName), nameStartMarker(environment.Config(), node))
 	v.acceptor = acceptor.New(environment, v.member, v.promises.Promises)
 	return v, nil
 }

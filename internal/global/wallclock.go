@@ -64,7 +64,7 @@ func (l *leader) queryWallClocks(now clock.Instant) {
 
 func (v *Voter) answerWallClockQuery(from string, query *peerpb.WallClockQuery) {
 	reply := v.sampleWallClock()
-	reply.Challenge = query.Challenge
+	reply.Challenge, reply.IsFirstStart = query.Challenge, v.isFirstStart
 	v.environment.Send(&peerpb.Envelope{To: from, ToRole: meridianv1.Role_ROLE_VOTER, Body: &peerpb.Envelope_WallClockReply{WallClockReply: reply}})
 }
 

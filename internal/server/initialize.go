@@ -13,7 +13,7 @@ import (
 // Initialize formats the data directory of a founding member. delegation.NewState
 // describes previous. A node that is only a gateway has no
 // state, so nothing is done for it. If it rejects one store, it formats none.
-func Initialize(cfg *config.Config, name string, previous *meridianv1.Directory) error {
+func Initialize(cfg *config.Config, name string, previous *meridianv1.Directory, hasTokenFloor bool) error {
 	node, err := findNode(cfg, name)
 	if err != nil {
 		return err
@@ -22,7 +22,7 @@ func Initialize(cfg *config.Config, name string, previous *meridianv1.Directory)
 		return err
 	}
 	if node.Voter {
-		if err := global.Initialize(vfs.OS, cfg, node, previous); err != nil {
+		if err := global.Initialize(vfs.OS, cfg, node, previous, hasTokenFloor); err != nil {
 			return err
 		}
 	}

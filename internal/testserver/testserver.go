@@ -57,7 +57,7 @@ func Run(ctx context.Context, options Options, reportReady func(Description) err
 	if err != nil {
 		return err
 	}
-	if err := server.Initialize(cfg, Name, nil); err != nil {
+	if err := server.Initialize(cfg, Name, nil, false); err != nil {
 		return err
 	}
 	node, err := server.Start(cfg, Name, options.Logger)

@@ -32,7 +32,7 @@ Every other node has the same disk and receives the same messages in both runs, 
 
 **Cost.** A safeguard against a false `attest stopped` is gone during a global recovery, which accepts the same attestation for the recorded voters. An independent model-run test let a replaced replica
 return from an old image and yield. It then cut off the serving replica, rebooted the voter, and attested that replica as stopped. The old one [granted a held lock](false-attestation-in-a-recovery.md) 30 s later; before this fix it granted nothing.
-No local rule separates that case from the one above. The fix stays, because the [guarantees](../../docs/guarantees.md#assumptions) assume true attestations.
+No local rule separates that case from the one above. That part of the fix was later [removed](false-attestation-in-a-recovery.md), and the tables must now be deleted.
 
-**Tests.** `TestReplacementServesAfterALateStopOfTheRestoredReplica`, the scenario `late-stop-of-restored-replica`, which forces the yield, and `TestYieldedMemberResumesOnlyOnceItsPreferredLeaderIsAttested`.
+**Tests.** `TestReplacementServesAfterALateStopOfTheRestoredReplica`, the scenario `late-stop-of-restored-replica`, which forces the yield, and `TestYieldedMemberResumesOnlyOnceItsPreferredLeaderIsDeleted`.
 `TestPinnedNamespaceServesAfterALateAttestationOfTheRestoredReplica` is the expected failure.

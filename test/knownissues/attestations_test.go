@@ -21,7 +21,3 @@ func TestUnrecordedGroupRecoversFromAPowerFailureDuringARejoin(t *testing.T) {
 func TestGroupRecoversAfterARevertToAReplacedStore(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RevertToReplacedStore)
 }
-
-func TestFalseAttestationOverridesNoMajorityInAGlobalRecovery(t *testing.T) {
-	expectSimulatedFailure(t, simulation.FalseAttestationInRecovery)
-}

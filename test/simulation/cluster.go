@@ -6,7 +6,6 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/global"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/regional"
 )
@@ -58,7 +57,7 @@ func (s *simulation) startBootstrap() {
 		n.clock = s.newClock(true, n.isRemoteAcceptor())
 		s.nodes, s.nodesByName[n.Name] = append(s.nodes, n), n
 		if i < len(founders.Nodes) && n.Voter {
-			s.requireNoError(global.Initialize(n.disk, founders, n.Node, nil))
+			s.requireNoError(n.initializeVoter(founders, nil, false))
 		}
 		if i < len(founders.Nodes) && n.Group != "" {
 			s.requireNoError(regional.Initialize(n.disk, founders, &founders.Nodes[i]))

@@ -6,7 +6,9 @@ import (
 	"syscall"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/global"
 	"github.com/cinderholt/meridian/internal/consensus/storage"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -52,10 +54,7 @@ func (n *node) start() {
 	}
 	n.simulation.tracef("%s starts", n)
 	n.isRunning, n.startedAt, n.pausedUntil = true, n.simulation.now, 0
-	if n.markers == nil {
-		n.markers = vfs.MemoryMarkers{}
-	}
-	n.disk.SetMarkers(n.markers)
+	n.attachMarkers()
 	n.disk.SetFaultInjector(n.interceptDiskOperation)
 	for _, g := range n.groups {
 		if n.isRunning {
@@ -164,4 +163,18 @@ func (n *node) handleFailure(err error) {
 	}
 	s.tracef("%s fails: %v", n, err)
 	n.kill(s.now + s.random.drawLogDuration(20*time.Millisecond, time.Second))
+}
+
+// attachMarkers gives the disk the markers of the machine's current boot.
+func (n *node) attachMarkers() {
+	if n.markers == nil {
+		n.markers = vfs.MemoryMarkers{}
+	}
+	n.disk.SetMarkers(n.markers)
+}
+
+// initializeVoter is the voter's part of `meridian init`.
+func (n *node) initializeVoter(cfg *config.Config, previous *meridianv1.Directory, hasTokenFloor bool) error {
+	n.attachMarkers()
+	return global.Initialize(n.disk, cfg, n.Node, previous, hasTokenFloor)
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/global"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/regional"
 )
@@ -20,6 +19,8 @@ import (
 type restorePlan struct {
 	// backup is nil for an init without --from-backup.
 	backup *meridianv1.Directory
+	// hasTokenFloor stands for `init --token-floor` with the limit of backup.
+	hasTokenFloor bool
 	// raisesGeneration makes the restored nodes reject connections from the others.
 	raisesGeneration bool
 	// Each set has the nodes on which the operator forgets one step.
@@ -77,15 +78,15 @@ func (s *simulation) restoreNode(n *node, plan restorePlan, startAt time.Duratio
 		plan.backup = nil
 	}
 	if !plan.notInitialized.contains(n) {
-		n.runInit(plan.backup)
+		n.runInit(plan.backup, plan.hasTokenFloor)
 	}
 }
 
 // runInit is `meridian init` on a stopped node. A rejection is a correct outcome.
-func (n *node) runInit(backup *meridianv1.Directory) {
+func (n *node) runInit(backup *meridianv1.Directory, hasTokenFloor bool) {
 	var err error
 	if n.Voter {
-		err = global.Initialize(n.disk, n.config, n.Node, cmp.Or(backup, &meridianv1.Directory{}))
+		err = n.initializeVoter(n.config, cmp.Or(backup, &meridianv1.Directory{}), hasTokenFloor)
 	}
 	if n.Group != "" {
 		err = errors.Join(err, regional.Initialize(n.disk, n.config, n.Node))

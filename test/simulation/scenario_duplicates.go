@@ -440,7 +440,7 @@ func runRolloutBesideUnlistedReplica(s *simulation) {
 }
 
 // runRecoveryWithOnlyReplacements restores images from before a replica's replacement. The operator
-// installs the current configuration, and stops and attests the restored replica.
+// installs the current configuration, stops and attests the restored replica, and deletes its table.
 //
 // Expected: the recovery ends with the replacement.
 func runRecoveryWithOnlyReplacements(s *simulation) {
@@ -451,6 +451,7 @@ func runRecoveryWithOnlyReplacements(s *simulation) {
 	restored.kill(never)
 	s.moveOperator("b")
 	s.attestStopped(restored)
+	reloadConfig(s.nodes, s.buildConfigWithoutNodes(restored))
 	s.runFor(s.getRecoveryTime())
 	s.expectCondition(waiter.grant != nil, "there is a grant within %s of the attestation", s.getRecoveryTime())
 }

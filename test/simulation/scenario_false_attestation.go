@@ -1,10 +1,10 @@
 package simulation
 
-// FalseAttestationInRecovery is one of KnownIssues.
-var FalseAttestationInRecovery = Scenario{"false-attestation-in-recovery", func(s *simulation) { s.runFalseAttestation(true) }}
-
 func init() {
-	LongDirected = append(LongDirected, Scenario{"false-attestation-outside-a-recovery", func(s *simulation) { s.runFalseAttestation(false) }})
+	LongDirected = append(LongDirected,
+		Scenario{"false-attestation-outside-a-recovery", func(s *simulation) { s.runFalseAttestation(false) }},
+		Scenario{"false-attestation-in-recovery", func(s *simulation) { s.runFalseAttestation(true) }},
+	)
 }
 
 // runFalseAttestation replaces the only replica of a group. The replaced one returns to an old image, and yields. Its
@@ -34,15 +34,6 @@ func (s *simulation) runFalseAttestation(areVotersRebooted bool) {
 		s.rebootNodes(s.global.nodes...)
 	}
 	s.runFor(2 * scriptDuration)
-	if s.attestStopped(replacement); !areVotersRebooted {
-		s.expectOnlyHolder(held, s.getRecoveryTime())
-		return
-	}
-	delete(s.namespaces, scriptNamespace) // The general checks would report the known issue as an unexpected violation.
-	waiter := s.addWaiter("b")
-	s.runFor(s.getRecoveryTime())
-	if s.requireHeld(held); waiter.grant != nil {
-		s.expectCondition(waiter.grant.token > held.token, "%s has a higher token than %s", waiter.grant, held)
-		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
-	}
+	s.attestStopped(replacement)
+	s.expectOnlyHolder(held, s.getRecoveryTime())
 }

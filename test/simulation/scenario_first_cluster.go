@@ -3,7 +3,6 @@ package simulation
 // In these scenarios `init --first-cluster` is false, and init could not reach the nodes that show it.
 
 import (
-	"github.com/cinderholt/meridian/internal/global"
 	"github.com/cinderholt/meridian/internal/regional"
 )
 
@@ -22,7 +21,7 @@ func (s *simulation) initializeFirstCluster(nodes []*node) {
 		n.cutPower(s.now + exchangeTime)
 		n.emptyDataDirectory()
 		if n.Voter {
-			s.requireNoError(global.Initialize(n.disk, n.config, n.Node, nil))
+			s.requireNoError(n.initializeVoter(n.config, nil, false))
 		}
 		if n.Group != "" {
 			s.requireNoError(regional.Initialize(n.disk, n.config, n.Node))

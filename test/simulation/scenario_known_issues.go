@@ -11,7 +11,7 @@ const CheckKnownIssue = "known issue"
 var KnownIssues = []Scenario{
 	LongStopDuringSplit, LongStopOfPinnedGroup, RebootedPeersWithMachinesDown, LateAttestationOfRestoredReplica,
 	TakeoverAfterGroupRebuild, TakeoverBesideStalledGroup, TakeoverAfterLongStopOfVoters, RecoveryWithWrongWallClocks,
-	RejoinOfUnrecordedGroup, RevertToReplacedStore, FalseAttestationInRecovery, BusyOwnerInRemoteOverload,
+	RejoinOfUnrecordedGroup, RevertToReplacedStore, BusyOwnerInRemoteOverload,
 }
 
 // startDefaultTimingScript starts regionCount regions, each with three machines that have every role.

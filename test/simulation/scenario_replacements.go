@@ -23,7 +23,7 @@ func (s *simulation) yieldToRestoredReplica() (waiter *lockRequest, restored *no
 
 // runLateStopOfRestoredReplica stops and attests the restored replica after its replacement has yielded to it.
 //
-// Expected: the replacement leads again, but only after the attestation, and the recovery ends with it.
+// Expected: the replacement leads again, but only once the file omits the restored replica, and the recovery ends with it.
 func runLateStopOfRestoredReplica(s *simulation) {
 	waiter, restored := s.yieldToRestoredReplica()
 	s.runFor(scriptDuration)
@@ -31,5 +31,6 @@ func runLateStopOfRestoredReplica(s *simulation) {
 	s.runFor(10 * time.Second)
 	s.expectCondition(s.groups[0].findLeader() == nil, "the group has no leader before the attestation")
 	s.attestStopped(restored)
+	reloadConfig(s.nodes, s.buildConfigWithoutNodes(restored))
 	s.waitForGrant(waiter)
 }

@@ -60,11 +60,3 @@ func (m *Machine) expireYieldedReport(local Local, now clock.Instant) {
 		m.reportedCommitted, m.reportedMembership = CommittedEntry{local.Applied, local.Term}, local.Membership
 	}
 }
-
-// isPreferredLeaderStopped reports whether node is an attested, unresponsive argument of YieldTo outside the member's own
-// membership. Such a node counts toward no configured majority. The caller of YieldTo knows that this membership is
-// obsolete, so it treats a new history like the one that the member would have kept without yielding.
-func (m *Machine) isPreferredLeaderStopped(local Local, node string, now clock.Instant) bool {
-	return now < m.yieldsUntil && slices.Contains(m.preferredLeaders, node) && !local.Membership.hasNode(node) &&
-		m.IsAttested(node, now) && !m.isResponsive(node, now)
-}

@@ -111,8 +111,8 @@ func (m *Machine) isResponsive(node string, now clock.Instant) bool {
 
 // hasConfiguredMajority holds even against an attestation. The membership on a
 // restored disk may be obsolete, and the unresponsive nodes may have the current one.
-func (m *Machine) hasConfiguredMajority(local Local, now clock.Instant) bool {
-	configured := slices.DeleteFunc(slices.Clone(m.options.ListConfiguredNodes()), func(node string) bool { return m.isPreferredLeaderStopped(local, node, now) })
+func (m *Machine) hasConfiguredMajority(now clock.Instant) bool {
+	configured := m.options.ListConfiguredNodes()
 	unresponsive := slices.DeleteFunc(slices.Clone(configured), func(node string) bool { return m.isResponsive(node, now) })
 	return 2*len(unresponsive) < len(configured)
 }
@@ -123,7 +123,7 @@ func (m *Machine) mayStartUnprovenHistory(local Local, now clock.Instant) bool {
 
 // MayStartByMachines reports whether the member needs neither the missing nodes nor an attestation.
 func (m *Machine) MayStartByMachines(local Local, now clock.Instant) bool {
-	return m.hasRecordedMajority(local, now) && m.hasConfiguredMajority(local, now)
+	return m.hasRecordedMajority(local, now) && m.hasConfiguredMajority(now)
 }
 
 // HasAccountedForEveryNode reports whether each known node answers from a verified store or is attested, or
@@ -139,7 +139,7 @@ func (m *Machine) observeAccountedNodes(local Local, now clock.Instant) {
 }
 
 func (m *Machine) isEveryNodeAccountedFor(local Local, now clock.Instant) bool {
-	return m.hasConfiguredMajority(local, now) &&
+	return m.hasConfiguredMajority(now) &&
 		len(m.ListAwaitedNodes(local, now)) == 0 && // Guard AWAIT_EVERY_NODE
 		len(m.ListUnverifiedNodes(local, now)) == 0 // Guard VERIFIED_STORES
 }

@@ -125,7 +125,7 @@ func TestTimeBeforeAnAttestationCountsTowardTheTimeout(t *testing.T) {
 	require.True(t, m.IsActive())
 }
 
-func TestYieldedMemberResumesOnlyOnceItsPreferredLeaderIsAttested(t *testing.T) {
+func TestYieldedMemberResumesOnlyOnceItsPreferredLeaderIsDeleted(t *testing.T) {
 	m := newTestMember("a")
 	m.options.ListConfiguredNodes = func() []string { return []string{"a", "b"} }
 	runWhileYieldingTo := func(node string) {
@@ -146,9 +146,10 @@ func TestYieldedMemberResumesOnlyOnceItsPreferredLeaderIsAttested(t *testing.T) 
 	require.False(t, m.IsActive())
 
 	m.AttestStopped([]string{"b"}, m.now)
-	runWhileYieldingTo("c")
-	require.False(t, m.IsActive(), "an attestation of a node without a record replaced the configured majority")
+	runWhileYieldingTo("b")
+	require.False(t, m.IsActive(), "an attestation replaced the configured majority")
 
+	m.options.ListConfiguredNodes = func() []string { return []string{"a"} }
 	runWhileYieldingTo("b")
 	require.True(t, m.IsActive())
 	require.False(t, m.IsHistoryProven())

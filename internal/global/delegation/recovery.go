@@ -199,6 +199,7 @@ func (t *transition) finishRestore(command *FinishRestoreCommand) *Rejection {
 	case recovery != nil && t.clockToken == 0:
 		return rejectPrecondition("no majority of the voters has a plausible wall clock")
 	}
+	t.lowerTokenClockOffset(command)
 	t.TokenFloor = max(t.TokenFloor, recovery.GetTokenFloor(), int64(t.clockToken+t.getTokenMargin())) // Guard CLOCK_FLOOR.
 	t.Restoring, t.Directory.Recovery, t.Directory.TokenLimit = false, nil, max(t.Directory.TokenLimit, t.TokenFloor)
 	if t.Version >= directory.MinimumHoldVersion && !t.HasNoPredecessor { // Lost entries may have created namespaces.

@@ -59,8 +59,10 @@ type State struct {
 	// Below version 5: a recovery has ended, and the log may not know every namespace with the prefix "long.".
 	// Release 0.6.0 does not set it, so only a leader's proposals depend on it.
 	MayLackLongNamespaces bool `protobuf:"varint,200,opt,name=may_lack_long_namespaces,json=mayLackLongNamespaces,proto3" json:"may_lack_long_namespaces,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// What is added to the wall clock to get a token, if the tokens started ahead of it. From version 6.
+	TokenClockOffset int64 `protobuf:"varint,240,opt,name=token_clock_offset,json=tokenClockOffset,proto3" json:"token_clock_offset,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -203,6 +205,13 @@ func (x *State) GetMayLackLongNamespaces() bool {
 		return x.MayLackLongNamespaces
 	}
 	return false
+}
+
+func (x *State) GetTokenClockOffset() int64 {
+	if x != nil {
+		return x.TokenClockOffset
+	}
+	return 0
 }
 
 type UnlistedNodeRecord struct {
@@ -1534,7 +1543,9 @@ func (x *SetVotersCommand) GetVoters() []*v1.Voter {
 type FinishRestoreCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round whose wait has elapsed, or 0 under version 1.
-	RecoveryId    uint64 `protobuf:"fixed64,1,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	RecoveryId uint64 `protobuf:"fixed64,1,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	// No other log has finished a recovery from the stores that init created for this one. From version 6.
+	IsFirstStart  bool `protobuf:"varint,2,opt,name=is_first_start,json=isFirstStart,proto3" json:"is_first_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1574,6 +1585,13 @@ func (x *FinishRestoreCommand) GetRecoveryId() uint64 {
 		return x.RecoveryId
 	}
 	return 0
+}
+
+func (x *FinishRestoreCommand) GetIsFirstStart() bool {
+	if x != nil {
+		return x.IsFirstStart
+	}
+	return false
 }
 
 // StartTermCommand precedes every other command of a leader. From version 2.
@@ -1786,7 +1804,7 @@ var File_internal_global_delegation_state_proto protoreflect.FileDescriptor
 
 const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\n" +
-	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\x82\x06\n" +
+	"&internal/global/delegation/state.proto\x12\x13meridian.delegation\x1a\x1fapi/meridian/v1/directory.proto\x1a.internal/protocol/peerpb/global_recovery.proto\x1a#internal/protocol/peerpb/peer.proto\"\xb1\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\tdirectory\x122\n" +
@@ -1808,7 +1826,8 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x12has_no_predecessor\x18\x96\x01 \x01(\bR\x10hasNoPredecessor\x12O\n" +
 	"\x0eunlisted_nodes\x18\xa0\x01 \x03(\v2'.meridian.delegation.UnlistedNodeRecordR\runlistedNodes\x12(\n" +
 	"\x10last_clock_token\x18P \x01(\x03R\x0elastClockToken\x128\n" +
-	"\x18may_lack_long_namespaces\x18\xc8\x01 \x01(\bR\x15mayLackLongNamespaces\"_\n" +
+	"\x18may_lack_long_namespaces\x18\xc8\x01 \x01(\bR\x15mayLackLongNamespaces\x12-\n" +
+	"\x12token_clock_offset\x18\xf0\x01 \x01(\x03R\x10tokenClockOffset\"_\n" +
 	"\x12UnlistedNodeRecord\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeR\x04node\x12\x18\n" +
 	"\acovered\x18\x02 \x01(\bR\acovered\"\xd8\x0f\n" +
@@ -1901,10 +1920,11 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12.\n" +
 	"\x05cause\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\x05cause\">\n" +
 	"\x10SetVotersCommand\x12*\n" +
-	"\x06voters\x18\x01 \x03(\v2\x12.meridian.v1.VoterR\x06voters\"7\n" +
+	"\x06voters\x18\x01 \x03(\v2\x12.meridian.v1.VoterR\x06voters\"]\n" +
 	"\x14FinishRestoreCommand\x12\x1f\n" +
 	"\vrecovery_id\x18\x01 \x01(\x06R\n" +
-	"recoveryId\"\xe8\x01\n" +
+	"recoveryId\x12$\n" +
+	"\x0eis_first_start\x18\x02 \x01(\bR\fisFirstStart\"\xe8\x01\n" +
 	"\x10StartTermCommand\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x06R\bbranchId\x12\x1a\n" +

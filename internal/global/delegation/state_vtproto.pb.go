@@ -38,6 +38,7 @@ func (m *State) CloneVT() *State {
 	r.HasNoPredecessor = m.HasNoPredecessor
 	r.LastClockToken = m.LastClockToken
 	r.MayLackLongNamespaces = m.MayLackLongNamespaces
+	r.TokenClockOffset = m.TokenClockOffset
 	if rhs := m.Directory; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Directory }); ok {
 			r.Directory = vtpb.CloneVT()
@@ -722,6 +723,7 @@ func (m *FinishRestoreCommand) CloneVT() *FinishRestoreCommand {
 	}
 	r := new(FinishRestoreCommand)
 	r.RecoveryId = m.RecoveryId
+	r.IsFirstStart = m.IsFirstStart
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -988,6 +990,9 @@ func (this *State) EqualVT(that *State) bool {
 		}
 	}
 	if this.MayLackLongNamespaces != that.MayLackLongNamespaces {
+		return false
+	}
+	if this.TokenClockOffset != that.TokenClockOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2151,6 +2156,9 @@ func (this *FinishRestoreCommand) EqualVT(that *FinishRestoreCommand) bool {
 	if this.RecoveryId != that.RecoveryId {
 		return false
 	}
+	if this.IsFirstStart != that.IsFirstStart {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2397,6 +2405,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokenClockOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenClockOffset))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MayLackLongNamespaces {
 		i--
@@ -4136,6 +4151,16 @@ func (m *FinishRestoreCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFirstStart {
+		i--
+		if m.IsFirstStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.RecoveryId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RecoveryId))
@@ -4519,6 +4544,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.MayLackLongNamespaces {
 		n += 3
+	}
+	if m.TokenClockOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenClockOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5240,6 +5268,9 @@ func (m *FinishRestoreCommand) SizeVT() (n int) {
 	if m.RecoveryId != 0 {
 		n += 9
 	}
+	if m.IsFirstStart {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5826,6 +5857,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackLongNamespaces = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenClockOffset", wireType)
+			}
+			m.TokenClockOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenClockOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8756,6 +8806,26 @@ func (m *FinishRestoreCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecoveryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9763,6 +9833,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayLackLongNamespaces = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenClockOffset", wireType)
+			}
+			m.TokenClockOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenClockOffset |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12745,6 +12834,26 @@ func (m *FinishRestoreCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecoveryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,7 +17,7 @@ const MaxTokenWait = 2 * time.Minute
 
 // GetTokenWait returns how long a move or creation of the namespace called name must wait. wallClock must be plausible.
 func (s *State) GetTokenWait(name string, wallClock int64) time.Duration {
-	if s.Version < tokenRangeVersion || s.isClockTokenSaturated(wallClock) {
+	if s.Version < tokenRangeVersion || s.IsClockTokenSaturated(wallClock) {
 		return 0
 	}
 	floor := protocol.Token(s.TokenFloor)
@@ -40,10 +40,11 @@ func (s *State) GetGrowingRangeWait(name string, wallClock int64) time.Duration 
 
 // AreTokensAheadOfClock reports whether a restore that knows only the plausible wallClock could repeat tokens.
 func (s *State) AreTokensAheadOfClock(wallClock int64) bool {
-	lead := time.Duration(protocol.Token(s.Directory.TokenLimit) - s.getClockToken(wallClock))
-	return lead > tokenLead+maxWallClockSetback || s.isClockTokenSaturated(wallClock)
+	lead := time.Duration(protocol.Token(s.Directory.TokenLimit) - s.convertWallClock(wallClock, 0))
+	return lead > tokenLead+maxWallClockSetback || s.IsClockTokenSaturated(wallClock)
 }
 
-func (s *State) isClockTokenSaturated(wallClock int64) bool {
+// IsClockTokenSaturated reports whether the tokens are too high to rise with wallClock.
+func (s *State) IsClockTokenSaturated(wallClock int64) bool {
 	return s.getClockToken(wallClock) >= maxWallClock
 }

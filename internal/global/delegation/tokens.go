@@ -60,13 +60,17 @@ func getGenerationLimit(generation uint32) protocol.Token {
 	return protocol.GetTokenFloor(protocol.NamespaceEpoch(generation)<<protocol.AssignmentBits|protocol.MaxAssignment) + protocol.MaxSequence
 }
 
-// getClockToken converts a command's wall clock to a token, or returns 0. The tokens
-// of generation 12 and above are ahead of Unix time, so there it adds the difference.
+// getClockToken converts a command's wall clock to a token, or returns 0.
 func (s *State) getClockToken(wallClock int64) protocol.Token {
+	return s.convertWallClock(wallClock, protocol.Token(s.TokenClockOffset)) // Guard CLOCK_OFFSET.
+}
+
+// convertWallClock adds at least minOffset. The tokens of generation 12 and above are ahead of Unix time, so there it adds the difference.
+func (s *State) convertWallClock(wallClock int64, minOffset protocol.Token) protocol.Token {
 	if !IsPlausibleWallClock(wallClock) {
 		return 0
 	}
-	offset := max(getGenerationLimit(s.Directory.Generation)-minWallClock, 0)
+	offset := max(getGenerationLimit(s.Directory.Generation)-minWallClock, minOffset)
 	return min(protocol.Token(wallClock), maxWallClock-offset) + offset
 }
 

@@ -17,6 +17,9 @@ func (t *transition) upgradeFormat(version uint32, mayLackLongNamespaces bool) *
 		t.Directory.MayReplaceCluster = true
 	}
 	t.Version = version
+	if version == tokenOffsetVersion {
+		t.adoptTokenLead()
+	}
 	if version == directory.ResidualValidityVersion {
 		t.recordEarlierTransfers()
 		if t.MayLackLongNamespaces = false; mayLackLongNamespaces { // Guard OLD_FORMAT_UPGRADE.

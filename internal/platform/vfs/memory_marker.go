@@ -47,3 +47,25 @@ func (m *Memory) OpenMarker(directory, _, identity string) (Marker, error) {
 	m.markers[key] = marker
 	return marker, nil
 }
+
+func nameMemoryStartMarker(directory, identity string) string {
+	return "start\x00" + directory + "\x00" + identity
+}
+
+// CreateStartMarker implements FS.
+func (m *Memory) CreateStartMarker(directory, identity string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.markers[nameMemoryStartMarker(directory, identity)] = &MemoryMarker{}
+	return nil
+}
+
+// ConsumeStartMarker implements FS.
+func (m *Memory) ConsumeStartMarker(directory, identity string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	key := nameMemoryStartMarker(directory, identity)
+	_, isFound := m.markers[key]
+	delete(m.markers, key)
+	return isFound
+}

@@ -97,18 +97,26 @@ func mapMarker(path string, clockOffset time.Duration) (Marker, error) {
 func prepareMarkerDirectory() (string, error) {
 	// systemd sets this variable to the paths of a unit's RuntimeDirectory.
 	parent, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
-	path := filepath.Join(cmp.Or(parent, defaultMarkerParent), fmt.Sprint("meridian-", os.Geteuid()))
+	path := getMarkerDirectory(cmp.Or(parent, defaultMarkerParent))
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return "", err
 	}
+	return path, checkMarkerDirectory(path)
+}
+
+func getMarkerDirectory(parent string) string {
+	return filepath.Join(parent, fmt.Sprint("meridian-", os.Geteuid()))
+}
+
+func checkMarkerDirectory(path string) error {
 	var info unix.Stat_t
 	if err := unix.Lstat(path, &info); err != nil {
-		return "", &os.PathError{Op: "lstat", Path: path, Err: err}
+		return &os.PathError{Op: "lstat", Path: path, Err: err}
 	}
 	if info.Mode&unix.S_IFMT != unix.S_IFDIR || info.Mode&0o022 != 0 || int(info.Uid) != os.Geteuid() {
-		return "", fmt.Errorf("%s (owner %d, mode %#o) must be a directory that only user %d can write to", path, info.Uid, info.Mode, os.Geteuid())
+		return fmt.Errorf("%s (owner %d, mode %#o) must be a directory that only user %d can write to", path, info.Uid, info.Mode, os.Geteuid())
 	}
-	return path, nil
+	return nil
 }
 
 // removeMarkers removes each marker that isObsolete, given the name of its link and the directory that it describes.

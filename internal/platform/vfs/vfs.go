@@ -45,6 +45,10 @@ type FS interface {
 	// OpenMarker returns the marker for directory and identity, and removes the obsolete markers of owner.
 	// The caller must hold the directory's lock.
 	OpenMarker(directory, owner, identity string) (Marker, error)
+	// CreateStartMarker leaves a marker for directory and identity that lasts until ConsumeStartMarker, or until a reboot.
+	CreateStartMarker(directory, identity string) error
+	// ConsumeStartMarker removes that marker, and reports whether it existed.
+	ConsumeStartMarker(directory, identity string) bool
 	// ListHardwareIDs returns identifiers of the machine that no image of a disk contains.
 	// It returns none if they are unknown.
 	ListHardwareIDs() []string

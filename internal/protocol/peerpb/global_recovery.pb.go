@@ -594,8 +594,10 @@ type WallClockReply struct {
 	UnixNanoseconds int64                  `protobuf:"varint,2,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
 	// The part of unix_nanoseconds by which the wall clock has stepped forward while the voter ran.
 	ForwardStepNanoseconds int64 `protobuf:"varint,3,opt,name=forward_step_nanoseconds,json=forwardStepNanoseconds,proto3" json:"forward_step_nanoseconds,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The sender is the first process that has used its store since init.
+	IsFirstStart  bool `protobuf:"varint,4,opt,name=is_first_start,json=isFirstStart,proto3" json:"is_first_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WallClockReply) Reset() {
@@ -647,6 +649,13 @@ func (x *WallClockReply) GetForwardStepNanoseconds() int64 {
 		return x.ForwardStepNanoseconds
 	}
 	return 0
+}
+
+func (x *WallClockReply) GetIsFirstStart() bool {
+	if x != nil {
+		return x.IsFirstStart
+	}
+	return false
 }
 
 // ViewQuery asks a regional group, on behalf of voters that cannot prove their log complete, what it has applied.
@@ -793,11 +802,12 @@ const file_internal_protocol_peerpb_global_recovery_proto_rawDesc = "" +
 	"\areplica\x18\x02 \x01(\bR\areplica\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\"H\n" +
 	"\x0eWallClockQuery\x126\n" +
-	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"\xad\x01\n" +
+	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"\xd3\x01\n" +
 	"\x0eWallClockReply\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\x12)\n" +
 	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanoseconds\x128\n" +
-	"\x18forward_step_nanoseconds\x18\x03 \x01(\x03R\x16forwardStepNanoseconds\"C\n" +
+	"\x18forward_step_nanoseconds\x18\x03 \x01(\x03R\x16forwardStepNanoseconds\x12$\n" +
+	"\x0eis_first_start\x18\x04 \x01(\bR\fisFirstStart\"C\n" +
 	"\tViewQuery\x126\n" +
 	"\tchallenge\x18\x01 \x01(\v2\x18.meridian.peer.ChallengeR\tchallenge\"\x81\x01\n" +
 	"\tViewReply\x126\n" +

@@ -259,6 +259,7 @@ func (m *WallClockReply) CloneVT() *WallClockReply {
 	r.Challenge = m.Challenge.CloneVT()
 	r.UnixNanoseconds = m.UnixNanoseconds
 	r.ForwardStepNanoseconds = m.ForwardStepNanoseconds
+	r.IsFirstStart = m.IsFirstStart
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -637,6 +638,9 @@ func (this *WallClockReply) EqualVT(that *WallClockReply) bool {
 		return false
 	}
 	if this.ForwardStepNanoseconds != that.ForwardStepNanoseconds {
+		return false
+	}
+	if this.IsFirstStart != that.IsFirstStart {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1350,6 +1354,16 @@ func (m *WallClockReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFirstStart {
+		i--
+		if m.IsFirstStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ForwardStepNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardStepNanoseconds))
 		i--
@@ -1730,6 +1744,9 @@ func (m *WallClockReply) SizeVT() (n int) {
 	}
 	if m.ForwardStepNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForwardStepNanoseconds))
+	}
+	if m.IsFirstStart {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3170,6 +3187,26 @@ func (m *WallClockReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4821,6 +4858,26 @@ func (m *WallClockReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFirstStart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -81,7 +81,7 @@ func startCluster(t testing.TB, edits ...func(*config.Config)) *cluster {
 	}
 	require.NoError(t, c.config.Validate())
 	for index, node := range c.config.Nodes {
-		require.NoError(t, server.Initialize(c.config, node.Name, nil))
+		require.NoError(t, server.Initialize(c.config, node.Name, nil, false))
 		c.startNode(index)
 		t.Cleanup(func() { c.stopNode(index) })
 	}

@@ -65,7 +65,15 @@ spec:
             {{- with $.Values.tokenFloor }}
             - --token-floor={{ . }}
             {{- end }}
+          {{- if include "meridian.markerHostPath" $ }}
+          env:
+            - {name: RUNTIME_DIRECTORY, value: /run/meridian}
+          {{- end }}
           volumeMounts:
+            {{- if include "meridian.markerHostPath" $ }}
+            # A voter's first start finds the marker of init there.
+            - {name: markers, mountPath: /run/meridian, subPath: meridian.{{ $.Release.Namespace }}}
+            {{- end }}
             - {name: config, mountPath: /etc/meridian, readOnly: true}
             - {name: certificates, mountPath: /etc/meridian/certs, readOnly: true}
             - {name: data, mountPath: /var/lib/meridian}
@@ -80,6 +88,10 @@ spec:
                   items: [{key: part, path: {{ printf "backup/%03d" $index }}}]
               {{- end }}
         - {{ include "meridian.certificateVolume" $context | indent 10 | trim }}
+        {{- with include "meridian.markerHostPath" $ }}
+        - name: markers
+          hostPath: {path: {{ quote . }}, type: Directory}
+        {{- end }}
         - name: data
           persistentVolumeClaim: {claimName: data-{{ .name }}}
 {{- end }}
