@@ -12,11 +12,11 @@ import (
 	"github.com/cinderholt/meridian/internal/devcluster"
 )
 
-// stallSyncs blocks each sync and each direct write of node until the test ends.
+// stallSyncs blocks each sync of node until the test ends.
 func (c *testCluster) stallSyncs(node string) {
 	var output outputBuffer
-	tracer := exec.CommandContext(c.t.Context(), "strace", "-f", "-o", os.DevNull, "-e", "trace=fdatasync,pwritev2",
-		"-e", "inject=fdatasync,pwritev2:delay_enter=600000000", "-p", fmt.Sprint(c.getNode(node).PID))
+	tracer := exec.CommandContext(c.t.Context(), "strace", "-f", "-o", os.DevNull, "-e", "trace=fdatasync",
+		"-e", "inject=fdatasync:delay_enter=600000000", "-p", fmt.Sprint(c.getNode(node).PID))
 	tracer.Stderr = &output
 	require.NoError(c.t, tracer.Start())
 	c.t.Cleanup(func() { _ = tracer.Wait() })

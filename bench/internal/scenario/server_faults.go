@@ -122,7 +122,7 @@ func runSlowDisk(ctx context.Context, t *trial) error {
 			return err
 		}
 		tracer := exec.CommandContext(ctx, "strace", "--follow-forks", fmt.Sprint("--attach=", node.PID),
-			"--trace=fdatasync,pwritev2", "--inject=fdatasync,pwritev2:delay_enter=2s", "--output="+os.DevNull)
+			"--trace=fdatasync", "--inject=fdatasync:delay_enter=2s", "--output="+os.DevNull)
 		if output, err := tracer.CombinedOutput(); ctx.Err() == nil {
 			return fmt.Errorf("strace of node %s ended early: %w\n%s", name, err, output)
 		}

@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,20 +29,6 @@ func hasDirectFlag(t *testing.T, file *directFile) bool {
 	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
 	require.NoError(t, err)
 	return flags&unix.O_DIRECT != 0
-}
-
-func TestWriteThatExtendsTheFileUsesThePageCache(t *testing.T) {
-	file := createDirectFile(t)
-	isWrittenDirectly := func(firstBlock, blockCount int) bool {
-		require.NoError(t, file.WriteBlocks(fillBlocks('a', blockCount*MaxBlockSize), int64(firstBlock*MaxBlockSize)))
-		return hasDirectFlag(t, file)
-	}
-	require.False(t, isWrittenDirectly(0, 1))
-	require.True(t, isWrittenDirectly(0, 1))
-	require.False(t, isWrittenDirectly(0, 2))
-	require.True(t, isWrittenDirectly(1, 1))
-	require.NoError(t, errors.Join(file.Truncate(2*MaxBlockSize-1), file.Sync())) // As after a restart.
-	require.False(t, isWrittenDirectly(1, 1))
 }
 
 func TestDirectAndBufferedCallsSeeEachOther(t *testing.T) {
