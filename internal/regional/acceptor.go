@@ -20,6 +20,8 @@ type acceptorHost struct {
 	globalLeader    string
 	announcedAt     clock.Instant
 	reportChallenge uint64
+	// coveredBarrier is the start of the history barrier at which the acceptor last promised every lease.
+	coveredBarrier clock.Instant
 }
 
 func (r *Replica) startAcceptor() {
@@ -31,6 +33,7 @@ func (r *Replica) startAcceptor() {
 // refreshAcceptor precedes each use of the acceptor.
 func (r *Replica) refreshAcceptor(now clock.Instant) {
 	r.acceptor.SetDirectory(r.state.View(), now)
+	r.coverEarlierHistory(now) // Guard HISTORY_PROMISE
 	// Guard ACK_CURRENT_LOG: a new or rolled-back log may lack a revocation that
 	// this acceptor has confirmed. The directory that registers it does not. Nor does
 	// that of a history with an age, which the global group has confirmed since its start.
@@ -40,6 +43,18 @@ func (r *Replica) refreshAcceptor(now clock.Instant) {
 		r.acceptor.RequestCatchUp()
 	} else {
 		r.acceptor.RequireCatchUp()
+	}
+}
+
+// coverEarlierHistory keeps a new history from confirming an expiry until the promises of the registered one have ended.
+// Other machines may run that history under the same names, and acknowledge leases until the barrier starts.
+func (r *Replica) coverEarlierHistory(now clock.Instant) {
+	if r.member.IsHistoryProven() && !r.isReplacingHistory() {
+		return
+	}
+	if r.refreshHistoryBarrier(now); r.barrier.since == 0 || r.barrier.since != r.acceptor.coveredBarrier {
+		r.acceptor.coveredBarrier = r.barrier.since
+		r.acceptor.RestartPromises(now)
 	}
 }
 

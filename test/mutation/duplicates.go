@@ -51,7 +51,7 @@ func init() {
 		{"majority-of-other-founders", "consensus/replication/founding.go", "2*otherCount < len(configured)", "otherCount >= 0"},
 		{"replaced-by-leader", "consensus/replication/founding.go", "isMember(m.environment.Node().Name) ||", "true ||"},
 		{"disowned-store", "consensus/recovery/machine.go", "m.markReplacedStoreForeign(&local)", ""},
-		{"ACTIVATION_PROMISE", "lease/acceptor/acceptor.go", "a.restartPromises(now)", ""},
+		{"ACTIVATION_PROMISE", "lease/acceptor/acceptor.go", "a.RestartPromises(now)", ""},
 		{"ACTIVATION_INTERRUPTS", "lease/acceptor/promises.go", "entry.isInterrupted = true", ""},
 		{"ATTESTATION_PROMISE", "lease/acceptor/promises.go", "p.isPredecessorEffective && !isEffective", "false"},
 	}...)

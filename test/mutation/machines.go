@@ -7,6 +7,7 @@ func init() {
 		{"NAME_BEFORE_WAIT", "regional/machines.go", "r.hasBarredMachines(now) && r.member.HasNamedMachines(record)", "r.hasBarredMachines(now)"},
 		{"SAME_STORE", "consensus/recovery/machines.go", "m.findMember(hasStore) != nil", "(m.findMember(hasStore) != nil || true)"},
 		{"MACHINE_SETTING", "consensus/replication/machines.go", " && m.environment.Config().TrustsHardwareIDs() {", " {"},
+		{"HISTORY_PROMISE", "regional/acceptor.go", "r.coverEarlierHistory(now) // Guard HISTORY_PROMISE", ""},
 		{"COUNT_CLONE", "consensus/machines/record.go", "runningCount > 0 && !areIDsUnique", "false"},
 		{"SOLE_CLONE", "consensus/recovery/machines.go", "if local.MayBeClone && ", "if false && "},
 		{"VOTER_CLONE", "consensus/replication/open.go", "m.suspectClone() // Guard VOTER_CLONE", ""},

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
@@ -18,7 +19,10 @@ func init() {
 		{"clone-with-one-hardware-id", func(s *simulation) { s.runClone("pinned", 3) }},
 		{"clone-under-any-peer", func(s *simulation) { s.runClone("any-peer", 3) }},
 		{"clone-of-sole-replica", func(s *simulation) { s.runClone("pinned", 1) }},
-		{"clone-of-acceptor", runCloneOfAcceptor},
+		{"clone-of-acceptor", func(s *simulation) { s.runCloneOfAcceptor(false) }},
+		{"clone-beside-rebuilt-acceptor", func(s *simulation) { s.runCloneOfAcceptor(true) }},
+		{"replaced-acceptors-with-old-disks", runReplacedAcceptorsWithOldDisks},
+		{"late-return-beside-rebooted-replica", runLateReturnBesideRebootedReplica},
 		{"clone-of-witness", func(s *simulation) { s.runCloneOfWitness(false) }},
 		{"original-after-clone-of-witness", func(s *simulation) { s.runCloneOfWitness(true) }},
 		{"clone-beside-rebuilt-replica", runCloneBesideRebuiltReplica},
@@ -75,14 +79,56 @@ func (s *simulation) runClone(policy string, replicaCount int) {
 }
 
 // runCloneOfAcceptor starts a clone of b0, while the owner renews its lease with b0 and b1 behind a partition.
+// If isOtherRebuilt, an empty machine for b1 starts too, so every name answers on the clone's side.
 //
-// Expected: the clone and b2 confirm no expiry, so the holder keeps the lock.
-func runCloneOfAcceptor(s *simulation) {
+// Expected: that side confirms no expiry, so the holder keeps the lock.
+func (s *simulation) runCloneOfAcceptor(isOtherRebuilt bool) {
 	s.startCloneScript("any-peer", 1, 3, 1)
 	g := s.groups[1]
 	held := s.holdLockWithLeaderInMajority(g)
-	s.startClone(g.nodes[0], s.isolateMajority(g, s.selectRegion("a")))
+	servingSide := s.isolateMajority(g, s.selectRegion("a"))
+	if s.startClone(g.nodes[0], servingSide); isOtherRebuilt {
+		s.replaceMachine(g.nodes[1], vfs.NewMemory()).predecessorPeers = servingSide
+	}
 	s.expectNoGrantInRegionC(held)
+}
+
+// runReplacedAcceptorsWithOldDisks has no clone. It rebuilds b0 and b1, with which the owner then renews its lease
+// behind a partition. Their first machines and b2 start from images that predate both rebuilds.
+//
+// Expected: the first machines confirm no expiry, so the holder keeps the lock.
+func runReplacedAcceptorsWithOldDisks(s *simulation) {
+	s.startCloneScript("any-peer", 1, 3, 1)
+	g, image := s.groups[1], s.saveClusterImage()
+	replaced := s.replaceMachines(g.nodes[:2]...)
+	held := s.holdLockWithLeaderInMajority(g)
+	servingSide := s.isolateMajority(g, s.selectRegion("a"))
+	for _, successor := range g.nodes[:2] {
+		successor.predecessorPeers = ^servingSide
+	}
+	s.rollBackDisks(append(replaced, g.nodes[2]), image, true)
+	for _, old := range replaced {
+		old.start()
+	}
+	s.expectNoGrantInRegionC(held)
+}
+
+// runLateReturnBesideRebootedReplica cuts off one replica, and reboots another. The first returns 7 s later.
+//
+// Expected: the group has waited for it, so the holder keeps the lock.
+func runLateReturnBesideRebootedReplica(s *simulation) {
+	s.configureScript(3, 1, 1)
+	s.timing, s.policies, s.hasUniqueIDs = config.DefaultTiming(), []string{"pinned"}, false
+	s.startScript()
+	g, held := s.groups[0], s.holdLock("a", s.timing.DelegationDuration)
+	s.waitForMachines()
+	cuts := s.isolateNodes(newNodeSet(g.nodes[0]))
+	s.runFor(scriptDuration)
+	s.rebootNodes(g.nodes[1])
+	s.runFor(7 * time.Second)
+	s.removeRules(cuts...)
+	s.runFor(4 * probeTTL)
+	s.requireHeld(held)
 }
 
 // runCloneOfWitness cuts off the owner with both witnesses, and starts a clone of one on the other side. If isReversed,

@@ -112,7 +112,7 @@ func (a *Acceptor) coverPredecessors(now clock.Instant) {
 		a.setPredecessorEffective(a.log.IsStoreForeign(), now) // Guard VOTER_PREDECESSOR.
 	} else if id := a.log.GetActivationID(); id == 0 || id != a.activationID { // Guard ACTIVATION_PROMISE.
 		a.activationID = id
-		a.restartPromises(now)
+		a.RestartPromises(now)
 	}
 }
 

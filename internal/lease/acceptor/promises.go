@@ -84,8 +84,8 @@ func (p *Promises) PromiseLease(id directory.LeaseID, now clock.Instant) {
 // PromiseEveryLease makes a promise to all leases that outlasts every existing grant.
 func (p *Promises) PromiseEveryLease(now clock.Instant) { p.allPromisedAt, p.reportChangesAt = now, 0 }
 
-// restartPromises follows a time in which another process may have been this acceptor.
-func (p *Promises) restartPromises(now clock.Instant) {
+// RestartPromises follows a time in which another process may have been this acceptor.
+func (p *Promises) RestartPromises(now clock.Instant) {
 	p.allPromisedAt = now
 	p.InterruptPromises()
 }

@@ -27,6 +27,9 @@ const (
 	markerLinkSuffix = ".directory"
 )
 
+// unitMarkerParent is the RuntimeDirectory of the shipped systemd unit. A test replaces it.
+var unitMarkerParent = "/run/meridian"
+
 type osMarker struct {
 	memory      []byte
 	clockOffset time.Duration
@@ -97,6 +100,9 @@ func mapMarker(path string, clockOffset time.Duration) (Marker, error) {
 func prepareMarkerDirectory() (string, error) {
 	// systemd sets this variable to the paths of a unit's RuntimeDirectory.
 	parent, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
+	if parent == "" && checkMarkerDirectory(getMarkerDirectory(unitMarkerParent)) == nil {
+		parent = unitMarkerParent // init runs outside the unit, and must see the markers of its servers.
+	}
 	path := getMarkerDirectory(cmp.Or(parent, defaultMarkerParent))
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return "", err

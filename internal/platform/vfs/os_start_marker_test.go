@@ -24,3 +24,13 @@ func TestStartMarkerIsConsumedOnce(t *testing.T) {
 	require.NoError(t, RemoveMarkers(filepath.Dir(directory)))
 	require.False(t, OS.ConsumeStartMarker(directory, "a"))
 }
+
+func TestCommandOutsideTheUnitSeesItsMarkers(t *testing.T) {
+	defer func(previous string) { unitMarkerParent = previous }(unitMarkerParent)
+	directory := t.TempDir()
+	unitMarkerParent = t.TempDir()
+	t.Setenv("RUNTIME_DIRECTORY", unitMarkerParent)
+	openTestMarker(t, directory, "a").Store([]byte("served"))
+	t.Setenv("RUNTIME_DIRECTORY", "")
+	require.Equal(t, "served", string(openTestMarker(t, directory, "a").Load()))
+}
