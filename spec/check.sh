@@ -16,6 +16,7 @@ export barrier_parameters='VALIDITY'
 export duplicates_parameters='JOINS RECOVERIES'
 export machines_parameters='HISTORIES CHANGES HAS_CLONE'
 export voters_parameters=''
+export succession_parameters=''
 export successors_parameters='IS_VOTER'
 export inheritance_parameters='SIZE RESTARTS REQUESTS'
 export retirement_parameters='NEW_DURATION'
@@ -122,6 +123,10 @@ machines MACHINE_WAIT       2 4 0
 machines NAME_BEFORE_WAIT   3 3 0
 machines PENDING_COUNTS_NOT 2 4 0
 machines SETTLE_NAMED       2 4 0
+succession 0
+succession HISTORY_PROMISE
+succession SUCCESSION_UNUSED
+succession SUCCESSION_TERMS
 voters 0
 voters GROUP_APPLIES
 voters EVERY_GROUP
