@@ -16,6 +16,9 @@ const ReinstatementVersion = 3
 // MachinesVersion is the first format version that records the machine of each voter of either tier.
 const MachinesVersion = 5
 
+// SuccessionVersion is the first format version in which a new history may register while the replaced one still runs.
+const SuccessionVersion = 6
+
 // MinimumHoldVersion is the first format version with minimum holds, and with Directory.may_replace_cluster.
 const MinimumHoldVersion = 5
 

@@ -83,7 +83,7 @@ func (g *groupViews) listPositions(current *meridianv1.Directory, since clock.In
 // readRecord implements replication.Options.ReadRecord. This voter's own log may be shorter than that of the next leader.
 func (v *Voter) readRecord() recovery.Record {
 	current := v.Directory()
-	if !machines.HasUniqueMachine(current.GetVoterMembers()) {
+	if !machines.HasUniqueMachine(current.GetVoterMembers()) || !v.environment.Config().TrustsHardwareIDs() {
 		return recovery.Record{}
 	}
 	v.views.query(v.environment)

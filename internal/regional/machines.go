@@ -40,7 +40,17 @@ func (r *Replica) readRecord() recovery.Record {
 	if !isConfirmed || current.Recovery != nil || group.LogId != r.state.LogID() || group.Destroyed {
 		return recovery.Record{}
 	}
+	if !r.environment.Config().TrustsHardwareIDs() && !r.maySucceedHistory(current) { // Guard MACHINE_SETTING
+		return recovery.Record{}
+	}
 	return recovery.Record{Members: group.Members}
+}
+
+// maySucceedHistory reports whether a new history could register although the earlier one may still run, with the original of
+// a clone (delegation/succession.go). Until its namespaces are taken over, the group can still regain its locks by waiting.
+func (r *Replica) maySucceedHistory(current *meridianv1.Directory) bool {
+	return current.Version >= directory.SuccessionVersion &&
+		!slices.ContainsFunc(current.Namespaces, func(namespace *meridianv1.Namespace) bool { return namespace.Group == r.group })
 }
 
 // nameMachines lets an unregistered history keep its other machines for as long as it lacks the recorded ones.
@@ -50,7 +60,7 @@ func (r *Replica) nameMachines(now clock.Instant) {
 		r.member.HasNamedMachines(r.getRecord()) {
 		return
 	}
-	if r.isRegistered() || r.hasBarredMachines(now) {
+	if r.isRegistered() || r.hasBarredMajority(now) {
 		r.member.NameMachines(r.getRecord())
 	}
 }
@@ -65,8 +75,13 @@ func (r *Replica) listUnbarredMachines(now clock.Instant) []string {
 	})
 }
 
-// hasBarredMachines is true of a record without machines, for which the start of the history has accounted for every node.
-// An attestation adds to the margin against a clone, but replaces no machine of the majority.
+// hasBarredMajority is true of a record without machines, for which the start of the history has accounted for every node.
+func (r *Replica) hasBarredMajority(now clock.Instant) bool {
+	record := r.getRecord()
+	return len(record.GetMachines()) == 0 || 2*len(r.listUnbarredMachines(now)) < len(record.Nodes)
+}
+
+// hasBarredMachines also allows for a clone. An attestation adds to that margin, but replaces no machine of the majority.
 func (r *Replica) hasBarredMachines(now clock.Instant) bool {
 	record := r.getRecord()
 	if len(record.GetMachines()) == 0 {
@@ -74,7 +89,7 @@ func (r *Replica) hasBarredMachines(now clock.Instant) bool {
 	}
 	unbarred := r.listUnbarredMachines(now)
 	mayRun := func(node string) bool { return slices.Contains(unbarred, node) && !r.member.IsAttested(node) }
-	return 2*len(unbarred) < len(record.Nodes) && machines.LacksMajority(record, mayRun, r.environment.Config().TrustsHardwareIDs())
+	return r.hasBarredMajority(now) && machines.LacksMajority(record, mayRun, r.environment.Config().TrustsHardwareIDs())
 }
 
 // hasMachineQuorum reports whether this history has ended the earlier ones, and counts only the recorded machines.
@@ -99,6 +114,7 @@ func (r *Replica) addMachineQuorum(registration *peerpb.LogRegistration, now clo
 	if record := r.getRecord(); len(record.GetMachines()) > 0 {
 		registration.MembersIndex, registration.UnfencedNodes = record.Index, r.listBlockingMachines(now)
 		registration.HasMachineQuorum = r.barrier.since != 0 || r.hasMachineQuorum(now)
+		registration.MayHaveClone = len(registration.UnfencedNodes) > 0 && r.hasBarredMajority(now) && r.member.HasNamedMachines(record)
 	}
 }
 

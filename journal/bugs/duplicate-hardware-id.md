@@ -7,9 +7,11 @@
   a clone of a witness confirms an expiry that its original still acknowledges; a clone of a group's only replica is a majority; and a clone beside one rebuilt replica passes for a barred majority.
 - **Fix.** The setting is off by default, and is now the operator's declaration. Without it, [four rules](../../docs/design/recovery.md#clones) allow for one clone.
   USB interfaces and placeholder addresses are no IDs, and UUIDs are compared in either byte order.
-- **Tests.** The scenarios of `scenario_clones.go`, which all failed before; `COUNT_CLONE` in `spec/machines.pml`; `TestHardwareIDsOmitUSBInterfacesAndPlaceholders`.
+- **What stays unattended.** A regional group with a minority down [registers as a successor](../../docs/design/recovery.md#succession) once its namespaces are taken over. That reuses the rules for a new log, and needs no hardware ID for safety.
+  The voters have no such argument: nothing takes the global log over, so only a barred majority ends its old era.
+- **Tests.** The clone scenarios of `scenario_clones.go`, which all failed before; `scenario_succession.go` and `spec/succession.pml`; `COUNT_CLONE` in `spec/machines.pml`; `TestHardwareIDsOmitUSBInterfacesAndPlaceholders`.
   The limits that give wrong answers are expected failures again: clones of a majority, a restore beside an unlisted majority, and a restore after fast clocks.
-- **Cost.** The default needs an attestation [in five cases](../../docs/operating/power-failures.md#recovery-without-an-operator) that recovered by themselves. Each reboot of a witness opens two epochs of the leases that name it.
+- **Cost.** The default needs an attestation [in some cases](../../docs/operating/power-failures.md#recovery-without-an-operator) that recovered by themselves, and a region with a minority down now loses its namespaces until their failback. Each reboot of a witness opens two epochs of the leases that name it.
 
 ## Options that were rejected
 

@@ -6,7 +6,8 @@ func init() {
 		{"MACHINE_WAIT", "regional/machines.go", "r.hasBarredMachines(now) && r.member.HasNamedMachines(record)", "true"},
 		{"NAME_BEFORE_WAIT", "regional/machines.go", "r.hasBarredMachines(now) && r.member.HasNamedMachines(record)", "r.hasBarredMachines(now)"},
 		{"SAME_STORE", "consensus/recovery/machines.go", "m.findMember(hasStore) != nil", "(m.findMember(hasStore) != nil || true)"},
-		{"MACHINE_SETTING", "consensus/replication/machines.go", " && m.environment.Config().TrustsHardwareIDs() {", " {"},
+		{"SUCCESSION_UNUSED", "global/delegation/succession.go", "return s.isLeaseUsed(", "return false && s.isLeaseUsed("},
+		{"SUCCESSION_TERMS", "global/delegation/registration.go", "t.startAcceptors(group) // Guard SUCCESSION_TERMS.", "group.StartIndex += 0"},
 		{"HISTORY_PROMISE", "regional/acceptor.go", "r.coverEarlierHistory(now) // Guard HISTORY_PROMISE", ""},
 		{"COUNT_CLONE", "consensus/machines/record.go", "runningCount > 0 && !areIDsUnique", "false"},
 		{"SOLE_CLONE", "consensus/recovery/machines.go", "if local.MayBeClone && ", "if false && "},
@@ -20,6 +21,8 @@ func init() {
 		{"APPLIED_MACHINES", "global/successors.go", "if isIntact || ", "if isIntact || true || "},
 	}...)
 	livenessMutations = append(livenessMutations, []mutation{
+		{"MACHINE_SETTING", "regional/machines.go", "!r.environment.Config().TrustsHardwareIDs() && !r.maySucceedHistory(current)", "false"},
+		{"succession-beside-lost-region", "global/delegation/succession.go", "return state.isSuccession(registration) &&", "return false &&"},
 		{"REPEAT_REPORT", "regional/view.go", " || r.mustRepeatReport())", ")"},
 		// A scenario expects the wait that each of these three causes, and reports its absence as a liveness violation.
 		{"ONE_VOTER_CHANGE", "global/machines.go", "return !machines.HasUniqueMachine(record) ||", "return true ||"},

@@ -87,7 +87,7 @@ func (m *Member) refreshMachineIDs() {
 func (m *Member) refreshRecord() {
 	m.machines.record = recovery.Record{}
 	isNeeded := m.node.LeaderID() == 0 && m.recovery.IsRecovering(m.describeLocal())
-	if isNeeded && m.options.ReadRecord != nil && m.environment.Config().TrustsHardwareIDs() { // Guard MACHINE_SETTING
+	if isNeeded && m.options.ReadRecord != nil {
 		m.machines.record = m.options.ReadRecord()
 	}
 }

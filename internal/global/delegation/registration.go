@@ -27,6 +27,8 @@ func (s *State) CheckLogRegistration(registration *peerpb.LogRegistration) *Reje
 	case group.LogId != registration.ReplacedLogId || group.HistoryId != registration.ReplacedHistoryId:
 		return rejectPrecondition("group %q has log %016x with history %016x, expected %016x with %016x",
 			group.Name, group.LogId, group.HistoryId, registration.ReplacedLogId, registration.ReplacedHistoryId)
+	case s.isSuccession(registration):
+		return s.checkSuccession(group, registration)
 	case s.isNewHistory(registration) && lacksMachineQuorum(group, registration):
 		return rejectPrecondition("the new history of group %q lacks a majority of the recorded machines", group.Name)
 	case s.isNewHistory(registration) && !s.mayReplaceRanges() && ownsNamespace(s.Directory, group.Name):
@@ -99,6 +101,9 @@ func (t *transition) registerLog(registration *peerpb.LogRegistration) *Rejectio
 	if isReplacement(registration) {
 		eraseMachines(group)
 		t.startAcceptors(group)
+	}
+	if t.isSuccession(registration) {
+		t.startAcceptors(group) // Guard SUCCESSION_TERMS.
 	}
 	if t.isNewHistory(registration) {
 		return t.replaceTables(group.Name)

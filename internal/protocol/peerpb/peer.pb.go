@@ -2808,6 +2808,8 @@ type LogRegistration struct {
 	HasMachineQuorum bool `protobuf:"varint,61,opt,name=has_machine_quorum,json=hasMachineQuorum,proto3" json:"has_machine_quorum,omitempty"`
 	// Otherwise, after a delay: the recorded voters that are not barred on their machines.
 	UnfencedNodes []string `protobuf:"bytes,62,rep,name=unfenced_nodes,json=unfencedNodes,proto3" json:"unfenced_nodes,omitempty"`
+	// has_machine_quorum is false only because one of the barred machines may be a clone. From global format 6.
+	MayHaveClone bool `protobuf:"varint,63,opt,name=may_have_clone,json=mayHaveClone,proto3" json:"may_have_clone,omitempty"`
 	// The format version of the group's log, or 0 from release 0.6.0. The global log does not store it.
 	FormatVersion uint32 `protobuf:"varint,8,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2912,6 +2914,13 @@ func (x *LogRegistration) GetUnfencedNodes() []string {
 		return x.UnfencedNodes
 	}
 	return nil
+}
+
+func (x *LogRegistration) GetMayHaveClone() bool {
+	if x != nil {
+		return x.MayHaveClone
+	}
+	return false
 }
 
 func (x *LogRegistration) GetFormatVersion() uint32 {
@@ -3515,7 +3524,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\amove_id\x18\x05 \x01(\x04R\x06moveId\x129\n" +
 	"\vstall_cause\x18\x96\x01 \x01(\x0e2\x17.meridian.v1.AbortCauseR\n" +
 	"stallCause\x12\"\n" +
-	"\fsecondary_id\x18\xd2\x01 \x01(\x06R\vsecondaryId\"\xb4\x03\n" +
+	"\fsecondary_id\x18\xd2\x01 \x01(\x06R\vsecondaryId\"\xda\x03\n" +
 	"\x0fLogRegistration\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x06R\x05logId\x12&\n" +
@@ -3527,7 +3536,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x17expired_transfers_index\x18\a \x01(\x04R\x15expiredTransfersIndex\x12#\n" +
 	"\rmembers_index\x18< \x01(\x04R\fmembersIndex\x12,\n" +
 	"\x12has_machine_quorum\x18= \x01(\bR\x10hasMachineQuorum\x12%\n" +
-	"\x0eunfenced_nodes\x18> \x03(\tR\runfencedNodes\x12%\n" +
+	"\x0eunfenced_nodes\x18> \x03(\tR\runfencedNodes\x12$\n" +
+	"\x0emay_have_clone\x18? \x01(\bR\fmayHaveClone\x12%\n" +
 	"\x0eformat_version\x18\b \x01(\rR\rformatVersion\"\xeb\x01\n" +
 	"\vImportChunk\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +

@@ -1011,6 +1011,7 @@ func (m *LogRegistration) CloneVT() *LogRegistration {
 	r.ExpiredTransfersIndex = m.ExpiredTransfersIndex
 	r.MembersIndex = m.MembersIndex
 	r.HasMachineQuorum = m.HasMachineQuorum
+	r.MayHaveClone = m.MayHaveClone
 	r.FormatVersion = m.FormatVersion
 	if rhs := m.UnfencedNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -3189,6 +3190,9 @@ func (this *LogRegistration) EqualVT(that *LogRegistration) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MayHaveClone != that.MayHaveClone {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6298,6 +6302,18 @@ func (m *LogRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayHaveClone {
+		i--
+		if m.MayHaveClone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.UnfencedNodes) > 0 {
 		for iNdEx := len(m.UnfencedNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnfencedNodes[iNdEx])
@@ -8063,6 +8079,9 @@ func (m *LogRegistration) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MayHaveClone {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14106,6 +14125,26 @@ func (m *LogRegistration) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnfencedNodes = append(m.UnfencedNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveClone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveClone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20937,6 +20976,26 @@ func (m *LogRegistration) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnfencedNodes = append(m.UnfencedNodes, stringValue)
 			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveClone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveClone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
