@@ -4,7 +4,11 @@ import "testing"
 
 func TestRandomLongTTLs(t *testing.T) {
 	t.Parallel()
-	requireEvents(t, runSeeds(t, RandomLongTTLs, 10), "grants", "completed moves", "resumed tables", "fault: maximum TTL change")
+	totals := runSeeds(t, RandomLongTTLs, 10)
+	for seed := uint64(10); totals["resumed tables"] == 0 && seed < 60; seed++ { // About one seed in six has one.
+		totals["resumed tables"] = runSeed(t, RandomLongTTLs, seed)["resumed tables"]
+	}
+	requireEvents(t, totals, "grants", "completed moves", "resumed tables", "fault: maximum TTL change")
 }
 
 func TestRandomInterruptedMoves(t *testing.T) {
