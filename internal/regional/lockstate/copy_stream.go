@@ -124,8 +124,7 @@ func (s *State) StopCopies() {
 func (k *changeTracker) encodeChanges() (size int) {
 	table, now := k.table, k.table.getContext().Now
 	if k.stream == nil {
-		// Guard COPY_UNLISTED: the list of changes must reach back to the base.
-		k.stream = &copyStream{encodedIndex: k.acknowledgedIndex, needsWholeCopy: k.acknowledgedIndex < k.unlistedIndex}
+		k.stream = &copyStream{}
 	}
 	stream := k.stream
 	if stream.whole == nil && len(stream.changes.chunks) == 0 {
@@ -137,6 +136,8 @@ func (k *changeTracker) encodeChanges() (size int) {
 		stream.needsWholeCopy = false
 		return 0
 	}
+	// Guard COPY_UNLISTED: the list of changes must reach back to the base.
+	stream.needsWholeCopy = stream.needsWholeCopy || baseIndex < k.unlistedIndex
 	table.refreshAge()
 	if !stream.needsWholeCopy {
 		data := table.EncodeChanges(k.listChangedRecords(baseIndex), maxChangeChunkSize)
@@ -144,6 +145,7 @@ func (k *changeTracker) encodeChanges() (size int) {
 			chunk := k.newChunk(baseIndex, k.changedIndex)
 			chunk.Data, stream.encodedIndex = data, k.changedIndex
 			stream.changes.addChunk(chunk, now)
+			table.shared.uncheckedChangeSize += len(data)
 			return len(data)
 		}
 	}
@@ -227,28 +229,34 @@ func (s *State) ReceiveCopyReply(context *Context, host CopyHost, reply *peerpb.
 	tracker.sendChunks(host)
 }
 
-// BuildAcknowledgementCommand returns the command that logs the leader's new acknowledgements, or nil.
+// BuildAcknowledgementCommand returns the command that logs the leader's new acknowledgements and long stalls, or nil.
 func (s *State) BuildAcknowledgementCommand() *statepb.Command {
-	var replies []*peerpb.CopyReply
+	var replies, stalledCopies []*peerpb.CopyReply
 	for _, table := range s.copyingTables {
 		if k := table.tracker; k != nil && k.acknowledgedIndex > k.loggedIndex {
 			replies = append(replies, &peerpb.CopyReply{Namespace: table.Namespace.Name, SecondaryId: k.secondaryID, Index: k.acknowledgedIndex})
+		} else if k != nil && !k.isStalled && s.version >= stalledCopyVersion && k.hasStalledSince(s.context.Now.Add(-copyStallTimeout)) {
+			stalledCopies = append(stalledCopies, &peerpb.CopyReply{Namespace: table.Namespace.Name, SecondaryId: k.secondaryID})
 		}
 	}
-	if replies == nil {
+	if replies == nil && stalledCopies == nil {
 		return nil
 	}
-	return &statepb.Command{Kind: &statepb.Command_AcknowledgeCopies{AcknowledgeCopies: &statepb.CopyReplyList{Replies: replies}}}
+	return &statepb.Command{Kind: &statepb.Command_AcknowledgeCopies{AcknowledgeCopies: &statepb.CopyReplyList{Replies: replies, StalledCopies: stalledCopies}}}
 }
 
 // ListStalledCopies returns the namespaces whose secondaries have made no progress on an outstanding chunk after since.
 func (s *State) ListStalledCopies(since clock.Instant) (namespaces []*meridianv1.Namespace) {
 	for _, table := range s.copyingTables {
-		if k := table.tracker; k != nil && k.stream != nil && k.stream.getActiveQueue().sentCount > 0 && k.stream.progressAt < since {
+		if k := table.tracker; k != nil && k.hasStalledSince(since) {
 			namespaces = append(namespaces, table.Namespace)
 		}
 	}
 	return namespaces
+}
+
+func (k *changeTracker) hasStalledSince(since clock.Instant) bool {
+	return k.stream != nil && k.stream.getActiveQueue().sentCount > 0 && k.stream.progressAt < since
 }
 
 // getSecondaryLag returns, on a leader, the age of the oldest chunk that the table's secondary has not acknowledged, or 0.

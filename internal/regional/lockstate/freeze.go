@@ -82,6 +82,7 @@ func (t *Table) encodeStart() *statepb.TableStart {
 	}
 	if t.tracker != nil {
 		start.ChangedIndex, start.AcknowledgedIndex = t.tracker.changedIndex, t.tracker.loggedIndex
+		start.IsCopyStalled = t.tracker.isStalled
 	}
 	return start
 }

@@ -52,7 +52,7 @@ type changeTracker struct {
 	acknowledgedIndex uint64
 	// Nothing waits for the changes up to releasedIndex. They are acknowledged, or precede the first copy.
 	releasedIndex uint64
-	// The changes up to unlistedIndex precede the assignment or this replica's snapshot.
+	// The changes up to unlistedIndex precede the assignment or this replica's snapshot, or were dropped (copy_limits.go).
 	unlistedIndex uint64
 	// endedIndex is that of the latest change to a session that has ended or is revoked.
 	endedIndex uint64
@@ -61,6 +61,10 @@ type changeTracker struct {
 	changes     []listedChange
 	byName      map[string]*latestChange
 	bySessionID map[uint64]*latestChange
+	// listedSize estimates the memory of changes and both maps.
+	listedSize int
+	// isStalled is replicated. It is set from a leader's report of a long stall until the next logged acknowledgement.
+	isStalled bool
 	// stream is nil until this replica sends the copy as a leader.
 	stream *copyStream
 }
@@ -89,6 +93,7 @@ func (t *Table) followSecondary() {
 func (t *Table) restoreTracker(start *statepb.TableStart) {
 	if t.Namespace.Secondary != nil && t.current != nil {
 		t.startTracker(start.ChangedIndex, start.AcknowledgedIndex)
+		t.tracker.isStalled = start.IsCopyStalled
 		t.markCopying()
 	}
 }
@@ -140,6 +145,8 @@ func (k *changeTracker) listChange(change *latestChange) {
 	if index := k.table.getContext().Index; change.index != index {
 		change.index, k.changedIndex = index, index
 		k.changes = append(k.changes, listedChange{index, change})
+		k.listedSize += change.estimateSize()
+		k.table.shared.uncheckedChangeSize += change.estimateSize()
 		k.table.markCopying()
 	}
 }
@@ -190,6 +197,7 @@ func (k *changeTracker) acknowledgeChanges(index uint64) {
 	k.releasedIndex = max(k.releasedIndex, k.acknowledgedIndex)
 	count := k.countChangesUpTo(k.acknowledgedIndex)
 	for _, listed := range k.changes[:count] {
+		k.listedSize -= listed.change.estimateSize()
 		switch change := listed.change; {
 		case change.index != listed.index:
 		case change.kind == changeOfLock:
@@ -213,10 +221,12 @@ func (s *State) findTracker(reply *peerpb.CopyReply) *changeTracker {
 func (s *State) applyAcknowledgements(list *statepb.CopyReplyList) {
 	for _, reply := range list.Replies {
 		if tracker := s.findTracker(reply); tracker != nil {
+			tracker.isStalled = tracker.isStalled && reply.Index <= tracker.loggedIndex
 			tracker.loggedIndex = max(tracker.loggedIndex, reply.Index)
 			tracker.acknowledgeChanges(reply.Index)
 		}
 	}
+	s.applyStalledCopies(list.StalledCopies)
 	s.pruneCopyingTables()
 }
 

@@ -81,6 +81,8 @@ type sharedState struct {
 	// copyingTables includes the tables with delayed outputs, or with changes that no logged acknowledgement covers.
 	copyingTables []*Table
 	hasCopyWork   bool
+	// uncheckedChangeSize sums the sizes of the changes that were listed since limitListedChanges last checked.
+	uncheckedChangeSize int
 	// delayedSize sums the sizes of the delayed outputs.
 	delayedSize int
 	// delayedCount numbers them in the order of their arrival.

@@ -653,7 +653,9 @@ func (*Command_AcknowledgeCopies) isCommand_Kind() {}
 type CopyReplyList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each has only namespace, secondary_id and index.
-	Replies       []*peerpb.CopyReply `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	Replies []*peerpb.CopyReply `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	// The copies that have made no progress for a long time. Each has only namespace and secondary_id. From version 7.
+	StalledCopies []*peerpb.CopyReply `protobuf:"bytes,2,rep,name=stalled_copies,json=stalledCopies,proto3" json:"stalled_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +693,13 @@ func (*CopyReplyList) Descriptor() ([]byte, []int) {
 func (x *CopyReplyList) GetReplies() []*peerpb.CopyReply {
 	if x != nil {
 		return x.Replies
+	}
+	return nil
+}
+
+func (x *CopyReplyList) GetStalledCopies() []*peerpb.CopyReply {
+	if x != nil {
+		return x.StalledCopies
 	}
 	return nil
 }
@@ -1597,7 +1606,9 @@ type TableStart struct {
 	ChangedIndex      uint64 `protobuf:"varint,210,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
 	AcknowledgedIndex uint64 `protobuf:"varint,211,opt,name=acknowledged_index,json=acknowledgedIndex,proto3" json:"acknowledged_index,omitempty"`
 	// Set for a copy at a secondary. From version 6.
-	Copy          *CopyStart `protobuf:"bytes,212,opt,name=copy,proto3" json:"copy,omitempty"`
+	Copy *CopyStart `protobuf:"bytes,212,opt,name=copy,proto3" json:"copy,omitempty"`
+	// CopyReplyList.stalled_copies has named the table since its last logged acknowledgement. From version 7.
+	IsCopyStalled bool `protobuf:"varint,213,opt,name=is_copy_stalled,json=isCopyStalled,proto3" json:"is_copy_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1686,6 +1697,13 @@ func (x *TableStart) GetCopy() *CopyStart {
 		return x.Copy
 	}
 	return nil
+}
+
+func (x *TableStart) GetIsCopyStalled() bool {
+	if x != nil {
+		return x.IsCopyStalled
+	}
+	return false
 }
 
 type CopyStart struct {
@@ -2586,9 +2604,10 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"copy_chunk\x18\xd2\x01 \x01(\v2\x18.meridian.peer.CopyChunkH\x00R\tcopyChunk\x12S\n" +
 	"\x12acknowledge_copies\x18\xd3\x01 \x01(\v2!.meridian.lockstate.CopyReplyListH\x00R\x11acknowledgeCopiesB\x06\n" +
-	"\x04kind\"C\n" +
+	"\x04kind\"\x84\x01\n" +
 	"\rCopyReplyList\x122\n" +
-	"\areplies\x18\x01 \x03(\v2\x18.meridian.peer.CopyReplyR\areplies\"\x8b\x01\n" +
+	"\areplies\x18\x01 \x03(\v2\x18.meridian.peer.CopyReplyR\areplies\x12?\n" +
+	"\x0estalled_copies\x18\x02 \x03(\v2\x18.meridian.peer.CopyReplyR\rstalledCopies\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
@@ -2663,7 +2682,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\x12+\n" +
 	"\x12global_log_time_ms\x18\a \x01(\x04R\x0fglobalLogTimeMs\x12 \n" +
 	"\fwall_time_us\x18\b \x01(\x03R\n" +
-	"wallTimeUs\"\xee\x02\n" +
+	"wallTimeUs\"\x97\x03\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
@@ -2673,7 +2692,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x11abandoned_move_id\x18\x15 \x01(\x04R\x0fabandonedMoveId\x12$\n" +
 	"\rchanged_index\x18\xd2\x01 \x01(\x04R\fchangedIndex\x12.\n" +
 	"\x12acknowledged_index\x18\xd3\x01 \x01(\x04R\x11acknowledgedIndex\x122\n" +
-	"\x04copy\x18\xd4\x01 \x01(\v2\x1d.meridian.lockstate.CopyStartR\x04copy\"\xb1\x01\n" +
+	"\x04copy\x18\xd4\x01 \x01(\v2\x1d.meridian.lockstate.CopyStartR\x04copy\x12'\n" +
+	"\x0fis_copy_stalled\x18\xd5\x01 \x01(\bR\risCopyStalled\"\xb1\x01\n" +
 	"\tCopyStart\x12!\n" +
 	"\fsecondary_id\x18\x01 \x01(\x06R\vsecondaryId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -2856,28 +2876,29 @@ var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	28, // 17: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
 	4,  // 18: meridian.lockstate.Command.acknowledge_copies:type_name -> meridian.lockstate.CopyReplyList
 	29, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
-	7,  // 20: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
-	9,  // 21: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
-	11, // 22: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
-	16, // 23: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	17, // 24: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	19, // 25: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	20, // 26: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	22, // 27: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	23, // 28: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	15, // 29: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
-	11, // 30: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
-	9,  // 31: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
-	25, // 32: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	30, // 33: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	18, // 34: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
-	21, // 35: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
-	1,  // 36: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	29, // 20: meridian.lockstate.CopyReplyList.stalled_copies:type_name -> meridian.peer.CopyReply
+	7,  // 21: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
+	9,  // 22: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
+	11, // 23: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
+	16, // 24: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	17, // 25: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	19, // 26: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	20, // 27: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	22, // 28: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	23, // 29: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	15, // 30: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	11, // 31: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
+	9,  // 32: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
+	25, // 33: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	30, // 34: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	18, // 35: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
+	21, // 36: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 37: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }

@@ -318,6 +318,17 @@ func (m *CopyReplyList) CloneVT() *CopyReplyList {
 		}
 		r.Replies = tmpContainer
 	}
+	if rhs := m.StalledCopies; rhs != nil {
+		tmpContainer := make([]*peerpb.CopyReply, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *peerpb.CopyReply }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*peerpb.CopyReply)
+			}
+		}
+		r.StalledCopies = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -619,6 +630,7 @@ func (m *TableStart) CloneVT() *TableStart {
 	r.ChangedIndex = m.ChangedIndex
 	r.AcknowledgedIndex = m.AcknowledgedIndex
 	r.Copy = m.Copy.CloneVT()
+	r.IsCopyStalled = m.IsCopyStalled
 	if rhs := m.ImportProgress; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *peerpb.ImportReply }); ok {
 			r.ImportProgress = vtpb.CloneVT()
@@ -1494,6 +1506,27 @@ func (this *CopyReplyList) EqualVT(that *CopyReplyList) bool {
 			}
 		}
 	}
+	if len(this.StalledCopies) != len(that.StalledCopies) {
+		return false
+	}
+	for i, vx := range this.StalledCopies {
+		vy := that.StalledCopies[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &peerpb.CopyReply{}
+			}
+			if q == nil {
+				q = &peerpb.CopyReply{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*peerpb.CopyReply) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1950,6 +1983,9 @@ func (this *TableStart) EqualVT(that *TableStart) bool {
 		return false
 	}
 	if !this.Copy.EqualVT(that.Copy) {
+		return false
+	}
+	if this.IsCopyStalled != that.IsCopyStalled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2991,6 +3027,30 @@ func (m *CopyReplyList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StalledCopies) > 0 {
+		for iNdEx := len(m.StalledCopies) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.StalledCopies[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.StalledCopies[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.Replies) > 0 {
 		for iNdEx := len(m.Replies) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Replies[iNdEx]).(interface {
@@ -3850,6 +3910,18 @@ func (m *TableStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCopyStalled {
+		i--
+		if m.IsCopyStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Copy != nil {
 		size, err := m.Copy.MarshalToSizedBufferVT(dAtA[:i])
@@ -5048,6 +5120,18 @@ func (m *CopyReplyList) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.StalledCopies) > 0 {
+		for _, e := range m.StalledCopies {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5411,6 +5495,9 @@ func (m *TableStart) SizeVT() (n int) {
 	if m.Copy != nil {
 		l = m.Copy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsCopyStalled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6879,6 +6966,48 @@ func (m *CopyReplyList) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Replies[len(m.Replies)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledCopies", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StalledCopies = append(m.StalledCopies, &peerpb.CopyReply{})
+			if unmarshal, ok := interface{}(m.StalledCopies[len(m.StalledCopies)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.StalledCopies[len(m.StalledCopies)-1]); err != nil {
 					return err
 				}
 			}
@@ -9180,6 +9309,26 @@ func (m *TableStart) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopyStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopyStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12292,6 +12441,48 @@ func (m *CopyReplyList) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledCopies", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StalledCopies = append(m.StalledCopies, &peerpb.CopyReply{})
+			if unmarshal, ok := interface{}(m.StalledCopies[len(m.StalledCopies)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.StalledCopies[len(m.StalledCopies)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14633,6 +14824,26 @@ func (m *TableStart) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCopyStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCopyStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

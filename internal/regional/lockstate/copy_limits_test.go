@@ -1,0 +1,92 @@
+package lockstate
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+)
+
+// stallCopy loses a chunk, and logs the stall.
+func (f *copyFixture) stallCopy() {
+	f.logAcknowledgements()
+	f.send(fromRemote, buildAcquire(1, false, "uncopied"))
+	f.advanceCopies()
+	f.chunks = nil
+	require.Nil(f.t, f.state.BuildAcknowledgementCommand())
+	f.context.Now = f.context.Now.Add(copyStallTimeout + 1)
+	f.logAcknowledgements()
+}
+
+func TestStalledCopyStopsNewRemoteAcquisitions(t *testing.T) {
+	for name, endStall := range map[string]func(*copyFixture){
+		"acknowledgement": func(f *copyFixture) { f.synchronize(); f.logAcknowledgements() },
+		"replacement":     (*copyFixture).assignSecondary,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newCopyFixture(t)
+			f.stallCopy()
+			require.Equal(t, statusOK, f.outputs[f.send(fromLocal, buildAcquire(2, false, "local"))].GetStatus())
+			require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.outputs[f.send(fromRemote, buildAcquire(3, false, "a"))].GetStatus())
+			f.replaceLeader(f.restoreSnapshot())
+			f.send(fromRemote, buildAcquire(1, false, "b"))
+			require.Equal(t, 2, f.getTable().LockCount(), "a replica that has loaded a snapshot rejects it too")
+			require.Empty(t, f.getTable().tracker.changes)
+
+			endStall(f)
+			require.NotZero(t, f.complete(fromRemote, buildAcquire(3, false, "a")).Token)
+		})
+	}
+}
+
+func TestListedChangesAreBounded(t *testing.T) {
+	f := newCopyFixture(t)
+	f.send(fromRemote, buildAcquire(1, false, "a"))
+	name := strings.Repeat("x", 1<<20)
+	for range 2 * maxListedSize / len(name) {
+		f.getTable().tracker.listChange(&latestChange{kind: changeOfSet, name: name})
+		f.apply()
+		require.LessOrEqual(t, f.getTable().tracker.listedSize, maxListedSize+maxListedSize/checksPerListedSize)
+	}
+}
+
+func TestDroppedChangesAreDelayedAndCopied(t *testing.T) {
+	for _, hasWholeCopyInTransit := range []bool{false, true} {
+		f := newCopyFixture(t)
+		held := f.complete(fromRemote, buildAcquire(1, false, "released"))
+		if hasWholeCopyInTransit {
+			f.assignSecondary()
+			f.advanceCopies()
+		}
+		f.send(fromRemote, buildRelease(1, held.Token, "released"))
+		for index := range 20 {
+			f.send(fromRemote, buildAcquire(1, false, fmt.Sprint(index)))
+			f.advanceCopies()
+		}
+		expectedSnapshot := encodeSnapshot(t, f.state)
+		f.chunks = nil
+		f.state.limitListedChanges(1000)
+		require.Zero(t, f.getTable().tracker.estimateSize())
+		require.Equal(t, expectedSnapshot, encodeSnapshot(t, f.state))
+
+		id := f.send(fromLocal, buildGet("released"))
+		require.NotContains(t, f.outputs, id)
+		f.synchronize()
+		require.Contains(t, f.outputs, id)
+		require.Equal(t, 20, f.takeOver().getTable().LockCount())
+	}
+}
+
+func TestRepeatedChangesOfOneRecordDelayNoOtherLock(t *testing.T) {
+	f := newCopyFixture(t)
+	for range 100 {
+		id := f.send(fromRemote, buildAcquire(1, false, "a"))
+		require.NotContains(t, f.outputs, id)
+	}
+	f.state.limitListedChanges(10 * listedChangeOverhead)
+	require.Less(t, len(f.getTable().tracker.changes), 5)
+	require.Contains(t, f.outputs, f.send(fromLocal, buildGet("b")))
+}
