@@ -13,6 +13,7 @@ work that is known to be running leaves it to expire, and anything else waits fo
 | A Spring listener that threw left both leaders working with no end | Spring skips the later listeners | The event is published again, with an error handler | `failedListenerKeepsNoOtherFromStoppingItsWork` |
 | A Spring listener's `System.exit` left its worker running for 9 s | The shutdown hook waited for the thread that waited for it | The stop returns once that thread is in `Runtime.exit`, and the session expires | `exitInAListenerEndsTheProcessAndLetsTheTermExpire` |
 | A graceful shutdown freed a ShedLock task's lock 4 s early | Spring closed the client before the scheduler | The provider is `AutoCloseable`, so Spring closes it first, and it waits for its tasks. A Java holder that outlasts a close keeps its lock until the expiry | `ShedLockReleaseTest` |
+| tooz's `stop()` freed the lock of a thread that was still working | It waited only for `stop_timeout`, and tooz cannot tell a holder to stop | If that thread lives, the session is left to expire | `test_stop_leaves_the_lock_of_a_running_thread_to_expire` |
 | `meridian elect` without a command passed on 10 ms after its end | It resigned at a signal, and always enabled release on exit | It closes stdout, and waits for `--stop-timeout`. Only 0 enables release on exit | `TestElectWaitsBeforeItResignsByDefault`, `testAgentElectWithoutACommand` |
 
 **Cost.** Each such handover takes 500 ms longer. A program that used a close in place of a release pays that too. A shutdown can wait for a ShedLock task until its `lockAtMostFor`.

@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import tooz
 from tooz import coordination
 
 import meridian
@@ -14,7 +15,8 @@ def coordinator(server):
     started = coordination.get_coordinator(f"meridian://{server.config.endpoints[0]}/test", b"member")
     started.start()
     yield started
-    started.stop()
+    if started.is_started:
+        started.stop()
 
 
 def test_keyword_option_of_another_driver_is_ignored(server):
@@ -61,3 +63,23 @@ def test_only_a_waiting_acquisition_retries_after_a_short_grant(coordinator, mon
         assert lock.is_still_owner()
     remaining_times.extend([0.1] * 100)
     assert not lock.acquire(timeout=0.3)
+
+
+def test_stop_leaves_the_lock_of_a_running_thread_to_expire(coordinator, client):
+    lock = coordinator.get_lock(b"still-running")
+    with ThreadPoolExecutor(1) as executor:
+        assert executor.submit(lock.acquire).result()
+        waiter = executor.submit(coordinator.get_lock(b"still-running").acquire)
+        wait_until(lambda: client.get(lock.path).waiter_count == 1)
+        coordinator.stop()
+        assert client.get(lock.path).held
+        with pytest.raises(tooz.ToozError):
+            waiter.result()
+    assert not lock.release()
+
+
+def test_stop_frees_a_lock_of_its_own_thread(coordinator, client):
+    lock = coordinator.get_lock(b"own-thread")
+    assert lock.acquire()
+    coordinator.stop()
+    assert not client.get(lock.path).held

@@ -56,7 +56,7 @@ class MeridianDriver(coordination.CoordinationDriver):
         super().__init__(member_id, parsed_url, options)
         self._client: meridian.Client | None = None
         self._session: meridian.Session | None = None
-        self._held_grants: set[meridian.Grant] = set()
+        self._held_grants: dict[meridian.Grant, threading.Thread] = {}
         self._grant_removed = threading.Condition()
         self.readers = _Readers()
         self.namespace = parsed_url.path.removeprefix("/")
@@ -95,11 +95,11 @@ class MeridianDriver(coordination.CoordinationDriver):
         """Makes stop() wait for the grant's release. Raises ToozError if stop() has begun."""
         with self._grant_removed:
             self.get_session()
-            self._held_grants.add(grant)
+            self._held_grants[grant] = threading.current_thread()
 
     def remove_held_grant(self, grant: meridian.Grant) -> None:
         with self._grant_removed:
-            self._held_grants.discard(grant)
+            self._held_grants.pop(grant, None)
             self._grant_removed.notify_all()
 
     def _start(self) -> None:
@@ -112,11 +112,14 @@ class MeridianDriver(coordination.CoordinationDriver):
 
     def _stop(self) -> None:
         with self._grant_removed:
-            client, self._client, self._session = self._client, None, None
+            client, session, self._client, self._session = self._client, self._session, None, None
             # The close frees every lock, and a holder works for stop_timeout after its last check.
             self._grant_removed.wait_for(lambda: not self._held_grants, self.stop_timeout)
+            holders = set(self._held_grants.values()) - {threading.current_thread()}
             self._held_grants.clear()
         self.readers.clear()
+        if session is not None and any(holder.is_alive() for holder in holders):
+            session._abandon_grants()
         if client is not None:
             with contextlib.suppress(meridian.UnavailableError):  # The locks then expire.
                 client.close()

@@ -168,9 +168,16 @@ class Session:
         return self._run_acquisition(partial(self._session.campaign, path, value), timeout, wait_for_availability)
 
     def close(self) -> None:
-        """Ends the session's grants and acquisitions with ClosedError, and frees its locks without an expiry wait."""
+        """Ends the session's grants and acquisitions with ClosedError.
+
+        It frees their locks once they are released, or after 0.5 s.
+        """
         with contextlib.suppress(ClosedError):
             self._thread.run_coroutine(self._session.close)
+
+    def _abandon_grants(self) -> None:
+        with contextlib.suppress(ClosedError):
+            self._thread.run_function(self._session.abandon_grants)
 
     def _run_acquisition(
         self, acquire: Callable[..., Awaitable[aio.Grant]], timeout: float | None, wait_for_availability: bool

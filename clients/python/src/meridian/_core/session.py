@@ -137,6 +137,11 @@ class Session:
             )
         return self._closure
 
+    def abandon_grants(self) -> None:
+        """Ends the session's grants without freeing their locks, which the server then expires."""
+        for namespace_session in list(self._namespace_sessions.values()):
+            namespace_session.abandon(ClosedError("the session is left to expire"))
+
     def find_namespace_session(self, namespace: str) -> NamespaceSession | None:
         return self._namespace_sessions.get(namespace)
 
