@@ -38,13 +38,14 @@ func (m *Manifest) replaceDocument(ctx context.Context, claim fence.Claim, chang
 	var priorityErr error
 	for backoff := initialBackoff; ; {
 		content, pause, err := r.attemptWrite(ctx)
-		if err != nil && !errors.Is(err, errConflict) {
-			return nil, errors.Join(err, priorityErr)
-		} else if err == nil && pause <= 0 {
-			return content, nil
-		} else if err != nil {
+		switch {
+		case errors.Is(err, errConflict):
 			r.priority.ConflictCount++
 			pause, backoff = rand.N(backoff), min(2*backoff, maxBackoff)
+		case err != nil:
+			return nil, errors.Join(err, priorityErr)
+		case pause <= 0:
+			return content, nil
 		}
 		select {
 		case <-ctx.Done():

@@ -11,5 +11,5 @@ An independent model-run test found the first three. The others came from readin
 | With `autocommit = 0`, `Advance` failed after `CreateTable` | Any query leaves a transaction open, in which the isolation level cannot be set | `Advance` ends it first |
 | A paused holder blocked its successor for 8 hours | The default `wait_timeout` | Each call lowers the timeouts until it returns |
 
-Tests: `fence/mysqlfence/connection_test.go`.
+Tests: `fence/mysqlfence/connection_test.go`. A first test that only started eight readers together passed without the fix, so it now pauses one reader before a chosen statement.
 Cost: three more round trips in `Run`, and one statement by the operator after each failover. A fenced transaction that is idle for 10 s now fails, unless `@meridian_idle_timeout` is raised.

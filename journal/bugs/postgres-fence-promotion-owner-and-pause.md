@@ -13,4 +13,5 @@ Letting the successor terminate the blocking backend was rejected: it cannot see
 The checks are in the statement that all languages share, and not in a stored function, so existing tables need no migration.
 
 Tests: `fence/pgfence/mark_loss_test.go`, the fence scenario of the conformance tests, and `TestOrderBookGuide`.
-Cost: a transaction with only the check took 0.9 ms instead of 0.4. A fenced transaction that is idle for 10 s now fails, unless the timeout is raised.
+Cost: in three alternating runs on a busy machine, a transaction with only the check took 1.12, 1.79 and 1.51 ms instead of 0.54, 0.65 and 0.63. The statement is planned at each call, and no single test dominates that.
+A fenced transaction that is idle for 10 s now fails, unless the timeout is raised.
