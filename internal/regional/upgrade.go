@@ -29,14 +29,18 @@ func (r *Replica) tickUpgrade(now clock.Instant) {
 // it receives FinishUpgrade. The global log follows the groups, so it keeps its format too.
 func (r *Replica) RequireManualUpgrade() { r.isUpgradeManual = true }
 
+// oldestPeerVersion is the format version of the oldest release that can be a peer.
+const oldestPeerVersion = 5
+
 // defersUpgrade is false where no downgrade is possible anyway.
 func (r *Replica) defersUpgrade() bool {
-	return r.isUpgradeManual && r.state.Version() == lockstate.LatestVersion-1 && r.directory.Current().GetVersion() < directory.LatestVersion
+	return r.isUpgradeManual && r.state.Version() >= oldestPeerVersion && r.state.Version() < lockstate.LatestVersion &&
+		r.directory.Current().GetVersion() < directory.LatestVersion
 }
 
 // isEveryMemberUpgraded waits for no member that is down under the latest global format, because the group cannot
 // serve without the capabilities that gateways announce. If that format registers this log, every member has been
-// upgraded, and the group has returned to earlier disks. Otherwise a member that answers may run release 0.6.0.
+// upgraded, and the group has returned to earlier disks. Otherwise a member that answers may run an earlier release.
 // It would stop at the upgrade entry, and a recovery of the global log would then wait for it.
 func (r *Replica) isEveryMemberUpgraded(now clock.Instant) bool {
 	awaited := r.member.ListOtherNodes()

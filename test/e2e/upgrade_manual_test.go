@@ -19,13 +19,21 @@ import (
 )
 
 func TestManualUpgradeIsReversibleUntilItIsFinished(t *testing.T) {
+	checkManualUpgrade(t, clustertest.PreviousRelease)
+}
+
+func TestManualUpgradeFromTheOldestPeerIsReversible(t *testing.T) {
+	checkManualUpgrade(t, clustertest.OldestPeerRelease)
+}
+
+func checkManualUpgrade(t *testing.T, release string) {
 	const failedPreconditionExitCode = 73
-	previousBinary := clustertest.BuildPreviousRelease(t, t.TempDir())
+	previousBinary := clustertest.BuildRelease(t, release)
 	installedBinary := filepath.Join(t.TempDir(), "meridian")
 	reserveNodes(t, 1)
 	require.NoError(t, os.Symlink(previousBinary, installedBinary))
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: installedBinary, DataDirectory: createDataDirectory(t), Regions: []string{usEast},
+		Binary: installedBinary, DataDirectory: createDataDirectory(t), Regions: []string{usEast}, EditConfig: omitLaterSettings,
 		ConfigureProcess: func(devcluster.NodeSpec) devcluster.ProcessOptions {
 			return devcluster.ProcessOptions{Environment: []string{server.UpgradeVariable + "=manual"}}
 		},
@@ -61,7 +69,7 @@ func TestManualUpgradeIsReversibleUntilItIsFinished(t *testing.T) {
 	restartWith(meridianBinary, nodes)
 	requireWarning(1, "meridian upgrade finish")
 	restartWith(previousBinary, nodes)
-	require.Contains(t, cli.runFailingCommand(failedPreconditionExitCode, "upgrade", "finish"), "every node runs release v0.6.0")
+	require.Contains(t, cli.runFailingCommand(failedPreconditionExitCode, "upgrade", "finish"), "every node runs an earlier release: v"+release)
 
 	restartWith(meridianBinary, nodes[1:])
 	requireWarning(2, "the previous release still runs on "+nodes[0].Name)
@@ -72,11 +80,7 @@ func TestManualUpgradeIsReversibleUntilItIsFinished(t *testing.T) {
 	for range 2 {
 		require.Contains(t, cli.runCommand("upgrade", "finish"), "the upgrade is finished")
 	}
-	waitUntil(t, func(t *assert.CollectT) {
-		capabilities, err := reader.ListCapabilities(c.ctx)
-		require.NoError(t, err)
-		require.Contains(t, capabilities, "min-hold")
-	})
+	c.waitForLatestFormat(t, reader)
 	for index, grant := range grants {
 		state, err := reader.Get(c.ctx, fmt.Sprintf("%s/%d", usEast, index))
 		require.NoError(t, err)

@@ -20,9 +20,10 @@ func TestNewGlobalLogWaitsForTheUpgradeOfARunningGroup(t *testing.T) {
 	t.Parallel()
 	acquireNodeCapacity(t, 1) // As in startClusterFirst.
 	installedBinary := filepath.Join(t.TempDir(), "meridian")
-	require.NoError(t, os.Symlink(clustertest.BuildPreviousRelease(t, t.TempDir()), installedBinary))
+	require.NoError(t, os.Symlink(clustertest.BuildRelease(t, clustertest.OldestPeerRelease), installedBinary))
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
 		Binary: installedBinary, DataDirectory: createDataDirectory(t), Regions: oneRegion, SeparateGateways: 1, Timing: lowDriftTiming,
+		EditConfig: omitLaterSettings,
 	})
 	require.NoError(t, err)
 	t.Cleanup(cluster.Stop)

@@ -10,24 +10,46 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/testutil/clustertest"
 )
 
-// The upgrade entry converts the table, and the second round of restarts loads it from the snapshot after that entry.
+// omitLaterSettings makes the configuration readable for every release that can be a peer.
+func omitLaterSettings(cfg *config.Config) { cfg.RecoverByMachines = nil }
+
 func TestRollingUpgradeKeepsEveryLockAndQueue(t *testing.T) {
+	checkRollingUpgrade(t, clustertest.PreviousRelease)
+}
+
+func TestRollingUpgradeFromTheOldestPeerKeepsEveryLockAndQueue(t *testing.T) {
+	checkRollingUpgrade(t, clustertest.OldestPeerRelease)
+}
+
+// waitForLatestFormat returns once both tiers have finished the upgrade.
+func (c *testCluster) waitForLatestFormat(t *testing.T, reader *client.Client) {
+	waitUntil(t, func(t *assert.CollectT) {
+		response, err := reader.Admin(c.ctx, &meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_GetDirectory{GetDirectory: &meridianv1.GetDirectory{}}})
+		require.NoError(t, err)
+		require.EqualValues(t, directory.LatestVersion, response.Directory.GetVersion())
+		capabilities, err := reader.ListCapabilities(c.ctx)
+		require.NoError(t, err)
+		require.Contains(t, capabilities, "min-hold")
+	})
+}
+
+// The second round of restarts loads the table from the snapshot after the upgrade entry.
+func checkRollingUpgrade(t *testing.T, release string) {
 	const contended, reserved, waiterCount = "us-east/contended", "us-east/reserved", 4
-	previousBinary := clustertest.BuildPreviousRelease(
-		t,
-		t.TempDir(),
-	) // Before t.Parallel, so that the build starves no cluster.
+	previousBinary := clustertest.BuildRelease(t, release) // Before t.Parallel, so that the build starves no cluster.
 	installedBinary := filepath.Join(t.TempDir(), "meridian")
 	reserveNodes(t, 1)
 	require.NoError(t, os.Symlink(previousBinary, installedBinary))
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: installedBinary, DataDirectory: createDataDirectory(t), Regions: []string{usEast},
+		Binary: installedBinary, DataDirectory: createDataDirectory(t), Regions: []string{usEast}, EditConfig: omitLaterSettings,
 	})
 	require.NoError(t, err)
 	t.Cleanup(cluster.Stop)
@@ -62,8 +84,10 @@ func TestRollingUpgradeKeepsEveryLockAndQueue(t *testing.T) {
 	}
 	expectedWaiters := listWaiters()
 	const shared = "us-east/shared"
-	_, err = c.newSession(usEast).AcquireShared(c.ctx, shared)
-	require.ErrorIs(t, err, client.ErrInvalidArgument)
+	if release == clustertest.OldestPeerRelease {
+		_, err = c.newSession(usEast).AcquireShared(c.ctx, shared)
+		require.ErrorIs(t, err, client.ErrInvalidArgument)
+	}
 
 	require.NoError(t, os.Remove(installedBinary))
 	require.NoError(t, os.Symlink(meridianBinary, installedBinary))
@@ -72,21 +96,19 @@ func TestRollingUpgradeKeepsEveryLockAndQueue(t *testing.T) {
 			require.NoError(t, c.Restart(c.ctx, node.Name))
 			time.Sleep(time.Second) // The replica catches up before the next one stops.
 		}
-		waitUntil(t, func(t *assert.CollectT) {
-			capabilities, err := reader.ListCapabilities(c.ctx)
-			require.NoError(t, err)
-			require.Contains(t, capabilities, "min-hold")
-		})
+		c.waitForLatestFormat(t, reader)
 		require.True(t, held.Valid())
 		require.ElementsMatch(t, expectedWaiters, listWaiters())
 	}
 
-	// The previous release's client sees the oldest reader as the holder.
+	// A client of release 0.6.0 sees the oldest reader as the holder.
 	oldest, err := c.newSession(usEast).AcquireShared(c.ctx, shared, client.WithWaitForAvailability())
 	require.NoError(t, err)
 	_, err = c.newSession(usEast).AcquireShared(c.ctx, shared, client.WithWaitForAvailability())
 	require.NoError(t, err)
-	c.newCLI(usEast).startBinary(previousBinary, "get", shared).waitForLine(fmt.Sprintf(".* held token=%d .*", oldest.Token()))
+	if release == clustertest.OldestPeerRelease {
+		c.newCLI(usEast).startBinary(previousBinary, "get", shared).waitForLine(fmt.Sprintf(".* held token=%d .*", oldest.Token()))
+	}
 	c.newCLI(usEast).startBinary(previousBinary, "lock", "--try", shared, "--", "true").requireExit(exitLocked)
 
 	// The holder's and the waiters' TTL is four times the duration of the fast policy.

@@ -66,7 +66,7 @@ func installCluster(t *testing.T) *operatedCluster {
 	r := &operatedCluster{t: t}
 	r.currentBinary, err = devcluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	previousBinary := clustertest.BuildPreviousRelease(t, t.TempDir())
+	previousBinary := clustertest.BuildRelease(t, clustertest.PreviousRelease)
 	r.directory = clustertest.CreateDataDirectory(t)
 	require.NoError(t, installBinary(previousBinary, r.getInstalledBinary()))
 	r.cluster, err = devcluster.Start(t.Context(), devcluster.Options{

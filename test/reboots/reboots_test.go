@@ -211,7 +211,7 @@ func (c *cluster) injectRandomFaults(random *rand.Rand, duration time.Duration) 
 
 // Some nodes are upgraded when a majority reboots. All are upgraded later, and return to images from 0.6.0.
 func TestRebootDuringAnUpgrade(t *testing.T) {
-	previousBinary := clustertest.BuildPreviousRelease(t, t.TempDir())
+	previousBinary := clustertest.BuildRelease(t, clustertest.OldestPeerRelease)
 	t.Parallel()
 	for _, seed := range getSeeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

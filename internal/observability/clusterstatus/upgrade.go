@@ -130,8 +130,8 @@ func AdvanceUpgrade(ctx context.Context, source Source) (isFinished bool, err er
 	switch {
 	case o.directoryErr != nil:
 		return false, o.directoryErr
-	case progress.latestVersion == 0:
-		return false, fmt.Errorf("%w: every node runs release %s", clientcore.ErrFailedPrecondition, unreportedRelease)
+	case progress.latestVersion < directory.LatestVersion:
+		return false, fmt.Errorf("%w: every node runs an earlier release: %s", clientcore.ErrFailedPrecondition, DescribeReleases(o.listReleases()))
 	case o.directory.GetVersion() >= progress.latestVersion:
 		return true, nil
 	case progress.describeBlocker() != "":

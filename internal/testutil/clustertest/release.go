@@ -2,7 +2,7 @@ package clustertest
 
 import (
 	"bytes"
-	_ "embed"
+	"embed"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -10,18 +10,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// previousReleaseSources is the release from which a rolling upgrade must work. It is
-// a fixture, because a shallow clone or a source archive lacks that commit.
-//
-//go:generate git -C ../../.. archive -9 --output internal/testutil/clustertest/testdata/previous-release.tar.gz fb94a962 go.mod go.sum api client cmd/meridian internal :!*_test.go :!*/testdata/* :!*.pgo
-//go:embed testdata/previous-release.tar.gz
-var previousReleaseSources []byte
+// A rolling upgrade must work from these releases.
+const (
+	PreviousRelease   = "0.7.0"
+	OldestPeerRelease = "0.6.0"
+)
 
-// BuildPreviousRelease compiles that release's meridian command into outputDirectory, which must be absolute, and returns its path.
-func BuildPreviousRelease(t *testing.T, outputDirectory string) string {
-	binary := filepath.Join(outputDirectory, "meridian-previous")
-	build := exec.CommandContext(t.Context(), "sh", "-c", `tar -xzf - && go build -o "$0" ./cmd/meridian`, binary)
-	build.Dir, build.Stdin, build.Stderr = t.TempDir(), bytes.NewReader(previousReleaseSources), t.Output()
+// releaseSources is a fixture, because a shallow clone or a source archive lacks those commits.
+//
+//go:generate git -C ../../.. archive -9 --output internal/testutil/clustertest/testdata/release-0.6.0.tar.gz fb94a962 go.mod go.sum api client cmd/meridian internal :!*_test.go :!*/testdata/* :!*.pgo
+//go:generate git -C ../../.. archive -9 --output internal/testutil/clustertest/testdata/release-0.7.0.tar.gz a8df5570 go.mod go.sum api client cmd/meridian internal :!*_test.go :!*/testdata/* :!*.pgo
+//go:embed testdata/release-*.tar.gz
+var releaseSources embed.FS
+
+// BuildRelease compiles the meridian command of release into a temporary directory, and returns its path.
+func BuildRelease(t *testing.T, release string) string {
+	sources, err := releaseSources.ReadFile("testdata/release-" + release + ".tar.gz")
+	require.NoError(t, err)
+	binary, linkerFlags := filepath.Join(t.TempDir(), "meridian-"+release), "-X github.com/cinderholt/meridian/internal/platform/buildinfo.releaseVersion=v"+release
+	build := exec.CommandContext(t.Context(), "sh", "-c", `tar -xzf - && go build -trimpath -ldflags "$1" -o "$0" ./cmd/meridian`, binary, linkerFlags)
+	build.Dir, build.Stdin, build.Stderr = t.TempDir(), bytes.NewReader(sources), t.Output()
 	require.NoError(t, build.Run())
 	return binary
 }
