@@ -58,12 +58,19 @@ func TestSummariesCoverEveryLeaderlessElectionAndNamespace(t *testing.T) {
 	require.NoError(t, f.pollOnce("orders", "set", listElections(3)))
 	f.expireMembers()
 	f.runFor(fleetTick)
-	require.Equal(t, "set", f.registry.SummarizeSets(nil)["orders"][0].Name)
+	require.Equal(t, "set", f.summarizeSets()["orders"][0].Name)
 
-	summaries, leaderlessCount := f.registry.SummarizeSets(nil)[strings.Repeat("b", protocol.MaxNamespaceLength)], uint32(0)
+	summaries, leaderlessCount := f.summarizeSets()[strings.Repeat("b", protocol.MaxNamespaceLength)], uint32(0)
 	for _, summary := range summaries {
 		leaderlessCount += summary.LeaderlessCount
 	}
 	require.Len(t, summaries, maxListedSets)
 	require.EqualValues(t, 4*batchSetCount, leaderlessCount)
+}
+
+func (f *fleet) summarizeSets() map[string][]*meridianv1.ElectionSetStatus {
+	var summary Summary
+	for cursor := Cursor(0); f.registry.SummarizeSets(&summary, &cursor) > 0 && cursor != 0; {
+	}
+	return summary.GroupByNamespace()
 }

@@ -40,7 +40,8 @@ func (r *Registry) MoveElection(now clock.Instant, table Table, request *meridia
 		s.setTarget(e, successor, now)
 		e.isPinned = true
 	}
-	s.isUrgent, r.hasUrgentSet = true, true
+	s.isUrgent = true
+	r.listIfUrgent(s)
 	return nil
 }
 

@@ -188,7 +188,7 @@ func TestRandomChangesConverge(t *testing.T) {
 			f.runFor(settleTime)
 			f.now = f.now.Add(FailedSetRetention)
 			f.runFor(fleetTick)
-			require.Zero(t, len(f.registry.sets)+len(f.registry.accounts)+f.registry.size, "state that outlives its members")
+			require.Zero(t, f.registry.sets.Len()+len(f.registry.accounts)+f.registry.size, "state that outlives its members")
 		})
 	}
 }
@@ -303,7 +303,7 @@ func TestTakeoverJustAfterTheFirstPlanGivesNoMemberACampaignTwice(t *testing.T) 
 	f.takenOverAt = f.now
 	f.instances[0].poll.Leaving, f.instances[0].pollAt = true, f.now
 	f.runFor(3 * busyInterval)
-	for _, e := range f.registry.sets[0].elections {
+	for _, e := range f.registry.sets.Values()[0].elections {
 		require.NotEqual(t, e.campaigners[0], e.campaigners[1])
 	}
 	f.setElections(standby, elections[:1])

@@ -168,7 +168,7 @@ func TestSetStaysVisibleAfterAllMembersHaveCrashed(t *testing.T) {
 	f, _ := startFleet(t, 1, 10)
 	f.removeInstance(f.instances[0])
 	f.runFor(time.Minute)
-	require.EqualValues(t, 10, f.registry.SummarizeSets(nil)["orders"][0].LeaderlessCount)
+	require.EqualValues(t, 10, f.summarizeSets()["orders"][0].LeaderlessCount)
 	f.runFor(FailedSetRetention)
 	require.Nil(t, f.getStatus())
 }

@@ -39,10 +39,10 @@ type SetSummary struct {
 	Condition     Condition
 }
 
-// IterateSets yields the registry's sets in the order of their creation.
-func (r *Registry) IterateSets(now clock.Instant) iter.Seq[SetSummary] {
+// IterateSets yields one slice of the registry's sets, and advances cursor.
+func (r *Registry) IterateSets(cursor *Cursor, now clock.Instant) iter.Seq[SetSummary] {
 	return func(yield func(SetSummary) bool) {
-		for _, s := range r.sets {
+		for _, s := range r.listSlice(cursor) {
 			if !yield(
 				SetSummary{
 					s.key.namespace,
@@ -79,18 +79,3 @@ func (r *Registry) HasSet(namespace, name string) bool {
 
 // StartedAt returns the time of this leader's first tick.
 func (r *Registry) StartedAt() clock.Instant { return r.startedAt }
-
-// dropEmptySets frees the memory of the selected sets without members, whose records remain. It reports whether there
-// was one.
-func (r *Registry) dropEmptySets(isSelected func(*set) bool) bool {
-	previousCount := len(r.sets)
-	r.sets = slices.DeleteFunc(r.sets, func(s *set) bool {
-		if len(s.members) > 0 || !isSelected(s) {
-			return false
-		}
-		s.removeUnusedCatalogs()
-		delete(r.setsByKey, s.key)
-		return true
-	})
-	return len(r.sets) < previousCount
-}

@@ -8,12 +8,12 @@
 package electionset
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -97,7 +97,10 @@ type account struct {
 // Registry holds the election sets of one leader. The zero value is empty.
 type Registry struct {
 	// sets is in the order of creation, so that no output depends on the order of a map.
-	sets             []*set
+	sets                      btree.Map[Cursor, *set]
+	lastPosition, sweepCursor Cursor
+	// emptySets is nil until the first set is registered.
+	emptySets        *btree.BTreeG[emptySet]
 	setsByKey        map[setKey]*set
 	membersBySession map[sessionKey]*member
 	accounts         map[protocol.IdentityID]account
@@ -105,8 +108,8 @@ type Registry struct {
 	size             int
 	// startedAt is the time of the first tick.
 	startedAt, nextSweepAt clock.Instant
-	// hasUrgentSet is true if set.isUrgent is for any set.
-	hasUrgentSet bool
+	// urgentSets includes every set with isUrgent.
+	urgentSets []*set
 	// hasNewEnd is set from the end of a member's session until the next tick.
 	hasNewEnd bool
 	handovers handoverHistory
@@ -137,7 +140,11 @@ func (r *Registry) AnswerPoll(now clock.Instant, table Table, sender Sender, req
 		m, err = r.registerMember(s, m, now, sender.Identity, poll)
 		r.uploads.finishUpload(newUploadKey(s, sender, poll), err != nil)
 		if err != nil {
-			if r.dropEmptySets(func(failed *set) bool { return failed == s || errors.Is(err, errMemoryLimit) }) {
+			if len(s.members) == 0 && r.setsByKey[s.key] != nil {
+				r.dropSet(s)
+				return r.AnswerPoll(now, table, sender, request)
+			}
+			if errors.Is(err, errMemoryLimit) && r.dropEmptySets(sender.Identity, s.getCatalogSize(poll.Elections)+memberSize) {
 				return r.AnswerPoll(now, table, sender, request)
 			}
 			return nil, err
@@ -177,15 +184,20 @@ func (r *Registry) registerMember(s *set, m *member, now clock.Instant, identity
 	case memberCount > maxMembersPerSet || electionCount > maxElectionsPerSet:
 		return nil, fmt.Errorf("election set %q would have %d members (limit %d) and %d elections (limit %d)",
 			s.key.name, memberCount, maxMembersPerSet, electionCount, maxElectionsPerSet)
-	case r.accounts[identity].size+size > maxIdentitySize || r.size+size > maxRegistrySize:
+	case !r.hasMemory(identity, size):
 		return nil, fmt.Errorf("%w: election sets would use %d bytes for this identity (limit %d) and %d in this group (limit %d)",
 			errMemoryLimit, r.accounts[identity].size+size, maxIdentitySize, r.size+size, maxRegistrySize)
 	}
 	if r.setsByKey == nil {
 		r.setsByKey, r.membersBySession, r.accounts = map[setKey]*set{}, map[sessionKey]*member{}, map[protocol.IdentityID]account{}
+		r.emptySets = btree.NewBTreeGOptions(emptySet.precedesSet, btree.Options{NoLocks: true})
 	}
 	if r.setsByKey[s.key] == nil {
-		r.sets, r.setsByKey[s.key] = append(r.sets, s), s
+		r.lastPosition++
+		s.position, r.setsByKey[s.key] = r.lastPosition, s
+		r.sets.Set(s.position, s)
+	} else if len(s.members) == 0 {
+		r.unlistEmptySet(s)
 	}
 	if shared == nil {
 		shared = s.addCatalog(identity, poll)
@@ -223,7 +235,8 @@ func (r *Registry) unindexSession(m *member) {
 func (r *Registry) RecordSessionEnd(now clock.Instant, namespace string, sessionID uint64) {
 	if m := r.membersBySession[sessionKey{namespace, sessionID}]; m != nil {
 		m.recordEnd(now)
-		r.hasUrgentSet, r.hasNewEnd = true, true
+		r.listIfUrgent(m.set)
+		r.hasNewEnd = true
 	}
 }
 
@@ -246,42 +259,3 @@ func (r *Registry) runPassIfDue(s *set, now clock.Instant, table Table, identity
 
 // NeedsTick reports whether Tick should run before its next regular time.
 func (r *Registry) NeedsTick() bool { return r.hasNewEnd }
-
-// Tick forgets the members that have stopped polling, and runs the passes that no poll has
-// run. findTable returns nil for a namespace that the group no longer has.
-func (r *Registry) Tick(now clock.Instant, findTable func(namespace string) Table) {
-	r.startedAt = cmp.Or(r.startedAt, now)
-	isSweepDue := now >= r.nextSweepAt
-	if isSweepDue {
-		r.nextSweepAt = now.Add(sweepInterval)
-		r.uploads.expireUploads(now)
-	} else if !r.hasUrgentSet {
-		return
-	}
-	r.hasUrgentSet, r.hasNewEnd = false, false
-	r.sets = slices.DeleteFunc(r.sets, func(s *set) bool {
-		if !isSweepDue && !s.isUrgent {
-			return false
-		}
-		table := findTable(s.key.namespace)
-		if table != nil {
-			r.removeMembers(s, s.retainCutOffMembers(s.listUnresponsiveMembers(now), table), now)
-		}
-		if table == nil || len(s.members) == 0 && now >= s.retainedUntil {
-			r.removeMembers(s, slices.Clone(s.members), now)
-			s.removeUnusedCatalogs()
-			delete(r.setsByKey, s.key)
-			return true
-		}
-		r.runPassIfDue(s, now, table, s.catalogs[0].owner)
-		r.hasUrgentSet = r.hasUrgentSet || s.isUrgent
-		return false
-	})
-}
-
-func (r *Registry) removeMembers(s *set, members []*member, now clock.Instant) {
-	for _, m := range members {
-		r.unindexSession(m)
-		s.removeMember(m, now)
-	}
-}

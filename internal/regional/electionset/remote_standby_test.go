@@ -32,7 +32,7 @@ func TestRemoteStandbyQueuesBehindTheLocalOne(t *testing.T) {
 	f := startRegionalFleet(t, true)
 	near, far := f.instances[3], f.instances[4]
 	requireRemoteStandby(t, f, near)
-	require.Less(t, len(f.registry.sets[0].pending), 2, "settled elections stay pending")
+	require.Less(t, len(f.registry.sets.Values()[0].pending), 2, "settled elections stay pending")
 
 	f.removeInstance(f.instances[0])
 	f.runFor(settleTime)

@@ -24,6 +24,10 @@ const (
 // set keeps slices beside its maps, so that a plan does not depend on the order of a map.
 type set struct {
 	key setKey
+	// position is 0 until the set is registered.
+	position Cursor
+	// isListedAsUrgent is set while Registry.urgentSets has the set.
+	isListedAsUrgent bool
 	// addSize charges memory to an identity, or refunds it.
 	addSize           func(identity protocol.IdentityID, size int)
 	handovers         *handoverHistory

@@ -19,40 +19,66 @@ const (
 // unresponsiveLeaderDelay exceeds responseTimeout, so that one late poll raises no warning.
 const unresponsiveLeaderDelay = 2 * responseTimeout
 
-// NamespaceSet is the status of a set, and its namespace.
-type NamespaceSet struct {
-	Namespace string
+// namespaceSet is the status of a set, and its namespace.
+type namespaceSet struct {
+	namespace string
 	*meridianv1.ElectionSetStatus
 }
 
-// SummarizeSets returns the registry's sets and others, for each namespace in the order of their names.
-// Those beyond maxListedSets are summed in one entry for each namespace.
-func (r *Registry) SummarizeSets(others []NamespaceSet) map[string][]*meridianv1.ElectionSetStatus {
-	sets := slices.Clip(others)
-	for _, s := range r.sets {
-		sets = append(sets, NamespaceSet{s.key.namespace, s.buildSummary()})
+// Summary lists up to maxListedSets sets, and sums the others in one entry for each namespace. The zero value is empty.
+type Summary struct {
+	sets              []namespaceSet
+	totalsByNamespace map[string]*meridianv1.ElectionSetStatus
+}
+
+// SummarizeSets adds one slice of the registry's sets to summary, advances cursor, and returns their number.
+func (r *Registry) SummarizeSets(summary *Summary, cursor *Cursor) (setCount int) {
+	sets := r.listSlice(cursor)
+	for _, s := range sets {
+		summary.AddSet(s.key.namespace, s.buildSummary())
 	}
-	slices.SortStableFunc(sets, func(a, b NamespaceSet) int { return cmp.Compare(b.LeaderlessCount, a.LeaderlessCount) })
+	return len(sets)
+}
+
+// AddSet takes ownership of status.
+func (m *Summary) AddSet(namespace string, status *meridianv1.ElectionSetStatus) {
+	if m.sets = append(m.sets, namespaceSet{namespace, status}); len(m.sets) == 4*maxListedSets {
+		m.omitExcessSets()
+	}
+}
+
+func (m *Summary) omitExcessSets() {
+	sets := m.sets
+	slices.SortStableFunc(sets, func(a, b namespaceSet) int { return cmp.Compare(b.LeaderlessCount, a.LeaderlessCount) })
 	// Sets with leaderless elections have priority.
 	boundary := sort.Search(len(sets), func(index int) bool { return sets[index].LeaderlessCount == 0 })
-	getNamespace := func(s NamespaceSet) string { return s.Namespace }
+	getNamespace := func(s namespaceSet) string { return s.namespace }
 	leaderless, omittedLeaderless := splitAtLimit(sets[:boundary], maxListedSets, getNamespace)
 	led, omittedLed := splitAtLimit(sets[boundary:], maxListedSets-len(leaderless), getNamespace)
-	summaries := map[string][]*meridianv1.ElectionSetStatus{}
-	totalsByNamespace := map[string]*meridianv1.ElectionSetStatus{}
-	for _, s := range slices.Concat(leaderless, led) {
-		summaries[s.Namespace] = append(summaries[s.Namespace], s.ElectionSetStatus)
-		if s.Name == protocol.OmittedSetsName { // Metric series must be distinct.
-			totalsByNamespace[s.Namespace] = s.ElectionSetStatus
-		}
+	if m.sets = slices.Concat(leaderless, led); m.totalsByNamespace == nil {
+		m.totalsByNamespace = map[string]*meridianv1.ElectionSetStatus{}
 	}
 	for _, s := range slices.Concat(omittedLeaderless, omittedLed) {
-		total := totalsByNamespace[s.Namespace]
-		if total == nil {
-			total = &meridianv1.ElectionSetStatus{Name: protocol.OmittedSetsName}
-			totalsByNamespace[s.Namespace], summaries[s.Namespace] = total, append(summaries[s.Namespace], total)
+		if m.totalsByNamespace[s.namespace] == nil {
+			m.totalsByNamespace[s.namespace] = &meridianv1.ElectionSetStatus{Name: protocol.OmittedSetsName}
 		}
-		addGauges(total, s.ElectionSetStatus)
+		addGauges(m.totalsByNamespace[s.namespace], s.ElectionSetStatus)
+	}
+}
+
+// GroupByNamespace ends the summary. It returns the sets of each namespace in the order of their names.
+func (m *Summary) GroupByNamespace() map[string][]*meridianv1.ElectionSetStatus {
+	m.omitExcessSets()
+	summaries := map[string][]*meridianv1.ElectionSetStatus{}
+	for _, s := range m.sets {
+		summaries[s.namespace] = append(summaries[s.namespace], s.ElectionSetStatus)
+		if total := m.totalsByNamespace[s.namespace]; total != nil && s.Name == protocol.OmittedSetsName { // Metric series must be distinct.
+			addGauges(s.ElectionSetStatus, total)
+			delete(m.totalsByNamespace, s.namespace)
+		}
+	}
+	for namespace, total := range m.totalsByNamespace {
+		summaries[namespace] = append(summaries[namespace], total)
 	}
 	for _, listed := range summaries {
 		slices.SortFunc(listed, func(a, b *meridianv1.ElectionSetStatus) int { return cmp.Compare(a.Name, b.Name) })

@@ -35,7 +35,7 @@ func TestNewLeaderAsksOneMemberForASharedList(t *testing.T) {
 	_, err := f.sendPoll("set", f.instances[0])
 	require.NoError(t, err)
 	require.Empty(t, f.listAskedLabels(Sender{}))
-	require.Len(t, f.registry.sets[0].members, 100)
+	require.Len(t, f.registry.sets.Values()[0].members, 100)
 	require.Empty(t, f.registry.uploads)
 }
 

@@ -42,7 +42,7 @@ func (s *State) DeactivateIdleTables(now clock.Instant) {
 }
 
 func (t *Table) isBusy() bool {
-	return !t.IsEmpty() || t.watchers != nil || len(t.ElectionSets()) > 0 || len(t.revokedGrants) > 0 ||
+	return !t.IsEmpty() || t.watchers != nil || t.CountElectionSets() > 0 || len(t.revokedGrants) > 0 ||
 		t.Namespace.Move != nil || t.Namespace.SuspendedGroup != "" || t.NeedsEpoch()
 }
 

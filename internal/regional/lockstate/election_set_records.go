@@ -7,11 +7,11 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/workcount"
 	"github.com/cinderholt/meridian/internal/regional/electionset"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
@@ -25,32 +25,83 @@ const (
 
 // hasSetRecord is true before format 6, which has no such records.
 func (t *Table) hasSetRecord(name string) bool {
-	_, exists := t.ElectionSets()[name]
+	_, exists := t.FindElectionSet(name)
 	return exists || t.current == nil
+}
+
+// recordCursor is the next record of a visit of all tables. The zero value is the start, and follows the end.
+type recordCursor struct{ namespace, name string }
+
+// visitSetRecords visits one slice of the tables and their records, advances cursor, and returns their number.
+func (s *State) visitSetRecords(cursor *recordCursor, visit func(table *Table, name string, record lockstore.ElectionSet)) (count int) {
+	start, tables := *cursor, s.ActiveTables()
+	position, isListed := slices.BinarySearchFunc(tables, start.namespace, func(table *Table, name string) int { return cmp.Compare(table.GetName(), name) })
+	if *cursor = (recordCursor{}); !isListed {
+		start.name = ""
+	}
+	for _, table := range tables[position:] {
+		if count++; count > electionset.SliceSize {
+			*cursor = recordCursor{table.GetName(), ""}
+			return count
+		}
+		for name, record := range table.IterateElectionSets(start.name) {
+			if count++; count > electionset.SliceSize {
+				*cursor = recordCursor{table.GetName(), name}
+				return count
+			}
+			workcount.CountVisit()
+			visit(table, name, record)
+		}
+		start.name = ""
+	}
+	return count
+}
+
+// setChecks is a leader's progress in comparing its registry with the records, and those with its registry.
+type setChecks struct {
+	setCursor    electionset.Cursor
+	recordCursor recordCursor
+	// nextRecordCheck is when the next visit of all records may start.
+	nextRecordCheck clock.Instant
+}
+
+// listSetChanges continues both comparisons by one slice.
+func (s *State) listSetChanges(now clock.Instant) map[*Table][]*statepb.ElectionSet {
+	checks, changes := &s.setChecks, map[*Table][]*statepb.ElectionSet{}
+	if checks.setCursor != 0 || now >= s.nextSetCheck {
+		if checks.setCursor == 0 {
+			s.nextSetCheck = now.Add(setCheckInterval)
+		}
+		for summary := range s.electionSets.IterateSets(&checks.setCursor, now) {
+			if table := s.tablesByName[summary.Namespace]; table != nil {
+				if change := table.compareSet(summary); change != nil {
+					changes[table] = append(changes[table], change)
+					s.getWorklist().activateTable(table)
+				}
+			}
+		}
+	}
+	if checks.recordCursor != (recordCursor{}) || now >= checks.nextRecordCheck {
+		checks.nextRecordCheck = now.Add(setCheckInterval)
+		mayHaveLeaders := map[*Table]bool{}
+		s.visitSetRecords(&checks.recordCursor, func(table *Table, name string, record lockstore.ElectionSet) {
+			if change := table.checkAbsentSet(&s.electionSets, name, record, mayHaveLeaders); change != nil {
+				changes[table] = append(changes[table], change)
+			}
+		})
+	}
+	return changes
 }
 
 // appendSetCommands appends the commands that bring the records in step with this leader's registry.
 // It repeats them until they are applied.
 func (s *State) appendSetCommands(commands []*statepb.Command, now clock.Instant) []*statepb.Command {
-	if now < s.nextSetCheck {
-		return commands
-	}
-	s.nextSetCheck = now.Add(setCheckInterval)
-	changes := map[*Table][]*statepb.ElectionSet{}
-	for summary := range s.electionSets.IterateSets(now) {
-		if table := s.tablesByName[summary.Namespace]; table != nil {
-			if change := table.compareSet(summary); change != nil {
-				changes[table] = append(changes[table], change)
-				s.getWorklist().activateTable(table)
-			}
-		}
-	}
-	for _, table := range s.ActiveTables() {
-		if table.current == nil || table.IsFrozen() || len(changes) == 0 && len(table.ElectionSets()) == 0 {
+	changes := s.listSetChanges(now)
+	for _, table := range slices.SortedFunc(maps.Keys(changes), func(a, b *Table) int { return cmp.Compare(a.GetName(), b.GetName()) }) {
+		if table.current == nil || table.IsFrozen() {
 			continue
 		}
-		absentChanges := table.checkAbsentSets(&s.electionSets, now)
-		for sets := range slices.Chunk(append(changes[table], absentChanges...), maxRecordedSets) {
+		for sets := range slices.Chunk(changes[table], maxRecordedSets) {
 			list := &statepb.ElectionSetList{
 				Namespace: table.Namespace.Name,
 				TableId:   table.Namespace.TableId,
@@ -67,7 +118,7 @@ func (s *State) appendSetCommands(commands []*statepb.Command, now clock.Instant
 
 // compareSet returns the change that the record of a set in the registry needs, or nil.
 func (t *Table) compareSet(summary electionset.SetSummary) *statepb.ElectionSet {
-	record, exists := t.ElectionSets()[summary.Name]
+	record, exists := t.FindElectionSet(summary.Name)
 	expected := lockstore.ElectionSet{ElectionCount: summary.ElectionCount, Identity: summary.Identity}
 	switch summary.Condition {
 	case electionset.ConditionStopped:
@@ -84,23 +135,23 @@ func (t *Table) compareSet(summary electionset.SetSummary) *statepb.ElectionSet 
 	return expected.Encode(summary.Name)
 }
 
-// checkAbsentSets returns the changes for the recorded sets that have no member at this leader.
-func (t *Table) checkAbsentSets(registry *electionset.Registry, now clock.Instant) (changes []*statepb.ElectionSet) {
-	mayHaveLeaders := sync.OnceValue(func() bool {
-		return registry.MayLackMembers(t.arrivedAt, now) || t.hasSilentHolder(max(registry.StartedAt(), t.arrivedAt))
-	})
-	for name, record := range t.ElectionSets() {
-		switch {
-		case registry.HasSet(t.Namespace.Name, name):
-		case record.ListedUntilAge == 0 && !mayHaveLeaders():
-			record.ListedUntilAge = t.getLeaderAge() + electionset.FailedSetRetention
-			changes = append(changes, record.Encode(name))
-		case record.ListedUntilAge != 0 && now >= t.getTimeAtAge(record.ListedUntilAge):
-			changes = append(changes, &statepb.ElectionSet{Name: name, Removed: true})
+// checkAbsentSet returns the change that a record needs if its set has no member at this leader, or nil.
+// mayHaveLeaders caches one result for each table.
+func (t *Table) checkAbsentSet(registry *electionset.Registry, name string, record lockstore.ElectionSet, mayHaveLeaders map[*Table]bool) *statepb.ElectionSet {
+	switch now := t.getContext().Now; {
+	case registry.HasSet(t.Namespace.Name, name):
+	case record.ListedUntilAge == 0:
+		if _, isKnown := mayHaveLeaders[t]; !isKnown {
+			mayHaveLeaders[t] = registry.MayLackMembers(t.arrivedAt, now) || t.hasSilentHolder(max(registry.StartedAt(), t.arrivedAt))
 		}
+		if !mayHaveLeaders[t] {
+			record.ListedUntilAge = t.getLeaderAge() + electionset.FailedSetRetention
+			return record.Encode(name)
+		}
+	case now >= t.getTimeAtAge(record.ListedUntilAge):
+		return &statepb.ElectionSet{Name: name, Removed: true}
 	}
-	slices.SortFunc(changes, func(a, b *statepb.ElectionSet) int { return cmp.Compare(a.Name, b.Name) })
-	return changes
+	return nil
 }
 
 // hasSilentHolder reports whether a session holds locks, and has not been renewed after since. It may be a crashed
@@ -129,23 +180,4 @@ func describeAbsentSet(name string, record lockstore.ElectionSet) *meridianv1.El
 		status.LeaderlessCount = record.ElectionCount
 	}
 	return status
-}
-
-// SummarizeElectionSets returns the sets of each namespace. Only a leader may report them.
-func (s *State) SummarizeElectionSets(now clock.Instant) map[string][]*meridianv1.ElectionSetStatus {
-	var absent []electionset.NamespaceSet
-	for _, table := range s.ActiveTables() {
-		namespace := table.Namespace.Name
-		mayLackMembers := s.electionSets.StartedAt() == 0 || s.electionSets.MayLackMembers(table.arrivedAt, now)
-		for _, name := range slices.Sorted(maps.Keys(table.ElectionSets())) {
-			record := table.ElectionSets()[name]
-			if !s.electionSets.HasSet(namespace, name) && (record.ListedUntilAge != 0 || !mayLackMembers) {
-				absent = append(
-					absent,
-					electionset.NamespaceSet{Namespace: namespace, ElectionSetStatus: describeAbsentSet(name, record)},
-				)
-			}
-		}
-	}
-	return s.electionSets.SummarizeSets(absent)
 }

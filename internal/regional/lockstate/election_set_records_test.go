@@ -91,7 +91,7 @@ func TestCrashedSetIsReportedByTheNextLeaderOrOwner(t *testing.T) {
 			f.runFor(
 				f.context.Drift.AddMargin(electionset.FailedSetRetention) - electionset.FailedSetRetention + time.Second,
 			)
-			require.Empty(t, f.getTable().ElectionSets())
+			require.Zero(t, f.getTable().CountElectionSets())
 			require.Empty(t, f.getTable().SizesByIdentity.Flush())
 		})
 	}
@@ -114,19 +114,20 @@ func TestCleanStopRemovesTheRecord(t *testing.T) {
 	base, destination := f.getTable().Capture(), lockstore.New()
 	f.pollSet("set", true)
 	f.advanceClock(0)
-	require.Empty(t, f.getTable().ElectionSets())
+	require.Zero(t, f.getTable().CountElectionSets())
 
 	require.NoError(t, loadChunk(destination, encodeChanges(t, base, &lockstore.TableCapture{}), LatestVersion))
-	require.Len(t, destination.ElectionSets(), 1)
+	require.Equal(t, 1, destination.CountElectionSets())
 	require.NoError(t, loadChunk(destination, encodeChanges(t, f.getTable().Capture(), base), LatestVersion))
-	require.Empty(t, destination.ElectionSets())
+	require.Zero(t, destination.CountElectionSets())
 }
 
 func TestRestartedSetIsNoLongerReported(t *testing.T) {
 	f := newFixture(t)
 	f.pollSet("set", false)
 	f.runFor(testTTL)
-	require.NotZero(t, f.getTable().ElectionSets()["set"].ListedUntilAge)
+	record, _ := f.getTable().FindElectionSet("set")
+	require.NotZero(t, record.ListedUntilAge)
 	f.pollSet("set", false)
 	f.runFor(setCheckInterval)
 	require.Zero(t, f.newLeader().sumSets())
@@ -137,5 +138,5 @@ func TestFullGroupRecordsNoSet(t *testing.T) {
 	f.state.capacity.MaxSize = 0
 	require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.pollSet("set", false).Status)
 	f.runFor(time.Second)
-	require.Empty(t, f.getTable().ElectionSets())
+	require.Zero(t, f.getTable().CountElectionSets())
 }

@@ -17,7 +17,10 @@ import (
 const maxPlannerQueueDepth = 64
 
 // DropElectionSets is for a replica that no longer leads.
-func (s *State) DropElectionSets() { s.electionSets.DropSets() }
+func (s *State) DropElectionSets() {
+	s.electionSets.DropSets()
+	s.setChecks, s.setSummarizer = setChecks{}, setSummarizer{}
+}
 
 func (t *Table) pollElectionSet(c *call) {
 	// The planner attributes the locks of the poll's session to its member.
@@ -54,7 +57,7 @@ func (t *Table) describeElectionSet(c *call) {
 		return
 	}
 	c.response.ElectionSetStatus = c.electionSets.DescribeSet(c.Now, c.request.Namespace, c.request.Name)
-	if record, exists := t.ElectionSets()[c.request.Name]; exists && c.response.ElectionSetStatus == nil {
+	if record, exists := t.FindElectionSet(c.request.Name); exists && c.response.ElectionSetStatus == nil {
 		c.response.ElectionSetStatus = describeAbsentSet(strings.Clone(c.request.Name), record)
 	}
 }

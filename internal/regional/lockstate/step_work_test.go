@@ -11,9 +11,9 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/workcount"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
-	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 const (
@@ -28,14 +28,14 @@ const (
 )
 
 func countVisits(step func()) int {
-	previous := lockstore.VisitCount.Load()
+	previous := workcount.VisitCount.Load()
 	step()
-	return int(lockstore.VisitCount.Load() - previous)
+	return int(workcount.VisitCount.Load() - previous)
 }
 
 // newCountingFixture returns a fixture that checks no invariants, because that visits every record.
 func newCountingFixture(t *testing.T) *fixture {
-	if !lockstore.CountsVisits {
+	if !workcount.IsEnabled {
 		t.Skip("the test needs the build tag countvisits")
 	}
 	f := newFixture(t)
@@ -218,6 +218,23 @@ func TestStepWorkOfEndingHolds(t *testing.T) {
 		count := f.measureTicks(3 * time.Second)
 		expectedCount := holdsPerMillisecond * (f.context.Drift.SubtractMargin(3*time.Second) - time.Second).Milliseconds()
 		require.InDelta(t, expectedCount, size-f.getTable().Holds.GetCount(), 100, "the holds must end on time")
+		return count
+	})
+}
+
+// The sets' members never poll again. Their records outlast the registry, as they do a leader.
+func TestStepWorkOfElectionSets(t *testing.T) {
+	requireBoundedWork(t, tickTestSize/4, func(f *fixture, size int) int {
+		for index := range size {
+			f.identity = protocol.IdentityID(index % 4) // The planner has memory for 56,000 sets of one identity.
+			require.Equal(t, statusOK, f.pollSet(fmt.Sprint(index), false).Status)
+		}
+		count := f.measureTicks(10 * time.Second)
+		for range 2 {
+			count = max(count, countVisits(func() { require.Equal(t, [2]uint32{2 * uint32(size), 0}, f.sumSets()) }))
+			f.state.DropElectionSets()
+			count = max(count, f.measureTicks(5*time.Second))
+		}
 		return count
 	})
 }

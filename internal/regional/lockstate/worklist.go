@@ -96,6 +96,7 @@ const minTableBudget = tickBudget / 16
 func (s *State) ListTimeoutCommands(context *Context) (commands []*statepb.Command) {
 	s.context = context
 	s.tickElectionSets(context)
+	s.tickSetSummary(context.Now)
 	dueTables := s.getWorklist().scans.appendDueTables(nil, 0, context.Now)
 	for _, table := range dueTables {
 		commands = table.appendTimeoutCommands(commands, context, max(tickBudget/len(dueTables), minTableBudget))

@@ -65,7 +65,7 @@ func (t *Store) EncodeChanges(changed *ChangedRecords, maxSize int) []byte {
 	writer := &RecordWriter{Destination: &data}
 	e.writeHeader(writer, 0)
 	for _, name := range changed.SetNames {
-		set, exists := t.ElectionSets()[name]
+		set, exists := t.FindElectionSet(name)
 		encoded := set.Encode(name)
 		encoded.Removed = !exists
 		writer.WriteRecord(&statepb.Record{ElectionSet: encoded})

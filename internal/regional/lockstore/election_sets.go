@@ -2,10 +2,12 @@ package lockstore
 
 import (
 	"cmp"
-	"maps"
+	"iter"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -24,20 +26,21 @@ type ElectionSet struct {
 	ListedUntilAge time.Duration
 }
 
-// electionSets is a copy-on-write map.
-type electionSets struct {
-	byName map[string]ElectionSet
-	// isShared is set if a capture may still read byName.
-	isShared bool
+// electionSets is a copy-on-write map by name.
+type electionSets = btree.Map[string, ElectionSet]
+
+// FindElectionSet returns the record of the set name.
+func (t *Store) FindElectionSet(name string) (record ElectionSet, exists bool) {
+	return t.electionSets.Get(name)
 }
 
-func (s *electionSets) capture() map[string]ElectionSet {
-	s.isShared = true
-	return s.byName
-}
+// CountElectionSets returns the number of records.
+func (t *Store) CountElectionSets() int { return t.electionSets.Len() }
 
-// ElectionSets returns the records by name. The caller must not modify the map.
-func (t *Store) ElectionSets() map[string]ElectionSet { return t.electionSets.byName }
+// IterateElectionSets yields the records from firstName on, in the order of their names.
+func (t *Store) IterateElectionSets(firstName string) iter.Seq2[string, ElectionSet] {
+	return func(yield func(string, ElectionSet) bool) { t.electionSets.Ascend(firstName, yield) }
+}
 
 // ApplyElectionSet adds, replaces or removes the record of a set.
 func (t *Store) ApplyElectionSet(encoded *statepb.ElectionSet) {
@@ -45,25 +48,18 @@ func (t *Store) ApplyElectionSet(encoded *statepb.ElectionSet) {
 	if t.Observer != nil {
 		t.Observer.RecordSetChange(encoded.Name)
 	}
-	if sets.isShared {
-		sets.byName, sets.isShared = maps.Clone(sets.byName), false
-	}
-	if previous, exists := sets.byName[encoded.Name]; exists {
-		delete(sets.byName, encoded.Name)
+	if previous, exists := sets.Delete(encoded.Name); exists {
 		t.addIdentitySize(previous.Identity, -size)
 	}
 	if encoded.Removed {
 		return
-	}
-	if sets.byName == nil {
-		sets.byName = map[string]ElectionSet{}
 	}
 	record := ElectionSet{
 		encoded.ElectionCount,
 		protocol.IdentityID(encoded.Identity),
 		decodeAge(encoded.ListedUntilAgeMs),
 	}
-	sets.byName[strings.Clone(encoded.Name)] = record
+	sets.Set(strings.Clone(encoded.Name), record)
 	t.addIdentitySize(record.Identity, size)
 }
 
@@ -77,13 +73,13 @@ func (s ElectionSet) Encode(name string) *statepb.ElectionSet {
 
 // listChangedElectionSets returns the records that turn the sets of e.base into those of e.capture.
 func (e *TableEncoder) listChangedElectionSets() (changes []*statepb.ElectionSet) {
-	for name := range e.base.electionSets {
-		if _, exists := e.capture.electionSets[name]; !exists {
+	for name := range e.base.electionSets.Scan {
+		if _, exists := e.capture.electionSets.Get(name); !exists {
 			changes = append(changes, &statepb.ElectionSet{Name: name, Removed: true})
 		}
 	}
-	for name, record := range e.capture.electionSets {
-		if previous, exists := e.base.electionSets[name]; !exists || previous != record {
+	for name, record := range e.capture.electionSets.Scan {
+		if previous, exists := e.base.electionSets.Get(name); !exists || previous != record {
 			changes = append(changes, record.Encode(name))
 		}
 	}

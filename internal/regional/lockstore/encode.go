@@ -48,7 +48,7 @@ func (w *RecordWriter) Flush() {
 // TableCapture is an immutable copy of a table, which any thread may read. The
 // zero value is an empty table.
 type TableCapture struct {
-	electionSets                      map[string]ElectionSet
+	electionSets                      electionSets
 	header                            TableHeader
 	gateways                          []string
 	holds                             Pages[Hold]
@@ -64,7 +64,7 @@ type TableCapture struct {
 // Capture copies one pointer for each page of records.
 func (t *Store) Capture() *TableCapture {
 	return &TableCapture{
-		t.electionSets.capture(), t.TableHeader, t.Gateways, t.Holds.capture(),
+		*t.electionSets.Copy(), t.TableHeader, t.Gateways, t.Holds.capture(),
 		t.Revision, t.Sessions.capture(), t.Locks.capture(), t.Waiters.capture(), t.Cells.capture(),
 		slices.Clone(t.UrgentSessions), slices.Clone(t.RemainingSessions), t.Tombstones.tombstoneList,
 	}

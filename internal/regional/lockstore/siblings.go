@@ -1,6 +1,10 @@
 package lockstore
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/cinderholt/meridian/internal/platform/workcount"
+)
 
 // NameSeparator joins the names of an acquisition. No valid name contains it.
 const NameSeparator = "\x00"
@@ -13,7 +17,7 @@ func (t *Store) getSiblingLinks(index WaiterSlot) siblingLinks {
 	if int(index) >= len(t.siblings) {
 		return siblingLinks{}
 	}
-	CountVisit()
+	workcount.CountVisit()
 	return t.siblings[index]
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cinderholt/meridian/internal/platform/cpucache"
 	"github.com/cinderholt/meridian/internal/platform/invariant"
+	"github.com/cinderholt/meridian/internal/platform/workcount"
 )
 
 // Slot is the index of a record in a slab. 0 is no record. Slot numbers differ
@@ -36,8 +37,8 @@ type Pages[T comparable] []*[RecordsPerPage]T
 func (p Pages[T]) Get(index Slot[T]) *T {
 	// Indexing the page would check it for nil by loading its first cache line.
 	page := p[index/RecordsPerPage]
-	if CountsVisits { // A call would count against the inlining budget of every caller.
-		VisitCount.Add(1)
+	if workcount.IsEnabled { // A call would count against the inlining budget of every caller.
+		workcount.VisitCount.Add(1)
 	}
 	return (*T)(unsafe.Add(unsafe.Pointer(page), uintptr(index%RecordsPerPage)*unsafe.Sizeof(page[0])))
 }
