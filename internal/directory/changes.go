@@ -53,7 +53,11 @@ func IterateChanges(before, after []*meridianv1.Namespace) iter.Seq[Change] {
 func MergeSorted[T any](items, changed []T, removedNames []string, getName func(T) string) []T {
 	merged := make([]T, 0, len(items)+len(changed))
 	copyUpTo := func(name string) {
-		index, isListed := slices.BinarySearchFunc(items, name, func(item T, name string) int { return strings.Compare(getName(item), name) })
+		end := 1 // An exponential search spares dense changes the cache misses of a search in all items.
+		for end < len(items) && getName(items[end-1]) < name {
+			end *= 2
+		}
+		index, isListed := slices.BinarySearchFunc(items[:min(end, len(items))], name, func(item T, name string) int { return strings.Compare(getName(item), name) })
 		if merged, items = append(merged, items[:index]...), items[index:]; isListed {
 			items = items[1:]
 		}

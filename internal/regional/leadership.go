@@ -133,6 +133,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 // flushLeadership reports whether it gave the Raft member more work for this pass.
 func (r *Replica) flushLeadership(isSliceOver bool) bool {
 	r.applyDirectory()
+	r.createPendingTables()
 	r.discardEarlierMoves()
 	if r.isRegistered() {
 		r.advanceMoves()

@@ -21,6 +21,8 @@ type viewState struct {
 	source     *meridianv1.Directory
 	reportedAt clock.Instant
 	change     logChange
+	// awaitedSliceCount is the value of Counters.TableSlices after the last queued command.
+	awaitedSliceCount uint64
 }
 
 // applyDirectory logs this group's part of the newest directory. One that does not
@@ -54,6 +56,16 @@ func (r *Replica) applyDirectory() {
 		r.queueCommand(&statepb.Command{Kind: &statepb.Command_ApplyView{ApplyView: lockstate.BuildView(newest, r.group)}})
 	}
 	view.source = newest
+}
+
+// createPendingTables keeps one command in the log while tables are pending, so that other work runs between its slices.
+func (r *Replica) createPendingTables() {
+	if view, appliedCount := &r.leadership.view, r.state.Counters().TableSlices; appliedCount >= view.awaitedSliceCount {
+		if command := r.state.BuildCreationCommand(); command != nil {
+			view.awaitedSliceCount = appliedCount + 1
+			r.queueCommand(command)
+		}
+	}
 }
 
 // discardEarlierMoves forgets the moves of a log that the group has left, because the

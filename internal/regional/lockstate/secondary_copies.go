@@ -157,6 +157,8 @@ func (s *State) ListCopyReports() (reports []*peerpb.NamespaceReport) {
 		held := s.copies[name]
 		report := &peerpb.NamespaceReport{Group: s.Group().GetName(), Namespace: name, SecondaryId: held.secondaryID}
 		switch {
+		case s.findCopiedNamespace(name, held.secondaryID) == nil: // Its activation is pending.
+			continue
 		case held.isRefused:
 			report.Kind = peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPY_REFUSED
 		case held.complete != nil && !directory.FindNamespace(s.view, name).Secondary.IsComplete:

@@ -93,6 +93,7 @@ func (d *SnapshotDecoder) FinishState(now clock.Instant) (*State, error) {
 		s.mayNeedReclaim = s.mayNeedReclaim || table.HasEndedSessions()
 	}
 	s.recountCapacity()
+	s.restorePendingTables()
 	return s, nil
 }
 

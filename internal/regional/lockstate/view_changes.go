@@ -56,47 +56,92 @@ func (s *State) applyViewDelta(delta *peerpb.DirectoryDelta, now clock.Instant) 
 
 // updateTables adds, keeps and drops the tables of the namespaces whose entries differ from previous.
 func (s *State) updateTables(previous []*meridianv1.Namespace, previousTiming directory.LeaseTiming, now clock.Instant) {
-	var added []*Table
-	var removedNames []string
-	work := s.getWorklist()
+	update := s.startTableUpdate(previousTiming, now)
 	for change := range directory.IterateChanges(previous, s.view.Namespaces) {
 		s.counters.ViewChanges++
-		var table *Table
-		current := s.tablesByName[change.Name()]
-		if change.After != nil && directory.GetTableGroup(change.After) == s.Group().GetName() {
-			table = s.selectTable(change.After, current, now)
-		}
-		s.dropEndedCopy(change.Name())
-		if current != nil && current != table {
-			s.dropTable(current)
-		}
-		if table == nil {
-			if current != nil {
-				removedNames = append(removedNames, change.Name())
-			}
-			continue
-		}
-		previousEntry := cmp.Or(table.Namespace, change.After)
-		s.setEntry(table, change.After)
-		if table != current {
-			added, s.tablesByName[change.Name()] = append(added, table), table
-			s.countStore(table.Store, 1)
-			work.addTable(table)
-		}
-		table.rescheduleShortExpiries(previousEntry, previousTiming)
-		work.activateIfBusy(table)
+		update.updateTable(change.Name(), change.After)
 	}
-	if len(added)+len(removedNames) > 0 {
-		s.tables = directory.MergeSorted(s.tables, added, removedNames, (*Table).GetName)
-		work.purgeDroppedTables()
-	}
+	update.finishUpdate()
 	s.pruneCopyingTables()
-	s.mayNeedReclaim = s.mayNeedReclaim || len(work.listReclaimable()) > 0
 	if previousTiming != s.fastTiming {
 		for _, table := range s.tables {
 			table.rescheduleShortExpiries(table.Namespace, previousTiming)
 		}
 	}
+}
+
+// tableUpdate changes the tables of some namespaces, in the order of their names.
+type tableUpdate struct {
+	*State
+	previousTiming directory.LeaseTiming
+	now            clock.Instant
+	// budget is what the creation of further tables may cost (pending_tables.go).
+	budget          int
+	added           []*Table
+	removedNames    []string
+	hasDroppedTable bool
+	// previousActive is set aside meanwhile. Inserting each table among those would take quadratic time.
+	previousActive []*Table
+}
+
+func (s *State) startTableUpdate(previousTiming directory.LeaseTiming, now clock.Instant) *tableUpdate {
+	update := &tableUpdate{State: s, previousTiming: previousTiming, now: now, budget: creationBudget, previousActive: s.getWorklist().active}
+	s.worklist.active = nil
+	return update
+}
+
+// updateTable takes the view's entry for name, which may be nil.
+func (u *tableUpdate) updateTable(name string, entry *meridianv1.Namespace) {
+	var table *Table
+	s, current := u.State, u.tablesByName[name]
+	isPending := u.deferCreation(entry, current)
+	if !isPending && s.isOwnEntry(entry) {
+		table = s.selectTable(entry, current, u.now)
+	}
+	if !isPending || !entry.Imported {
+		s.dropEndedCopy(name)
+	}
+	if current != nil && current != table {
+		s.dropTable(current)
+		u.hasDroppedTable = true
+	}
+	if table == nil {
+		if current != nil {
+			u.removedNames = append(u.removedNames, name)
+		}
+		return
+	}
+	previousEntry := cmp.Or(table.Namespace, entry)
+	s.setEntry(table, entry)
+	if table != current {
+		u.added, s.tablesByName[name], u.budget = append(u.added, table), table, u.budget-tableCreationCost-table.Size
+		delete(s.missingTables, name)
+		s.countStore(table.Store, 1)
+		s.worklist.addTable(table)
+	}
+	table.rescheduleShortExpiries(previousEntry, u.previousTiming)
+	s.worklist.activateIfBusy(table)
+}
+
+func (u *tableUpdate) finishUpdate() {
+	work := u.worklist
+	if len(work.active) == 0 {
+		work.active = u.previousActive
+	} else {
+		work.active = directory.MergeSorted(u.previousActive, work.active, nil, (*Table).GetName)
+	}
+	if len(u.added)+len(u.removedNames) > 0 {
+		u.tables = directory.MergeSorted(u.tables, u.added, u.removedNames, (*Table).GetName)
+	}
+	if u.hasDroppedTable {
+		work.purgeDroppedTables()
+	}
+	u.mayNeedReclaim = u.mayNeedReclaim || len(work.listReclaimable()) > 0
+}
+
+// isOwnEntry reports whether the group has the table of entry, which may be nil.
+func (s *State) isOwnEntry(entry *meridianv1.Namespace) bool {
+	return entry != nil && directory.GetTableGroup(entry) == s.Group().GetName()
 }
 
 func (s *State) setEntry(table *Table, namespace *meridianv1.Namespace) {

@@ -26,6 +26,7 @@ func newIdleDirectory(namespaceCount int) *meridianv1.Directory {
 
 func (f *fixture) applyViewDelta(base, full *meridianv1.Directory) {
 	f.apply(&statepb.Command{Kind: &statepb.Command_ApplyViewDelta{ApplyViewDelta: BuildViewDelta(base, full, "local")}})
+	f.createPendingTables()
 }
 
 // reassignNamespace returns the next directory, in which group has an empty table for the namespace at index.

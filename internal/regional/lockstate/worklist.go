@@ -68,6 +68,9 @@ func (w *worklist) addReclaimable(table *Table) {
 
 // insertByName replaces a table of the same name.
 func insertByName(tables []*Table, table *Table) []*Table {
+	if len(tables) > 0 && tables[len(tables)-1].GetName() < table.GetName() {
+		return append(tables, table)
+	}
 	index, isListed := slices.BinarySearchFunc(tables, table, func(a, b *Table) int { return strings.Compare(a.GetName(), b.GetName()) })
 	if !isListed {
 		return slices.Insert(tables, index, table)

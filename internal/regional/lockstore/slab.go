@@ -81,6 +81,11 @@ type slab[T comparable] struct {
 
 func (s *slab[T]) GetCount() int { return int(s.lastSlot) - len(s.FreeSlots) }
 
+// Iterate is that of Pages, but skips the slots that were never used. They are most of a small table's page.
+func (s *slab[T]) Iterate(start, end Slot[T]) iter.Seq2[Slot[T], *T] {
+	return s.Pages.Iterate(max(start, 1), min(end, s.lastSlot+1))
+}
+
 // Edit returns a record for writing. The pointer is valid until capture.
 func (s *slab[T]) Edit(index Slot[T]) *T {
 	if pageIndex := index / RecordsPerPage; s.isShared[pageIndex] {

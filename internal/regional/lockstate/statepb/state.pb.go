@@ -254,6 +254,7 @@ type Command struct {
 	//	*Command_SetValidityEnd
 	//	*Command_CopyChunk
 	//	*Command_AcknowledgeCopies
+	//	*Command_CreateTables
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -494,6 +495,15 @@ func (x *Command) GetAcknowledgeCopies() *CopyReplyList {
 	return nil
 }
 
+func (x *Command) GetCreateTables() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CreateTables); ok {
+			return x.CreateTables
+		}
+	}
+	return ""
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -606,6 +616,11 @@ type Command_AcknowledgeCopies struct {
 	AcknowledgeCopies *CopyReplyList `protobuf:"bytes,211,opt,name=acknowledge_copies,json=acknowledgeCopies,proto3,oneof"`
 }
 
+type Command_CreateTables struct {
+	// Creates one slice of the tables that views have left pending, from the namespace with this name on. From version 7.
+	CreateTables string `protobuf:"bytes,251,opt,name=create_tables,json=createTables,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_ApplyView) isCommand_Kind() {}
@@ -649,6 +664,8 @@ func (*Command_SetValidityEnd) isCommand_Kind() {}
 func (*Command_CopyChunk) isCommand_Kind() {}
 
 func (*Command_AcknowledgeCopies) isCommand_Kind() {}
+
+func (*Command_CreateTables) isCommand_Kind() {}
 
 type CopyReplyList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2572,8 +2589,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\x12 \n" +
 	"\fwall_time_us\x18\x05 \x01(\x03R\n" +
 	"wallTimeUs\x12+\n" +
-	"\x11unleased_policies\x18\x06 \x01(\rR\x10unleasedPolicies\"\xe0\n" +
-	"\n" +
+	"\x11unleased_policies\x18\x06 \x01(\rR\x10unleasedPolicies\"\x88\v\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
 	"\n" +
@@ -2603,7 +2619,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\x10set_validity_end\x18\x0e \x01(\v2\x1d.meridian.lockstate.GrantListH\x00R\x0esetValidityEnd\x12:\n" +
 	"\n" +
 	"copy_chunk\x18\xd2\x01 \x01(\v2\x18.meridian.peer.CopyChunkH\x00R\tcopyChunk\x12S\n" +
-	"\x12acknowledge_copies\x18\xd3\x01 \x01(\v2!.meridian.lockstate.CopyReplyListH\x00R\x11acknowledgeCopiesB\x06\n" +
+	"\x12acknowledge_copies\x18\xd3\x01 \x01(\v2!.meridian.lockstate.CopyReplyListH\x00R\x11acknowledgeCopies\x12&\n" +
+	"\rcreate_tables\x18\xfb\x01 \x01(\tH\x00R\fcreateTablesB\x06\n" +
 	"\x04kind\"\x84\x01\n" +
 	"\rCopyReplyList\x122\n" +
 	"\areplies\x18\x01 \x03(\v2\x18.meridian.peer.CopyReplyR\areplies\x12?\n" +
@@ -2929,6 +2946,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_SetValidityEnd)(nil),
 		(*Command_CopyChunk)(nil),
 		(*Command_AcknowledgeCopies)(nil),
+		(*Command_CreateTables)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -302,6 +302,15 @@ func (m *Command_AcknowledgeCopies) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_CreateTables) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_CreateTables)(nil)
+	}
+	r := new(Command_CreateTables)
+	r.CreateTables = m.CreateTables
+	return r
+}
+
 func (m *CopyReplyList) CloneVT() *CopyReplyList {
 	if m == nil {
 		return (*CopyReplyList)(nil)
@@ -1475,6 +1484,23 @@ func (this *Command_ApplyViewDelta) EqualVT(thatIface isCommand_Kind) bool {
 		} else if !proto.Equal(p, q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_CreateTables) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_CreateTables)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.CreateTables != that.CreateTables {
+		return false
 	}
 	return true
 }
@@ -2995,6 +3021,22 @@ func (m *Command_ApplyViewDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0xd2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_CreateTables) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_CreateTables) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.CreateTables)
+	copy(dAtA[i:], m.CreateTables)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CreateTables)))
+	i--
+	dAtA[i] = 0xf
+	i--
+	dAtA[i] = 0xda
 	return len(dAtA) - i, nil
 }
 func (m *CopyReplyList) MarshalVT() (dAtA []byte, err error) {
@@ -5102,6 +5144,16 @@ func (m *Command_ApplyViewDelta) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_CreateTables) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.CreateTables)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *CopyReplyList) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6876,6 +6928,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Kind = &Command_ApplyViewDelta{ApplyViewDelta: v}
 			}
+			iNdEx = postIndex
+		case 251:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreateTables", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &Command_CreateTables{CreateTables: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -12347,6 +12431,42 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Kind = &Command_ApplyViewDelta{ApplyViewDelta: v}
 			}
+			iNdEx = postIndex
+		case 251:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreateTables", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Kind = &Command_CreateTables{CreateTables: stringValue}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
