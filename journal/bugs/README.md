@@ -4,19 +4,24 @@
 Each entry records one bug: how it showed, its cause, and the fixes that were tried. The
 [known issues](../../docs/known-issues/README.md) list those that are still open.
 
+- [A session that was left to expire lost its release on exit](abandoned-sessions-were-unbound.md)
 - [Reports of abandoned calls skipped live waiters](abandonment-skipped-live-waiters.md)
 - [A move that its destination had stalled blamed the global leader](aborted-move-named-the-wrong-cause.md)
+- [Voters that had not joined endorsed a second global log](abstentions-endorsed-a-second-log.md)
 - [Restarts elsewhere stopped a healthy region](acceptors-after-restarts.md)
 - [A namespace was deleted without a `requested` audit line](action-audited-as-prepared.md)
 - [An activation lowered the recorded renewals](activation-lowered-recorded-renewals.md)
 - [Two workers when an adapter's process shuts down](adapters-at-shutdown.md)
+- [Adapters broke their frameworks' contracts](adapters-broke-their-frameworks-contracts.md)
 - [The advice for a group with two leaders did not end the outage](advice-for-two-leaders.md)
 - [SIGHUP ended the host agent](agent-exited-on-sighup.md)
 - [One process's listings cost its neighbor behind the agent its locks](agent-neighbor-delayed-renewals.md)
+- [An asyncio task could outlive its term](asyncio-tasks-outlived-their-term.md)
 - [`attest stopped` failed while a witness ran 0.5.0](attestation-beside-an-old-witness.md)
 - [A rejected attestation advised a useless repetition](attestation-during-an-upgrade.md)
 - [An attestation expired between two rounds](attestation-expired-between-rounds.md)
 - [An administrator of one namespace could fill the data volume](audit-log-fills-the-volume.md)
+- [A backup or a restore silently changed the directory](backup-and-restore-changed-the-directory.md)
 - [The simulator's balance check rejected an operator's moves](balance-check-and-moved-elections.md)
 - [Log readers that stall or exit](blocked-service-logs.md)
 - [Calls to a frozen namespace never returned](calls-to-a-frozen-namespace.md)
@@ -25,17 +30,20 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`CANCELED` meant both an ended acquisition and a reset stream](canceled-has-two-meanings.md)
 - [A session that canceled overlapping permits starved a writer](canceled-permits-starved-a-writer.md)
 - [A restart of the host agent ended its clients' electors](changed-identity-ended-electors.md)
+- [A changed repetition of an acquisition stopped its group](changed-repetition-stopped-a-group.md)
 - [The chart's markers broke restricted namespaces and upgrades](chart-default-and-marker-upgrade.md)
 - [The chart ignored an empty backup file](chart-ignored-an-empty-backup.md)
 - [The chart failed for a role that could not get its namespace](chart-needed-the-namespace.md)
 - [Clients accepted revoked gateways](clients-forget-revocations.md)
 - [Three clients compared only a gateway's own serial number](clients-ignore-revocation-issuers.md)
+- [Two tombstones with one key made replicas diverge](colliding-tombstones-diverged-replicas.md)
 - [A command that sends SIGINT to its own process group interrupts the calling script](command-interrupts-its-calling-script.md)
 - [The command of `meridian lock` worked under the next grant](command-kill-depends-on-nothing.md)
 - [An oversized compressed request got a retryable error](compressed-request-limit.md)
 - [Corrupt snapshots in transfers](corrupt-snapshot-transfers.md)
 - [A leader change hid a crashed election set](crashed-set-forgotten.md)
 - [The elections of crashed instances counted toward a set's limits](crashed-set-rejects-new-instances.md)
+- [Creating and deleting namespaces moved the tokens ahead of the wall clock](creations-outran-the-token-clock.md)
 - [Revoking a cross-signed copy of a root also revoked that root](cross-signed-root.md)
 - [`init` accepted a damaged or foreign backup](damaged-backup.md)
 - [A damaged store of another member](damaged-foreign-store.md)
@@ -45,9 +53,11 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Store files that are deleted under a running node](deleted-store-files.md)
 - [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
 - [`init --destroyed` accepted a node that was running](destroyed-nodes-were-not-contacted.md)
+- [A direct write could go unsynced](direct-writes-without-a-sync.md)
 - [A distant HTTP waiter with calls at two gateways is skipped](distant-waiter-at-two-gateways.md)
 - [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
 - [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)
+- [One duplicate hardware ID gave two holders](duplicate-hardware-id.md)
 - [The answer to an earlier request finished the standby probe](earlier-answer-finished-the-probe.md)
 - [ABANDON_SESSION could shorten a holder's time to stop](early-abandonment.md)
 - [A leader applied an entry without its data](early-apply-of-no-data.md)
@@ -61,26 +71,38 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A closed or expired session took its lock again](ended-sessions-revive.md)
 - [Copies on machines with the original's hardware ID give two holders](equal-hardware-ids.md)
 - [A session that was reported as expired was alive again](expired-session-revives.md)
+- [A failed acquisition left its minimum hold](failed-acquisition-left-its-hold.md)
+- [A stopping gateway failed calls whose writes were applied later](failed-write-applied-after-a-shutdown.md)
 - [One false attestation gives two holders during a global recovery](false-attestation-in-a-recovery.md)
 - [`lock` warned of a process that had not survived SIGKILL](false-sigkill-warning.md)
+- [A remote fast session outlasted the wait of a global recovery](fast-validity-outlasted-a-recovery.md)
 - [The fence ignored a table that had marks](fence-ignored-a-table-with-marks.md)
 - [The Go fence failed for a role without PL/pgSQL](fence-needed-plpgsql.md)
 - [A role with no right on the fence stopped all fenced writes](fence-stopped-by-another-role.md)
 - [The fences failed on ordinary PostgreSQL set-ups](fences-on-ordinary-postgres-setups.md)
 - [A flood of sessions displaced other identities' tombstones](floods-displaced-tombstones.md)
 - [Floods outside flow control ended other identities' locks](floods-outside-flow-control.md)
+- [A forced release denied its own effect](forced-release-denied-its-effect.md)
 - [A forced release after a move reported "not held"](forced-release-reported-not-held.md)
 - [A history accepted the cursor of another](foreign-history-cursor.md)
 - [A recovery forgot an unlisted node](forgotten-unlisted-nodes.md)
+- [A takeover's gap started at the last grant](gap-started-at-the-last-grant.md)
 - [Gateways follow a replaced replica](gateways-follow-a-replaced-replica.md)
 - [A global recovery ignored the recorded machines](global-recovery-ignored-recorded-machines.md)
 - [`group remove` dropped acceptors that a takeover still needed](group-removal-drops-acceptors.md)
 - [Process groups beyond the descriptor limit outlived their lock](groups-beyond-the-descriptor-limit.md)
+- [The gRPC fence ignored streams, and blamed callers for their handlers' errors](grpc-fence-streams-and-handler-errors.md)
 - [An HTTP Acquire was answered CANCELED, and took the lock](half-closed-call-reported-canceled.md)
 - [The Helm chart stopped a second server, and rejected a large backup](helm-rollout-with-a-pod-down.md)
+- [One history's reader or secondary failed the others](histories-affected-their-neighbors.md)
+- [A history accepted another cluster's cursor, and times in the future](history-answered-foreign-queries.md)
+- [Histories were deleted by one clock, or by outdated limits](history-deleted-too-early.md)
+- [The history's file could stop a server, or list two holders](history-file-stopped-servers.md)
 - [Planned moves ended live holders](holders-lost-in-moves.md)
+- [Minimum holds and missed turns changed the order of a queue](holds-and-turns-changed-the-queue-order.md)
 - [A flood of small HTTP calls ended other identities' locks](http-calls-fill-the-run-queue.md)
 - [HTTP bodies that are slow to decode ended other identities' locks](http-decoding-starves-a-node.md)
+- [Behind a common middleware, a paused HTTP holder blocked its successor](http-fence-behind-a-wrapped-writer.md)
 - [One HTTP instance ended the locks of its identity's others](http-renewal-reserve.md)
 - [Hung preparations left small sets without a leader](hung-preparations-in-small-sets.md)
 - [Hung preparations left elections without a leader](hung-preparations.md)
@@ -89,7 +111,9 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [An ignored SIGINT cancelled `--min-hold`](ignored-interrupt-cancelled-min-hold.md)
 - [Ctrl-C killed a command whose caller ignored SIGINT](ignored-interrupt-killed-the-command.md)
 - [A locked command cannot read the terminal in a command substitution](ignored-sigttin.md)
+- [Images from before the first start omitted the wait](images-of-a-first-cluster.md)
 - [With inherited open files, process groups outlived their lock](inherited-descriptors-hid-process-groups.md)
+- [`init --first-cluster` missed the markers of an erased cluster](init-missed-the-markers-of-the-unit.md)
 - [Intermediates that expired without an alert](intermediate-expiry.md)
 - [Intermittent failures of the clients' tests](intermittent-client-tests.md)
 - [Intermittent failures of the expected failures and the rehearsal](intermittent-expected-failures.md)
@@ -117,6 +141,9 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Where Meridian promises less than its requirements](limits-of-the-promises.md)
 - [A list change discarded the Go elector's standbys](list-change-discards-standbys.md)
 - [Live clients lost their locks](live-clients-lose-locks.md)
+- [Locks are dropped after reboots, although every running disk has them](locks-dropped-after-reboots.md)
+- [Locks passed on before their work had stopped](locks-passed-on-before-the-work-stopped.md)
+- [The log fence could not check one record against two locks](log-fence-with-two-locks.md)
 - [Tests that excused too much](loosened-tests.md)
 - [`meridian lock` reported a command that it had not started as terminated](loss-before-the-command.md)
 - [A lock that was lost during `--min-hold` let its job run twice, silently](loss-during-min-hold.md)
@@ -129,6 +156,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A rejection understated the rest of a minimum hold](minimum-hold-remainder.md)
 - [One node that was initialized by mistake stopped every healthy voter](misinitialized-voter.md)
 - [`status` and the page misled in six ordinary situations](misleading-lock-diagnoses.md)
+- [A group that missed a global recovery ignored lost minimum holds](missed-recovery-lost-a-minimum-hold.md)
 - [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
 - [A move timed out just after a recovery](move-timeout-after-a-recovery.md)
 - [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)
@@ -136,14 +164,18 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A multi-lock acquisition with a backoff starved on a slow link](multi-lock-retry-starves.md)
 - [A multi-lock waiter that froze after one probe blocked a free lock](multi-lock-waiter-frozen-after-probe.md)
 - [The MySQL fence could end before its transaction](mysql-fence-ended-before-its-transaction.md)
+- [The MySQL fence trusted a server that loses marks, and blocked valid readers](mysql-fence-lost-marks-and-blocked-readers.md)
 - [Nested `meridian lock` commands lost Ctrl-C, and stopped in a pipeline](nested-lock-lost-the-terminal.md)
 - [A new election set that crashes with its group's leader is never reported](new-election-set-crashes-with-the-leader.md)
+- [A new era confirmed expiries while the old one still acknowledged](new-era-confirmed-expiries.md)
+- [node replace acted before it checked its right](node-replace-acted-without-its-right.md)
 - [A node that had missed a restore blocked its group](nodes-that-missed-a-restore.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
 - [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
 - [The order book example failed over in 3.2 s instead of 12 ms](orderbook-example-waited-for-expiry.md)
 - [An outdated group beside a new global log](outdated-group-beside-a-new-global-log.md)
+- [An init with an outdated file ended every lock, or gave two holders](outdated-init-started-a-second-log.md)
 - [A paged backup above the namespace limit](paged-backup-above-the-limit.md)
 - [A pager after `meridian lock` stops the job](pager-stops-the-lock-holder.md)
 - [A surviving leader delayed a recovery](partial-power-failure.md)
@@ -155,6 +187,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A planned stop of a gateway skips its live HTTP waiters](planned-stop-skips-http-waiters.md)
 - [Pods that are recreated on other machines lose their locks, and elect no leader](pods-on-other-machines.md)
 - [An election poll could name another identity's session](poll-names-foreign-session.md)
+- [The PostgreSQL fence trusted a promoted standby and any owner, and waited forever for a paused holder](postgres-fence-promotion-owner-and-pause.md)
 - [A power failure during a rejoin needed an attestation](power-failure-during-a-rejoin.md)
 - [A prefix watch never started on a slow link](prefix-watch-never-starts.md)
 - [The command line of 0.5.0 reported an aborted deletion as done](previous-cli-reports-aborted-deletion.md)
@@ -183,14 +216,17 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A verifying round waited forever after a change of leader](recovery-report-after-leader-change.md)
 - [A recovery never ended with only a group's replacements](recovery-with-only-replacements.md)
 - [A recreated namespace reported the crashed set of the deleted one](recreated-namespace-inherits-crashed-set.md)
+- [The Redis fence accepted a stale holder after a crash](redis-fence-lost-marks.md)
 - [`certs --reissue` replaced a certificate that it could not revoke](reissue-without-revocation.md)
 - [A renewal that dropped host names](reissued-host-names.md)
 - [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)
 - [Rejected revocations, resignations and tries took effect](rejected-election-calls-take-effect.md)
 - [A rejected list change ended terms](rejected-list-change.md)
+- [Rejected waiters exhausted a gateway's memory](rejected-waiters-exhausted-a-gateway.md)
 - [The agent released a lock while the holder's child still worked](release-on-exit-is-opt-in.md)
 - [A released term was the holder again after a move](released-term-reappears-in-upgrade.md)
 - [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
+- [Removing a group, or replacing machines, lost most of a history](removal-lost-histories.md)
 - [A renewal reported an uncommitted count of notifications](renewal-reported-an-uncommitted-count.md)
 - [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
 - [`node replace` waited forever for a node whose name had a certificate](replacement-with-a-used-name.md)
@@ -200,6 +236,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Reports of abandoned calls skip a live caller whose repetition is delayed (open)](reports-skip-delayed-repetitions.md)
 - [Reports of a killed caller stalled its group](reports-stalled-the-group.md)
 - [A long-lived gRPC or HTTP session exhausted its gateways' request IDs](request-id-blocks.md)
+- [The time reserved for loss notices followed the longest validity](reserved-time-followed-the-longest-validity.md)
 - [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
 - [A restarted acquisition prolonged lost locks on a 0.5.0 group](restart-renewed-ended-session.md)
 - [A released `Acquire` took its lock again through a delayed copy](restarted-acquire-acted-later.md)
@@ -212,6 +249,8 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A replica of 0.5.0 that missed a restore blocks its group](returned-replica-of-the-previous-release.md)
 - [A voter that missed a restore stops the only replica of its group](returned-voter-with-the-only-replica.md)
 - [A returning witness acknowledged an epoch that its successor had confirmed](returning-witness-acknowledged-a-confirmed-epoch.md)
+- [A revert repeated the tokens above an operator's floor](revert-above-a-token-floor.md)
+- [A revocation forgot its successor at a leader change](revocation-forgot-its-successor.md)
 - [`election-set revoke --to` let another instance lead](revocation-ignores-successor.md)
 - [Serial numbers of several issuers](revocation-issuers.md)
 - [A leader change dropped a revocation, or prolonged a forced release](revocations-across-leader-changes.md)
@@ -227,12 +266,16 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [After a rollback, the rollout never replaced two pods that could not start](rollout-kept-broken-pods.md)
 - [A pod that stayed in Terminating blocked the rollout without an error](rollout-waited-for-a-terminating-pod.md)
 - [Two procedures of the runbook could not be completed](runbook-rebuild-and-region-removal.md)
+- [The S3 fence applied an update twice, trusted a replaced manifest, and starved a distant holder](s3-fence-repeated-and-starved-writes.md)
 - [Two consecutive moves during an upgrade gave two holders](second-move-during-an-upgrade.md)
 - [Four faults of the secondary under load or a stall](secondary-under-load.md)
 - [One group's load expired the markers of the others](serial-store-loads.md)
+- [The service fence accepted a stale holder beside a replacement process](service-fence-beside-its-replacement.md)
 - [A session that was skipped on two locks lost both turns](session-skipped-on-several-locks.md)
+- [A client's set name became shell syntax in a recommended command](set-name-became-shell-syntax.md)
 - [A restore lost a drain and a home region](settings-lost-in-a-restore.md)
 - [Pods deleted each other's markers, and had none by default](shared-marker-directory.md)
+- [A ShedLock task ran twice after a delay spike](shedlock-ran-twice-after-a-delay.md)
 - [A short cut left elections vacant for longer than a permanent one](short-cut-left-elections-vacant.md)
 - [A move just after a recovery got few tokens](short-range-after-recovery.md)
 - [A shorter delegation duration terminated every command under `meridian lock`](shorter-delegation-ended-commands.md)
@@ -258,6 +301,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)
 - [Stalled large frames made a healthy client lose its locks](stalled-large-frames.md)
 - [Groups that cannot commit](stalled-majority.md)
+- [The activation of a standby could panic the Go client](standby-activation-had-two-writers.md)
 - [Fault runs on two cores lost locks](starved-link-emulator.md)
 - [A slow leader discarded the confirmations of its renewals](starved-read-rounds.md)
 - [`status` and the alerts missed outages](status-and-alerts-miss-outages.md)
@@ -269,6 +313,8 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Replica stores from another founding](stores-of-other-foundings.md)
 - [`ResignTo` on a grant of several locks kept them](successor-of-several-locks.md)
 - [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
+- [Documented steps caused a takeover, or left moved sessions unexpiring](takeover-before-the-first-renewal.md)
+- [A takeover revived a session that was reported as expired](takeover-revived-an-expired-session.md)
 - [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
 - [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)
 - [Two checks had become weaker, and a fault run could miss its extension](two-checks-made-strict-again.md)
@@ -279,14 +325,17 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A reentrant close kept a TypeScript client's locks](typescript-reentrant-close.md)
 - [Connections without a certificate excluded clients](unauthenticated-client-connections.md)
 - [An identity without rights filled a node's memory and disk](unbounded-input.md)
+- [Replicas grew without bound while a secondary could not be replaced](uncopied-changes-grew-without-bound.md)
 - [Failed audit writes were not counted](uncounted-audit-records.md)
 - [A node stayed excluded after its revocation was undone](undone-revocation-excludes-node.md)
 - [A copied volume in a container gave two holders](unknown-machine-identity.md)
 - [A recovery ignored an unlisted node during an upgrade](unlisted-nodes-during-an-upgrade.md)
 - [A restore beside unlisted nodes gave two holders](unlisted-nodes-in-recovery.md)
 - [Suspected bugs that were tried on the real programs](unsettled-reports.md)
+- [Untrue messages of status, init and the configuration's parser](untrue-advice-of-status-and-init.md)
 - [Untrue answers to operators and HTTP callers](untrue-answers.md)
 - [Untrue reports about a failing audit log](untrue-audit-health.md)
 - [Untrue statements about certificates](untrue-statements-about-certificates.md)
+- [An upgrade from regional format 6 would have stopped the history](upgrade-from-format-6-dropped-observers.md)
 - [Callers that were adapted before the upgrade failed at gateways of 0.5.0](upgrade-steps-for-http-callers.md)
 - [Ordinary faults that need an attestation](waits-for-attestations.md)
