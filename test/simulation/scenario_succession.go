@@ -18,7 +18,7 @@ func init() {
 }
 
 func (s *simulation) hasSucceeded(g *group) bool {
-	return directory.FindGroup(s.directory, g.name).StartIndex != 0
+	return directory.FindGroup(s.directory, g.name).HistoryId != 0
 }
 
 // failPowerWithOneDown reboots the replicas of g, of which the first stays down.
