@@ -38,7 +38,7 @@ Press Ctrl-C to stop the cluster.
 `
 
 func newDevCommand() *cobra.Command {
-	options := devcluster.Options{SkipReadyWait: true}
+	options := devcluster.Options{SkipReadyWait: true, EditConfig: devcluster.DeclareIDsForSoleMembers}
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a five-region cluster on this machine, and inject faults",

@@ -62,11 +62,6 @@ func (c *Cluster) buildConfig() *config.Config {
 			}
 		}
 	}
-	// A sole member would need an attestation after each reboot, although every node runs on this machine.
-	isSoleReplica := func(node config.Node) bool { return node.IsReplica() && len(cfg.ListReplicas(node.Group)) == 1 }
-	if len(cfg.ListVoters()) == 1 || slices.ContainsFunc(cfg.Nodes, isSoleReplica) {
-		cfg.RecoverByMachines = new(true)
-	}
 	if c.options.EditConfig != nil {
 		c.options.EditConfig(cfg)
 	}
@@ -105,4 +100,13 @@ func (c *Cluster) routeRemoteNodes(ctx context.Context, cfg config.Config, site 
 		cfg.FindNode(node.Name).PeerAddress = node.proxyAddresses[site]
 	}
 	return &cfg, nil
+}
+
+// DeclareIDsForSoleMembers is an Options.EditConfig for a cluster that outlives a reboot. The only member of a group
+// would then need an attestation, although every node runs on this machine.
+func DeclareIDsForSoleMembers(cfg *config.Config) {
+	isSoleReplica := func(node config.Node) bool { return node.IsReplica() && len(cfg.ListReplicas(node.Group)) == 1 }
+	if len(cfg.ListVoters()) == 1 || slices.ContainsFunc(cfg.Nodes, isSoleReplica) {
+		cfg.RecoverByMachines = new(true)
+	}
 }

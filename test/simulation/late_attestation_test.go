@@ -20,6 +20,7 @@ func TestLateFalseAttestationOfTheRestoredReplicaGivesOneHolder(t *testing.T) {
 			restored)...)), allKinds)
 		held := s.holdLock("a", scriptDuration)
 		s.attestStopped(restored)
+		reloadConfig(s.nodes, s.buildConfigWithoutNodes(restored))
 		s.runFor(s.getRecoveryTime())
 		s.requireHeld(held)
 		s.expectWaiting(waiter)

@@ -71,8 +71,10 @@ func runLateAttestationOfRestoredReplica(s *simulation) {
 	restored.kill(never)
 	s.waitForGlobalRecovery()
 	s.attestStopped(restored)
+	reloadConfig(s.nodes, s.buildConfigWithoutNodes(restored))
 	s.runFor(s.getRecoveryTime())
 	isGranted := waiter.grant != nil
+	reloadConfig(s.nodes, s.config)
 	if !isGranted {
 		s.healNetwork()
 		s.runFor(scriptDuration)
