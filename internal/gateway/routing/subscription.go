@@ -157,6 +157,13 @@ func (t *watchTable) handleReadResponse(read feedRequest, response *meridianv1.R
 			t.confirmFeed(read, response)
 		}
 		t.startWatches(subscription, response.Id)
+	case response.Status == meridianv1.Status_STATUS_FAILED_PRECONDITION: // The leader's limit applies only to the reader.
+		for _, watch := range slices.Concat(subscription.watches[:]...) {
+			if watch.account.identity == read.reader {
+				t.endWatch(watch, response)
+			}
+		}
+		t.scheduleReads(subscription)
 	case !isTransient(response):
 		t.endSubscription(subscription, response)
 	case !subscription.isRetrying:

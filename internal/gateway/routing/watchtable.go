@@ -44,6 +44,8 @@ type feedRequest struct {
 	// knownState has the value that the response to a read may omit.
 	knownState *meridianv1.LockState
 	isRemoval  bool
+	// reader is charged for the request.
+	reader protocol.IdentityID
 	// missingSequence is the first change that a refresh asks for again, or 0.
 	missingSequence uint64
 	sentAt          clock.Instant
@@ -80,7 +82,7 @@ func (t *watchTable) tick() {
 // sendRequest completes request, and charges identity for it and responseCost.
 func (t *watchTable) sendRequest(request *meridianv1.Request, pending feedRequest, identity protocol.IdentityID, responseCost int) {
 	request.Id, request.Namespace, request.WatchId = t.router.allocateID(), pending.feed.namespace, pending.feed.id
-	pending.feedID, pending.sentAt = pending.feed.id, t.router.now
+	pending.feedID, pending.sentAt, pending.reader = pending.feed.id, t.router.now, identity
 	t.requests[request.Id], t.requestIDs = pending, append(t.requestIDs, request.Id)
 	t.item = protocol.AppendItem(t.item[:0], request)
 	cost := len(t.item) + responseCost

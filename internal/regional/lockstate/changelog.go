@@ -12,8 +12,9 @@ const changeOverhead = 16
 // no state: a change is sent with its lock's current state, so a late reader skips the superseded ones.
 type changeLog struct {
 	// The last element of names belongs to sequence.
-	names    []string
-	sequence uint64
+	names []string
+	// oldSequence is the sequence at the last call of dropOldChanges.
+	sequence, oldSequence uint64
 	// Invariant: size <= MaxSize, in bytes.
 	size, maxSize int
 }
@@ -21,8 +22,23 @@ type changeLog struct {
 func (l *changeLog) addChange(name string) {
 	l.names, l.sequence, l.size = append(l.names, name), l.sequence+1, l.size+len(name)+changeOverhead
 	for l.size > l.maxSize {
-		l.size -= len(l.names[0]) + changeOverhead
-		l.names[0], l.names = "", l.names[1:]
+		l.dropFirstChange()
+	}
+}
+
+func (l *changeLog) dropFirstChange() {
+	l.size -= len(l.names[0]) + changeOverhead
+	l.names[0], l.names = "", l.names[1:]
+}
+
+// dropOldChanges drops the changes up to sentSequence that precede its last call. So the logs of
+// thousands of quiet namespaces do not each fill up to their limit.
+func (l *changeLog) dropOldChanges(sentSequence uint64) {
+	for uint64(len(l.names)) > l.sequence-min(l.oldSequence, sentSequence) {
+		l.dropFirstChange()
+	}
+	if l.oldSequence = l.sequence; len(l.names) == 0 {
+		l.names = nil
 	}
 }
 

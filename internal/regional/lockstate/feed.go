@@ -6,14 +6,18 @@ package lockstate
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
-	"maps"
 	"slices"
 	"strings"
 
+	"github.com/tidwall/btree"
+
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/platform/workcount"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 // lockLogSize bounds the changeLog of the locks that one gateway watches by name.
@@ -28,6 +32,9 @@ type watchers struct {
 	// subscriptions is indexed by lock name.
 	subscriptions map[string][]subscription
 	prefixes      []*watchedPrefix
+	// expiredFeeds still have subscriptions, which the scans delete in slices.
+	expiredFeeds    []*feed
+	sizesByIdentity lockstore.IdentitySizes
 	// vacancies has, by lock name, when each release that precedes an undecided offer must be published.
 	vacancies map[string]clock.Instant
 	// If the table is still at observedRevision at stallTime, its commits have stalled. stallTime is clock.Never once that is handled.
@@ -42,6 +49,10 @@ type feedKey struct {
 
 type feed struct {
 	gateway GatewayID
+	// creator is charged for the feed.
+	creator protocol.IdentityID
+	// names has those of its subscriptions.
+	names btree.Set[string]
 	// incarnation is the time of creation, raised until it is unique in the table. A
 	// gateway distinguishes the changes of its current feed from all others by it alone.
 	incarnation uint64
@@ -60,6 +71,8 @@ type subscription struct {
 	feed *feed
 	// requestID is the highest ID of a WATCH for it, which a delayed UNWATCH does not exceed.
 	requestID uint64
+	// reader is charged for the subscription.
+	reader protocol.IdentityID
 	// wasTentative is set if the last change of the lock was a tentative grant.
 	wasTentative bool
 }
@@ -82,10 +95,11 @@ func (t *Table) allocateIncarnation(now clock.Instant) uint64 {
 func (t *Table) createFeed(c *call, log *changeLog) *feed {
 	key := feedKey{c.route.Gateway, c.request.WatchId}
 	if previous := t.watchers.feeds[key]; previous != nil {
-		previous.freeWindow = 0
+		t.expireFeed(previous)
 	}
+	t.chargeWatches(c.identity, feedSize)
 	t.watchers.feeds[key] = &feed{
-		gateway: key.gateway, incarnation: t.allocateIncarnation(c.Now), expiresAt: c.Now.Add(protocol.WatchSubscriptionTTL),
+		gateway: key.gateway, creator: c.identity, incarnation: t.allocateIncarnation(c.Now), expiresAt: c.Now.Add(protocol.WatchSubscriptionTTL),
 		log: log, freeWindow: protocol.FeedWindow,
 	}
 	return t.watchers.feeds[key]
@@ -112,11 +126,17 @@ func (t *Table) answerWatch(c *call) {
 		return
 	}
 
+	if !t.admitSubscription(c, source) {
+		return
+	}
 	subscriptions := t.watchers.subscriptions[request.Name]
 	if index := slices.IndexFunc(subscriptions, func(s subscription) bool { return s.feed == source }); index >= 0 {
 		subscriptions[index].requestID = max(subscriptions[index].requestID, request.Id)
 	} else {
-		t.watchers.subscriptions[strings.Clone(request.Name)] = append(subscriptions, subscription{feed: source, requestID: request.Id})
+		name := strings.Clone(request.Name)
+		t.watchers.subscriptions[name] = append(subscriptions, subscription{feed: source, requestID: request.Id, reader: c.identity})
+		source.names.Insert(name)
+		t.chargeWatches(c.identity, subscriptionSize+len(name))
 	}
 	state := t.describeLock(request.Name, c.Region)
 	if c.response.State = state; state.Held && state.Token == request.Token {
@@ -129,35 +149,83 @@ func (t *Table) answerWatch(c *call) {
 func (t *Table) removeSubscription(c *call) {
 	if t.watchers != nil {
 		source := t.watchers.feeds[feedKey{c.route.Gateway, c.request.WatchId}]
-		t.watchers.deleteSubscriptions(strings.Clone(c.request.Name), func(s subscription) bool { return s.feed == source && s.requestID < c.request.Id })
+		t.deleteSubscription(strings.Clone(c.request.Name), func(s subscription) bool { return s.feed == source && s.requestID < c.request.Id })
 	}
 }
 
-func (w *watchers) deleteSubscriptions(name string, isSelected func(subscription) bool) {
-	if remaining := slices.DeleteFunc(w.subscriptions[name], isSelected); len(remaining) > 0 {
-		w.subscriptions[name] = remaining
-	} else {
-		delete(w.subscriptions, name)
-	}
-}
-
-// ExpireWatchers drops the feeds that were not refreshed in time.
-func (t *Table) ExpireWatchers(now clock.Instant) {
-	if t.watchers == nil {
+// deleteSubscription deletes the first selected one of the lock name, if there is any.
+func (t *Table) deleteSubscription(name string, isSelected func(subscription) bool) {
+	workcount.CountVisit()
+	subscriptions := t.watchers.subscriptions[name]
+	index := slices.IndexFunc(subscriptions, isSelected)
+	if index < 0 {
 		return
 	}
-	previousCount := len(t.watchers.feeds)
-	maps.DeleteFunc(t.watchers.feeds, func(_ feedKey, source *feed) bool { return now >= source.expiresAt })
-	t.watchers.prefixes = slices.DeleteFunc(t.watchers.prefixes, func(watched *watchedPrefix) bool {
+	subscriptions[index].feed.names.Delete(name)
+	if t.chargeWatches(subscriptions[index].reader, -subscriptionSize-len(name)); len(subscriptions) > 1 {
+		t.watchers.subscriptions[name] = slices.Delete(subscriptions, index, index+1)
+	} else {
+		delete(t.watchers.subscriptions, name)
+	}
+}
+
+// expireFeed accompanies the removal of source from watchers.feeds.
+func (t *Table) expireFeed(source *feed) {
+	t.chargeWatches(source.creator, -feedSize)
+	if source.freeWindow = 0; source.names.Len() > 0 {
+		t.watchers.expiredFeeds = append(t.watchers.expiredFeeds, source)
+		t.scheduleScan(0)
+	}
+}
+
+// deleteExpiredSubscriptions deletes up to budget of them, and leaves the others to the next tick.
+func (t *Table) deleteExpiredSubscriptions(budget int) {
+	for w := t.watchers; w != nil && len(w.expiredFeeds) > 0; budget-- {
+		if budget == 0 {
+			t.scheduleScan(0)
+			return
+		}
+		if source := w.expiredFeeds[0]; source.names.Len() == 0 {
+			w.expiredFeeds[0], w.expiredFeeds = nil, w.expiredFeeds[1:]
+		} else {
+			name, _ := source.names.Min()
+			t.deleteSubscription(name, func(s subscription) bool { return s.feed == source })
+		}
+	}
+}
+
+// ExpireWatchers drops the feeds that were not refreshed in time, and the changes that precede its last call.
+func (t *Table) ExpireWatchers(now clock.Instant) {
+	w := t.watchers
+	if w == nil {
+		return
+	}
+	var expired []*feed
+	for key, source := range w.feeds {
+		if now >= source.expiresAt {
+			expired = append(expired, source)
+			delete(w.feeds, key)
+		} else if source.prefix == nil {
+			source.log.dropOldChanges(source.sentSequence)
+		}
+	}
+	slices.SortFunc(expired, func(a, b *feed) int { return cmp.Compare(a.incarnation, b.incarnation) })
+	for _, source := range expired {
+		t.expireFeed(source)
+	}
+	w.prefixes = slices.DeleteFunc(w.prefixes, func(watched *watchedPrefix) bool {
 		watched.feeds = slices.DeleteFunc(watched.feeds, func(source *feed) bool { return now >= source.expiresAt })
+		sentSequence := watched.sequence
+		for _, source := range watched.feeds {
+			sentSequence = min(sentSequence, source.sentSequence)
+		}
+		if watched.dropOldChanges(sentSequence); now >= watched.expiresAt {
+			t.chargeWatches(watched.creator, -prefixSize-len(watched.prefix))
+		}
 		return now >= watched.expiresAt
 	})
-	if len(t.watchers.feeds)+len(t.watchers.prefixes) == 0 {
-		t.watchers = nil
-	} else if len(t.watchers.feeds) < previousCount {
-		for name := range t.watchers.subscriptions {
-			t.watchers.deleteSubscriptions(name, func(s subscription) bool { return now >= s.feed.expiresAt })
-		}
+	if len(w.feeds)+len(w.prefixes) == 0 {
+		t.dropWatchers()
 	}
 }
 

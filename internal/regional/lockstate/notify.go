@@ -24,7 +24,7 @@ func (t *Table) sendNotifications(context *Context) {
 		return
 	}
 	if context.Output == nil {
-		t.watchers = nil
+		t.dropWatchers()
 	}
 	if t.changedNames = slices.Compact(t.changedNames); t.watchers != nil {
 		t.publishChanges(context)

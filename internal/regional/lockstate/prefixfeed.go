@@ -28,10 +28,10 @@ type watchedPrefix struct {
 	prefix string
 	// id differs from that of every other log of the prefix, at any leader.
 	id string
-	// reader read the last page. The prefix counts against its limit.
-	reader    protocol.IdentityID
-	expiresAt clock.Instant
-	feeds     []*feed
+	// reader read the last page. The prefix counts against its limit. creator is charged for its memory.
+	reader, creator protocol.IdentityID
+	expiresAt       clock.Instant
+	feeds           []*feed
 	// isThrottled is set from a push until the next tick, so the changes to a busy prefix share messages.
 	isThrottled bool
 	// isPushDue is set if that tick must push.
@@ -101,7 +101,12 @@ func (t *Table) ensurePrefix(c *call) *watchedPrefix {
 		return nil
 	}
 	if watched == nil {
+		if !t.admitWatch(c) {
+			return nil
+		}
+		t.chargeWatches(c.identity, prefixSize+len(c.request.PrefixPoll.Prefix))
 		watched = &watchedPrefix{
+			creator:   c.identity,
 			changeLog: changeLog{maxSize: prefixLogSize}, prefix: strings.Clone(c.request.PrefixPoll.Prefix),
 			id: fmt.Sprintf("%x.%x.%x", t.Namespace.TableId, c.Term, t.allocateIncarnation(c.Now)),
 		}
@@ -145,7 +150,7 @@ func (t *Table) recordEndedHolder(index lockstore.SessionSlot) {
 	}
 	holder := t.Sessions.Get(index)
 	if holder.LockCount > protocol.MaxPrefixLocks {
-		t.watchers = nil // The gateways read their locks again, in pages, instead of one long pause here.
+		t.dropWatchers() // The gateways read their locks again, in pages, instead of one long pause here.
 		return
 	}
 	for _, first := range []lockstore.LockSlot{holder.UrgentLocks, holder.OtherLocks} {

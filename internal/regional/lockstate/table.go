@@ -90,6 +90,8 @@ type sharedState struct {
 	// dividedBatches has the batches with delayed responses whose last part is not yet executed.
 	dividedBatches map[batchKey]*delayedBatch
 	grants         grantRecording
+	// watchCapacity has the memory of the feeds of all tables (watch_limit.go).
+	watchCapacity lockstore.GroupCapacity
 	// samplers has the sampling windows of the group's tables.
 	samplers  []*contentionSampler
 	durations locktable.Durations

@@ -33,6 +33,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	}
 	t.setScanTime(clock.Never)
 	t.publishDueVacancies(context)
+	t.deleteExpiredSubscriptions(budget)
 	t.refreshAge()
 	earliestCheckTime := clock.Never
 	due := timeouts{probeBudget: budget, requestedBudget: budget, suspensionBudget: budget}

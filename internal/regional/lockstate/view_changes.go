@@ -155,6 +155,7 @@ func (s *State) setEntry(table *Table, namespace *meridianv1.Namespace) {
 // dropTable leaves table in s.tables.
 func (s *State) dropTable(table *Table) {
 	table.stopRecorder()
+	table.dropWatchers()
 	delete(s.tablesByName, table.Namespace.Name)
 	s.countStore(table.Store, -1)
 	s.worklist.removeTable(table)
@@ -164,6 +165,7 @@ func (s *State) dropTable(table *Table) {
 func (s *State) dropAllTables() {
 	for _, table := range s.tables {
 		table.stopRecorder()
+		table.dropWatchers()
 	}
 	s.tables, s.tablesByName, s.worklist = nil, map[string]*Table{}, nil
 	clear(s.imports)
