@@ -24,6 +24,12 @@ func (c *Coordinator) NewAdminCommand(state *State, cfg *config.Config, call *pe
 	if err := validateAdminRequest(call.Request); err != nil {
 		return nil, newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "%v", err)
 	}
+	regions := slices.Concat(call.Request.GetCreateNamespace().GetFailoverRegions(), call.Request.GetSetFailoverRegions().GetFailoverRegions())
+	for i, region := range regions {
+		if slices.Contains(regions[:i], region) {
+			return nil, newRejection(meridianv1.Status_STATUS_INVALID_ARGUMENT, "failover_regions lists %q twice", region)
+		}
+	}
 	founders, rejection := state.selectFounders(cfg, call.Request.GetAddGroup())
 	if rejection != nil {
 		return nil, rejection

@@ -22,9 +22,11 @@ const (
 
 // contentionSampler implements locktable.ContentionObserver.
 type contentionSampler struct {
-	table             *Table
-	window            *contention.Window
-	term              uint64
+	table  *Table
+	window *contention.Window
+	term   uint64
+	// creator is the identity whose query has started the window.
+	creator           protocol.IdentityID
 	startedAt, endsAt clock.Instant
 	// revisionTimes has the starts of recent waits and grants, because the ages in records have a resolution of 100 ms.
 	revisionTimes [timedRevisionCount]revisionTime
@@ -41,12 +43,27 @@ func (t *Table) ensureSampler(c *call) *contentionSampler {
 	if s, isRunning := t.current.records.ContentionObserver.(*contentionSampler); isRunning {
 		return s
 	}
-	if len(t.shared.samplers) == maxSamplerCount {
+	if len(t.shared.samplers) == maxSamplerCount && !t.shared.stopExcessSampler(c.identity) {
 		return nil
 	}
-	s := &contentionSampler{table: t, window: contention.NewWindow(c.Now), term: c.Term, startedAt: c.Now}
+	s := &contentionSampler{table: t, window: contention.NewWindow(c.Now), term: c.Term, creator: c.identity, startedAt: c.Now}
 	t.current.records.ContentionObserver, t.shared.samplers = s, append(t.shared.samplers, s)
 	return s
+}
+
+// stopExcessSampler ends the newest window of the identity with the most, if that has two more than requester.
+func (s *sharedState) stopExcessSampler(requester protocol.IdentityID) (hasStopped bool) {
+	var excess *contentionSampler
+	counts := map[protocol.IdentityID]int{}
+	for _, sampler := range s.samplers {
+		if counts[sampler.creator]++; excess == nil || counts[sampler.creator] >= counts[excess.creator] {
+			excess = sampler
+		}
+	}
+	if hasStopped = counts[excess.creator] >= counts[requester]+2; hasStopped {
+		s.stopSamplers(func(sampler *contentionSampler) bool { return sampler == excess })
+	}
+	return hasStopped
 }
 
 // StopExpiredSamplers frees the sampling windows that have ended. Every replica calls it in each tick.

@@ -34,16 +34,11 @@ func (t *Table) describeSlot(index lockstore.LockSlot, name, region string) *mer
 	}
 	state.Shared, state.Permits = mode.IsShared(), mode.GetPermitCount()
 	state.HolderCount, state.NewestToken = uint32(counts.Live), int64(t.Locks.Get(t.FindNewestHolder(index)).Token)
-	for grant := range t.IterateGrants(index) {
-		if !t.HasLiveHolder(grant) {
-			continue
-		}
+	for _, grant := range t.ListOldestHolders(index, protocol.MaxDescribedHolders) {
 		if !state.Held {
 			t.setDescribedHolder(state, grant)
 		}
-		if state.Holders = append(state.Holders, t.describeHolder(grant)); len(state.Holders) == min(counts.Live, protocol.MaxDescribedHolders) {
-			break
-		}
+		state.Holders = append(state.Holders, t.describeHolder(grant))
 	}
 	return state
 }
@@ -53,12 +48,12 @@ func (t *Table) describeRetention(state *meridianv1.LockState, head lockstore.Lo
 	if t.Holds.GetCount() == 0 {
 		return
 	}
-	for index := range t.IterateGrants(head) {
-		if endAge := t.GetHold(index).EndAge; endAge != 0 && t.current.records.IsRetained(index) {
-			remainder := t.getTimeAtAge(endAge).Sub(t.getContext().Now)
-			state.RetainedToken, state.RetainedMs = int64(t.Locks.Get(index).Token), clock.ToMilliseconds(max(remainder, 0)+retentionEndDelay)
-			return
-		}
+	isRetained := func(index lockstore.LockSlot) bool {
+		return t.GetHold(index).EndAge != 0 && t.current.records.IsRetained(index)
+	}
+	if index := t.FindRetainedGrant(head, isRetained); index != 0 {
+		remainder := t.getTimeAtAge(t.GetHold(index).EndAge).Sub(t.getContext().Now)
+		state.RetainedToken, state.RetainedMs = int64(t.Locks.Get(index).Token), clock.ToMilliseconds(max(remainder, 0)+retentionEndDelay)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/workcount"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
+	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
 const (
@@ -236,5 +237,29 @@ func TestStepWorkOfElectionSets(t *testing.T) {
 			count = max(count, f.measureTicks(5*time.Second))
 		}
 		return count
+	})
+}
+
+// The first and the last readers have left their minimum holds, and one in the middle has expired.
+func TestStepWorkOfLockWithManyReaders(t *testing.T) {
+	requireBoundedWork(t, commandTestSize, func(f *fixture, size int) int {
+		f.writeAll(size, func(index int) *meridianv1.Request {
+			request := buildAcquire(uint64(1+index), false, "a")
+			request.Shared, request.MinHoldMs = true, 60_000
+			return request
+		})
+		f.writeAll(size/2, func(index int) *meridianv1.Request {
+			sessionID := uint64(1 + (size*3/4+index)%size)
+			return &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, SessionId: sessionID}
+		})
+		f.reclaim(uint32(2 * size))
+		search := func(expiredID int) {
+			list := f.getTable().buildSessionList([]lockstore.SessionSlot{f.getTable().FindSession(uint64(expiredID))})
+			f.apply(&statepb.Command{Kind: &statepb.Command_Expire{Expire: list}})
+			require.Len(t, f.getLock("a").Holders, protocol.MaxDescribedHolders)
+			require.Positive(t, f.write(buildAcquire(holderSessionID, false, "a")).RetryAfterMs)
+		}
+		search(size / 2)
+		return countVisits(func() { search(size/2 + 1) })
 	})
 }

@@ -191,6 +191,7 @@ func (t *Store) SetRetained(token protocol.Token, terms Hold) {
 	record.State, record.Token = StateRetained, token
 	t.SetHold(terms)
 	t.addIdentitySize(terms.Identity, t.getFreeLockSize(record)+holdSize)
+	t.recordLostHolder(terms.Lock)
 }
 
 // ClearRetained requires a lock in StateRetained.

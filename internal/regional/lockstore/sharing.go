@@ -28,6 +28,8 @@ type sharing struct {
 	grantMode                         protocol.Mode
 	// usedSlots has one bit for each slot of a permit.
 	usedSlots []uint64
+	// search is nil until the grants are searched (grant_search.go).
+	search *grantSearch
 
 	// The offerCount offered waiters are the first of the queue, up to lastOffer.
 	offerCount int
@@ -255,7 +257,9 @@ func (s *sharing) findEntry(token protocol.Token) *grantEntry {
 
 // removeEntry takes constant amortized time, besides the search.
 func (s *sharing) removeEntry(token protocol.Token) {
-	s.findEntry(token).index = 0
+	if s.findEntry(token).index = 0; s.search != nil && s.search.countEntries() >= maxEntriesPerGrant*(s.grantCount-1) {
+		s.search = nil
+	}
 	if s.grantCount--; 2*s.grantCount < len(s.grants) {
 		s.grants = slices.DeleteFunc(s.grants, isRemovedEntry)
 		return
@@ -293,6 +297,7 @@ func (t *Store) markEnded(sessionIndex SessionSlot) {
 			if record := t.Locks.Get(index); record.IsAdditional() {
 				shared := t.findSharing(record)
 				shared.liveCount, shared.endedCount = shared.liveCount-1, shared.endedCount+1
+				t.recordLostHolder(index)
 			}
 		}
 	}
@@ -360,16 +365,4 @@ func (t *Store) FindOldestGrant(head LockSlot) LockSlot {
 func (t *Store) HasLiveHolder(index LockSlot) bool {
 	holder := t.Locks.Get(index).Holder
 	return holder != 0 && !t.Sessions.Get(holder).HasEnded
-}
-
-// FindNewestHolder requires a lock with a live holder, and returns the record of the latest such grant.
-func (t *Store) FindNewestHolder(head LockSlot) LockSlot {
-	if shared := t.findSharing(t.Locks.Get(head)); shared != nil && shared.liveCount > 0 {
-		for _, entry := range slices.Backward(shared.getSortedGrants()) {
-			if entry.index != 0 && t.HasLiveHolder(entry.index) {
-				return entry.index
-			}
-		}
-	}
-	return head
 }

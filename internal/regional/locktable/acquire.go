@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"time"
 
@@ -113,10 +112,8 @@ func (t *Table) endOrphanedGrants(lockIndex lockstore.LockSlot) {
 	if t.CountHolders(lockIndex).Ended == 0 {
 		return
 	}
-	for _, index := range slices.Collect(t.IterateGrants(lockIndex)) {
-		if t.Locks.Get(index).Holder != 0 && !t.HasLiveHolder(index) {
-			t.endGrant(index, causeSessionEnded)
-		}
+	for _, index := range t.TakeOrphanedGrants(lockIndex) {
+		t.endGrant(index, causeSessionEnded)
 	}
 }
 

@@ -35,18 +35,14 @@ func (t *Table) getUnknownHold(minHoldMilliseconds uint32) time.Duration {
 // getBlockingHoldEnd returns the age until which minimum holds keep a lock without room from admitting mode, or 0.
 // Another mode must outlast every grant, and a permit only one.
 func (t *Table) getBlockingHoldEnd(lockIndex lockstore.LockSlot, mode protocol.Mode) time.Duration {
-	endAge := t.GetHold(t.FindOldestGrant(lockIndex)).EndAge
 	if t.Holds.GetCount() == 0 {
-		return endAge
+		return 0
 	}
-	for index := range t.IterateGrants(lockIndex) {
-		if t.Locks.Get(index).Mode == mode {
-			endAge = min(endAge, t.GetHold(index).EndAge)
-		} else {
-			endAge = max(endAge, t.GetHold(index).EndAge)
-		}
+	earliestAge, latestAge := t.GetHoldEnds(lockIndex)
+	if _, grantedMode := t.CountGrants(lockIndex); grantedMode == mode {
+		return earliestAge
 	}
-	return endAge
+	return latestAge
 }
 
 // newHoldRejection takes a difference of ages. The caller of the table converts it to real time, and adds that to the message.

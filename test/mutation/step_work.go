@@ -1,0 +1,29 @@
+package main
+
+func init() {
+	const probes, timeouts = "regional/lockstate/probes.go", "regional/lockstate/timeouts.go"
+	unitTestMutations = append(unitTestMutations, []mutation{
+		// The bounds on the work of one step.
+		{"siblings-are-linked", "regional/lockstore/siblings.go", "if isComplete {", "if false {"},
+		{"siblings-are-unlinked", "regional/lockstore/waiters.go", "t.unlinkSiblings(index)", ""},
+		{"long-queue-has-index", "regional/lockstore/queue_index.go", "|| !t.HasHeader {", "|| true {"},
+		{"promoted-rank-at-front", "regional/lockstore/queue_index.go", "case t.Locks.Get(record.Lock).Waiters == index:", "case false:"},
+		{"skipped-successors-leave", "regional/locktable/release.go", "*t.version >= skippedSuccessorVersion", "false"},
+		{"disconnection-visits-front", "regional/locktable/disconnection.go", "*t.version < frontDisconnectionVersion", "true"},
+		{"front-waiter-is-listed", "regional/locktable/disconnection.go", "= append(waiters, index)", "= waiters"},
+		{"waiter-visits-in-slices", probes, "len(r.dueSessions) > 0 && budget > 0", "len(r.dueSessions) > 0"},
+		{"suspensions-in-slices", probes, "case due.suspensionBudget <= 0:", "case false:"},
+		{"probes-of-long-queue", timeouts, " || due.probeBudget < 0", ""},
+		{"new-leader-scans-holds", "regional/lockstate/retention.go", "r.scheduleRetentionEnd(terms.Lock)", ""},
+		{"ended-holder-is-indexed", "regional/lockstore/sharing.go", "t.recordLostHolder(index)", ""},
+		{"retained-grant-is-indexed", "regional/lockstore/grants.go", "t.recordLostHolder(terms.Lock)", ""},
+		{"set-records-in-slices", "regional/lockstate/election_set_records.go", "*cursor = recordCursor{table.GetName(), name}\n\t\t\t\treturn count", ""},
+		{"tables-in-slices", "regional/lockstate/pending_tables.go", "u.budget > 0 || ", "true || "},
+		{"pending-copy-is-kept", "regional/lockstate/view_changes.go", "!isPending || !entry.Imported", "true"},
+		{"pending-tables-are-restored", "regional/lockstate/snapshot_decoder.go", "s.restorePendingTables()", ""},
+		// The shares of one identity, or of one kind of command.
+		{"watch-share", "regional/lockstate/watch_limit.go", "capacity.Size < share", "true"},
+		{"sampling-window-share", "regional/lockstate/contention_sampler.go", " && !t.shared.stopExcessSampler(c.identity)", ""},
+		{"reserved-proposals", "global/leader.go", "maxRecentProposals+reservedProposalCount", "maxRecentProposals"},
+	}...)
+}
