@@ -22,6 +22,7 @@ func TestSteadyConnectionBecomesSparseAgainAfterABurst(t *testing.T) {
 			require.Equal(t, Bulk, f.sent[0].Class, "a write must not overtake the burst after %s", elapsed)
 		}
 	}
-	isSparse := f.sent[0].Class == Sparse
-	knownissuetest.ExpectFailure(t, isSparse, "a small write %s after the burst has isSparse = %t", 2*bulkLatency, isSparse)
+	class := f.sent[0].Class
+	failure := knownissuetest.Check(class == Sparse, "a small write %s after the burst is not sparse (bulk: %t)", 2*bulkLatency, class == Bulk)
+	knownissuetest.ExpectFailure(t, failure, `\(bulk: true\)`)
 }

@@ -52,5 +52,6 @@ func TestSpreadAvoidsAMachineThatLacksCPU(t *testing.T) {
 	const slowdown = 4
 	require.True(t, runSpreadToFollower(t, 1), "an equally fast member gets the leadership")
 	hasLed := runSpreadToFollower(t, slowdown)
-	knownissuetest.ExpectFailure(t, !hasLed, "a member with %d times the leader's apply cost has hasLed = %t", slowdown, hasLed)
+	failure := knownissuetest.Check(!hasLed, "a member with %d times the leader's apply cost became the leader", slowdown)
+	knownissuetest.ExpectFailure(t, failure, "apply cost became the leader")
 }

@@ -7,17 +7,17 @@ import (
 )
 
 func TestRebuiltGroupBlocksNoTakeover(t *testing.T) {
-	expectSimulatedFailure(t, simulation.TakeoverAfterGroupRebuild)
+	expectSimulatedFailure(t, simulation.TakeoverAfterGroupRebuild, "the lease of a has previous terms")
 }
 
 func TestPinnedNamespaceServesAfterALateAttestationOfTheRestoredReplica(t *testing.T) {
-	expectSimulatedFailure(t, simulation.LateAttestationOfRestoredReplica)
+	expectSimulatedFailure(t, simulation.LateAttestationOfRestoredReplica, "the history of a is not registered")
 }
 
 func TestUnrecordedGroupRecoversFromAPowerFailureDuringARejoin(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RejoinOfUnrecordedGroup)
+	expectSimulatedFailure(t, simulation.RejoinOfUnrecordedGroup, `is recovering \(awaited: \[\], unverified: \[spare\d\]\)`)
 }
 
 func TestGroupRecoversAfterARevertToAReplacedStore(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RevertToReplacedStore)
+	expectSimulatedFailure(t, simulation.RevertToReplacedStore, `is recovering \(awaited: \[a\d\], unverified: \[a\d\]\)`)
 }

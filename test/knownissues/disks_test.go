@@ -7,5 +7,5 @@ import (
 )
 
 func TestStalledGroupBlocksNoOtherTakeover(t *testing.T) {
-	expectSimulatedFailure(t, simulation.TakeoverBesideStalledGroup)
+	expectSimulatedFailure(t, simulation.TakeoverBesideStalledGroup, `a does not serve ns0; c\d/replica is stalled`)
 }

@@ -7,13 +7,13 @@ import (
 )
 
 func TestMachinesWithOneHardwareIDGiveOneHolder(t *testing.T) {
-	expectSimulatedFailure(t, simulation.MachinesWithOneHardwareID)
+	expectSimulatedFailure(t, simulation.MachinesWithOneHardwareID, "overlaps the grant")
 }
 
 func TestRestoreBesideAnUnlistedMajorityGivesOneHolder(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RestoreBesideUnlistedMajority)
+	expectSimulatedFailure(t, simulation.RestoreBesideUnlistedMajority, "overlaps the grant")
 }
 
 func TestRestoreAfterFastClocksRaisesTokens(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RestoreAfterFastClocks)
+	expectSimulatedFailure(t, simulation.RestoreAfterFastClocks, "follows the grant")
 }

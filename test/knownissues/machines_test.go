@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/devcluster/wanproxy"
+	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 func TestBusyGatewayHidesDelaySpikes(t *testing.T) {
@@ -30,5 +32,9 @@ func TestBusyGatewayHidesDelaySpikes(t *testing.T) {
 	require.NoError(t, c.Slow(usEast, euCentral, spikes))
 	measureMaxLatency() // The nodes first measure the link and its relays.
 	latency := measureMaxLatency()
-	expectFailure(t, latency < maxLatency, "the slowest remote read (%s) takes less than %s", latency, maxLatency)
+	status, err := c.GetNodeStatus(c.ctx, gateway, meridianv1.Role_ROLE_GATEWAY)
+	require.NoError(t, err)
+	failure := knownissuetest.Check(latency < maxLatency, "the slowest remote read takes %s, although the gateway has opened %d datagram sessions",
+		latency, status.Counters["transport_datagram_sessions"])
+	knownissuetest.ExpectFailure(t, failure, `has opened [1-9]\d* datagram sessions`)
 }

@@ -1,5 +1,5 @@
 // Package knownissues has the expected failures of docs/known-issues.
-// A test sets up its scenario with ordinary assertions, and ends with one call of expectFailure.
+// A test sets up its scenario with ordinary assertions, and ends with one call of knownissuetest.ExpectFailure.
 package knownissues
 
 import (
@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/cinderholt/meridian/internal/devcluster"
-	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 // meridianBinary is built once for all tests.
@@ -30,9 +29,4 @@ func TestMain(m *testing.M) {
 		panic(fmt.Errorf("build the meridian command: %w", err))
 	}
 	m.Run()
-}
-
-func expectFailure(t *testing.T, isCorrect bool, format string, values ...any) {
-	t.Helper()
-	knownissuetest.ExpectFailure(t, isCorrect, format, values...)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cinderholt/meridian/internal/devcluster"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol"
+	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 // This test is not parallel, so that it starves no other cluster.
@@ -44,7 +45,8 @@ func TestOverloadIsRejectedPromptly(t *testing.T) {
 		}
 	}
 	require.NotZero(t, p99, "the group was not overloaded")
-	expectFailure(t, p99 <= maxDelay, "the p99 of the rejections (%s) is at most %s", p99, maxDelay)
+	failure := knownissuetest.Check(p99 <= maxDelay, "the p99 of the RESOURCE_EXHAUSTED responses is %s", p99)
+	knownissuetest.ExpectFailure(t, failure, "RESOURCE_EXHAUSTED responses")
 }
 
 // overloadGroup returns the sorted delays of the rejections, while another identity takes ten locks per second.

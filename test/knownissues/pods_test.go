@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cinderholt/meridian/internal/devcluster"
+	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 // A new pod without its predecessor's markers starts exactly as after a reboot.
@@ -13,5 +14,6 @@ func TestLockSurvivesNewPodsWithoutMarkers(t *testing.T) {
 	grant := c.acquireLock()
 
 	c.rebootNodes("us-east-1", "us-east-2", "us-east-3")
-	expectFailure(t, isHeldFor(grant, recoveryTimeout), "a lock on every volume survives")
+	const causePattern = "discarded its locks: true"
+	knownissuetest.ExpectFailure(t, c.checkGrantSurvives(grant, causePattern), causePattern)
 }

@@ -1,49 +1,67 @@
 package knownissues
 
 import (
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 	"github.com/cinderholt/meridian/test/simulation"
 )
 
-// expectSimulatedFailure expects that at least one seed of scenario violates simulation.CheckKnownIssue.
+var warningPattern = regexp.MustCompile(`level=(?:WARN|ERROR) msg="([^"]+)"`)
+
+// warningRecorder is a trace that keeps the servers' distinct warnings and errors.
+type warningRecorder struct{ messages []string }
+
+func (r *warningRecorder) Write(line []byte) (int, error) {
+	if match := warningPattern.FindSubmatch(line); match != nil && !slices.Contains(r.messages, string(match[1])) {
+		r.messages = append(r.messages, string(match[1]))
+	}
+	return len(line), nil
+}
+
+// expectSimulatedFailure expects that at least one seed of scenario violates simulation.CheckKnownIssue. causePattern
+// must match that violation, which describes the cluster's state, followed by the servers' warnings.
 // The simulated tests are not parallel, so that they starve no cluster.
-func expectSimulatedFailure(t *testing.T, scenario simulation.Scenario) {
+func expectSimulatedFailure(t *testing.T, scenario simulation.Scenario, causePattern string) {
 	t.Helper()
 	const seedCount uint64 = 6
-	var violation *simulation.Violation
-	for seed := uint64(0); seed < seedCount && violation == nil; seed++ {
-		violation = scenario.Run(seed, simulation.Options{}).Violation
+	var failure error
+	for seed := uint64(0); seed < seedCount && failure == nil; seed++ {
+		var warnings warningRecorder
+		if violation := scenario.Run(seed, simulation.Options{Trace: &warnings}).Violation; violation != nil {
+			require.Equal(t, simulation.CheckKnownIssue, violation.Check, "%s", violation)
+			failure = errors.New(violation.String() + "; logged: " + strings.Join(warnings.messages, "; "))
+		}
 	}
-	if violation != nil {
-		require.Equal(t, simulation.CheckKnownIssue, violation.Check, "%s", violation)
-		t.Log(violation)
-	}
-	expectFailure(t, violation == nil, "%d seeds of %s pass", seedCount, scenario.Name)
+	knownissuetest.ExpectFailure(t, failure, causePattern)
 }
 
 func TestRegionServesAfterALongStopOfItsPeerDuringASplit(t *testing.T) {
-	expectSimulatedFailure(t, simulation.LongStopDuringSplit)
+	expectSimulatedFailure(t, simulation.LongStopDuringSplit, "a does not serve ns0; the history of b is not registered")
 }
 
 func TestPinnedNamespaceServesAfterALongStopDuringASplit(t *testing.T) {
-	expectSimulatedFailure(t, simulation.LongStopOfPinnedGroup)
+	expectSimulatedFailure(t, simulation.LongStopOfPinnedGroup, "the history of a is not registered")
 }
 
 func TestLockSurvivesRebootsOfAllOtherRegionsWithAMachineDownInEach(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RebootedPeersWithMachinesDown)
+	expectSimulatedFailure(t, simulation.RebootedPeersWithMachinesDown, `b1/replica is recovering \(awaited: \[b0\].*c1/replica is recovering \(awaited: \[c0\]`)
 }
 
 func TestTakeoverIsOnTimeAfterALongStopOfTheVoters(t *testing.T) {
-	expectSimulatedFailure(t, simulation.TakeoverAfterLongStopOfVoters)
+	expectSimulatedFailure(t, simulation.TakeoverAfterLongStopOfVoters, `recovery \(verifying: false\) awaits the groups \[\]; ns0 has no owner`)
 }
 
 func TestGlobalRecoveryEndsWithWrongWallClocks(t *testing.T) {
-	expectSimulatedFailure(t, simulation.RecoveryWithWrongWallClocks)
+	expectSimulatedFailure(t, simulation.RecoveryWithWrongWallClocks, `awaits the groups \[\]; ns0 has no owner.*has wall clocks that agree`)
 }
 
 func TestOwnerServesItsOwnClientsWhenARegionReturns(t *testing.T) {
-	expectSimulatedFailure(t, simulation.BusyOwnerInRemoteOverload)
+	expectSimulatedFailure(t, simulation.BusyOwnerInRemoteOverload, "local requests were rejected; logged")
 }

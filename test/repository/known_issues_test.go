@@ -13,7 +13,7 @@ var (
 	testListPattern        = regexp.MustCompile(`(?m)^- \*\*Tests:\*\* .+$`)
 	quotedNamePattern      = regexp.MustCompile("`(\\w+)`")
 	goTestPattern          = regexp.MustCompile(`(?ms)^func (Test\w+)\(t \*testing\.T\) \{\n.*?^\}`)
-	expectedFailurePattern = regexp.MustCompile(`\n\t(expect|expectSimulated|expectSeeded|knownissuetest\.Expect)Failure\(`)
+	expectedFailurePattern = regexp.MustCompile(`\n\t+(expectSimulated|knownissuetest\.Expect)Failure\(`)
 )
 
 func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {

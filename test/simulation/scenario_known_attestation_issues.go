@@ -56,7 +56,7 @@ func runRevertToReplacedStore(s *simulation) {
 	followers[1].cutPower(never)
 	s.rollBackDisks([]*node{reverted}, image, true)
 	s.runFor(s.getRecoveryTime())
-	hasLeader := g.findLeader() != nil
+	s.recordKnownIssue(g.findLeader() != nil, "the group had no leader within %s", s.getRecoveryTime())
 	followers[1].start()
-	s.finishKnownIssue(hasLeader, "the group had no leader within %s", s.getRecoveryTime())
+	s.finishScript()
 }

@@ -73,17 +73,15 @@ func runLateAttestationOfRestoredReplica(s *simulation) {
 	s.attestStopped(restored)
 	reloadConfig(s.nodes, s.buildConfigWithoutNodes(restored))
 	s.runFor(s.getRecoveryTime())
-	isGranted := waiter.grant != nil
+	s.recordKnownIssue(waiter.grant != nil, "there was no grant within %s of the attestation", s.getRecoveryTime())
 	reloadConfig(s.nodes, s.config)
-	if !isGranted {
+	if waiter.grant == nil {
 		s.healNetwork()
 		s.runFor(scriptDuration)
 		s.requireOnlyWarning("start " + restored.Name)
 	}
 	restored.start()
-	if s.waitForGrant(waiter); !isGranted {
-		s.failCheck(CheckKnownIssue, "there was no grant within %s of the attestation", s.getRecoveryTime())
-	}
+	s.waitForGrant(waiter)
 }
 
 // These scenarios are elements of KnownIssues in which a long stop starts a global recovery.
@@ -111,9 +109,9 @@ func runTakeoverAfterLongStopOfVoters(s *simulation) {
 	s.stopOwnerAndVoterMajority()
 	waiter, timeout := s.addWaiter("b"), s.getPromiseTime()+takeoverMargin
 	s.runFor(timeout)
-	isGranted := waiter.grant != nil
+	s.recordKnownIssue(waiter.grant != nil, "there was no grant within %s of the restart", timeout)
 	s.waitForGrant(waiter)
-	s.finishKnownIssue(isGranted, "there was no grant within %s of the restart", timeout)
+	s.finishScript()
 }
 
 // runRecoveryWithWrongWallClocks stops one voter during the recovery, and sets the voters' wall clocks 1 h apart.
@@ -129,11 +127,11 @@ func runRecoveryWithWrongWallClocks(s *simulation) {
 	stopped.kill(never)
 	waiter := s.addWaiter("b")
 	s.runFor(40 * time.Second)
-	isGranted := waiter.grant != nil
+	s.recordKnownIssue(waiter.grant != nil, "there was no grant until the voters' wall clocks were corrected")
 	for _, n := range s.global.nodes {
 		n.wallClockError = 0
 	}
 	s.waitForGrant(waiter)
 	stopped.start()
-	s.finishKnownIssue(isGranted, "there was no grant until the voters' wall clocks were corrected")
+	s.finishScript()
 }

@@ -104,6 +104,8 @@ type simulation struct {
 	needsRestore bool
 	// unmetExpectation describes the first failed expectCondition.
 	unmetExpectation string
+	// knownIssue is the description by recordKnownIssue.
+	knownIssue string
 }
 
 // Run simulates the scenario with seed, until its end or the first violation.
@@ -134,6 +136,9 @@ func (c Scenario) Run(seed uint64, options Options) (result Result) {
 	c.run(s)
 	if s.unmetExpectation != "" {
 		s.failCheck(checkLiveness, "%s", s.unmetExpectation)
+	}
+	if s.knownIssue != "" {
+		s.failCheck(CheckKnownIssue, "%s", s.knownIssue)
 	}
 	return result
 }
