@@ -22,7 +22,10 @@ region lost every lock, and nothing was granted for 74 s. With one outdated repl
 **Not chosen.** A majority of the applied directory's voters cannot be required, because a restore with fewer voters never has it. A group's view does not list the voters either.
 A check at the voter misses a cluster whose added voters its file omits.
 
+At first a group of an earlier release, which may not register, blocked the whole restore, and `TestNewGlobalLogWaitsForTheUpgradeOfARunningGroup` failed. Its rejected request now counts in place of the registration.
+Such a group follows none of the new rules, so it is protected only after its upgrade.
+
 **Tests.** The scenarios `init-beside-outdated-replica` (`NOT_FOUND` before the fix) and `groups-alternate-logs` (two holders before it), and a unit test or scenario for each guard's mutation.
 
-**Costs.** A group that reports and then fails before the last report blocks a new log until it returns or is attested. So does a group of an earlier release, and a running member with an outdated file.
+**Costs.** A group that reports and then fails before the last report blocks a new log until it returns or is attested. So does a running member with an outdated file.
 If *every* responsive member of a group has the outdated file, the group still leaves its log, and its return restarts that log: every lock is lost, but none is held twice.

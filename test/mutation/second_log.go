@@ -11,7 +11,7 @@ func init() {
 		mutation{"RECOVERING_LOG", "regional/view.go", "!r.ignoresLog(newest)", "true"},
 		mutation{"NO_RETURN_AFTER_REPORT", "regional/view.go", "queued.Index != 0 && awaited.GetReported()", "false"},
 		mutation{"REGISTER_AFTER_ROUND", "regional/registration.go", "group.LogId == 0 && len(", "false && len("},
-		mutation{"REGISTERED_BEFORE_FINISH", "global/delegation/recovery_wait.go", "(p.state.Directory)) == 0", "(p.state.Directory)) >= 0"},
+		mutation{"REGISTERED_BEFORE_FINISH", "global/delegation/recovery_wait.go", "p.outdatedGroupRounds[group] != id", "false"},
 		mutation{"UNLISTED_REPORTS_LAST", "global/recovery.go", "if isEarlyUnlistedReport(", "if false && isEarlyUnlistedReport("},
 		mutation{"UNANIMOUS_ABSTENTIONS", "directory/endorsement.go", "if mayCountAbstentions ||", "if true || mayCountAbstentions ||"},
 		mutation{"first-view", "regional/view.go", "view.queued.Index != 0 ||", "true ||"},

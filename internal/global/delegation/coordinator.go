@@ -27,6 +27,8 @@ type Coordinator struct {
 	recoveryTimer  RecoveryTimer
 	groupStarts    groupStarts
 	residuals      *ResidualTimers
+	// outdatedGroupRounds has, by group, the round of its latest ObserveOutdatedRegistration.
+	outdatedGroupRounds map[string]uint64
 	// outages has the latest takeover from each group.
 	outages     map[string]outage
 	lapses      map[LeaseID]lapseRecord
@@ -43,20 +45,21 @@ type Coordinator struct {
 // NewCoordinator returns the coordinator of a voter that became leader at now.
 func NewCoordinator(reports *ReportTable, now clock.Instant) *Coordinator {
 	return &Coordinator{
-		reports:         reports,
-		leaderSince:     now,
-		residuals:       &ResidualTimers{},
-		destroyedVoters: conditionTimer[string]{},
-		destroyedGroups: conditionTimer[string]{},
-		renewingLeases:  conditionTimer[LeaseID]{},
-		pendingMoves:    conditionTimer[moveKey]{},
-		copyProgressAt:  map[string]clock.Instant{},
-		outages:         map[string]outage{},
-		lapses:          map[LeaseID]lapseRecord{},
-		moveAttempts:    map[string]moveAttempt{},
-		balance:         newBalanceState(),
-		secondaries:     newSecondaryState(),
-		census:          newCensus(),
+		reports:             reports,
+		leaderSince:         now,
+		residuals:           &ResidualTimers{},
+		destroyedVoters:     conditionTimer[string]{},
+		destroyedGroups:     conditionTimer[string]{},
+		renewingLeases:      conditionTimer[LeaseID]{},
+		pendingMoves:        conditionTimer[moveKey]{},
+		copyProgressAt:      map[string]clock.Instant{},
+		outdatedGroupRounds: map[string]uint64{},
+		outages:             map[string]outage{},
+		lapses:              map[LeaseID]lapseRecord{},
+		moveAttempts:        map[string]moveAttempt{},
+		balance:             newBalanceState(),
+		secondaries:         newSecondaryState(),
+		census:              newCensus(),
 	}
 }
 

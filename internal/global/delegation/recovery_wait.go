@@ -8,6 +8,7 @@ package delegation
 // only for the leader's set of replicas, and only for as long as some voter has had that set.
 
 import (
+	"slices"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -63,9 +64,17 @@ func (t *RecoveryTimer) GetElapsed(now clock.Instant) time.Duration {
 func (p *planner) planRestore(cfg *config.Config) {
 	id := p.state.Directory.Recovery.GetId()
 	p.recoveryTimer.ObserveState(p.state, p.now)
-	if p.GetRecoveryRemainder(p.state, cfg, p.now) == 0 &&
-		len(directory.ListUnregisteredGroups(p.state.Directory)) == 0 { // Guard REGISTERED_BEFORE_FINISH.
+	isAwaited := func(group string) bool { return p.outdatedGroupRounds[group] != id }
+	if p.GetRecoveryRemainder(p.state, cfg, p.now) == 0 && !slices.ContainsFunc(directory.ListUnregisteredGroups(p.state.Directory), isAwaited) { // Guard REGISTERED_BEFORE_FINISH.
 		p.addCommand(&Command_FinishRestore{&FinishRestoreCommand{RecoveryId: id}})
+	}
+}
+
+// ObserveOutdatedRegistration follows a registration that is rejected for its group's format. After the round's last
+// report, it still shows that the group is in this log, so the other groups need not wait for its upgrade.
+func (c *Coordinator) ObserveOutdatedRegistration(state *State, group string) {
+	if !state.IsFrozen() {
+		c.outdatedGroupRounds[group] = state.Directory.Recovery.GetId()
 	}
 }
 
