@@ -46,15 +46,17 @@ func (b *builder) checkGlobalGroup() {
 	hasLostMajority := func(member Member) bool {
 		return b.statuses[nodeRole{member.Node, meridianv1.Role_ROLE_VOTER, ""}].GetConsensus().GetHasLostMajority()
 	}
-	if b.report.Global.Leader == "" && slices.ContainsFunc(b.report.Global.Members, hasLostMajority) {
+	switch {
+	case b.report.Global.Leader != "":
+	case slices.ContainsFunc(b.report.Global.Members, hasLostMajority):
 		b.addWarning(SeverityCritical, "no_global_leader", "global",
 			"a majority of the voters has lost its disks, so no namespace is created, moved or taken over",
 			"start those voters with their disks, or else restore the cluster from a backup")
-	} else if b.report.Global.Leader == "" && b.current.canCommit[globalLog] {
+	case b.current.canCommit[globalLog]:
 		b.addWarning(SeverityCritical, "no_global_leader", "global",
 			"a majority of the voters answers, but has yet to elect a leader; until then no namespace is created, moved or taken over",
 			"wait a few seconds; if this lasts, check the links between the voters")
-	} else if b.report.Global.Leader == "" {
+	default:
 		b.addWarning(SeverityCritical, "no_global_leader", "global",
 			"no global leader is reachable, so this side cannot create, move or take over a namespace",
 			"start or reconnect a majority of the voters; owners keep serving while they can renew their leases")
