@@ -12,12 +12,17 @@ import (
 // machines for some of those nodes, and some of its own reboot or return to an image, with that image's configuration file.
 //
 // Each run ends with a grant, after a restore if the second machines' disks amount to a lost majority.
-var RandomDuplicates = Scenario{"random-duplicates", (*simulation).runRandomDuplicates}
+var RandomDuplicates = Scenario{"random-duplicates", func(s *simulation) { s.runRandomDuplicates(false) }}
 
-func (s *simulation) runRandomDuplicates() {
+// RandomClones is RandomDuplicates with the default settings, and with one second machine that has its original's hardware ID.
+var RandomClones = Scenario{"random-clones", func(s *simulation) { s.runRandomDuplicates(true) }}
+
+func init() { Randomized = append(Randomized, RandomClones) }
+
+func (s *simulation) runRandomDuplicates(needsClone bool) {
 	s.configureScript(drawItem(s.random, 3, 3, 5), drawItem(s.random, 1, 3), 1)
 	s.policies = []string{drawItem(s.random, "any-peer", "majority", "fast", "pinned")}
-	s.needsWallClocks, s.hasSpares, s.witnessCount = true, true, 2
+	s.needsWallClocks, s.hasSpares, s.witnessCount, s.hasUniqueIDs = true, true, 2, !needsClone
 	s.startScript()
 	if s.random.drawBool(0.7) {
 		s.assignHardwareIDs()
@@ -45,7 +50,12 @@ func (s *simulation) runRandomDuplicates() {
 			if s.random.drawBool(duplicateRate) {
 				disk := drawItem(s.random, vfs.NewMemory(), n.disk.Clone(), n.disk.Clone(), image[n.index].Clone())
 				disk.HardwareIDs = n.disk.HardwareIDs
-				s.replaceMachine(n, disk).predecessorPeers = runningSide
+				startMachine := s.replaceMachine
+				if needsClone {
+					startMachine, needsClone = s.startSecondMachine, false
+					n.recordDiscardedHistory() // The clone may start a history beside its original's, so their logs differ.
+				}
+				startMachine(n, disk).predecessorPeers = runningSide
 			}
 		case !s.random.drawBool(restartRate):
 		case s.random.drawBool(0.5) || n == g.getSpare():
