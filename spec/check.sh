@@ -40,6 +40,11 @@ secondary 0                       1 1 1 2 2
 secondary 0                       1 1 1 3 2
 secondary 0                       1 1 1 4 2
 secondary 0                       1 0 1 5 2
+secondary 0                       1 0 2 6 2
+secondary MOVE_ENDS_SECONDARY     1 0 1 6 2
+secondary MOVE_FULL_TTL           1 0 1 6 2
+secondary RESIDUAL_AT_ABORT       1 0 2 6 2
+secondary ABORT_AWAITS_OWNER      1 0 2 6 2
 secondary COPY_BEFORE_GRANT       1 0 1 0 2
 secondary COPY_BEFORE_END         1 0 1 0 2
 secondary COPY_BEFORE_QUEUE       2 0 1 1 2
@@ -332,6 +337,7 @@ secondary 0 2 1 1 3 2
 secondary 0 2 1 1 4 2
 secondary 0 1 2 2 2 2
 secondary 0 2 0 1 5 2
+secondary 0 1 1 2 6 2
 secondary 0 1 0 2 5 2
 inheritance 0 5 2 1
 residual 0 2 1 1 0 1

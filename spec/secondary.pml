@@ -30,6 +30,10 @@
 #define HISTORY_ENDS_SECONDARY  17
 #define DELETION_ENDS_SECONDARY 18
 #define DELETE_WAITS_OVERRUN    19
+#define MOVE_ENDS_SECONDARY     20
+#define MOVE_FULL_TTL           21
+#define RESIDUAL_AT_ABORT       22
+#define ABORT_AWAITS_OWNER      23
 #define NO_GUARD                99
 #define GUARD(name, condition) (OMIT == name || (condition))
 #define END_SECONDARY(name) secondary_id = (OMIT == name -> secondary_id : 0); is_complete = is_complete && secondary_id != 0
@@ -39,10 +43,11 @@
  * EVENTS selects what happens beside takeovers and resumptions.
  */
 #define HAS_QUEUE          (EVENTS == 1)
-#define HAS_MOVES          (EVENTS == 2)
+#define HAS_MOVES          (EVENTS == 2 || HAS_PENDING_MOVES)
 #define HAS_HISTORIES      (EVENTS == 3)
 #define HAS_DELETIONS      (EVENTS == 4) /* and global recoveries */
 #define HAS_DELAYED_CHUNKS (EVENTS == 5)
+#define HAS_PENDING_MOVES  (EVENTS == 6) /* which give local sessions the overrun, and may be aborted */
 
 #define DURATION 1
 #define NONE     2
@@ -61,7 +66,7 @@ typedef Group {
   byte table_id;           /* 0: the group has no table. */
   byte secondary_id;       /* This and the next four are from the applied directory. */
   bool is_suspended, is_majority, has_overrun, has_short_expiry;
-  bool is_deleting;
+  bool is_deleting, extends_local;
   byte holder = NONE;
   byte token;
   bool has_waiter;         /* The client that is not the holder. */
@@ -75,6 +80,7 @@ typedef Group {
 /* The directory. table_group has the table, and owns the namespace unless is_suspended is set. */
 byte table_group, table_id = 1, secondary_id, secondary_group, residual_timer;
 bool is_suspended, is_majority, is_complete, has_overrun;
+bool is_moving, awaits_owner; /* The residual validity does not pass until the owner has applied the end of the move. */
 mtype table_source = empty_table;
 
 Group groups[2];
@@ -91,8 +97,8 @@ hidden byte i;
 #define IS_OWNER (table_group == _pid && !is_suspended)
 #define HAS_TABLE (SELF.table_id != 0 && !SELF.is_deleting)
 #define MAY_ANSWER (HAS_TABLE && !SELF.is_suspended && !SELF.is_unregistered && SELF.lease_timer > 0)
-#define VALIDITY (SELF.has_overrun && GUARD(LOCAL_DEADLINE_CAP, SELF.holder == REMOTE) -> TTL : SELF.lease_timer)
-#define SESSION_TTL (SELF.has_short_expiry && SELF.holder == _pid -> DURATION : TTL)
+#define VALIDITY (SELF.has_overrun && GUARD(LOCAL_DEADLINE_CAP, SELF.holder == REMOTE || SELF.extends_local) -> TTL : SELF.lease_timer)
+#define SESSION_TTL (SELF.has_short_expiry && SELF.holder == _pid && (OMIT == MOVE_FULL_TTL || !SELF.extends_local) -> DURATION : TTL)
 #define IS_HOLDER_INFORMED (SELF.holder != NONE && client_tokens[SELF.holder] == SELF.token)
 #define MAY_SEND(group) (group.table_id != 0 && group.secondary_id != 0 && GUARD(CHUNK_REGISTERED, !group.is_unregistered))
 
@@ -134,7 +140,7 @@ inline check_shown_token() {
 
 inline start_table(group, source) {
   table_count++; table_group = group; table_id++; table_source = source; is_suspended = false;
-  has_overrun = has_overrun && source != empty_table
+  has_overrun = has_overrun && source != empty_table; is_moving = false
 }
 
 inline record_lease_end() { residual_timer = MAX(residual_timer, (has_overrun && OMIT != SECONDARY_OVERRUN -> TTL - DURATION : 0)) }
@@ -156,6 +162,9 @@ inline apply_directory() {
   SELF.is_suspended = SELF.table_id != 0 && is_suspended;
   SELF.is_majority = SELF.table_id != 0 && is_majority;
   SELF.has_overrun = SELF.table_id != 0 && has_overrun;
+  SELF.extends_local = SELF.has_overrun && is_moving && GUARD(MOVE_ENDS_SECONDARY, secondary_id == 0);
+  SELF.has_short_expiry = SELF.has_short_expiry && !(HAS_PENDING_MOVES && residual_timer > 0);
+  awaits_owner = awaits_owner && table_group != _pid;
   if
   :: HAS_TABLE && !is_majority && !SELF.has_short_expiry && GUARD(SHORT_EXPIRY_CLEARED, residual_timer == 0) ->
      SELF.has_short_expiry = true; SELF.session_timer = MAX(SELF.session_timer - (TTL - SESSION_TTL), 0)
@@ -244,6 +253,7 @@ end:
   /* The remaining steps are entries of the global log that concern this group. */
   :: d_step { /* Expiry. */
        IS_OWNER && SELF.lease_timer == 0 -> SELF.is_lease_expired = true; is_suspended = true; record_lease_end();
+       is_moving = false; awaits_owner = false;
        if
        :: SELF.is_deleting -> table_group = NONE; END_SECONDARY(NO_GUARD)
        :: else
@@ -257,15 +267,15 @@ end:
      }
   :: d_step { is_suspended && residual_timer == 0 && table_count < TABLES -> start_table(_pid, empty_table); END_SECONDARY(NO_GUARD) }
   :: d_step { /* Planned move. */
-       HAS_MOVES && IS_OWNER && SELF.table_id == table_id && table_count < TABLES ->
+       HAS_MOVES && !awaits_owner && IS_OWNER && SELF.table_id == table_id && table_count < TABLES ->
        moved.holder = SELF.holder; moved.token = SELF.token; clear_table();
        residual_timer = MAX(residual_timer, (has_overrun -> TTL : DURATION));
        start_table(1 - _pid, moved_table); END_SECONDARY(NO_GUARD)
      }
   :: d_step { /* Change of policy. The owner is frozen until it has applied that. */
-       HAS_MOVES && IS_OWNER && SELF.table_id == table_id && table_count < TABLES ->
+       HAS_MOVES && !is_moving && IS_OWNER && SELF.table_id == table_id && table_count < TABLES ->
        residual_timer = MAX(residual_timer, (has_overrun -> TTL : DURATION));
-       table_count++; is_majority = !is_majority; has_overrun = false; END_SECONDARY(TRANSFER_ENDS_SECONDARY);
+       table_count++; is_majority = !is_majority; has_overrun = !is_majority; END_SECONDARY(TRANSFER_ENDS_SECONDARY);
        apply_directory()
      }
   :: d_step { /* Registration. */
@@ -291,17 +301,25 @@ active proctype environment() {
 end:
   do
   :: d_step {
-       DECREMENT(residual_timer);
+       residual_timer = (awaits_owner -> residual_timer : MAX(residual_timer - 1, 0));
        for (i : 0 .. 1) { DECREMENT(groups[i].lease_timer); DECREMENT(groups[i].session_timer); DECREMENT(deadlines[i]) }
        skip
      }
   :: d_step { deadlines[0] = 0; deadlines[1] = 0 } /* The holder gives up its grant. */
   :: d_step { !is_suspended -> END_SECONDARY(NO_GUARD) }
+  :: d_step { HAS_PENDING_MOVES && has_overrun && !is_suspended && !awaits_owner -> is_moving = true }
+  :: d_step { /* Abort. */
+       is_moving -> is_moving = false;
+       if
+       :: secondary_id == 0 && OMIT != RESIDUAL_AT_ABORT -> residual_timer = TTL; awaits_owner = OMIT != ABORT_AWAITS_OWNER
+       :: else
+       fi
+     }
   :: d_step {
        secondary_id != 0 && (groups[secondary_group].copy.id == secondary_id || OMIT == COMPLETION_ID && acknowledged_id != 0) -> is_complete = true
      }
   :: d_step {
-       !is_majority && !is_suspended && secondary_count < SECONDARIES && GUARD(SECONDARY_WAITS, residual_timer == 0) ->
+       !is_majority && !is_suspended && !is_moving && secondary_count < SECONDARIES && GUARD(SECONDARY_WAITS, residual_timer == 0) ->
        secondary_count++; secondary_id = secondary_count; secondary_group = 1 - table_group; is_complete = false; has_overrun = true
      }
   od

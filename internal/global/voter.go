@@ -97,18 +97,19 @@ func Open(environment Environment, fs vfs.FS, tuning replication.Tuning) (*Voter
 	v.sampleWallClock() // Sets the baseline.
 	var err error
 	v.member, err = replication.Open(replication.Options{
-		Environment:     environment,
-		Role:            meridianv1.Role_ROLE_VOTER,
-		Group:           groupName,
-		FS:              fs,
-		Directory:       filepath.Join(node.DataDirectory, groupName),
-		StateMachine:    stateMachine{v},
-		ElectionTimeout: environment.Config().Timing.GlobalElectionTimeout,
-		CampaignsLast:   node.Witness,
-		Tuning:          tuning,
-		MayChangeVoters: v.mayChangeVoters,
-		ReadRecord:      v.readRecord,
-		EditAdminReply:  v.shortenAdminReply,
+		Environment:          environment,
+		Role:                 meridianv1.Role_ROLE_VOTER,
+		Group:                groupName,
+		FS:                   fs,
+		Directory:            filepath.Join(node.DataDirectory, groupName),
+		StateMachine:         stateMachine{v},
+		ElectionTimeout:      environment.Config().Timing.GlobalElectionTimeout,
+		CampaignsLast:        node.Witness,
+		PausesWhenUnanswered: true,
+		Tuning:               tuning,
+		MayChangeVoters:      v.mayChangeVoters,
+		ReadRecord:           v.readRecord,
+		EditAdminReply:       v.shortenAdminReply,
 		// A superseded voter keeps acknowledging the leases whose terms name it.
 		IsPredecessorEffective: func() bool { return v.acceptor.IsPredecessorEffective() },
 	})

@@ -36,6 +36,10 @@ const (
 // It is the most by which a region that can send but not receive delays its takeover.
 const renewalAnswerTimeout = 2500 * time.Millisecond
 
+// unansweredFastRenewalCount is that limit for a fast lease, in renewal intervals from the first unanswered request. Remote holders
+// must outlast the delay. After a stall, the promises to those requests cover the additional round trip of a dry run.
+const unansweredFastRenewalCount = 2.5
+
 // directoryQueryInterval is the least time between queries to acceptors that have a newer directory.
 const directoryQueryInterval = time.Second
 
@@ -58,6 +62,8 @@ type leaseState struct {
 	// quorumAt is the latest send time that a renewal quorum has answered, and answeredAt is when that answer arrived.
 	// A follower estimates answeredAt from its copy of the deadline.
 	quorumAt, answeredAt clock.Instant
+	// dryRunsFrom is 0 unless this leader has requested a fast lease since answeredAt.
+	dryRunsFrom clock.Instant
 	// retryUntil ends the retry period. A quorum of promises clears it.
 	retryUntil clock.Instant
 	// promises and answers are for one epoch only: a quorum must come from one set of terms.
@@ -72,7 +78,7 @@ type leaseState struct {
 func (l *leaseTracker) startLeading(now clock.Instant) {
 	l.requestedAt = 0
 	for i := range l.byPolicy {
-		l.byPolicy[i].retryUntil = now.Add(leaseRetryPeriod)
+		l.byPolicy[i].retryUntil, l.byPolicy[i].dryRunsFrom = now.Add(leaseRetryPeriod), 0
 	}
 }
 
@@ -172,7 +178,12 @@ func (r *Replica) renewLeases(sentAt clock.Instant) {
 	now := r.environment.Now()
 	var renewed, dryRuns []*meridianv1.Lease
 	for _, lease := range r.state.Group().GetLeases() {
-		if r.leases.byPolicy[lease.Policy].needsDryRun(now) {
+		state := &r.leases.byPolicy[lease.Policy]
+		if lease.Policy == meridianv1.Policy_POLICY_FAST && state.dryRunsFrom == 0 {
+			interval := directory.GetLeaseTiming(r.state.View(), lease.Policy).GetRenewalInterval(true)
+			state.dryRunsFrom = now.Add(time.Duration(unansweredFastRenewalCount * float64(interval)))
+		}
+		if state.needsDryRun(now) {
 			dryRuns = append(dryRuns, lease)
 		} else {
 			renewed = append(renewed, lease)
@@ -183,7 +194,7 @@ func (r *Replica) renewLeases(sentAt clock.Instant) {
 }
 
 func (s *leaseState) needsDryRun(now clock.Instant) bool {
-	return s.answeredAt == 0 || now.Sub(s.answeredAt) > renewalAnswerTimeout
+	return s.answeredAt == 0 || now.Sub(s.answeredAt) > renewalAnswerTimeout || s.dryRunsFrom != 0 && now > s.dryRunsFrom
 }
 
 // sendRenewal sends one request for all of leases to each of their acceptors.
@@ -286,7 +297,7 @@ func (r *Replica) receiveLeaseReply(envelope *peerpb.Envelope, reply *peerpb.Lea
 			if state.needsDryRun(now) {
 				r.leases.requestedAt = 0
 			}
-			state.answeredAt = now
+			state.answeredAt, state.dryRunsFrom = now, 0
 		}
 	}
 }

@@ -9,5 +9,11 @@ func init() {
 		{"registration-after-fast-takeover", "global/delegation/registration.go", "slices.ContainsFunc(policies,", "slices.ContainsFunc(initialPolicies,"},
 		{"FAST_LONGEST_UNKNOWN", "directory/timing.go", "GetLongestFastDurationMs()), timing.LongestDuration)", "GetLongestFastDurationMs()), timing.Duration)"},
 		{"VOTER_LONGEST", "lease/acceptor/promises.go", `p.id.Group == "" { // Guard VOTER_LONGEST`, "false { //"},
+		{"FAST_VALIDITY_VERSION", "directory/validity.go", "directory.GetVersion() < FastValidityVersion:", "false:"},
+		{"FAST_VALIDITY_RECOVERY", "directory/validity.go", "LeaseOverrunMs), protocol.MaxValidity))", "LeaseOverrunMs), time.Hour))"},
+		{"MOVE_ENDS_SECONDARY", "directory/validity.go", "namespace.Secondary == nil && ", ""},
+		{"MOVE_FULL_TTL", "regional/lockstate/short_expiry.go", " || t.extendsLocalSessions() {", " {"},
+		{"LOCAL_OVERRUN_VERSION", "regional/lockstate/short_expiry.go", " && t.Version() >= LocalOverrunVersion", ""},
+		{"RESIDUAL_AT_ABORT", "global/delegation/moves.go", "t.recordLocalOverrun(namespace)", ""},
 	}...)
 }

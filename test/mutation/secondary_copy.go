@@ -22,7 +22,7 @@ func init() {
 		{"LOCAL_CAPPED", "regional/lockstate/context.go", "!isFast(namespace) {", "true {"},
 		{"overrun-only-for-remote", "regional/lockstate/short_expiry.go", " && t.IsRemote(index)", ""},
 		{"RENEW_MINIMUM", "regional/lockstate/renewals.go", "min(c.response.ValidityMs, t.getSessionValidity(index, c))", "t.getSessionValidity(index, c)"},
-		{"REMOTE_FULL_TTL", "regional/lockstate/short_expiry.go", "t.outlastsFastLease(index) { // Guard REMOTE_FULL_TTL.", "false {"},
+		{"REMOTE_FULL_TTL", "regional/lockstate/short_expiry.go", "t.outlastsFastLease(index) || t.extendsLocalSessions()", "t.extendsLocalSessions()"},
 		{"DELAY_SESSION", delays, "t.getSessionDependency(sessionID) //", "uint64(0) //"},
 		{"DELAY_HANDOVER", delays, "max(dependency, t.getLockDependency(name)) //", "max(dependency, uint64(len(name))*0) //"},
 		{"DELAY_LISTINGS", delays, "return t.tracker.changedIndex //", "return 0 //"},

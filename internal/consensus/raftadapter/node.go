@@ -89,6 +89,8 @@ type Options struct {
 	ElectionTimeout time.Duration
 	// CampaignsLast delays this member's campaigns until the others have tried.
 	CampaignsLast bool
+	// PausesWhenUnanswered stops the heartbeats of a leader that has heard from no majority for one timeout.
+	PausesWhenUnanswered bool
 }
 
 // Node is one member's Raft state machine and the tail of its log. It is not safe
@@ -112,6 +114,9 @@ type Node struct {
 	sentAppends       map[uint64]sentAppend
 	reads             readState
 	election          electionState
+	// heardAt has each member's last message. No member counts as unanswered since before unansweredFrom.
+	heardAt        map[uint64]clock.Instant
+	unansweredFrom clock.Instant
 }
 
 // New returns a node with an empty log. The caller loads the log with ResetLog
@@ -244,6 +249,7 @@ func (n *Node) Propose(data []byte) bool {
 // message's snapshot, or nil.
 func (n *Node) Step(encoded *peerpb.RaftMessage, snapshotMembership *peerpb.Membership) {
 	message := decodeMessage(encoded, snapshotMembership)
+	n.recordSender(message)
 	switch message.GetType() {
 	case MessageHeartbeat:
 		n.checkHeartbeatCommit(message)
@@ -273,7 +279,7 @@ func (n *Node) stepLibrary(message *raftpb.Message) {
 }
 
 func (n *Node) sendMessage(message *raftpb.Message) {
-	if message.GetType() == MessageAppend && len(message.GetEntries()) > 0 && !n.recordAppend(message) {
+	if n.isPaused(message) || message.GetType() == MessageAppend && len(message.GetEntries()) > 0 && !n.recordAppend(message) {
 		return
 	}
 	n.extendTimeouts(message)

@@ -88,7 +88,9 @@ type Options struct {
 	ElectionTimeout time.Duration
 	// CampaignsLast delays this member's campaigns until the others have tried.
 	CampaignsLast bool
-	Tuning        Tuning
+	// PausesWhenUnanswered hastens the replacement of a leader that can send but not receive, as may happen between regions.
+	PausesWhenUnanswered bool
+	Tuning               Tuning
 	// MayChangeVoters, if set, delays a leader's promotion or removal of the voter on node while it is false.
 	MayChangeVoters func(node string) bool
 	// IsStoreNeeded, if set, keeps a replica from joining another initialization of its group while it is true.

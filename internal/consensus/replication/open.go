@@ -62,6 +62,7 @@ func Open(options Options) (*Member, error) {
 	m.conflicts = foundingConflicts{map[string]clock.Instant{}, map[string]clock.Instant{}}
 	m.node = raftadapter.New(raftadapter.Options{
 		Host: raftHost{m}, Environment: environment, ElectionTimeout: options.ElectionTimeout, CampaignsLast: options.CampaignsLast,
+		PausesWhenUnanswered: options.PausesWhenUnanswered,
 	}, recovered.HardState)
 	if recovered.Snapshot.Index > 0 {
 		if err := m.loadSnapshot(recovered.Snapshot, recovered.SnapshotData); err != nil {

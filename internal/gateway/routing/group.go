@@ -7,6 +7,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -324,7 +325,20 @@ func (g *group) rejectPendingRequests() {
 
 func (g *group) ownsNamespace(namespace string) bool { return g.router.routes[namespace].group == g }
 
+// awaitsTakeover reports whether a secondary should serve namespace before its remote holders' deadlines.
+func (g *group) awaitsTakeover(namespace string) bool {
+	route, router := g.router.routes[namespace], g.router
+	if !g.isUnreachable || route.group != g || !route.namespace.GetSecondary().GetIsComplete() {
+		return false
+	}
+	leaseDuration := directory.GetLeaseTiming(router.follower.Current(), meridianv1.Policy_POLICY_FAST).Duration
+	return router.now.Sub(g.heardAt) < directory.GetTakeoverTTL(leaseDuration, router.environment.Config().Timing.MaxClockDrift)
+}
+
 func (g *group) describeUnreachable(namespace string) *meridianv1.Response {
+	if g.awaitsTakeover(namespace) {
+		return newFailure(meridianv1.Status_STATUS_RETRY, "namespace %q awaits its takeover from region %q", namespace, g.region)
+	}
 	return newOutageFailure(namespace,
 		"namespace %q is owned by region %q, whose group %q is unreachable or has no leader", namespace, g.region, g.name)
 }

@@ -3,6 +3,7 @@ package routing
 // A client answers STATUS_RETRY with another request, which the owner of a frozen table logs only to reject it. In one move
 // that would happen about seven times to each call, and its backoff would then outlast the pause. So the router holds such a
 // response until the move has ended. The request had no effect, so no rule depends on when its client learns that.
+// The router's own STATUS_RETRY for a fast namespace that awaits its takeover is held likewise.
 
 import (
 	"slices"
@@ -20,9 +21,10 @@ const (
 	maxHeldRetrySize = 4 << 20
 )
 
-// retryHold has the responses that wait for the end of one move.
+// retryHold has the responses that wait for the end of one move, or for another owner.
 type retryHold struct {
 	namespace string
+	owner     string
 	moveID    uint64
 	until     clock.Instant
 	segments  []byte
@@ -40,9 +42,15 @@ func (r *Router) holdRetry(connection protocol.ConnectionID, response *meridianv
 	if response.Status != meridianv1.Status_STATUS_RETRY {
 		return false
 	}
-	t, namespace := &r.retryHolds, r.routes[response.Namespace].namespace
+	namespace := r.routes[response.Namespace].namespace
 	response.Namespace = ""
-	if namespace.GetMove() == nil || r.connections[connection] == nil || t.size >= maxHeldRetrySize {
+	return namespace.GetMove() != nil && r.holdResponse(connection, namespace, response)
+}
+
+// holdResponse reports whether it has taken a copy of response. namespace may be nil.
+func (r *Router) holdResponse(connection protocol.ConnectionID, namespace *meridianv1.Namespace, response *meridianv1.Response) bool {
+	t := &r.retryHolds
+	if namespace == nil || r.connections[connection] == nil || t.size >= maxHeldRetrySize {
 		return false
 	}
 	hold := t.byNamespace[namespace.Name]
@@ -50,7 +58,7 @@ func (r *Router) holdRetry(connection protocol.ConnectionID, response *meridianv
 		if t.byNamespace == nil {
 			t.byNamespace = map[string]*retryHold{}
 		}
-		hold = &retryHold{namespace: namespace.Name, moveID: namespace.Move.Id, until: r.now.Add(maxRetryHold)}
+		hold = &retryHold{namespace: namespace.Name, owner: namespace.Group, moveID: namespace.Move.GetId(), until: r.now.Add(maxRetryHold)}
 		t.active, t.byNamespace[hold.namespace] = append(t.active, hold), hold
 	}
 	previousSize := len(hold.segments)
@@ -64,7 +72,7 @@ func (r *Router) releaseRetries() {
 	t := &r.retryHolds
 	var due []*retryHold
 	t.active = slices.DeleteFunc(t.active, func(hold *retryHold) bool {
-		if r.now < hold.until && r.routes[hold.namespace].namespace.GetMove().GetId() == hold.moveID {
+		if namespace := r.routes[hold.namespace].namespace; r.now < hold.until && namespace.GetMove().GetId() == hold.moveID && namespace.GetGroup() == hold.owner {
 			return false
 		}
 		due, t.size = append(due, hold), t.size-len(hold.segments)
@@ -72,6 +80,6 @@ func (r *Router) releaseRetries() {
 		return true
 	})
 	for _, hold := range due {
-		_ = r.deliverSegments(hold.segments) // holdRetry has encoded them.
+		_ = r.deliverSegments(hold.segments) // holdResponse has encoded them.
 	}
 }

@@ -44,6 +44,9 @@ func (r *Router) admitOrReject(
 			namespace, failure = request.Namespace, describeFailure(request.Namespace)
 		}
 		failure.Id = request.Id
+		if failure.Status == meridianv1.Status_STATUS_RETRY && r.holdResponse(segment.Connection, r.routes[namespace].namespace, failure) {
+			return
+		}
 		r.promiseAvailabilityEvent(segment.Connection, failure)
 		r.rejections = protocol.AppendItem(r.rejections, failure)
 		r.counters.countRejection(failure.Status)

@@ -160,6 +160,7 @@ func (t *transition) abortMove(command *AbortMoveCommand) *Rejection {
 
 // recordAbort ends the pending move of namespace.
 func (t *transition) recordAbort(namespace *meridianv1.Namespace, cause meridianv1.AbortCause) {
+	t.recordLocalOverrun(namespace)
 	if move := namespace.Move; move != nil && t.Version >= abortCauseVersion {
 		namespace.LastAbort = &meridianv1.MoveAbort{MoveId: move.Id, DestinationGroup: move.DestinationGroup, Cause: cause, Count: namespace.LastAbort.GetCount() + 1}
 	}
@@ -191,6 +192,11 @@ func (s *State) CheckNamespaceReport(report *peerpb.NamespaceReport) *Rejection 
 		// Guard TRANSFER_UNREVOKED: a confirmation that a voter has already sent
 		// does not cover the promise that it makes for this transfer.
 		return s.checkUnrevoked(getOwnerLease(namespace), getDestinationLease(namespace))
+	case peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_LOCAL_OVERRUN_NEEDED:
+		if namespace.Secondary == nil || !directory.IsLeavingRegion(s.Directory, namespace) {
+			return rejectPrecondition("namespace %q has no secondary, or is not leaving its region", namespace.Name)
+		}
+		return cmp.Or(checkMovePending(namespace, protocol.MoveID(report.MoveId)), s.checkUnrevoked(getOwnerLease(namespace)))
 	case peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_EPOCH_NEEDED:
 		if namespace.Epoch != report.Epoch {
 			return rejectPrecondition("namespace %q is at epoch %d, expected %d", namespace.Name, namespace.Epoch, report.Epoch)
@@ -222,6 +228,9 @@ func (t *transition) applyNamespaceReport(report *peerpb.NamespaceReport) *Rejec
 	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPY_COMPLETE:
 		namespace.Secondary.IsComplete = true
 		return nil
+	case report.Kind == peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_LOCAL_OVERRUN_NEEDED:
+		namespace.Secondary = nil
+		return nil
 	case isDeleting(namespace):
 		namespace.ResidualValidity = nil // The owner has found no lock, or has outwaited it.
 		t.completeDeletion(namespace)
@@ -247,7 +256,7 @@ func (t *transition) transferNamespace(namespace *meridianv1.Namespace) *Rejecti
 		namespace.HomeGroup = destination.Group
 	}
 	namespace.Group, namespace.Policy, namespace.Move, namespace.LastAbort = destination.Group, destination.Policy, nil, nil
-	if hasHadSecondary {
+	if hasHadSecondary || t.Version >= directory.FastValidityVersion && t.mayGetSecondary(namespace) {
 		t.raiseSecondaryOverrun(namespace)
 	}
 	if !slices.Contains(t.transferredTo, destination) {

@@ -18,6 +18,8 @@ const (
 	maxSecondaryChanges = 4096
 	// rankCost exceeds every round trip in milliseconds.
 	rankCost = math.MaxUint16
+	// fallbacksPerHoldDown is how much sooner a failed group is tried again if no other qualifies.
+	fallbacksPerHoldDown = 12
 )
 
 // secondaryState is what the leader remembers about failed copies. It affects where copies go, and never safety.
@@ -30,10 +32,11 @@ type secondaryState struct {
 
 type groupPair struct{ owner, secondary string }
 
-// copyFailure keeps the owner's copies away from the secondary until retryAt. Each failure doubles that delay.
+// copyFailure keeps the owner's copies away from the secondary until retryAt, or until fallbackAt if no other group
+// qualifies. Each failure doubles those delays.
 type copyFailure struct {
-	count   uint32
-	retryAt clock.Instant
+	count               uint32
+	fallbackAt, retryAt clock.Instant
 }
 
 func newSecondaryState() secondaryState {
@@ -120,8 +123,9 @@ func (s *secondaryPlanner) selectSecondary(namespace *meridianv1.Namespace) (gro
 }
 
 func (s *secondaryPlanner) recordFailure(pair groupPair) {
-	if failure := s.secondaries.failures[pair]; s.now >= failure.retryAt {
-		s.secondaries.failures[pair] = copyFailure{failure.count + 1, s.now.Add(computeBackoff(s.timing.FailbackHoldDown, failure.count+1))}
+	if failure := s.secondaries.failures[pair]; s.now >= failure.fallbackAt {
+		backoff := computeBackoff(s.timing.FailbackHoldDown, failure.count+1)
+		s.secondaries.failures[pair] = copyFailure{failure.count + 1, s.now.Add(backoff / fallbacksPerHoldDown), s.now.Add(backoff)}
 	}
 }
 
@@ -133,7 +137,7 @@ func (s *secondaryPlanner) selectBestGroup(namespace *meridianv1.Namespace) (bes
 	bestCost := math.MaxInt
 	for _, group := range s.state.Directory.Groups {
 		if !s.state.mayBeSecondary(namespace, group) || !s.groups.hasRunningLease(group, policyFast) || s.hasLapsed[group.Name] ||
-			s.now < s.secondaries.failures[groupPair{namespace.Group, group.Name}].retryAt {
+			s.now < s.secondaries.failures[groupPair{namespace.Group, group.Name}].fallbackAt {
 			continue
 		}
 		if cost := s.computeCost(namespace, group); cost < bestCost || cost == bestCost && s.groups.loads[group.Name] < s.groups.loads[best.Name] {
@@ -144,7 +148,7 @@ func (s *secondaryPlanner) selectBestGroup(namespace *meridianv1.Namespace) (bes
 }
 
 // computeCost orders groups by the failover regions or, without any, by their round trips
-// from the owner. A group that failback would not trust yet follows all others.
+// from the owner. A group that failback would not trust yet follows the others, and one with a recent failed copy comes last.
 func (s *secondaryPlanner) computeCost(namespace *meridianv1.Namespace, group *meridianv1.Group) int {
 	cost := rankCost
 	roundTrips := s.state.getRoundTrips(namespace.Group)
@@ -157,6 +161,9 @@ func (s *secondaryPlanner) computeCost(namespace *meridianv1.Namespace, group *m
 	}
 	if group.LapseCount > 0 && group.Name != namespace.Secondary.GetGroup() && !s.renewingLeases.hasHeld(LeaseID{group.Name, policyFast}, s.computeHoldDown(group), s.now) {
 		cost += (len(namespace.FailoverRegions) + 2) * rankCost
+	}
+	if group.Name != namespace.Secondary.GetGroup() && s.now < s.secondaries.failures[groupPair{namespace.Group, group.Name}].retryAt {
+		cost += 2 * (len(namespace.FailoverRegions) + 2) * rankCost
 	}
 	return cost
 }

@@ -35,11 +35,23 @@ func (t *transition) raiseResidual(namespace *meridianv1.Namespace, validity tim
 
 // recordTransfer precedes the change of the owner, the policy and the maximum TTL of namespace.
 func (t *transition) recordTransfer(namespace *meridianv1.Namespace) {
+	t.recordSourceDeadlines(namespace)
+	namespace.LeaseOverrunMs = 0
+}
+
+// recordSourceDeadlines covers the deadlines that the owner gives until it has the outcome of the pending move.
+func (t *transition) recordSourceDeadlines(namespace *meridianv1.Namespace) {
 	t.raiseResidual(namespace, directory.GetLongestValidity(t.Directory, namespace)) // Guard RESIDUAL_AT_TRANSFER.
 	if residual := namespace.ResidualValidity; namespace.Move.RecordsSource {
 		residual.SourceGroup, residual.SourcePolicy, residual.SourceOverrunMs = namespace.Group, namespace.Policy, namespace.LeaseOverrunMs
 	}
-	namespace.LeaseOverrunMs = 0
+}
+
+// recordLocalOverrun precedes the abort of a move. No secondary and no short expiry may follow while a local session has the overrun.
+func (t *transition) recordLocalOverrun(namespace *meridianv1.Namespace) {
+	if directory.ExtendsLocalSessions(t.Directory, namespace) { // Guard RESIDUAL_AT_ABORT.
+		t.recordSourceDeadlines(namespace)
+	}
 }
 
 // recordEarlierTransfers follows the upgrade, which ends the waits that voters and the leader kept in memory.
@@ -160,13 +172,26 @@ func (t *transition) advanceResiduals(progress *ResidualProgress) {
 // for no longer than that. The overrun falls only with a change of owner, because an owner may have any earlier directory.
 func (t *transition) updateLeaseOverruns() {
 	for _, namespace := range t.Directory.Namespaces {
-		if namespace.MaxTtlMs != 0 && namespace.Group != "" && namespace.Policy != policyFast {
-			leaseMilliseconds := min(t.Directory.DurationMs, clock.ToMilliseconds(protocol.MaxValidity), namespace.MaxTtlMs)
-			if overrunMilliseconds := namespace.MaxTtlMs - leaseMilliseconds; overrunMilliseconds > namespace.LeaseOverrunMs {
-				t.editNamespace(namespace).LeaseOverrunMs = overrunMilliseconds
-			}
+		if overrunMilliseconds := t.computeOverrunMilliseconds(namespace); overrunMilliseconds > namespace.LeaseOverrunMs {
+			t.editNamespace(namespace).LeaseOverrunMs = overrunMilliseconds
 		}
 	}
+}
+
+func (s *State) computeOverrunMilliseconds(namespace *meridianv1.Namespace) uint32 {
+	switch {
+	case namespace.Group == "":
+		return 0
+	case namespace.Policy != policyFast:
+		return namespace.MaxTtlMs - min(s.Directory.DurationMs, clock.ToMilliseconds(protocol.MaxValidity), namespace.MaxTtlMs)
+	case s.Version < directory.FastValidityVersion:
+		return 0
+	}
+	overrun := directory.GetRoundTripOverrun(s.Directory, namespace)
+	if namespace.LeaseOverrunMs != 0 { // Otherwise it may never get a secondary.
+		overrun = max(overrun, directory.GetSecondaryOverrun(s.Directory, namespace))
+	}
+	return clock.ToMilliseconds(overrun)
 }
 
 // checkMaxTTL rejects a maximum TTL that a namespace with policy would not honor.

@@ -30,6 +30,10 @@ func (s *State) mayBeSecondary(namespace *meridianv1.Namespace, group *meridianv
 		directory.FindLease(group, policyFast) != nil // Guard SECONDARY_UPGRADED.
 }
 
+func (s *State) mayGetSecondary(namespace *meridianv1.Namespace) bool {
+	return slices.ContainsFunc(s.Directory.Groups, func(group *meridianv1.Group) bool { return s.mayBeSecondary(namespace, group) })
+}
+
 func (s *State) isFailoverGroup(namespace *meridianv1.Namespace, group *meridianv1.Group) bool {
 	return len(namespace.FailoverRegions) == 0 || slices.Contains(namespace.FailoverRegions, group.Region) || group.Name == namespace.HomeGroup
 }

@@ -27,6 +27,8 @@ type OwnerLoss struct {
 	TakeoverMs uint32 `json:"takeover_ms"`
 	// KeepsRemoteHolders says that the holders and waiters of other regions keep their tokens and their order.
 	KeepsRemoteHolders bool `json:"keeps_remote_holders"`
+	// RequiredTTLMs is the TTL that a remote holder needs. It is set if that exceeds the default TTL or the namespace's longest validity.
+	RequiredTTLMs uint32 `json:"required_ttl_ms,omitempty"`
 	// Blocker is set if no takeover could follow. The other fields then apply once it is removed.
 	Blocker Blocker `json:"blocker,omitempty"`
 }
@@ -35,6 +37,10 @@ type OwnerLoss struct {
 func (l *OwnerLoss) Describe() string {
 	if l.Blocker != "" {
 		return "no takeover, because " + blockerTexts[l.Blocker].cause
+	}
+	if l.RequiredTTLMs != 0 {
+		return fmt.Sprintf("takeover after %s, which remote holders outlast only with a TTL and a maximum TTL of %s",
+			formatCountdown(l.TakeoverMs), formatCountdown(l.RequiredTTLMs))
 	}
 	if l.KeepsRemoteHolders {
 		return fmt.Sprintf("takeover after %s, with the remote holders", formatCountdown(l.TakeoverMs))
@@ -75,6 +81,13 @@ func (b *builder) predictOwnerLoss(namespace *meridianv1.Namespace) *OwnerLoss {
 	loss.TakeoverMs = b.getWaitMilliseconds(directory.GetLeaseTiming(b.directory, namespace.Policy).Duration) + b.getHolderWaitMilliseconds(namespace)
 	if !loss.KeepsRemoteHolders {
 		loss.TakeoverMs = max(loss.TakeoverMs, b.getWaitMilliseconds(directory.GetResidualRemainder(namespace.ResidualValidity)))
+		return loss
+	}
+	leaseDuration := directory.GetLeaseTiming(b.directory, namespace.Policy).Duration
+	validity := min(directory.GetValidityLimit(b.directory, namespace, leaseDuration), directory.GetMaxTTL(b.directory, namespace),
+		leaseDuration+clock.FromMilliseconds(namespace.LeaseOverrunMs))
+	if required := directory.GetTakeoverTTL(leaseDuration, b.drift); required > min(validity, directory.MinFastValidity) {
+		loss.RequiredTTLMs, loss.KeepsRemoteHolders = clock.ToMilliseconds(required), required <= validity
 	}
 	return loss
 }

@@ -206,6 +206,8 @@ const (
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_SECONDARY_STALLED NamespaceReportKind = 211
 	// From the secondary: it cannot keep the copy secondary_id, which exceeds its size limit.
 	NamespaceReportKind_NAMESPACE_REPORT_KIND_COPY_REFUSED NamespaceReportKind = 212
+	// From the owner: move_id will make local holders remote. It asks to end the secondary, so that they get the overrun. From global version 6.
+	NamespaceReportKind_NAMESPACE_REPORT_KIND_LOCAL_OVERRUN_NEEDED NamespaceReportKind = 213
 )
 
 // Enum value maps for NamespaceReportKind.
@@ -221,18 +223,20 @@ var (
 		210: "NAMESPACE_REPORT_KIND_COPY_COMPLETE",
 		211: "NAMESPACE_REPORT_KIND_SECONDARY_STALLED",
 		212: "NAMESPACE_REPORT_KIND_COPY_REFUSED",
+		213: "NAMESPACE_REPORT_KIND_LOCAL_OVERRUN_NEEDED",
 	}
 	NamespaceReportKind_value = map[string]int32{
-		"NAMESPACE_REPORT_KIND_UNSPECIFIED":       0,
-		"NAMESPACE_REPORT_KIND_RELEASED":          1,
-		"NAMESPACE_REPORT_KIND_EPOCH_NEEDED":      2,
-		"NAMESPACE_REPORT_KIND_COPYING":           3,
-		"NAMESPACE_REPORT_KIND_STALLED":           150,
-		"NAMESPACE_REPORT_KIND_IN_USE":            170,
-		"NAMESPACE_REPORT_KIND_RESUMABLE":         200,
-		"NAMESPACE_REPORT_KIND_COPY_COMPLETE":     210,
-		"NAMESPACE_REPORT_KIND_SECONDARY_STALLED": 211,
-		"NAMESPACE_REPORT_KIND_COPY_REFUSED":      212,
+		"NAMESPACE_REPORT_KIND_UNSPECIFIED":          0,
+		"NAMESPACE_REPORT_KIND_RELEASED":             1,
+		"NAMESPACE_REPORT_KIND_EPOCH_NEEDED":         2,
+		"NAMESPACE_REPORT_KIND_COPYING":              3,
+		"NAMESPACE_REPORT_KIND_STALLED":              150,
+		"NAMESPACE_REPORT_KIND_IN_USE":               170,
+		"NAMESPACE_REPORT_KIND_RESUMABLE":            200,
+		"NAMESPACE_REPORT_KIND_COPY_COMPLETE":        210,
+		"NAMESPACE_REPORT_KIND_SECONDARY_STALLED":    211,
+		"NAMESPACE_REPORT_KIND_COPY_REFUSED":         212,
+		"NAMESPACE_REPORT_KIND_LOCAL_OVERRUN_NEEDED": 213,
 	}
 )
 
@@ -3583,7 +3587,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fBatchOutcome\x12\x1a\n" +
 	"\x16BATCH_OUTCOME_ANSWERED\x10\x00\x12\x1c\n" +
 	"\x18BATCH_OUTCOME_NOT_LEADER\x10\x01\x12\x1c\n" +
-	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\x99\x03\n" +
+	"\x18BATCH_OUTCOME_OVERLOADED\x10\x02*\xca\x03\n" +
 	"\x13NamespaceReportKind\x12%\n" +
 	"!NAMESPACE_REPORT_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eNAMESPACE_REPORT_KIND_RELEASED\x10\x01\x12&\n" +
@@ -3594,7 +3598,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x1fNAMESPACE_REPORT_KIND_RESUMABLE\x10\xc8\x01\x12(\n" +
 	"#NAMESPACE_REPORT_KIND_COPY_COMPLETE\x10\xd2\x01\x12,\n" +
 	"'NAMESPACE_REPORT_KIND_SECONDARY_STALLED\x10\xd3\x01\x12'\n" +
-	"\"NAMESPACE_REPORT_KIND_COPY_REFUSED\x10\xd4\x01B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\"NAMESPACE_REPORT_KIND_COPY_REFUSED\x10\xd4\x01\x12/\n" +
+	"*NAMESPACE_REPORT_KIND_LOCAL_OVERRUN_NEEDED\x10\xd5\x01B9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_peer_proto_rawDescOnce sync.Once

@@ -122,7 +122,9 @@ func (v plannerView) GetLeaseAnswerTime() clock.Instant {
 
 // KeepsRemoteSessions stays true between two secondaries and after a move, so that no standby prepares again.
 func (v plannerView) KeepsRemoteSessions() bool {
-	return v.table.Namespace.LeaseOverrunMs != 0 && isFast(v.table.Namespace)
+	namespace := v.table.Namespace
+	return namespace.LeaseOverrunMs != 0 && isFast(namespace) &&
+		(namespace.MaxTtlMs == 0 || clock.FromMilliseconds(namespace.MaxTtlMs) > v.table.shared.fastTiming.Duration)
 }
 
 func (v plannerView) GetTakeoverTime() clock.Instant {

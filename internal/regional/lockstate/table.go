@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/directory"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -70,6 +71,9 @@ type sharedState struct {
 	// version is the format version.
 	version uint32
 	clock   logClock
+	// view is the applied directory: this group, its namespaces, and the
+	// namespaces that are moving to it.
+	view *meridianv1.Directory
 	// fastTiming is from the applied directory.
 	fastTiming directory.LeaseTiming
 	// region is that of the group, in the applied directory.
