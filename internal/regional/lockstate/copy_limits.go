@@ -97,7 +97,7 @@ func (k *changeTracker) removeSupersededChanges() (removedSize int) {
 
 // dropChanges leaves the tracker as after a snapshot, except that a whole copy in transit continues.
 func (k *changeTracker) dropChanges() {
-	k.unlistedIndex = k.changedIndex // Guard DROP_MARKS_UNLISTED.
+	k.unlistedIndex, k.unknownIndex = k.changedIndex, k.changedIndex // Guard DROP_MARKS_UNLISTED.
 	k.changes, k.listedSize, k.byName, k.bySessionID = nil, 0, map[string]*latestChange{}, map[uint64]*latestChange{}
 	if stream := k.stream; stream != nil {
 		if stream.changes, stream.encodedIndex = (chunkQueue{}), 0; stream.whole != nil {

@@ -239,10 +239,11 @@ func (s *State) BuildAcknowledgementCommand() *statepb.Command {
 			stalledCopies = append(stalledCopies, &peerpb.CopyReply{Namespace: table.Namespace.Name, SecondaryId: k.secondaryID})
 		}
 	}
-	if replies == nil && stalledCopies == nil {
+	list := &statepb.CopyReplyList{Replies: replies, StalledCopies: stalledCopies, UncopiedRecords: s.listUncopiedRecords()}
+	if len(list.Replies)+len(list.StalledCopies)+len(list.UncopiedRecords) == 0 {
 		return nil
 	}
-	return &statepb.Command{Kind: &statepb.Command_AcknowledgeCopies{AcknowledgeCopies: &statepb.CopyReplyList{Replies: replies, StalledCopies: stalledCopies}}}
+	return &statepb.Command{Kind: &statepb.Command_AcknowledgeCopies{AcknowledgeCopies: list}}
 }
 
 // ListStalledCopies returns the namespaces whose secondaries have made no progress on an outstanding chunk after since.

@@ -122,20 +122,17 @@ func (t *Table) getCommandDependency(sessionID uint64, names []string) uint64 {
 }
 
 func (t *Table) getSessionDependency(id uint64) uint64 {
-	return max(t.tracker.unlistedIndex, t.tracker.bySessionID[id].getVisibleIndex())
+	return max(t.tracker.unknownIndex, t.tracker.bySessionID[id].getVisibleIndex())
 }
 
 // getLockDependency includes the end or the revocation of a holder, which changes no record of the lock.
 func (t *Table) getLockDependency(name string) uint64 {
-	dependency := max(t.tracker.byName[name].getVisibleIndex(), t.tracker.unlistedIndex) // Guard DELAY_UNLISTED.
+	dependency := max(t.tracker.byName[name].getVisibleIndex(), t.tracker.unknownIndex) // Guard DELAY_UNLISTED.
 	if t.tracker.endedIndex <= t.tracker.releasedIndex {
 		return dependency
 	}
 	if index := t.FindLock(name); index != 0 {
-		if grantCount, _ := t.CountGrants(index); grantCount > protocol.MaxDescribedHolders {
-			return max(dependency, t.tracker.endedIndex) // So that no request visits thousands of readers.
-		}
-		for holder := range t.IterateHolders(index) {
+		if holder := t.Locks.Get(index).Holder; holder != 0 { // recordSharedLocks covers the other holders.
 			if record := t.Sessions.Get(holder); record.HasEnded || record.IsRevoked { // Guard DELAY_ENDED_HOLDER.
 				dependency = max(dependency, t.getSessionDependency(record.ID))
 			}
@@ -197,6 +194,9 @@ func (t *Table) delayOutput(output delayedOutput) {
 	}
 	t.shared.delayedCount++
 	output.sequence = t.shared.delayedCount
+	if len(t.delayed) == 0 {
+		t.firstDelayedAt = output.delayedAt
+	}
 	heap.Push(&t.delayed, &output)
 	t.markCopying()
 }
@@ -215,14 +215,17 @@ func (s *State) releaseOutputs(t *Table) {
 		heap.Pop(&t.delayed)
 	}
 	now := s.context.Now
-	if len(t.delayed) == 0 || now.Sub(t.delayed[0].delayedAt) <= maxDelay {
+	if len(t.delayed) == 0 || now.Sub(t.firstDelayedAt) <= maxDelay {
 		return
 	}
+	t.firstDelayedAt = now
 	t.delayed = slices.DeleteFunc(t.delayed, func(output *delayedOutput) bool {
 		isOverdue := now.Sub(output.delayedAt) > maxDelay-overdueScanInterval
 		if isOverdue {
 			t.rejectOutput(output, meridianv1.Status_STATUS_UNAVAILABLE,
 				"the secondary of namespace "+t.Namespace.Name+" has not acknowledged a change within "+maxDelay.String())
+		} else {
+			t.firstDelayedAt = min(t.firstDelayedAt, output.delayedAt)
 		}
 		return isOverdue
 	})

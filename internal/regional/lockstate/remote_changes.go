@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -28,6 +29,8 @@ const (
 // latestChange is the latest change to one record.
 type latestChange struct {
 	kind changeKind
+	// hasEnded and isRevoked are those of a session, at that change.
+	hasEnded, isRevoked bool
 	// name is that of a lock or an election set. id is that of a session, the key of a tombstone, or the token of a grant.
 	name string
 	id   uint64
@@ -54,6 +57,10 @@ type changeTracker struct {
 	releasedIndex uint64
 	// The changes up to unlistedIndex precede the assignment or this replica's snapshot, or were dropped (copy_limits.go).
 	unlistedIndex uint64
+	// unknownIndex is unlistedIndex until a leader has logged which records those changes concern (uncopied_records.go), and then 0.
+	unknownIndex uint64
+	// A leader logs its uncopied records no earlier than nextRecordsTime.
+	nextRecordsTime clock.Instant
 	// endedIndex is that of the latest change to a session that has ended or is revoked.
 	endedIndex uint64
 	// changes has the values of both maps, in the order of their indexes. Every request looks up its
@@ -100,19 +107,33 @@ func (t *Table) restoreTracker(start *statepb.TableStart) {
 
 func (t *Table) startTracker(changedIndex, loggedIndex uint64) {
 	t.tracker = &changeTracker{
-		table: t, secondaryID: t.Namespace.Secondary.Id, changedIndex: changedIndex, unlistedIndex: changedIndex,
+		table: t, secondaryID: t.Namespace.Secondary.Id, changedIndex: changedIndex, unlistedIndex: changedIndex, unknownIndex: changedIndex,
 		loggedIndex: loggedIndex, acknowledgedIndex: loggedIndex, releasedIndex: loggedIndex,
 		byName: map[string]*latestChange{}, bySessionID: map[uint64]*latestChange{},
 	}
 	t.Observer = t.tracker
 }
 
-func (k *changeTracker) RecordLockChange(name []byte, isVisible bool) {
+func (k *changeTracker) ensureLockChange(name []byte) *latestChange {
 	change := k.byName[string(name)]
 	if change == nil {
 		change = &latestChange{kind: changeOfLock, name: string(name)}
 		k.byName[change.name] = change
 	}
+	return change
+}
+
+func (k *changeTracker) ensureSessionChange(id uint64) *latestChange {
+	change := k.bySessionID[id]
+	if change == nil {
+		change = &latestChange{kind: changeOfSession, id: id}
+		k.bySessionID[id] = change
+	}
+	return change
+}
+
+func (k *changeTracker) RecordLockChange(name []byte, isVisible bool) {
+	change := k.ensureLockChange(name)
 	if k.listChange(change); isVisible {
 		change.visibleIndex = change.index
 	}
@@ -123,17 +144,28 @@ func (k *changeTracker) RecordGrantChange(name []byte, token protocol.Token) {
 }
 
 func (k *changeTracker) RecordSessionChange(record *lockstore.Session) {
-	change := k.bySessionID[record.ID]
-	if change == nil {
-		change = &latestChange{kind: changeOfSession, id: record.ID}
-		k.bySessionID[record.ID] = change
-	}
+	change := k.ensureSessionChange(record.ID)
 	k.listChange(change)
 	if change.visibleIndex = change.index; record.HasEnded || record.IsRevoked {
 		k.endedIndex = change.index
 	}
-	if record.HasEnded {
+	if record.HasEnded && !change.hasEnded || record.IsRevoked && !change.isRevoked {
+		k.recordSharedLocks(record) // Guard DELAY_ENDED_READER.
+	}
+	if change.hasEnded, change.isRevoked = record.HasEnded, record.IsRevoked; record.HasEnded {
 		k.listChange(&latestChange{kind: changeOfTombstones, id: lockstore.GetTombstoneKey(record.ID, record.Nonce)})
+	}
+}
+
+// recordSharedLocks lists the locks in which the session has an additional grant, so that no request visits thousands of readers.
+func (k *changeTracker) recordSharedLocks(record *lockstore.Session) {
+	if k.table.AdditionalGrantCount == 0 {
+		return
+	}
+	for index := range k.table.IterateHeldLocks(record.UrgentLocks) {
+		if k.table.Locks.Get(index).IsAdditional() {
+			k.RecordLockChange(k.table.GetLockName(index), true)
+		}
 	}
 }
 
@@ -227,6 +259,7 @@ func (s *State) applyAcknowledgements(list *statepb.CopyReplyList) {
 		}
 	}
 	s.applyStalledCopies(list.StalledCopies)
+	s.applyUncopiedRecords(list.UncopiedRecords)
 	s.pruneCopyingTables()
 }
 

@@ -59,6 +59,8 @@ type Table struct {
 	tracker *changeTracker
 	// delayed has a leader's outputs that wait for a secondary.
 	delayed delayedOutputHeap
+	// firstDelayedAt is no later than the delayedAt of any of them.
+	firstDelayedAt clock.Instant
 	// isCopying is set while sharedState.copyingTables has the table.
 	isCopying bool
 

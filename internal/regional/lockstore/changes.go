@@ -4,8 +4,6 @@ package lockstore
 // records is reported, while its lock and its session still exist.
 
 import (
-	"iter"
-
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -79,15 +77,4 @@ func getGrantRegion(sessions Pages[Session], holds Pages[Hold], record *Lock) pr
 		return sessions.Get(record.Holder).Region
 	}
 	return holds.GetOrZero(record.Hold).Region
-}
-
-// IterateHolders yields the session of each grant of a lock, even if that session has ended.
-func (t *Store) IterateHolders(index LockSlot) iter.Seq[SessionSlot] {
-	return func(yield func(SessionSlot) bool) {
-		for grant := range t.IterateGrants(index) {
-			if holder := t.Locks.Get(grant).Holder; holder != 0 && !yield(holder) {
-				return
-			}
-		}
-	}
 }

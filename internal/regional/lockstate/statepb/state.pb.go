@@ -673,8 +673,10 @@ type CopyReplyList struct {
 	Replies []*peerpb.CopyReply `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The copies that have made no progress for a long time. Each has only namespace and secondary_id. From version 7.
 	StalledCopies []*peerpb.CopyReply `protobuf:"bytes,2,rep,name=stalled_copies,json=stalledCopies,proto3" json:"stalled_copies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These change no replicated state. From version 7.
+	UncopiedRecords []*UncopiedRecords `protobuf:"bytes,3,rep,name=uncopied_records,json=uncopiedRecords,proto3" json:"uncopied_records,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CopyReplyList) Reset() {
@@ -721,6 +723,90 @@ func (x *CopyReplyList) GetStalledCopies() []*peerpb.CopyReply {
 	return nil
 }
 
+func (x *CopyReplyList) GetUncopiedRecords() []*UncopiedRecords {
+	if x != nil {
+		return x.UncopiedRecords
+	}
+	return nil
+}
+
+// UncopiedRecords has every record of a table with a visible change up to the log index that its secondary has not acknowledged.
+type UncopiedRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	SecondaryId   uint64                 `protobuf:"fixed64,2,opt,name=secondary_id,json=secondaryId,proto3" json:"secondary_id,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	LockNames     []string               `protobuf:"bytes,4,rep,name=lock_names,json=lockNames,proto3" json:"lock_names,omitempty"`
+	SessionIds    []uint64               `protobuf:"fixed64,5,rep,packed,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UncopiedRecords) Reset() {
+	*x = UncopiedRecords{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UncopiedRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UncopiedRecords) ProtoMessage() {}
+
+func (x *UncopiedRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UncopiedRecords.ProtoReflect.Descriptor instead.
+func (*UncopiedRecords) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UncopiedRecords) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *UncopiedRecords) GetSecondaryId() uint64 {
+	if x != nil {
+		return x.SecondaryId
+	}
+	return 0
+}
+
+func (x *UncopiedRecords) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *UncopiedRecords) GetLockNames() []string {
+	if x != nil {
+		return x.LockNames
+	}
+	return nil
+}
+
+func (x *UncopiedRecords) GetSessionIds() []uint64 {
+	if x != nil {
+		return x.SessionIds
+	}
+	return nil
+}
+
 type SessionList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -733,7 +819,7 @@ type SessionList struct {
 
 func (x *SessionList) Reset() {
 	*x = SessionList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +831,7 @@ func (x *SessionList) String() string {
 func (*SessionList) ProtoMessage() {}
 
 func (x *SessionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[3]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +844,7 @@ func (x *SessionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionList.ProtoReflect.Descriptor instead.
 func (*SessionList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SessionList) GetNamespace() string {
@@ -800,7 +886,7 @@ type AcquisitionList struct {
 
 func (x *AcquisitionList) Reset() {
 	*x = AcquisitionList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +898,7 @@ func (x *AcquisitionList) String() string {
 func (*AcquisitionList) ProtoMessage() {}
 
 func (x *AcquisitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[4]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +911,7 @@ func (x *AcquisitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquisitionList.ProtoReflect.Descriptor instead.
 func (*AcquisitionList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AcquisitionList) GetNamespace() string {
@@ -863,7 +949,7 @@ type Acquisition struct {
 
 func (x *Acquisition) Reset() {
 	*x = Acquisition{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +961,7 @@ func (x *Acquisition) String() string {
 func (*Acquisition) ProtoMessage() {}
 
 func (x *Acquisition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +974,7 @@ func (x *Acquisition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquisition.ProtoReflect.Descriptor instead.
 func (*Acquisition) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Acquisition) GetSessionId() uint64 {
@@ -930,7 +1016,7 @@ type GrantList struct {
 
 func (x *GrantList) Reset() {
 	*x = GrantList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1028,7 @@ func (x *GrantList) String() string {
 func (*GrantList) ProtoMessage() {}
 
 func (x *GrantList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1041,7 @@ func (x *GrantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantList.ProtoReflect.Descriptor instead.
 func (*GrantList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GrantList) GetNamespace() string {
@@ -991,7 +1077,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1089,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1102,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grant) GetName() string {
@@ -1051,7 +1137,7 @@ type ElectionSetList struct {
 
 func (x *ElectionSetList) Reset() {
 	*x = ElectionSetList{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1149,7 @@ func (x *ElectionSetList) String() string {
 func (*ElectionSetList) ProtoMessage() {}
 
 func (x *ElectionSetList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1162,7 @@ func (x *ElectionSetList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionSetList.ProtoReflect.Descriptor instead.
 func (*ElectionSetList) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ElectionSetList) GetNamespace() string {
@@ -1117,7 +1203,7 @@ type ElectionSet struct {
 
 func (x *ElectionSet) Reset() {
 	*x = ElectionSet{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1215,7 @@ func (x *ElectionSet) String() string {
 func (*ElectionSet) ProtoMessage() {}
 
 func (x *ElectionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1228,7 @@ func (x *ElectionSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionSet.ProtoReflect.Descriptor instead.
 func (*ElectionSet) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ElectionSet) GetName() string {
@@ -1192,7 +1278,7 @@ type TombstoneTrim struct {
 
 func (x *TombstoneTrim) Reset() {
 	*x = TombstoneTrim{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1290,7 @@ func (x *TombstoneTrim) String() string {
 func (*TombstoneTrim) ProtoMessage() {}
 
 func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1303,7 @@ func (x *TombstoneTrim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneTrim.ProtoReflect.Descriptor instead.
 func (*TombstoneTrim) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TombstoneTrim) GetNamespace() string {
@@ -1251,7 +1337,7 @@ type MoveStep struct {
 
 func (x *MoveStep) Reset() {
 	*x = MoveStep{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1349,7 @@ func (x *MoveStep) String() string {
 func (*MoveStep) ProtoMessage() {}
 
 func (x *MoveStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1362,7 @@ func (x *MoveStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStep.ProtoReflect.Descriptor instead.
 func (*MoveStep) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveStep) GetNamespace() string {
@@ -1320,7 +1406,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1418,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1431,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Record) GetHeader() *Header {
@@ -1442,7 +1528,7 @@ type TableHeader struct {
 
 func (x *TableHeader) Reset() {
 	*x = TableHeader{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1540,7 @@ func (x *TableHeader) String() string {
 func (*TableHeader) ProtoMessage() {}
 
 func (x *TableHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1553,7 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TableHeader) GetAgeMs() uint64 {
@@ -1524,7 +1610,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1622,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1635,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -1632,7 +1718,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1730,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1743,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -1741,7 +1827,7 @@ type CopyStart struct {
 
 func (x *CopyStart) Reset() {
 	*x = CopyStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1839,7 @@ func (x *CopyStart) String() string {
 func (*CopyStart) ProtoMessage() {}
 
 func (x *CopyStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1852,7 @@ func (x *CopyStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyStart.ProtoReflect.Descriptor instead.
 func (*CopyStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CopyStart) GetSecondaryId() uint64 {
@@ -1854,7 +1940,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1952,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1965,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Session) GetId() uint64 {
@@ -2077,7 +2163,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2175,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2188,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lock) GetName() []byte {
@@ -2238,7 +2324,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2336,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2349,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hold) GetEndAgeMs() uint64 {
@@ -2341,7 +2427,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2439,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2452,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -2507,7 +2593,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2605,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2618,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -2621,10 +2707,19 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"copy_chunk\x18\xd2\x01 \x01(\v2\x18.meridian.peer.CopyChunkH\x00R\tcopyChunk\x12S\n" +
 	"\x12acknowledge_copies\x18\xd3\x01 \x01(\v2!.meridian.lockstate.CopyReplyListH\x00R\x11acknowledgeCopies\x12&\n" +
 	"\rcreate_tables\x18\xfb\x01 \x01(\tH\x00R\fcreateTablesB\x06\n" +
-	"\x04kind\"\x84\x01\n" +
+	"\x04kind\"\xd4\x01\n" +
 	"\rCopyReplyList\x122\n" +
 	"\areplies\x18\x01 \x03(\v2\x18.meridian.peer.CopyReplyR\areplies\x12?\n" +
-	"\x0estalled_copies\x18\x02 \x03(\v2\x18.meridian.peer.CopyReplyR\rstalledCopies\"\x8b\x01\n" +
+	"\x0estalled_copies\x18\x02 \x03(\v2\x18.meridian.peer.CopyReplyR\rstalledCopies\x12N\n" +
+	"\x10uncopied_records\x18\x03 \x03(\v2#.meridian.lockstate.UncopiedRecordsR\x0funcopiedRecords\"\xa8\x01\n" +
+	"\x0fUncopiedRecords\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
+	"\fsecondary_id\x18\x02 \x01(\x06R\vsecondaryId\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"lock_names\x18\x04 \x03(\tR\tlockNames\x12\x1f\n" +
+	"\vsession_ids\x18\x05 \x03(\x06R\n" +
+	"sessionIds\"\x8b\x01\n" +
 	"\vSessionList\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\x04R\atableId\x12\x1f\n" +
@@ -2838,84 +2933,86 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),                // 0: meridian.lockstate.TermEvent
 	(AcquisitionState)(0),         // 1: meridian.lockstate.AcquisitionState
 	(*Entry)(nil),                 // 2: meridian.lockstate.Entry
 	(*Command)(nil),               // 3: meridian.lockstate.Command
 	(*CopyReplyList)(nil),         // 4: meridian.lockstate.CopyReplyList
-	(*SessionList)(nil),           // 5: meridian.lockstate.SessionList
-	(*AcquisitionList)(nil),       // 6: meridian.lockstate.AcquisitionList
-	(*Acquisition)(nil),           // 7: meridian.lockstate.Acquisition
-	(*GrantList)(nil),             // 8: meridian.lockstate.GrantList
-	(*Grant)(nil),                 // 9: meridian.lockstate.Grant
-	(*ElectionSetList)(nil),       // 10: meridian.lockstate.ElectionSetList
-	(*ElectionSet)(nil),           // 11: meridian.lockstate.ElectionSet
-	(*TombstoneTrim)(nil),         // 12: meridian.lockstate.TombstoneTrim
-	(*MoveStep)(nil),              // 13: meridian.lockstate.MoveStep
-	(*Record)(nil),                // 14: meridian.lockstate.Record
-	(*TableHeader)(nil),           // 15: meridian.lockstate.TableHeader
-	(*Header)(nil),                // 16: meridian.lockstate.Header
-	(*TableStart)(nil),            // 17: meridian.lockstate.TableStart
-	(*CopyStart)(nil),             // 18: meridian.lockstate.CopyStart
-	(*Session)(nil),               // 19: meridian.lockstate.Session
-	(*Lock)(nil),                  // 20: meridian.lockstate.Lock
-	(*Hold)(nil),                  // 21: meridian.lockstate.Hold
-	(*Waiter)(nil),                // 22: meridian.lockstate.Waiter
-	(*TableEnd)(nil),              // 23: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),          // 24: meridian.peer.Batch
-	(*v1.Directory)(nil),          // 25: meridian.v1.Directory
-	(*peerpb.DirectoryDelta)(nil), // 26: meridian.peer.DirectoryDelta
-	(*peerpb.ImportChunk)(nil),    // 27: meridian.peer.ImportChunk
-	(*peerpb.CopyChunk)(nil),      // 28: meridian.peer.CopyChunk
-	(*peerpb.CopyReply)(nil),      // 29: meridian.peer.CopyReply
-	(*peerpb.ImportReply)(nil),    // 30: meridian.peer.ImportReply
+	(*UncopiedRecords)(nil),       // 5: meridian.lockstate.UncopiedRecords
+	(*SessionList)(nil),           // 6: meridian.lockstate.SessionList
+	(*AcquisitionList)(nil),       // 7: meridian.lockstate.AcquisitionList
+	(*Acquisition)(nil),           // 8: meridian.lockstate.Acquisition
+	(*GrantList)(nil),             // 9: meridian.lockstate.GrantList
+	(*Grant)(nil),                 // 10: meridian.lockstate.Grant
+	(*ElectionSetList)(nil),       // 11: meridian.lockstate.ElectionSetList
+	(*ElectionSet)(nil),           // 12: meridian.lockstate.ElectionSet
+	(*TombstoneTrim)(nil),         // 13: meridian.lockstate.TombstoneTrim
+	(*MoveStep)(nil),              // 14: meridian.lockstate.MoveStep
+	(*Record)(nil),                // 15: meridian.lockstate.Record
+	(*TableHeader)(nil),           // 16: meridian.lockstate.TableHeader
+	(*Header)(nil),                // 17: meridian.lockstate.Header
+	(*TableStart)(nil),            // 18: meridian.lockstate.TableStart
+	(*CopyStart)(nil),             // 19: meridian.lockstate.CopyStart
+	(*Session)(nil),               // 20: meridian.lockstate.Session
+	(*Lock)(nil),                  // 21: meridian.lockstate.Lock
+	(*Hold)(nil),                  // 22: meridian.lockstate.Hold
+	(*Waiter)(nil),                // 23: meridian.lockstate.Waiter
+	(*TableEnd)(nil),              // 24: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),          // 25: meridian.peer.Batch
+	(*v1.Directory)(nil),          // 26: meridian.v1.Directory
+	(*peerpb.DirectoryDelta)(nil), // 27: meridian.peer.DirectoryDelta
+	(*peerpb.ImportChunk)(nil),    // 28: meridian.peer.ImportChunk
+	(*peerpb.CopyChunk)(nil),      // 29: meridian.peer.CopyChunk
+	(*peerpb.CopyReply)(nil),      // 30: meridian.peer.CopyReply
+	(*peerpb.ImportReply)(nil),    // 31: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	3,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	24, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	25, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
-	26, // 3: meridian.lockstate.Command.apply_view_delta:type_name -> meridian.peer.DirectoryDelta
-	5,  // 4: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
-	5,  // 5: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
-	13, // 6: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	27, // 7: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	25, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	26, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
+	27, // 3: meridian.lockstate.Command.apply_view_delta:type_name -> meridian.peer.DirectoryDelta
+	6,  // 4: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
+	6,  // 5: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
+	14, // 6: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
+	28, // 7: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 8: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
-	13, // 9: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
-	13, // 10: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
-	5,  // 11: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
-	12, // 12: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
-	6,  // 13: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
-	8,  // 14: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
-	10, // 15: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
-	8,  // 16: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
-	28, // 17: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
+	14, // 9: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
+	14, // 10: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
+	6,  // 11: meridian.lockstate.Command.set_stale:type_name -> meridian.lockstate.SessionList
+	13, // 12: meridian.lockstate.Command.trim_tombstones:type_name -> meridian.lockstate.TombstoneTrim
+	7,  // 13: meridian.lockstate.Command.suspend:type_name -> meridian.lockstate.AcquisitionList
+	9,  // 14: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
+	11, // 15: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
+	9,  // 16: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
+	29, // 17: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
 	4,  // 18: meridian.lockstate.Command.acknowledge_copies:type_name -> meridian.lockstate.CopyReplyList
-	29, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
-	29, // 20: meridian.lockstate.CopyReplyList.stalled_copies:type_name -> meridian.peer.CopyReply
-	7,  // 21: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
-	9,  // 22: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
-	11, // 23: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
-	16, // 24: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	17, // 25: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	19, // 26: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	20, // 27: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	22, // 28: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	23, // 29: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	15, // 30: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
-	11, // 31: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
-	9,  // 32: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
-	25, // 33: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	30, // 34: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	18, // 35: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
-	21, // 36: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
-	1,  // 37: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	30, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
+	30, // 20: meridian.lockstate.CopyReplyList.stalled_copies:type_name -> meridian.peer.CopyReply
+	5,  // 21: meridian.lockstate.CopyReplyList.uncopied_records:type_name -> meridian.lockstate.UncopiedRecords
+	8,  // 22: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
+	10, // 23: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
+	12, // 24: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
+	17, // 25: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	18, // 26: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	20, // 27: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	21, // 28: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	23, // 29: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	24, // 30: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	16, // 31: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	12, // 32: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
+	10, // 33: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
+	26, // 34: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	31, // 35: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	19, // 36: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
+	22, // 37: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 38: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -2954,7 +3051,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_regional_lockstate_statepb_state_proto_rawDesc), len(file_internal_regional_lockstate_statepb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
