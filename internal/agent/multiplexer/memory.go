@@ -13,7 +13,7 @@ const (
 
 // updateSize follows each change of the stream's output or bindings.
 func (s *Stream) updateSize() {
-	size := len(s.output) + s.takenSize + len(s.bindings)*bindingSize
+	size := s.getUnreadSize() + s.takenSize + len(s.bindings)*bindingSize
 	s.multiplexer.totalSize += size - s.size
 	s.size = size
 }
@@ -25,6 +25,6 @@ func (s *Stream) canGrow(size int) bool {
 
 // Discard is the driver's last call for a closed stream. It frees its output and bindings.
 func (s *Stream) Discard() {
-	s.output, s.takenSize, s.bindings = nil, 0, nil
+	s.output, s.backlog, s.takenSize, s.bindings = nil, outputBacklog{}, 0, nil
 	s.updateSize()
 }

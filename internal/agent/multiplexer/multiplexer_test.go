@@ -165,8 +165,8 @@ func TestFailureOfOneStreamSparesTheOthers(t *testing.T) {
 			s.Forward(encodeItems(&meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_SELECT_STREAM, StreamId: s.id + 1}))
 		},
 		"unread responses": func(m *Multiplexer, s *Stream) {
-			for range maxOutputSize >> 19 {
-				sendResponse(t, m, s.id, &meridianv1.Response{Id: 2, State: &meridianv1.LockState{Value: make([]byte, 1<<19)}})
+			for index := range uint64(maxOutputSize >> 19) {
+				sendResponse(t, m, s.id, &meridianv1.Response{Id: 2 + index, State: &meridianv1.LockState{Value: make([]byte, 1<<19)}})
 			}
 		},
 		"max_connections": func(m *Multiplexer, s *Stream) {

@@ -25,6 +25,7 @@ type Stream struct {
 	process     *Process
 	hooks       StreamHooks
 	output      []byte
+	backlog     outputBacklog
 	// isUsed is set once the gateway has been told of the stream.
 	isClosed, isUsed bool
 	hasLostGateway   bool
@@ -65,7 +66,7 @@ func (s *Stream) NextForwardTime() clock.Instant {
 	switch {
 	case s.isClosed:
 		return 0
-	case len(s.output) >= congestedOutputSize:
+	case s.getUnreadSize() >= congestedOutputSize:
 		return clock.Never
 	}
 	return s.getAdmissionTime()
@@ -141,12 +142,14 @@ func (s *Stream) HasLostGateway() bool { return s.hasLostGateway }
 func (s *Stream) deliver(item []byte) {
 	switch {
 	case s.isClosed:
-	case len(s.output)+len(item) > maxOutputSize || !s.canGrow(len(s.output)):
-		s.output = nil
+	case s.getUnreadSize()+len(item) > maxOutputSize || !s.canGrow(s.getUnreadSize()):
+		s.output, s.backlog = nil, outputBacklog{}
 		s.Fail(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, fmt.Sprintf("unread responses must not exceed %d bytes, or %d for all clients", maxOutputSize, maxTotalSize))
 	default:
 		s.process.responseSize += len(item)
-		if s.output = append(s.output, item...); len(s.output) == len(item) {
+		if len(s.output) >= backlogStartSize {
+			s.backlog.addItem(item)
+		} else if s.output = append(s.output, item...); len(s.output) == len(item) {
 			s.hooks.NotifyOutput()
 		}
 		s.updateSize()
@@ -156,7 +159,8 @@ func (s *Stream) deliver(item []byte) {
 // TakeOutput returns the Response items for the client, and takes spare as the next
 // buffer. If isLast, the driver closes the local connection after writing them.
 func (s *Stream) TakeOutput(spare []byte) (items []byte, isLast bool) {
-	if items, s.output = s.output, spare[:0]; len(items) >= congestedOutputSize {
+	wasCongested := s.getUnreadSize() >= congestedOutputSize
+	if items, s.output = s.backlog.moveTo(s.output), spare[:0]; wasCongested {
 		s.hooks.NotifyWindow()
 	}
 	s.takenSize = len(items)
@@ -167,7 +171,7 @@ func (s *Stream) TakeOutput(spare []byte) (items []byte, isLast bool) {
 // Fail is Close, but first tells the client the cause.
 func (s *Stream) Fail(status meridianv1.Status, message string) {
 	if !s.isClosed {
-		s.output = protocol.AppendItem(s.output, &meridianv1.Response{Status: status, Message: message})
+		s.output = protocol.AppendItem(s.backlog.moveTo(s.output), &meridianv1.Response{Status: status, Message: message})
 		s.updateSize()
 		s.Close()
 	}
