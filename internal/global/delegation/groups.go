@@ -37,6 +37,9 @@ func (s *State) resolveRegion(region string) ([]*meridianv1.Group, *Rejection) {
 	return groups, nil
 }
 
+// oldestPeerVersion is the global format version of the oldest release that can be a peer.
+const oldestPeerVersion = 4
+
 // selectFounders returns AdminCommand.founders for added, which may be nil. They are logged
 // so that all of them create the same log, even if their configuration files differ.
 func (s *State) selectFounders(cfg *config.Config, added *meridianv1.AddGroup) ([]string, *Rejection) {
@@ -46,6 +49,9 @@ func (s *State) selectFounders(cfg *config.Config, added *meridianv1.AddGroup) (
 		return nil, nil
 	case len(replicas) == 0 || cfg.FindNode(replicas[0]).Region != added.Region:
 		return nil, rejectPrecondition("the global leader's configuration has no replica of group %q in region %q: add them and reload every server", added.Name, added.Region)
+	case s.Version >= oldestPeerVersion && s.Version < directory.LatestVersion && directory.FindGroup(s.Directory, added.Name) == nil:
+		// A new group starts at the latest format, which would prevent a return to the previous release.
+		return nil, rejectPrecondition("group %q can be added only once every node is upgraded, and after a manual upgrade only after `meridian upgrade finish`", added.Name)
 	case s.Version >= sharedNodeVersion:
 		return slices.Sorted(slices.Values(replicas)), nil
 	case slices.ContainsFunc(replicas, func(node string) bool { return cfg.FindNode(node).Group != added.Name }):
