@@ -126,7 +126,7 @@ func DescribeResidualWait(namespace *meridianv1.Namespace, drift clock.Drift) st
 		description += fmt.Sprintf(", counted from when group %s has answered or lost its lease", residual.SourceGroup)
 	}
 	if namespace.SuspendedGroup != "" {
-		description += fmt.Sprintf(", or as soon as group %s returns", namespace.SuspendedGroup)
+		description += fmt.Sprintf(", or as soon as group %s returns with its locks", namespace.SuspendedGroup)
 	}
 	return description
 }

@@ -89,6 +89,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A takeover's gap started at the last grant](gap-started-at-the-last-grant.md)
 - [Gateways follow a replaced replica](gateways-follow-a-replaced-replica.md)
 - [A global recovery ignored the recorded machines](global-recovery-ignored-recorded-machines.md)
+- [A group that was added during a manual upgrade removed the way back](group-added-during-a-manual-upgrade.md)
 - [`group remove` dropped acceptors that a takeover still needed](group-removal-drops-acceptors.md)
 - [Process groups beyond the descriptor limit outlived their lock](groups-beyond-the-descriptor-limit.md)
 - [The gRPC fence ignored streams, and blamed callers for their handlers' errors](grpc-fence-streams-and-handler-errors.md)
