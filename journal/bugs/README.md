@@ -16,6 +16,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The advice for a group with two leaders did not end the outage](advice-for-two-leaders.md)
 - [SIGHUP ended the host agent](agent-exited-on-sighup.md)
 - [One process's listings cost its neighbor behind the agent its locks](agent-neighbor-delayed-renewals.md)
+- [Behind the agent, a busy watcher lost its own locks](agent-queued-every-watch-state.md)
 - [An asyncio task could outlive its term](asyncio-tasks-outlived-their-term.md)
 - [`attest stopped` failed while a witness ran 0.5.0](attestation-beside-an-old-witness.md)
 - [A rejected attestation advised a useless repetition](attestation-during-an-upgrade.md)
@@ -75,6 +76,8 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A stopping gateway failed calls whose writes were applied later](failed-write-applied-after-a-shutdown.md)
 - [One false attestation gives two holders during a global recovery](false-attestation-in-a-recovery.md)
 - [`lock` warned of a process that had not survived SIGKILL](false-sigkill-warning.md)
+- [A `fast` move over a slow link ended local holders](fast-move-over-a-slow-link-ended-holders.md)
+- [The `fast` policy ended remote holders after a change of the policy or the lease](fast-validities-did-not-follow-the-lease.md)
 - [A remote fast session outlasted the wait of a global recovery](fast-validity-outlasted-a-recovery.md)
 - [The fence ignored a table that had marks](fence-ignored-a-table-with-marks.md)
 - [The Go fence failed for a role without PL/pgSQL](fence-needed-plpgsql.md)
@@ -142,6 +145,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Where Meridian promises less than its requirements](limits-of-the-promises.md)
 - [A list change discarded the Go elector's standbys](list-change-discards-standbys.md)
 - [Live clients lost their locks](live-clients-lose-locks.md)
+- [Local calls of a `fast` namespace waited for a lost secondary](local-calls-waited-for-the-secondary.md)
 - [Locks are dropped after reboots, although every running disk has them](locks-dropped-after-reboots.md)
 - [Locks passed on before their work had stopped](locks-passed-on-before-the-work-stopped.md)
 - [The log fence could not check one record against two locks](log-fence-with-two-locks.md)
@@ -173,6 +177,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A node that had missed a restore blocked its group](nodes-that-missed-a-restore.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
 - [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
+- [A one-way cut of the owner ended remote `fast` holders](one-way-cut-ended-remote-fast-holders.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
 - [The order book example failed over in 3.2 s instead of 12 ms](orderbook-example-waited-for-expiry.md)
 - [An outdated group beside a new global log](outdated-group-beside-a-new-global-log.md)
