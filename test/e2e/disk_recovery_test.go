@@ -145,7 +145,7 @@ func (c *testCluster) writeUntilSnapshot(node string) {
 // outlast that grant, and exceed its token.
 func TestRestoredDiskCannotFormStaleMajority(t *testing.T) {
 	const path = "us-east/acknowledged"
-	c := startCluster(t, devcluster.Options{Regions: oneRegion})
+	c := startCluster(t, devcluster.Options{Regions: oneRegion, EditConfig: declareUniqueIDs})
 	c.waitForMachines()
 	oldDiskDirectory := t.TempDir()
 	require.NoError(t, c.Terminate("us-east-1"))
