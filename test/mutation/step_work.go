@@ -11,6 +11,7 @@ func init() {
 		{"skipped-successors-leave", "regional/locktable/release.go", "*t.version >= skippedSuccessorVersion", "false"},
 		{"disconnection-visits-front", "regional/locktable/disconnection.go", "*t.version < frontDisconnectionVersion", "true"},
 		{"front-waiter-is-listed", "regional/locktable/disconnection.go", "= append(waiters, index)", "= waiters"},
+		{"cascade-in-slices", "regional/locktable/queue.go", "*t.version < boundedCascadeVersion", "true"},
 		{"waiter-visits-in-slices", probes, "len(r.dueSessions) > 0 && budget > 0", "len(r.dueSessions) > 0"},
 		{"suspensions-in-slices", probes, "case due.suspensionBudget <= 0:", "case false:"},
 		{"probes-of-long-queue", timeouts, " || due.probeBudget < 0", ""},

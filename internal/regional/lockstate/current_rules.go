@@ -172,6 +172,8 @@ func (r *currentRules) sendEvents() {
 			r.sendOffer(reported)
 		case reported.Kind == locktable.EventBlocking:
 			r.probeBlockingWaiter(r.records.FindWaiter(reported.Key), staleTimeout)
+		case reported.Kind == locktable.EventInterrupted:
+			r.probeBlockingWaiter(r.records.FindWaiter(reported.Key), 0)
 		case reported.Kind == locktable.EventSuspended:
 			// The answer to a renewal shows a gap in the notifications. A probe instead would falsify the measured
 			// round trip.

@@ -151,6 +151,10 @@ func (r *currentRules) probeBlockingWaiter(index lockstore.WaiterSlot, interval 
 		return
 	}
 	switch probe := r.getProbe(index); {
+	case probe.deadline == clock.Never:
+	case !r.records.IsResponsive(index): // It would be suspended at its turn, with no timeout.
+		probe.deadline = r.table.getContext().Now
+		r.scheduleWaiterCheck(r.records.Waiters.Get(index).Session, probe.deadline)
 	case probe.deadline != 0:
 	case r.table.getContext().Now.Sub(probe.heardAt) >= interval:
 		r.sendProbe(index, 0)

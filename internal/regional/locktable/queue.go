@@ -10,8 +10,14 @@ import (
 // of one lock is promoted, so two acquisitions have the same order in every queue that they share. The oldest
 // is first in all of its queues, and waits only for holders: there is no cycle.
 
-// advanceQueues ends every command. It restores the invariant that a waiter is offered exactly if it has its turn.
+// maxCascadeLength is the number of further changes to queues that those of one command may cause, as when a release
+// admits readers or passes dead waiters. It is part of the rules for applying an entry.
+const maxCascadeLength = 1 << 14
+
+// advanceQueues ends every command. It restores the invariant that a waiter is offered exactly if it has its turn,
+// unless that takes too long.
 func (t *Table) advanceQueues() {
+	cascadeEnd := len(t.changedLocks) + maxCascadeLength
 	for i := 0; i < len(t.changedLocks); i++ { //nolint:intrange // The loop appends to the slice.
 		index := t.changedLocks[i]
 		switch record := t.Locks.Get(index); {
@@ -23,10 +29,24 @@ func (t *Table) advanceQueues() {
 		case t.FindOffer(index) != 0 && !t.IsResponsive(record.Waiters):
 			t.advanceWaiter(record.Waiters)
 		case t.FindNextWaiter(index) != 0 && t.getOccupancy(index).isOpen():
-			t.advanceWaiter(t.FindNextWaiter(index))
+			if next := t.FindNextWaiter(index); i < cascadeEnd || !t.interruptCascade(next) {
+				t.advanceWaiter(next)
+			}
 		}
 	}
 	t.changedLocks, t.blockedRevision = t.changedLocks[:0], 0
+}
+
+// interruptCascade reports whether it has left the next waiter of a lock that has room in its queue. Every leader probes
+// a waiter that blocks another, and its answer or its suspension continues the cascade.
+func (t *Table) interruptCascade(index lockstore.WaiterSlot) bool {
+	record := t.Waiters.Get(index)
+	if *t.version < boundedCascadeVersion || record.Revision == t.claimantRevision || !t.IsBlocking(index) {
+		return false
+	}
+	t.recordFrontWaiter(record.Session, index)
+	t.events = append(t.events, Event{Kind: EventInterrupted, Key: record.WaiterKey})
+	return true
 }
 
 // advanceWaiter takes the next step for a waiter that is unresponsive, or is the next of a lock that has room.

@@ -48,6 +48,8 @@ const (
 	EventSuspended
 	// EventBlocking is a queued acquisition that keeps the room of a lock from another one.
 	EventBlocking
+	// EventInterrupted is such an acquisition that may have its turn, but that the command had no time to advance.
+	EventInterrupted
 	// EventRetained is a grant that has outlasted its holder.
 	EventRetained
 	// EventCounted is a notification without a message. The client sees the gap at its next renewal.

@@ -14,4 +14,6 @@ const (
 	frontDisconnectionVersion = 7
 	// skippedSuccessorVersion suspends the unresponsive waiters that a release to a successor passes, if they are many.
 	skippedSuccessorVersion = 7
+	// boundedCascadeVersion ends a command after maxCascadeLength changes to queues.
+	boundedCascadeVersion = 7
 )
