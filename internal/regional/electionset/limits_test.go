@@ -70,7 +70,9 @@ func TestSummariesCoverEveryLeaderlessElectionAndNamespace(t *testing.T) {
 
 func (f *fleet) summarizeSets() map[string][]*meridianv1.ElectionSetStatus {
 	var summary Summary
-	for cursor := Cursor(0); f.registry.SummarizeSets(&summary, &cursor) > 0 && cursor != 0; {
+	for cursor := Cursor(0); ; {
+		if f.registry.SummarizeSets(&summary, &cursor); cursor == 0 {
+			return summary.GroupByNamespace()
+		}
 	}
-	return summary.GroupByNamespace()
 }

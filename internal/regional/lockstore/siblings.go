@@ -1,6 +1,7 @@
 package lockstore
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/cinderholt/meridian/internal/platform/workcount"
@@ -60,8 +61,8 @@ func (t *Store) findSiblings(index WaiterSlot) (waiters []WaiterSlot) {
 	if isComplete {
 		t.siblings = append(t.siblings, make([]siblingLinks, int(t.Waiters.GetCapacity())-len(t.siblings))...)
 		var next WaiterSlot
-		for i := len(waiters) - 1; i >= 0; i-- {
-			t.siblings[waiters[i]], next = siblingLinks{waiters[0], next}, waiters[i]
+		for _, sibling := range slices.Backward(waiters) {
+			t.siblings[sibling], next = siblingLinks{waiters[0], next}, sibling
 		}
 	}
 	return waiters
