@@ -65,7 +65,7 @@ func (o *outbox) getReply(gateway lockstate.GatewayID) *pendingReply {
 }
 
 func (o *outbox) SendResponse(route lockstate.Route, response *meridianv1.Response) {
-	if response.NotificationCount != 0 && response.Event != 0 { // A final or a tentative grant.
+	if response.NotificationCount != 0 && response.Event != 0 && !response.Stale { // A final or a tentative grant.
 		o.grantNotificationCount++
 	}
 	reply := o.getReply(route.Gateway)

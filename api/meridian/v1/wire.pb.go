@@ -1195,6 +1195,7 @@ type Response struct {
 	Admin        *AdminResponse `protobuf:"bytes,15,opt,name=admin,proto3" json:"admin,omitempty"`
 	PrefixUpdate *PrefixUpdate  `protobuf:"bytes,70,opt,name=prefix_update,json=prefixUpdate,proto3" json:"prefix_update,omitempty"`
 	// WATCH and POLL_PREFIX, with OK: even after this response, the watch may lack changes.
+	// EVENT_RESYNC with acquire_id: the acquisition is suspended. A client need not read that.
 	Stale bool `protobuf:"varint,100,opt,name=stale,proto3" json:"stale,omitempty"`
 	// RETRY for an id out of order: the id that the next transmission must exceed.
 	LastRequestId uint64 `protobuf:"varint,16,opt,name=last_request_id,json=lastRequestId,proto3" json:"last_request_id,omitempty"`

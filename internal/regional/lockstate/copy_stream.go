@@ -110,7 +110,7 @@ func (s *State) AdvanceCopies(context *Context, host CopyHost) (encodedSize int)
 // StopCopies is for a replica that no longer leads. Gateways send the batches of its delayed responses again.
 func (s *State) StopCopies() {
 	for _, table := range s.copyingTables {
-		table.delayed = nil
+		table.delayed, table.delayedNotificationCounts = nil, nil
 	}
 	for _, table := range s.tables {
 		if table.tracker != nil {

@@ -162,7 +162,8 @@ func (r *currentRules) suspendAcquisitions(list *statepb.AcquisitionList) {
 func (r *currentRules) sendEvents() {
 	for _, reported := range r.records.TakeEvents() {
 		if context := r.table.getContext(); reported.NotificationCount != 0 && context.Output != nil {
-			r.table.liveness.get(reported.Key.Session).notifiedAt = context.Now
+			known := r.table.liveness.get(reported.Key.Session)
+			known.notifiedAt, known.isNotificationSent = context.Now, known.isNotificationSent && reported.Kind != locktable.EventCounted
 		}
 		switch {
 		case reported.Kind == locktable.EventRetained:
@@ -175,13 +176,7 @@ func (r *currentRules) sendEvents() {
 		case reported.Kind == locktable.EventInterrupted:
 			r.probeBlockingWaiter(r.records.FindWaiter(reported.Key), 0)
 		case reported.Kind == locktable.EventSuspended:
-			// The answer to a renewal shows a gap in the notifications. A probe instead would falsify the measured
-			// round trip.
-			r.sendToAcquisition(
-				reported.Key,
-				reported.Sender,
-				&meridianv1.Response{Event: meridianv1.Event_EVENT_RESYNC},
-			)
+			r.sendSuspension(reported)
 		case r.table.isServing():
 			r.table.sendEvent(reported.Key.Session, r.getRoute(reported.Key, reported.Sender), &meridianv1.Response{
 				Event: meridianv1.Event_EVENT_GRANTED, AcquireId: reported.Key.AcquireID, Token: int64(reported.Token),

@@ -41,6 +41,8 @@ type delayedOutput struct {
 	change   *peerpb.LockChange
 	// batch is nil unless response answers a request.
 	batch *delayedBatch
+	// incarnation is 0 unless response is an event of that session.
+	incarnation uint64
 }
 
 // delayedOutputHeap implements heap.Interface, in the order of dependencies and then of arrival. The response to a
@@ -236,6 +238,7 @@ func (s *State) releaseOutputs(t *Table) {
 func (t *Table) rejectOutput(output *delayedOutput, status meridianv1.Status, message string) {
 	if output.batch == nil {
 		t.shared.delayedSize -= output.size
+		t.endNotificationDelay(output.incarnation)
 		return
 	}
 	output.response = protocol.Marshal(&meridianv1.Response{Id: t.decodeResponse(output).Id, Status: status, Message: message})
@@ -258,7 +261,11 @@ func (t *Table) sendOutput(output *delayedOutput) {
 		recipient.SendChange(output.route.Gateway, output.change)
 		return
 	}
-	recipient.SendResponse(output.route, t.decodeResponse(output))
+	response := t.decodeResponse(output)
+	if output.incarnation != 0 {
+		t.numberDelayedNotification(response)
+	}
+	recipient.SendResponse(output.route, response)
 	if output.batch != nil {
 		output.batch.finishResponse(recipient, output.route.Gateway)
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
@@ -37,12 +36,13 @@ func (t *Table) sendEvent(index lockstore.SessionSlot, route Route, event *merid
 	if context := t.getContext(); context.Output != nil && route.Gateway != 0 {
 		record, sent := t.Sessions.Get(index), &context.event // event stays on its caller's stack.
 		*sent = meridianv1.Response{
-			Event: event.Event, SessionId: record.ID, Incarnation: record.Incarnation,
+			Event: event.Event, SessionId: record.ID, Incarnation: record.Incarnation, Stale: event.Stale,
 			AcquireId: event.AcquireId, Token: event.Token, Slot: event.Slot, NotificationCount: event.NotificationCount,
 		}
 		if dependency > t.getReleasedIndex() { // Guard DELAY_EVENTS.
-			t.delayOutput(delayedOutput{dependency: dependency, route: route, response: protocol.Marshal(sent)})
+			t.delayNotification(route, sent, dependency)
 		} else {
+			t.numberNotification(index, sent)
 			context.Output.SendResponse(route, sent)
 		}
 	}

@@ -35,6 +35,8 @@ type acquisitionProbe struct {
 	lateDelay time.Duration
 	// roundTrip extends the timeout. It is 0 unless the last two answers were late.
 	roundTrip time.Duration
+	// isSuspensionSent is set while the event of a suspension may be unanswered.
+	isSuspensionSent bool
 }
 
 // waiterCheck is the next visit of a session's waiters.
@@ -81,17 +83,21 @@ func (r *currentRules) recordAnswer(key lockstore.WaiterKey) {
 		r.scheduleWaiterCheck(key.Session, context.Now.Add(staleTimeout))
 	}
 	probe := r.getProbe(index)
-	sentAt, previousDelay := probe.sentAt, probe.lateDelay
-	probe.heardAt, probe.sentAt, probe.deadline = context.Now, 0, 0
+	sentAt, previousDelay, isSuspensionSent := probe.sentAt, probe.lateDelay, probe.isSuspensionSent
+	probe.heardAt, probe.sentAt, probe.deadline, probe.isSuspensionSent = context.Now, 0, 0, false
 	switch delay := context.Now.Sub(sentAt); {
 	case sentAt == 0:
 	case delay < protocol.ProbeTimeout:
 		probe.lateDelay, probe.roundTrip = 0, 0
 	case previousDelay == 0:
 		probe.lateDelay, probe.sentAt = delay, context.Now
+		probe.isSuspensionSent = isSuspensionSent
 		r.sendProbeEvent(index, 0)
 	default:
 		probe.lateDelay, probe.roundTrip = delay, min(delay, previousDelay, r.table.getTTL(key.Session)/2)
+		if isSuspensionSent { // This may answer the earlier event of the suspension, so the next answer is measured too.
+			probe.lateDelay, probe.sentAt = previousDelay, sentAt
+		}
 	}
 }
 
@@ -116,7 +122,24 @@ func (r *currentRules) sendOffer(offered locktable.Event) {
 	if index != 0 && r.records.Waiters.Get(index).State == lockstore.StateOffered {
 		r.sendProbe(index, offered.NotificationCount)
 		r.probeQueues(index)
+	} else {
+		r.sendRepetitionRequest(offered) // The same command has withdrawn the offer, but its count must leave no gap.
 	}
+}
+
+func (r *currentRules) sendSuspension(suspended locktable.Event) {
+	if index := r.records.FindWaiter(suspended.Key); index != 0 {
+		r.getProbe(index).isSuspensionSent = true
+	}
+	r.sendRepetitionRequest(suspended)
+}
+
+// sendRepetitionRequest names the acquisition, so that its client repeats no other. Guard SUSPENSION_NAMED.
+func (r *currentRules) sendRepetitionRequest(reported locktable.Event) {
+	r.sendToAcquisition(reported.Key, reported.Sender, &meridianv1.Response{
+		Event: meridianv1.Event_EVENT_RESYNC, AcquireId: reported.Key.AcquireID, NotificationCount: reported.NotificationCount,
+		Stale: reported.Kind == locktable.EventSuspended,
+	})
 }
 
 // probeQueues probes the waiters that follow the last offer of a lock, and would need offers themselves.

@@ -62,6 +62,8 @@ func (s *script) SendResponse(route Route, response *meridianv1.Response) {
 		s.response = response.CloneVT()
 	case response.AcquireId == 0:
 		s.printLine("resync s%d via gateway-%d", response.SessionId, route.Gateway)
+	case response.Stale:
+		s.printLine("suspension of %s", recipient)
 	case response.NotificationCount != 0:
 		s.printLine("offer to %s", recipient)
 	default:

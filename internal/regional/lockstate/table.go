@@ -61,6 +61,8 @@ type Table struct {
 	delayed delayedOutputHeap
 	// firstDelayedAt is no later than the delayedAt of any of them.
 	firstDelayedAt clock.Instant
+	// delayedNotificationCounts counts the events in delayed, by the incarnation of their session.
+	delayedNotificationCounts map[uint64]uint64
 	// isCopying is set while sharedState.copyingTables has the table.
 	isCopying bool
 

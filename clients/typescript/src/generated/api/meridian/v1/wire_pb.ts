@@ -527,6 +527,7 @@ export type Response = Message<"meridian.v1.Response"> & {
 
   /**
    * WATCH and POLL_PREFIX, with OK: even after this response, the watch may lack changes.
+   * EVENT_RESYNC with acquire_id: the acquisition is suspended. A client need not read that.
    *
    * @generated from field: bool stale = 100;
    */
