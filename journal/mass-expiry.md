@@ -94,4 +94,6 @@ Only the CPU times are evidence there: each run had stalls of over 150 ms, and t
 **Open.** One run in three still has an election, and misses both targets. Its log was not read. A run at half of the scale had a handover from a slow leader during its setup, with a round trip of 14 ms.
 The visits still took 1.7 s of the leader's 30 s in a full wave with a saturated generator, so they remain the first suspect.
 
+[False gaps](bugs/false-gaps-repeated-all-waiters.md) caused the repeated requests under `fast` and on the slow link.
+
 The RSS was not examined. Runs with a saturated generator counted fewer grant notifications than locks, although every lock was regranted.

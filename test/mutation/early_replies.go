@@ -30,6 +30,6 @@ func init() {
 		{"NOTICE_INCARNATIONS", notices, "if !m.isQuorumCurrent(quorum) {", "if false {"},
 		{"EARLY_RENEWAL_END", "regional/lockstate/renewals.go", "request.SingleUse && c.UncommittedSince != 0", "false"},
 		{"early-count-without-event", "regional/lockstate/current_rules.go", "reported.NotificationCount != 0 &&", "reported.Kind != locktable.EventCounted && reported.NotificationCount != 0 &&"},
-		{"EARLY_RENEWAL_COUNT", "regional/lockstate/renewals.go", "t.liveness.get(index).notifiedAt >= c.UncommittedSince", "false"},
+		{"EARLY_RENEWAL_COUNT", "regional/lockstate/notification_counts.go", "t.liveness.get(index).notifiedAt >= c.UncommittedSince", "false"},
 	}...)
 }

@@ -12,6 +12,10 @@ import (
 const (
 	// leaderQueryInterval applies while the leader answers.
 	leaderQueryInterval = 500 * time.Millisecond
+	// A local leader that has sent nothing for idleQueryInterval is queried sooner. It counts as unresponsive for steering
+	// after localInactivityTimeout, which leaves the clients of a fast namespace time to move.
+	idleQueryInterval      = 200 * time.Millisecond
+	localInactivityTimeout = 500 * time.Millisecond
 	// After leaderInactivityTimeout, or with no leader, all replicas are queried
 	// every searchInterval, or every unreachableSearchInterval once the group
 	// is unreachable.
@@ -149,7 +153,7 @@ func (g *group) checkLeader() {
 		if sinceQuery >= max(searchInterval, g.flow.GetControlInterval()) {
 			g.queryReplicas()
 		}
-	case sinceQuery >= leaderQueryInterval || g.isWriteDeadlineOutdated():
+	case sinceQuery >= leaderQueryInterval || g.isWriteDeadlineOutdated() || g.isLocal() && min(sinceQuery, inactivity) >= idleQueryInterval:
 		if g.isUnregistered {
 			g.queryReplicas()
 		} else {

@@ -27,6 +27,15 @@ func (c *Connection) describeHost(host *meridianv1.Host) {
 	})
 }
 
+// isUnresponsive is also true once a local leader has denied that it leads, as one does that is cut off with this gateway.
+func (g *group) isUnresponsive() bool {
+	inactivity := g.router.now.Sub(g.heardAt)
+	if g.isLocal() && g.term != 0 {
+		return g.leader == "" || inactivity >= localInactivityTimeout
+	}
+	return inactivity >= peerdelay.InactivityTimeout
+}
+
 func (r *Router) describeRoutes() (routes steering.Routes) {
 	var localCount, ledCount float32
 	routes.Local.HasUnresponsiveGroup = len(r.groups) == 0
@@ -36,7 +45,7 @@ func (r *Router) describeRoutes() (routes steering.Routes) {
 			reachability = &routes.Local
 			localCount++
 		}
-		if r.now.Sub(g.heardAt) >= peerdelay.InactivityTimeout {
+		if g.isUnresponsive() {
 			reachability.HasUnresponsiveGroup = true
 		} else if g.term != 0 { // Until the first answer, heardAt is when the group was added.
 			reachability.LeaderCount++

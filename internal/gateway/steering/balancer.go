@@ -30,7 +30,7 @@ type Routes struct {
 	LeaderShare float32
 }
 
-// Reachability describes a set of groups over the last peerdelay.InactivityTimeout.
+// Reachability describes a set of groups. Each is unresponsive if its leader has not answered recently.
 type Reachability struct {
 	// LeaderCount counts the groups whose leader has answered.
 	LeaderCount uint32
@@ -123,6 +123,8 @@ func (b *Balancer) Tick(now clock.Instant, routes Routes) {
 	b.checkReachability()
 	if !b.updateDegradation() && isWindowFinished {
 		b.planMoves()
+	} else if b.moves.isCutOff && now < b.moves.repeatingUntil {
+		b.newPlan().evacuateClients()
 	}
 	if isNewLeader && !b.IsDegraded() {
 		b.newPlan().shedForLeadership()
@@ -147,6 +149,9 @@ func (b *Balancer) updateDegradation() bool {
 	b.moves.cancelMoves()
 	if cause != "" {
 		b.clients.resetBackoffs()
+	}
+	if b.moves.isCutOff = cause == causeCutOff; b.moves.isCutOff && b.routes.Local.HasUnresponsiveGroup {
+		b.moves.redirectAtOnce(b.clients.all, b.now)
 	}
 	b.planMoves()
 	return true

@@ -189,7 +189,7 @@ func TestProxiedClientGetsNoAddress(t *testing.T) {
 
 func TestClientThatCannotReachTheAddressSearchesItsEndpoints(t *testing.T) {
 	r := newBalancedRegion(t, 3)
-	r.instances[0].isStuck, r.gateways[0].routes.Local = true, unresponsive
+	r.instances[0].isStuck, r.gateways[0].routes.Remote = true, unresponsive
 	r.runFor(5 * time.Second)
 	require.Len(t, r.instances[0].addresses, 2)
 	require.Zero(t, r.countHosts()[0])

@@ -29,6 +29,8 @@ type Client struct {
 	// Until leavingUntil the client counts as gone. If it has stayed, it is not redirected before retryAt.
 	leavingUntil, retryAt clock.Instant
 	redirectCount         int
+	// repetitionDelay follows the last redirect of a cut-off gateway. It is 0 at the start of an evacuation.
+	repetitionDelay time.Duration
 }
 
 // DescribeHost allows redirects. sendRedirect takes "" for any other gateway.
@@ -72,7 +74,7 @@ func (s *clientSet) updateLoads(now clock.Instant) {
 // stayed after one first searches among its own endpoints.
 func (s *clientSet) resetBackoffs() {
 	for _, c := range s.all {
-		c.leavingUntil, c.redirectCount = 0, min(c.redirectCount, 1)
+		c.leavingUntil, c.redirectCount, c.repetitionDelay = 0, min(c.redirectCount, 1), 0
 	}
 }
 

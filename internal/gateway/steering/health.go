@@ -26,8 +26,11 @@ const (
 	// within maxHoldDown. Its load may have been the cause.
 	minHoldDown = 10 * time.Second
 	maxHoldDown = 5 * time.Minute
-	// cutOffDelay exceeds the time by which two gateways differ in noticing a failed group.
-	cutOffDelay = time.Second
+	// These delays exceed the time by which two gateways differ in noticing a failed group, remote or local.
+	cutOffDelay      = time.Second
+	localCutOffDelay = 600 * time.Millisecond
+	// isolationDelay lets a gateway that was paused read its peers' reports.
+	isolationDelay = 200 * time.Millisecond
 	// A window moves smoothedRoundTrip by 1/roundTripSmoothing of their difference.
 	roundTripSmoothing = 8
 	// A window raises baseRoundTrip by at most maxBaseIncrease, which is 0.75 ms per minute.
@@ -40,13 +43,18 @@ type health struct {
 	// baseRoundTrip is near the lowest round trip, so it has the network's distance but no queueing.
 	baseRoundTrip time.Duration
 	slowness, lag detector
-	// cutOffAt is when the gateway counts as cut off, or 0 while it reaches what the others do.
-	cutOffAt clock.Instant
+	// suspectSince is 0 while the gateway reaches what the others do.
+	suspectSince clock.Instant
+	// hasReachedLeader is false while the gateway starts, and no local leader has answered it yet.
+	hasReachedLeader bool
 
 	isSlow, isLagging, isCutOff, isStopping bool
 }
 
-const causeLag = "its machine is slower than the others"
+const (
+	causeCutOff = "it is cut off from a group's leader"
+	causeLag    = "its machine is slower than the others"
+)
 
 // describeDegradation returns "" if the gateway takes clients.
 func (h *health) describeDegradation() string {
@@ -54,7 +62,7 @@ func (h *health) describeDegradation() string {
 	case h.isStopping:
 		return "it is stopping"
 	case h.isCutOff:
-		return "it is cut off from a group's leader"
+		return causeCutOff
 	case h.isSlow:
 		return "its machine is slow"
 	case h.isLagging:
@@ -129,11 +137,12 @@ func (b *Balancer) compareReachability(report *peerpb.GatewayReport) int {
 	return cmp.Or(cmp.Compare(report.LocalLeaderCount, b.routes.Local.LeaderCount), cmp.Compare(report.RemoteLeaderCount, b.routes.Remote.LeaderCount))
 }
 
-// isMissingLeader is false for a group that is unresponsive for all gateways.
-func (b *Balancer) isMissingLeader() bool {
+// getCutOffDelay returns how long the present state must last until the gateway is cut off. It returns 0 if the
+// gateway misses no leader, or only those that are unresponsive for all gateways.
+func (b *Balancer) getCutOffDelay() time.Duration {
 	local, remote := b.routes.Local, b.routes.Remote
 	if !local.HasUnresponsiveGroup && !remote.HasUnresponsiveGroup {
-		return false
+		return 0
 	}
 	gatewayCount := 1 + b.countReports(func(string, *peerpb.GatewayReport) bool { return true })
 	// A minority cannot tell. Its clients stay unless they find a gateway that is not degraded.
@@ -143,16 +152,26 @@ func (b *Balancer) isMissingLeader() bool {
 	// Most requests are local, so a remote group does not justify more than doubling a gateway's load.
 	missesRemoteLeader := remote.HasUnresponsiveGroup &&
 		2*b.countReports(func(_ string, report *peerpb.GatewayReport) bool { return b.compareReachability(report) > 0 }) >= gatewayCount
-	return isIsolated || missesLocalLeader || missesRemoteLeader
+	switch {
+	case isIsolated && b.health.hasReachedLeader:
+		return isolationDelay
+	case missesLocalLeader && b.health.hasReachedLeader:
+		return localCutOffDelay
+	case isIsolated || missesLocalLeader || missesRemoteLeader:
+		return cutOffDelay
+	default:
+		return 0
+	}
 }
 
 // checkReachability finds a gateway that still answers its clients, but cannot serve them.
 func (b *Balancer) checkReachability() {
-	h, isSuspect := &b.health, b.isMissingLeader()
-	if !isSuspect {
-		h.cutOffAt = 0
-	} else if h.cutOffAt == 0 {
-		h.cutOffAt = b.now.Add(cutOffDelay)
+	h, delay := &b.health, b.getCutOffDelay()
+	h.hasReachedLeader = h.hasReachedLeader || b.routes.Local.LeaderCount > 0
+	if delay == 0 {
+		h.suspectSince, h.isCutOff = 0, false
+		return
 	}
-	h.isCutOff = isSuspect && b.now >= h.cutOffAt
+	h.suspectSince = cmp.Or(h.suspectSince, b.now)
+	h.isCutOff = h.isCutOff || b.now.Sub(h.suspectSince) >= delay
 }

@@ -19,6 +19,11 @@ const (
 	leavingDuration = 2 * time.Second
 	// repeatedRedirectInterval applies once redirects keep failing. Each can cost a handshake at every gateway.
 	repeatedRedirectInterval = 8 * time.Second
+	// A cut-off gateway repeats a redirect after minRepetitionDelay, and then after a quarter more each time, for a client
+	// whose load balancer may select this gateway again.
+	minRepetitionDelay = 60 * time.Millisecond
+	// A client that arrived within minStandbyAge has no standby, and its redirect costs a handshake.
+	minStandbyAge = 2 * time.Second
 	// A client that has stayed is moved for balance again after a delay that doubles maxRetryDoublings times.
 	maxRetryDoublings = 7
 )
@@ -35,6 +40,25 @@ type moveQueue struct {
 	redirectCount uint64
 	// The ticks until creditedUntil have had their redirects.
 	creditedUntil clock.Instant
+	// isCutOff is set while the clients that stay lose their locks.
+	isCutOff bool
+	// Until repeatingUntil, moves are planned in each tick instead of each window.
+	repeatingUntil clock.Instant
+}
+
+func (q *moveQueue) scheduleRepetition(c *Client, dueAt clock.Instant) {
+	c.leavingUntil, q.repeatingUntil = dueAt, max(q.repeatingUntil, dueAt.Add(maxBurstTickCount*actor.TickInterval))
+}
+
+// redirectAtOnce names no address, so that each client activates its standby, as it would if the gateway had failed.
+func (q *moveQueue) redirectAtOnce(clients []*Client, now clock.Instant) {
+	for _, c := range clients {
+		if c.sendRedirect != nil && now.Sub(c.addedAt) >= minStandbyAge {
+			c.redirectCount = 1 // An odd count stands for a search, so the next redirect names an address.
+			q.sendRedirect(c, "", now)
+			q.scheduleRepetition(c, now.Add(minRepetitionDelay))
+		}
+	}
 }
 
 func (q *moveQueue) addMove(clients []*Client, address string) {
@@ -62,6 +86,9 @@ func (q *moveQueue) sendRedirects(now clock.Instant, gatewayCount int) {
 	budget := tickCount * redirectsPerGateway * max(gatewayCount, 1)
 	for index := 0; index < len(q.pending) && budget > 0; index++ {
 		m := &q.pending[index]
+		for len(m.clients) > 0 && m.clients[0].isClosed {
+			m.clients = m.clients[1:]
+		}
 		count := min(len(m.clients), tickCount*redirectsPerHost, budget)
 		for _, c := range m.clients[:count] {
 			q.sendRedirect(c, m.address, now)
@@ -80,6 +107,10 @@ func (q *moveQueue) sendRedirect(c *Client, address string, now clock.Instant) {
 	c.leavingUntil, c.retryAt = now.Add(leavingDuration), now.Add(leavingDuration<<min(c.redirectCount, maxRetryDoublings))
 	if c.redirectCount > 2 {
 		c.leavingUntil = now.Add(repeatedRedirectInterval)
+	}
+	if q.isCutOff && !c.isDirect {
+		c.repetitionDelay = min(max(c.repetitionDelay*5/4, minRepetitionDelay), repeatedRedirectInterval)
+		q.scheduleRepetition(c, now.Add(c.repetitionDelay))
 	}
 	c.sendRedirect(address)
 }

@@ -102,8 +102,13 @@ func (r *region) connectInstance(i *instance, g *testGateway) {
 		dueAt := r.now.Add(time.Second)
 		r.deliveries[dueAt] = append(r.deliveries[dueAt], i.client.Close)
 	}
-	i.gateway, i.client = g, &Client{}
-	i.client.DescribeHost(i.hostID, !i.isProxied, func(address string) { r.followRedirect(i, address) })
+	client := &Client{}
+	i.gateway, i.client = g, client
+	client.DescribeHost(i.hostID, !i.isProxied, func(address string) {
+		if i.client == client { // A client stops reading a replaced connection.
+			r.followRedirect(i, address)
+		}
+	})
 }
 
 func (r *region) followRedirect(i *instance, address string) {

@@ -1,0 +1,15 @@
+package main
+
+// These guards keep a client from repeating all of its waiters, and from staying on a cut-off gateway.
+func init() {
+	const counts, probes, steering = "regional/lockstate/notification_counts.go", "regional/lockstate/probes.go", "gateway/steering/"
+	unitTestMutations = append(unitTestMutations, []mutation{
+		{"COUNT_OMITS_DELAYED", counts, " - t.delayedNotificationCounts[t.Sessions.Get(index).Incarnation]", ""},
+		{"COUNT_AFTER_TRANSIT", counts, "if isInTransit && ", "if false && isInTransit && "},
+		{"SUSPENSION_NAMED", probes, "AcquireId: reported.Key.AcquireID, NotificationCount: reported.NotificationCount,", ""},
+		{"count-shows-dropped-event", "regional/lockstate/delays.go", "t.endNotificationDelay(output.incarnation)", ""},
+		{"suspension-answer-is-no-round-trip", probes, "probe.lateDelay, probe.sentAt = previousDelay, sentAt", ""},
+		{"cut-off-redirects-at-once", steering + "balancer.go", "b.moves.redirectAtOnce(b.clients.all, b.now)", ""},
+		{"cut-off-repeats-redirects", steering + "moves.go", "q.scheduleRepetition(c, now.Add(c.repetitionDelay))", ""},
+	}...)
+}
