@@ -1,6 +1,6 @@
 package main
 
-// These guards keep a client from repeating all of its waiters, and from staying on a cut-off gateway.
+// These guards keep a client from repeating all of its waiters, and from losing its locks to a cut-off gateway or a move.
 func init() {
 	const counts, probes, steering = "regional/lockstate/notification_counts.go", "regional/lockstate/probes.go", "gateway/steering/"
 	unitTestMutations = append(unitTestMutations, []mutation{
@@ -11,5 +11,7 @@ func init() {
 		{"suspension-answer-is-no-round-trip", probes, "probe.lateDelay, probe.sentAt = previousDelay, sentAt", ""},
 		{"cut-off-redirects-at-once", steering + "balancer.go", "b.moves.redirectAtOnce(b.clients.all, b.now)", ""},
 		{"cut-off-repeats-redirects", steering + "moves.go", "q.scheduleRepetition(c, now.Add(c.repetitionDelay))", ""},
+		{"HANDLE_PER_SESSION", "regional/lockstate/renewals.go", "if t.mayBeClosedByDestination(index, c) {", "if false {"},
+		{"converted-handles", "regional/lockstate/freeze.go", "table.markConvertedHandles()", ""},
 	}...)
 }

@@ -18,6 +18,8 @@ const (
 	unfreezeVersion = 3
 	// conditionalDeletionVersion is the first at which every replica reads Move.RequiresNoLocks.
 	conditionalDeletionVersion = 5
+	// convertedHandleVersion is the first at which a freeze marks the handles of sessions from before format 6.
+	convertedHandleVersion = 7
 )
 
 // HasAbandonedMove reports whether the table was unfrozen during its pending move, or had a lock that prevents its deletion.
@@ -49,9 +51,22 @@ func (s *State) freezeTable(step *statepb.MoveStep, now clock.Instant) {
 			table.AbandonedMoveID = protocol.MoveID(table.Namespace.Move.Id)
 			return
 		}
+		if s.version >= convertedHandleVersion {
+			table.markConvertedHandles()
+		}
 		table.FrozenMoveID, table.frozenAt = protocol.MoveID(step.MoveId), now
 		table.closeGrantBlock() // The destination will fetch it.
 		table.MayUnfreeze = s.version >= unfreezeVersion && table.Namespace.Move.DestinationGroup != ""
+	}
+}
+
+// markConvertedHandles precedes the last changes of a move, so that its source and its destination agree on which sessions
+// have handles. Formats before 6 did not record that, but only gRPC and HTTP callers use up acquire IDs.
+func (t *Table) markConvertedHandles() {
+	for index, record := range t.Sessions.Iterate(0, t.Sessions.GetCapacity()) {
+		if record.UsedAcquireIDs != 0 && !record.HasHandle {
+			t.Sessions.Edit(index).HasHandle = true
+		}
 	}
 }
 
