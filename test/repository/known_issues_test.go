@@ -19,7 +19,7 @@ var (
 func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
 	var expectedNames []string
 	for filePath, text := range readFiles(t, ".go") {
-		if path.Dir(filePath) != "test/knownissues" && path.Base(filePath) != "known_issues_test.go" || path.Dir(filePath) == "test/repository" {
+		if path.Dir(filePath) != "test/knownissues" && !strings.HasSuffix(filePath, "known_issues_test.go") || path.Dir(filePath) == "test/repository" {
 			continue
 		}
 		for _, test := range goTestPattern.FindAllStringSubmatch(text, -1) {

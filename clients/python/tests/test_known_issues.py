@@ -1,0 +1,28 @@
+"""The expected failures of docs/known-issues."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from meridian._clock import read_clock
+from meridian._core import reserved_time
+from meridian._core.namespace_session import NamespaceSession, SessionSettings
+
+
+class ExcessiveReserveError(AssertionError):
+    """The time that is reserved for loss notices is that of a longer lease."""
+
+
+@pytest.mark.xfail(raises=ExcessiveReserveError, strict=True)
+def test_reserved_time_follows_a_very_short_lease(monkeypatch: pytest.MonkeyPatch) -> None:
+    lease = 1.5
+    monkeypatch.setattr(reserved_time, "current_terms", range(20_000))
+    reserve = Mock(wraps=reserved_time.compute_reserved_time)
+    monkeypatch.setattr("meridian._core.namespace_session.compute_reserved_time", reserve)
+    namespace_session = NamespaceSession(Mock(), Mock(), Mock(), "test", SessionSettings(10_000, "", False))
+    namespace_session._extend_deadline(read_clock() - 9, 10_000)
+    namespace_session._extend_deadline(read_clock(), int(lease * 1000))
+    assumed_lease = reserve.call_args.args[0]
+    if assumed_lease == reserved_time.FAST_LEASE:
+        raise ExcessiveReserveError
+    assert assumed_lease <= lease
