@@ -141,6 +141,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A replacement that had yielded did not lead again](late-stop-of-a-restored-replica.md)
 - [Watches named former leaders as current](late-watches-not-stale.md)
 - [A global election restarted the wait after an attestation](leader-change-after-an-attestation.md)
+- [A leader had no limit on watches](leader-had-no-limit-on-watches.md)
 - [`group add` fired `MeridianLeaseRunningOut`](lease-alert-after-group-add.md)
 - [Where Meridian promises less than its requirements](limits-of-the-promises.md)
 - [A list change discarded the Go elector's standbys](list-change-discards-standbys.md)
@@ -149,10 +150,12 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Locks are dropped after reboots, although every running disk has them](locks-dropped-after-reboots.md)
 - [Locks passed on before their work had stopped](locks-passed-on-before-the-work-stopped.md)
 - [The log fence could not check one record against two locks](log-fence-with-two-locks.md)
+- [Long queues stalled a group](long-queues-stalled-a-group.md)
 - [Tests that excused too much](loosened-tests.md)
 - [`meridian lock` reported a command that it had not started as terminated](loss-before-the-command.md)
 - [A lock that was lost during `--min-hold` let its job run twice, silently](loss-during-min-hold.md)
 - [A lowered drift bound that did not apply](lowered-clock-drift.md)
+- [Many election sets stalled a group](many-election-sets-stalled-a-group.md)
 - [Undoing a migration gave two holders](marker-expiry.md)
 - [Undoing a migration from 0.5.0 gave two holders](markers-without-expiry.md)
 - [Thousands of campaign threads learned of a loss after their successors had started](mass-loss-of-campaign-threads.md)
@@ -176,7 +179,9 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [node replace acted before it checked its right](node-replace-acted-without-its-right.md)
 - [A node that had missed a restore blocked its group](nodes-that-missed-a-restore.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
+- [One entry activated every copy](one-entry-activated-every-copy.md)
 - [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
+- [One sender could take all of a shared limit](one-sender-took-a-shared-limit.md)
 - [A one-way cut of the owner ended remote `fast` holders](one-way-cut-ended-remote-fast-holders.md)
 - [Late takeovers after a one-way cut](one-way-cuts.md)
 - [The order book example failed over in 3.2 s instead of 12 ms](orderbook-example-waited-for-expiry.md)
