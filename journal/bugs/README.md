@@ -41,11 +41,13 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A command that sends SIGINT to its own process group interrupts the calling script](command-interrupts-its-calling-script.md)
 - [The command of `meridian lock` worked under the next grant](command-kill-depends-on-nothing.md)
 - [An oversized compressed request got a retryable error](compressed-request-limit.md)
+- [A frozen namespace did not renew HTTP sessions from 0.6.0](converted-http-sessions-lost-in-a-move.md)
 - [Corrupt snapshots in transfers](corrupt-snapshot-transfers.md)
 - [A leader change hid a crashed election set](crashed-set-forgotten.md)
 - [The elections of crashed instances counted toward a set's limits](crashed-set-rejects-new-instances.md)
 - [Creating and deleting namespaces moved the tokens ahead of the wall clock](creations-outran-the-token-clock.md)
 - [Revoking a cross-signed copy of a root also revoked that root](cross-signed-root.md)
+- [A cut-off gateway kept its clients until they lost their locks](cut-off-gateway-kept-its-clients.md)
 - [`init` accepted a damaged or foreign backup](damaged-backup.md)
 - [A damaged store of another member](damaged-foreign-store.md)
 - [A cut link while the best relays are down](dead-relay-candidates.md)
@@ -75,6 +77,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A failed acquisition left its minimum hold](failed-acquisition-left-its-hold.md)
 - [A stopping gateway failed calls whose writes were applied later](failed-write-applied-after-a-shutdown.md)
 - [One false attestation gives two holders during a global recovery](false-attestation-in-a-recovery.md)
+- [False gaps made clients repeat all of their waiters](false-gaps-repeated-all-waiters.md)
 - [`lock` warned of a process that had not survived SIGKILL](false-sigkill-warning.md)
 - [A `fast` move over a slow link ended local holders](fast-move-over-a-slow-link-ended-holders.md)
 - [The `fast` policy ended remote holders after a change of the policy or the lease](fast-validities-did-not-follow-the-lease.md)
