@@ -3,8 +3,6 @@ package simulation
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -68,7 +66,7 @@ func runTakeoverAfterChangeOfFastLease(s *simulation) {
 	if duration == directory.DefaultFastDuration {
 		s.setFastDuration(9 * time.Second)
 		s.runFor(2 * time.Second)
-		s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, MaxTtlMs: proto.Uint32(10_000)})
+		s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, MaxTtlMs: new(uint32(10_000))})
 		s.runFor(2 * time.Second)
 	}
 	s.setFastDuration(duration)
@@ -103,7 +101,7 @@ func runShortMaxTTLUnderStalls(s *simulation) {
 			}
 		}
 	}
-	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, MaxTtlMs: proto.Uint32(clock.ToMilliseconds(directory.DefaultFastDuration))})
+	s.moveNamespace(&meridianv1.MoveNamespace{Name: scriptNamespace, MaxTtlMs: new(clock.ToMilliseconds(directory.DefaultFastDuration))})
 	s.runFor(s.getPromiseTime())
 	held := s.holdLocks(s.drawOtherRegion("a"), directory.DefaultFastDuration)
 	for range 10 {
