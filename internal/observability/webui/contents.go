@@ -78,13 +78,13 @@ func readTop(ctx context.Context, source Source, q query) (contents, error) {
 
 // readListing returns up to maxRowCount rows, sorted by name. They are fewer at the end of the table, or after maxSearchTime.
 func readListing(ctx context.Context, source Source, q query) (contents, error) {
-	prefix := q.Prefix
+	prefix := cmp.Or(q.Name, q.Prefix)
 	if q.Tab == tabLeaders {
 		if q.Set == "" { // One request checks that the namespace exists, and may be read.
 			_, err := source.List(ctx, &meridianv1.ListRequest{Namespace: q.Namespace, PageSize: 1})
 			return contents{}, err
 		}
-		prefix = protocol.JoinElectionName(q.Set, prefix)
+		prefix = protocol.JoinElectionName(q.Set, strings.TrimPrefix(prefix, protocol.JoinElectionName(q.Set, ""))) // The rows show the set's name too.
 	}
 	result, startedAt := contents{nextPageToken: q.PageToken}, time.Now()
 	var waiters []*meridianv1.WaiterState
@@ -95,6 +95,10 @@ func readListing(ctx context.Context, source Source, q query) (contents, error) 
 		})
 		if err != nil {
 			return contents{}, err
+		}
+		if q.Name != "" {
+			page.Holders = slices.DeleteFunc(page.Holders, func(state *meridianv1.HolderState) bool { return state.Name != q.Name })
+			page.Waiters = slices.DeleteFunc(page.Waiters, func(state *meridianv1.WaiterState) bool { return state.Name != q.Name })
 		}
 		for _, state := range page.Locks {
 			result.Locks = append(result.Locks, clusterstatus.DescribeLock(q.Namespace, state))

@@ -33,6 +33,8 @@ type query struct {
 
 	// These apply to a namespace's page.
 	Tab, Set, Ranking, PageToken string
+	// Name selects the holders or waiters of exactly one lock, in place of Prefix.
+	Name string
 
 	// These apply to the cluster's page. Start is the position in the list of namespaces by name, from 1, or 0 for the notable ones.
 	Lock  string
@@ -50,6 +52,7 @@ func parseQuery(values url.Values) (query, error) {
 		return q, nil
 	}
 	q.Tab, q.Set, q.Ranking, q.PageToken = cmp.Or(values.Get("tab"), tabLocks), values.Get("set"), values.Get("sort"), values.Get("page")
+	q.Name = values.Get("name")
 	switch {
 	case !slices.Contains(tabs, q.Tab):
 		return q, fmt.Errorf("parameter tab (%.80q) must be one of %s", q.Tab, strings.Join(tabs, ", "))
@@ -65,7 +68,8 @@ func (q query) getRanking() string { return cmp.Or(q.Ranking, rankings[0]) }
 func (q query) formatURL() string {
 	values := url.Values{}
 	for name, value := range map[string]string{
-		"namespace": q.Namespace, "prefix": q.Prefix, "tab": q.Tab, "set": q.Set, "sort": q.Ranking, "page": q.PageToken, "lock": q.Lock,
+		"namespace": q.Namespace, "prefix": q.Prefix, "name": q.Name,
+		"tab": q.Tab, "set": q.Set, "sort": q.Ranking, "page": q.PageToken, "lock": q.Lock,
 	} {
 		if value != "" {
 			values.Set(name, value)

@@ -75,6 +75,11 @@ func truncateSlice[Item any](items []Item, maxCount int) []Item {
 	return items[:min(len(items), maxCount)]
 }
 
+// HasUnfinishedTakeover reports whether the takeovers precede the warnings.
+func (v *view) HasUnfinishedTakeover() bool {
+	return slices.ContainsFunc(v.Takeovers, func(event clusterstatus.TakeoverEvent) bool { return event.Failback != clusterstatus.FailbackDone })
+}
+
 // ListLatestTakeovers bounds the announcements.
 func (v *view) ListLatestTakeovers() []clusterstatus.TakeoverEvent {
 	return truncateSlice(v.Takeovers, maxTakeoverCount)
@@ -88,10 +93,10 @@ func (v *view) ListFirstWaiters() []clusterstatus.Waiter {
 	return truncateSlice(v.Lock.Waiters, maxRowCount)
 }
 
-// GetLockListingURL returns the search for the lock that was looked up, in tab of its namespace's page.
+// GetLockListingURL returns the listing of the lock that was looked up, in tab of its namespace's page.
 func (v *view) GetLockListingURL(tab string) string {
 	namespace, name, _ := strings.Cut(v.LockPath, "/")
-	return query{Namespace: namespace, Tab: tab, Prefix: name}.formatURL()
+	return query{Namespace: namespace, Tab: tab, Name: name}.formatURL()
 }
 
 // textPart is a part of a message.
