@@ -321,6 +321,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`status` and the alerts missed outages](status-and-alerts-miss-outages.md)
 - [`status` missed a cut that has no relay](status-misses-cut.md)
 - [Status and alerts omitted a leaderless election set](status-omits-election-sets.md)
+- [The status page listed other locks' holders, missed a leader, and hid a lookup](status-page-searches-and-order.md)
 - [`TestStatusPage` failed now and then](status-page-test-races.md)
 - [Status queries ended another identity's locks](status-queries-stall-a-group.md)
 - [A stopped HTTP holder blocked its successor](stopped-http-holder-blocked-its-successor.md)

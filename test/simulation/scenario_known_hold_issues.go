@@ -72,14 +72,7 @@ func (s *simulation) takeOverAndHeal() {
 //
 // Expected: status warns that the election has no leader, before and after the takeover.
 func runCrashedSetAfterTakeover(s *simulation) {
-	s.configureScript(1, 1, 1)
-	s.startScript()
-	f := &electionFleet{simulation: s, stoppedAt: map[string]time.Duration{}, region: "a"}
-	f.numberElections(0, 1)
-	member := f.addMember("")
-	s.waitForCondition("the member leads", func() bool { return len(member.grants) > 0 })
-	member.isStopped = true
-	s.runFor(member.ttl + s.getRecoveryTime())
+	s.crashElectionSet()
 	isLeaderless := func(w clusterstatus.Warning) bool { return w.Code == "elections_leaderless" }
 	s.expectCondition(slices.ContainsFunc(s.buildStatusReport().Warnings, isLeaderless), "status warns before the takeover")
 	s.takeOverAndHeal()

@@ -1,6 +1,7 @@
 package grantarchive
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -24,4 +25,28 @@ func TestDamagedPageCostsOnlyItsOwnRecords(t *testing.T) {
 	isAllMissing := missing[0].After == 0 && missing[0].Last == m.revision
 	failure := knownissuetest.Check(!isAllMissing, "every record is missing after a read that returned: %v", readErr)
 	knownissuetest.ExpectFailure(t, failure, grantlog.ErrCorrupt.Error())
+}
+
+// A second archive reads the file of format 1, as release 0.7.0 does after a rollback.
+func TestRollbackOfAnUpgradeKeepsItsHistory(t *testing.T) {
+	upgraded, m := newLegacyArchive(t, readLegacyFixture(t, "whole")), newLegacyModel()
+	require.NoError(t, finishImport(upgraded))
+	write := m.buildWrite(m.revision, m.revision)
+	write.Block.Last++
+	require.NoError(t, upgraded.Write([]grantlog.Write{write}, getTime(m.revision)))
+	missing, err := upgraded.ListMissing(testHistory, write.Block.Last)
+	require.NoError(t, err)
+	require.Empty(t, missing)
+
+	content, err := os.ReadFile(upgraded.legacy.path)
+	require.NoError(t, err)
+	rolledBack := newLegacyArchive(t, content)
+	require.NoError(t, finishImport(rolledBack))
+	missing, err = rolledBack.ListMissing(testHistory, write.Block.Last)
+	require.NoError(t, err)
+	var failure error
+	if len(missing) > 0 {
+		failure = fmt.Errorf("a gap starts %d revisions before the upgrade", m.revision-missing[0].After)
+	}
+	knownissuetest.ExpectFailure(t, failure, "starts 0 revisions before")
 }
