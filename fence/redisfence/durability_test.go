@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/fence"
@@ -41,17 +42,28 @@ func TestOnlyTheFirstCallOfAGrantNeedsConfig(t *testing.T) {
 	require.Equal(t, []int64{5, 5}, f.readLedger())
 }
 
+// After CONFIG RESETSTAT, the server is like one that has restarted, or like an empty replacement.
 func TestFlushAdmitsNoStaleHolder(t *testing.T) {
-	for _, command := range []string{"FLUSHDB", "FLUSHALL"} {
-		t.Run(command, func(t *testing.T) {
+	for name, command := range map[string][]any{"FLUSHDB": {"FLUSHDB"}, "FLUSHALL": {"FLUSHALL"}, "SWAPDB": {"SWAPDB", 0, 1}} {
+		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
 			require.NoError(t, f.appendToken(6, "a/book"))
-			f.runCommand(command)
-			require.ErrorContains(t, f.appendToken(5, "a/book"), "may have deleted the mark")
+			f.runCommand(command...)
+			require.ErrorContains(t, f.appendToken(5, "a/book"), "run SET meridian:fence: 1")
 			f.runCommand("CONFIG", "RESETSTAT")
+			require.ErrorContains(t, f.appendToken(5, "a/book"), "run SET meridian:fence: 1")
+			f.runCommand("SET", "meridian:fence:", 1)
 			require.NoError(t, f.appendToken(7, "a/book"))
 		})
 	}
+}
+
+func TestFlushOfAnotherDatabaseRejectsNoHolder(t *testing.T) {
+	f := startFixture(t)
+	cache := redis.NewClient(&redis.Options{Network: "unix", Addr: f.client.Options().Addr, DB: 1, ReadTimeout: time.Minute})
+	defer cache.Close()
+	require.NoError(t, cache.FlushDB(t.Context()).Err())
+	require.NoError(t, f.appendToken(6, "a/book"))
 }
 
 // The successor advances the mark while the replica is cut off.

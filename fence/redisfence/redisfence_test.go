@@ -119,7 +119,7 @@ func TestInvalidArgumentsChangeNothing(t *testing.T) {
 	} {
 		require.ErrorIs(t, err, fence.ErrInvalidArgument)
 	}
-	require.Zero(t, f.client.DBSize(t.Context()).Val())
+	require.Equal(t, []string{"meridian:fence:"}, f.client.Keys(t.Context(), "*").Val())
 	f.runCommand("SET", "meridian:fence:a/b", "1.8e+18")
 	require.ErrorContains(t, f.appendToken(realToken, "a/b"), "must contain a token")
 }
@@ -165,6 +165,10 @@ func TestClusterKeepsTheMarkInTheSlotOfTheData(t *testing.T) {
 	require.ErrorContains(t, f.appendToken(6, "a/book"), "CROSSSLOT")
 	require.NoError(t, f.appendToken(6, "a/{book}"))
 	require.ErrorIs(t, f.appendToken(5, "a/{book}"), fence.ErrStaleToken)
+	f.runCommand("FLUSHALL")
+	require.ErrorContains(t, f.appendToken(5, "a/{book}"), "may have deleted the mark")
+	f.runCommand("CONFIG", "RESETSTAT")
+	require.NoError(t, f.appendToken(7, "a/{book}"))
 }
 
 // A ring picks a server by the first key, which is the mark in Advance and the data in Run.

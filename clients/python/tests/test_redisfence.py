@@ -19,6 +19,13 @@ TOKEN = 1799544679595577842
 APPEND = "return redis.call('RPUSH', KEYS[1], ARGV[1])"
 
 
+def try_set_up(connection: redis.Redis) -> bool:
+    try:
+        return bool(connection.set("meridian:fence:", 1))
+    except redis.ConnectionError:
+        return False
+
+
 @pytest.fixture
 def socket_path() -> Iterator[str]:
     if not shutil.which("valkey-server") and os.environ.get("CI") != "true":
@@ -28,9 +35,10 @@ def socket_path() -> Iterator[str]:
         flags = ["--port", "0", "--save", "", "--appendonly", "yes", "--appendfsync", "always"]
         with subprocess.Popen(["valkey-server", "--unixsocket", path, *flags], cwd=directory) as server:
             try:
-                while not path.exists():
-                    assert server.poll() is None
-                    time.sleep(0.01)
+                with redis.Redis(unix_socket_path=str(path)) as connection:
+                    while not try_set_up(connection):
+                        assert server.poll() is None
+                        time.sleep(0.01)
                 yield str(path)
             finally:
                 server.kill()
@@ -80,12 +88,19 @@ def test_invalid_arguments_change_nothing(client):
         redisfence.run_script(client, "a/b", TOKEN, APPEND, "ledger", ["entry"])
     with pytest.raises(InvalidArgumentError, match="pipeline"):
         redisfence.advance_mark(client.pipeline(), "a/b", TOKEN)
-    assert client.dbsize() == 0
+    assert client.keys() == [b"meridian:fence:"]
 
 
 def test_error_of_the_script_is_unchanged(client):
     with pytest.raises(redis.ResponseError, match="NO funds"):
         redisfence.run_script(client, "a/b", TOKEN, "return redis.error_reply('NO funds')")
+
+
+def test_empty_server_is_rejected(client):
+    client.flushall()
+    client.config_resetstat()
+    with pytest.raises(FailedPreconditionError, match="SET meridian:fence: 1"):
+        append_token(client, "a/b", TOKEN)
 
 
 def test_server_that_evicts_marks_is_rejected(client):
@@ -105,7 +120,7 @@ def test_server_that_loses_marks_is_rejected(client, socket_path, name, default)
         append_token(client, "a/b", TOKEN)
     with pytest.raises(FailedPreconditionError, match=name):
         asyncio.run(advance_mark(allow_mark_loss=False))
-    assert client.dbsize() == 0
+    assert client.keys() == [b"meridian:fence:"]
     asyncio.run(advance_mark(allow_mark_loss=True))
     redisfence.advance_mark(client, "a/b", TOKEN + 1, allow_mark_loss=True)
 

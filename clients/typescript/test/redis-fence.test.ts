@@ -32,6 +32,18 @@ await test("the Redis fence", { skip }, async (t) => {
   const append = (locks: string | string[], token: bigint | Claim) =>
     fence.runScript(locks, token, APPEND, { keys: ["ledger"], args: ["entry"] });
 
+  await t.test("rejects an empty server until it is set up, also with a key prefix", async () => {
+    await assert.rejects(append("a/b", TOKEN), { code: "FAILED_PRECONDITION", message: /SET meridian:fence: 1/ });
+    await redis.set("meridian:fence:", "1");
+    const addPrefix = (key: string) => `app:${key}`;
+    const prefixed = new RedisFence((script, keys, args) => evaluate(script, keys.map(addPrefix), args), {
+      readConfig: (pattern) => redis.configGet(pattern),
+    });
+    await assert.rejects(prefixed.advanceMark("a/b", TOKEN), /SET app:meridian:fence: 1/);
+    await redis.set("app:meridian:fence:", "1");
+    await prefixed.advanceMark("a/b", TOKEN);
+  });
+
   await t.test("rejects a token that is one below the mark", async () => {
     assert.equal(await append("a/zürich", TOKEN), 1);
     await fence.advanceMark(["a/zürich", "a/other"], TOKEN + 1n);

@@ -36,7 +36,7 @@ do
     return reject('INVALID_ARGUMENT', 'slot (%s) must be from 0 to %d', slot, math.max(tonumber(permits), 1) - 1)
   end
   local is_permit, slot_offset = permits ~= '0', (3 + tonumber(slot)) * width
-  local locks, lacks_mark, raises_mark = {}, false, false
+  local locks, missing_key, raises_mark = {}, nil, false
   for index = 1, lock_count do
     local key = table.remove(KEYS)
     if key == key_prefix then
@@ -57,7 +57,10 @@ do
     if mark and is_below(token, mark) then
       return reject('STALE_TOKEN', 'token %s is below the high-water mark %s in key %s', token, mark, key)
     end
-    locks[index], lacks_mark = { key = key, newest = newest or '0', is_same_mode = is_same_mode }, lacks_mark or not value
+    locks[index] = { key = key, newest = newest or '0', is_same_mode = is_same_mode }
+    if not value then
+      missing_key = key
+    end
     if is_same_mode and is_shared then
       raises_mark = raises_mark or is_below(newest, token)
     else
@@ -66,7 +69,7 @@ do
   end
 
   -- A missing mark shows that the lock is new only if the server evicts no key without an expiry.
-  if lacks_mark then
+  if missing_key then
     local memory = redis.pcall('INFO', 'memory')
     if type(memory) ~= 'string' then
       return reject('FAILED_PRECONDITION', 'the first use of a lock needs the command INFO, to read maxmemory-policy')
@@ -78,20 +81,31 @@ do
     end
   end
 
+  -- The operator sets the key of the empty lock name once, so a database without it is new or has been emptied.
+  -- A cluster has no key that every script can read.
+  local function describe_deletion()
+    if not string.find(redis.call('INFO', 'cluster'), 'cluster_enabled:1', 1, true) then
+      local _, prefix_end = string.find(missing_key, key_prefix, 1, true) -- A library can add its own prefix.
+      local setup_key = string.sub(missing_key, 1, prefix_end)
+      return not redis.call('GET', setup_key) and
+        'the database is new or has lost its marks; stop all former holders, and then run SET ' .. setup_key .. ' 1'
+    end
+    return string.find(redis.call('INFO', 'commandstats'), 'cmdstat_flush%a+:calls=[1-9]') and
+      'FLUSHDB or FLUSHALL may have deleted the mark; stop all former holders, and then run CONFIG RESETSTAT'
+  end
   local function describe_mark_loss()
     local persistence = redis.pcall('INFO', 'persistence')
     if type(persistence) ~= 'string' then
       return 'the fence needs the command INFO, to read appendonly'
     elseif not string.find(persistence, 'aof_enabled:1', 1, true) then
-      return 'appendonly (no) must be yes in the configuration file, or a crash loses marks'
+      return 'appendonly (no) must be yes, or a crash loses marks; run CONFIG SET appendonly yes, wait for the rewrite, ' ..
+        'and only then change the configuration file, because a start without an append-only file discards all keys'
     end
     local replication = redis.call('INFO', 'replication')
     if string.find(replication, 'state=online', 1, true) then
       return 'the server must have no replica (replicaof), because a failover loses marks'
     elseif not string.find(replication, 'second_repl_offset:-1', 1, true) then
       return 'the server was a replica (replicaof), and may lack marks; stop all former holders, and then restart it'
-    elseif lacks_mark and string.find(redis.call('INFO', 'commandstats'), 'cmdstat_flush%a+:calls=[1-9]') then
-      return 'FLUSHDB or FLUSHALL may have deleted the mark; stop all former holders, and then run CONFIG RESETSTAT'
     elseif sync_settings ~= 'unknown' then
       for name, expected in pairs({ appendfsync = 'always', ['no-appendfsync-on-rewrite'] = 'no' }) do
         local value = string.match(' ' .. sync_settings, ' ' .. string.gsub(name, '%-', '%%-') .. ' (%S+)') or 'unknown'
@@ -102,7 +116,7 @@ do
     end
   end
   if sync_settings ~= 'allow-mark-loss' then
-    local mark_loss = describe_mark_loss()
+    local mark_loss = describe_mark_loss() or missing_key and describe_deletion()
     if mark_loss then
       return reject('FAILED_PRECONDITION', '%s. To accept stale writes instead, allow mark loss in the fence', mark_loss)
     elseif raises_mark and sync_settings == 'unknown' then

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,5 +44,8 @@ func StartForTest(t testing.TB, flags ...string) *redis.Client {
 	client := redis.NewClient(&redis.Options{Network: "unix", Addr: socket, ReadTimeout: time.Minute})
 	t.Cleanup(func() { _ = client.Close() })
 	polltest.WaitUntil(t, time.Minute, func() bool { return client.Ping(t.Context()).Err() == nil })
+	if !slices.Contains(flags, "--cluster-enabled") && !slices.Contains(flags, "--replicaof") {
+		require.NoError(t, client.Set(t.Context(), "meridian:fence:", 1, 0).Err()) // This is the fence's set-up.
+	}
 	return client
 }

@@ -7,6 +7,7 @@ import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,7 @@ class RedisFenceTest {
     assertRejected(Code.INVALID_ARGUMENT, () -> appendToken(0, "a/b"));
     assertRejected(Code.INVALID_ARGUMENT, () -> appendToken(TOKEN, ""));
     assertRejected(Code.INVALID_ARGUMENT, () -> appendToken(TOKEN));
-    assertEquals(0, jedis.dbSize());
+    assertEquals(Set.of("meridian:fence:"), jedis.keys("*"));
     RedisFence pipelined = new RedisFence(jedis.pipelined()::eval, jedis::configGet);
     assertRejected(Code.INVALID_ARGUMENT, () -> pipelined.advanceMark(List.of("a/b"), TOKEN));
   }
@@ -97,8 +98,15 @@ class RedisFenceTest {
     jedis.configSet("appendfsync", "always");
     jedis.configSet("appendonly", "no");
     assertRejected(Code.FAILED_PRECONDITION, () -> appendToken(TOKEN, "a/b"));
-    assertEquals(0, jedis.dbSize());
+    assertEquals(Set.of("meridian:fence:"), jedis.keys("*"));
     RedisFence.allowMarkLoss(jedis::eval).advanceMark(List.of("a/b"), TOKEN);
+  }
+
+  @Test
+  void rejectsAnEmptyServer() {
+    jedis.flushAll();
+    jedis.configResetStat();
+    assertRejected(Code.FAILED_PRECONDITION, () -> appendToken(TOKEN, "a/b"));
   }
 
   @Test

@@ -26,6 +26,9 @@ public final class ValkeyServer implements AutoCloseable {
     for (int attemptCount = 1; !startProcess(); attemptCount++) {
       assertTrue(attemptCount < 10, "valkey-server does not start");
     }
+    try (Jedis jedis = connect()) {
+      jedis.set("meridian:fence:", "1"); // This is the fence's set-up.
+    }
   }
 
   public static Jedis connect(int port) {
