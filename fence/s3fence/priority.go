@@ -62,7 +62,8 @@ func (p *priorityObject) writeRequest(ctx context.Context, request priorityReque
 
 // getPause returns how long the call own must pause for other, which is the stored request. It is 0 or negative for none.
 func (p *priorityObject) getPause(own, other priorityRequest, stored document) time.Duration {
-	if other.WriteID == own.WriteID || other.AttemptDuration <= own.AttemptDuration || slices.Contains(stored.RecentWriteIDs, other.WriteID) {
+	if other == stored.ServedRequest || other.WriteID == own.WriteID ||
+		other.AttemptDuration <= own.AttemptDuration || slices.Contains(stored.RecentWriteIDs, other.WriteID) {
 		return 0
 	}
 	p.mutex.Lock()

@@ -1,6 +1,7 @@
 package s3fence
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"encoding/json"
@@ -82,6 +83,7 @@ func (r *replacement) attemptWrite(ctx context.Context) (content json.RawMessage
 			return nil, 0, err
 		}
 	}
+	stored.ServedRequest = cmp.Or(other, stored.ServedRequest)
 	stored.Revision++
 	stored.RecentWriteIDs = append(stored.RecentWriteIDs[max(0, len(stored.RecentWriteIDs)-maxRecentWriteCount+1):], r.priority.WriteID)
 	data, err := json.Marshal(stored)

@@ -41,9 +41,11 @@ type document struct {
 	// Revision gives each write a new ETag, so that no earlier write can take effect after it.
 	Revision int64 `json:"revision,string"`
 	// RecentWriteIDs has the IDs of the writes that created the latest revisions, up to Revision.
-	RecentWriteIDs []string        `json:"recent_write_ids,omitempty"`
-	Marks          fence.Marks     `json:"marks"`
-	Content        json.RawMessage `json:"content"`
+	RecentWriteIDs []string `json:"recent_write_ids,omitempty"`
+	// ServedRequest is the last request for priority that a write has followed. It causes no further pause.
+	ServedRequest priorityRequest `json:"served_request,omitzero"`
+	Marks         fence.Marks     `json:"marks"`
+	Content       json.RawMessage `json:"content"`
 }
 
 // Create is Open, but first stores a manifest with the content null if there is none. Call it once, when the data

@@ -41,6 +41,7 @@ func TestManifest(t *testing.T) {
 		"ReplacedManifestAdmitsNoOpenHolder":   checkReplacedManifest,
 		"OpenOutlastsOneFailureOfEachRequest":  checkProbeRetries,
 		"DistantHolderIsNotStarved":            checkDistantHolder,
+		"PriorityRequestCausesOnePause":        checkServedRequest,
 		"BadInputChangesNothing":               checkBadInput,
 	} {
 		t.Run(name, func(t *testing.T) {
