@@ -12,10 +12,14 @@ import (
 // defaultIdleTimeoutSeconds is the default session TTL. The user variable @meridian_idle_timeout replaces it.
 const defaultIdleTimeoutSeconds = 10
 
-// serverRow selects the row whose token identifies the server on which the marks were written. No lock has an empty name.
+// serverRow selects the row whose token identifies the server and the table in which the marks were written. No lock has an empty name.
 const serverRow = "lock_name = X'' AND slot = 0"
 
-const selectSettings = "SELECT @@innodb_flush_log_at_trx_commit, IF(@@log_bin, @@sync_binlog, 1), @@server_uuid, " +
+// selectOrigin identifies the server and the table, which the restore of a dump creates again.
+const selectOrigin = "CONCAT_WS(' ', @@server_uuid, (SELECT UNIX_TIMESTAMP(CREATE_TIME) FROM information_schema.TABLES " +
+	"WHERE TABLE_SCHEMA = 'meridian' AND TABLE_NAME = 'meridian_fence'))"
+
+const selectSettings = "SELECT @@innodb_flush_log_at_trx_commit, IF(@@log_bin, @@sync_binlog, 1), " + selectOrigin + ", " +
 	"(SELECT token FROM " + tableName + " WHERE " + serverRow + "), " +
 	"@meridian_allow_mark_loss <=> 1, @meridian_idle_timeout, @@wait_timeout, @@net_write_timeout"
 
@@ -64,17 +68,17 @@ func discardConnection(connection *sql.Conn) {
 
 type serverSettings struct {
 	flushMode, binlogSyncInterval int64
-	serverUUID                    string
+	origin                        string
 	recordedServer                sql.Null[int64]
 	allowsMarkLoss                bool
 	idleTimeout                   sql.Null[int64]
 	waitTimeout, writeTimeout     int64
 }
 
-// checkServer fails if a crash would lose marks, or if a failover may have. A holder lacks
+// checkServer fails if a crash would lose marks, or if a failover or a restore may have. A holder lacks
 // the privileges to see replicas, so it compares the server with the one that the table records.
 func checkServer(ctx context.Context, connection *sql.Conn) (s serverSettings, err error) {
-	if err := connection.QueryRowContext(ctx, selectSettings).Scan(&s.flushMode, &s.binlogSyncInterval, &s.serverUUID,
+	if err := connection.QueryRowContext(ctx, selectSettings).Scan(&s.flushMode, &s.binlogSyncInterval, &s.origin,
 		&s.recordedServer, &s.allowsMarkLoss, &s.idleTimeout, &s.waitTimeout, &s.writeTimeout); err != nil {
 		return s, fmt.Errorf("read the server's settings: %w", err)
 	}
@@ -86,9 +90,9 @@ func checkServer(ctx context.Context, connection *sql.Conn) (s serverSettings, e
 	case s.binlogSyncInterval != 1:
 		err = fmt.Errorf("sync_binlog (%d) must be 1, or a crash loses marks", s.binlogSyncInterval)
 	case !s.recordedServer.Valid:
-		return s, recordServer(ctx, connection, s.serverUUID)
-	case s.recordedServer.V != hashServerUUID(s.serverUUID):
-		err = errors.New("the marks are from a server with another server_uuid, and a failover or a restore may have lost some; " +
+		return s, recordServer(ctx, connection, s.origin)
+	case s.recordedServer.V != hashOrigin(s.origin):
+		err = errors.New("the marks are from another server_uuid or table, and a failover or a restore may have lost some; " +
 			"stop all former holders, and then run DELETE FROM " + tableName + " WHERE lock_name = ''")
 	default:
 		return s, nil
@@ -97,16 +101,16 @@ func checkServer(ctx context.Context, connection *sql.Conn) (s serverSettings, e
 }
 
 // recordServer keeps an existing record.
-func recordServer(ctx context.Context, connection *sql.Conn, serverUUID string) error {
-	insert := fmt.Sprintf("INSERT IGNORE INTO %s (lock_name, slot, token) VALUES (X'', 0, %d)", tableName, hashServerUUID(serverUUID))
+func recordServer(ctx context.Context, connection *sql.Conn, origin string) error {
+	insert := fmt.Sprintf("INSERT IGNORE INTO %s (lock_name, slot, token) VALUES (X'', 0, %d)", tableName, hashOrigin(origin))
 	if err := executeStatements(ctx, connection, insert, endTransaction); err != nil {
 		return fmt.Errorf("record the server of the marks: %w", err)
 	}
 	return nil
 }
 
-func hashServerUUID(serverUUID string) int64 {
+func hashOrigin(origin string) int64 {
 	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(serverUUID)) // It never fails.
+	_, _ = hash.Write([]byte(origin)) // It never fails.
 	return int64(hash.Sum64() >> 1)
 }

@@ -45,6 +45,7 @@ func TestMySQLFence(t *testing.T) {
 		"SnapshotFollowsTheWaitForEveryLock":        checkSnapshotAfterSeveralLocks,
 		"NamesAreExactUnderEveryConnectionSetting":  checkNames,
 		"ServerThatLosesMarksIsRejected":            checkMarkLoss,
+		"RestoredTableIsRejected":                   checkRestoredTable,
 		"ReadersThatEnterTogetherOverlap":           checkReadersEnterTogether,
 		"ModeStartBesideACheckDoesNotDeadlock":      checkModeStartBesideACheck,
 		"SerializableReadersOverlap":                checkSerializableReaders,

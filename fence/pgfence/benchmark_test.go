@@ -18,13 +18,17 @@ func BenchmarkCheckClaim(b *testing.B) {
 	connection, err := pgx.Connect(ctx, postgrestest.StartForTest(b).URL)
 	require.NoError(b, err)
 	defer connection.Close(ctx)
-	_, err = connection.Exec(ctx, "SET synchronous_commit = off;"+pgfence.Schema)
+	_, err = connection.Exec(ctx, pgfence.Schema)
 	require.NoError(b, err)
 	for _, claim := range []fence.Claim{{Token: 1}, {Token: 1, Shared: true}, {Token: 1, Permits: 10_000, Slot: 9999}} {
 		lock := fmt.Sprintf("shared=%t,permits=%d", claim.Shared, claim.Permits)
 		b.Run(lock, func(b *testing.B) {
 			for b.Loop() {
-				require.NoError(b, pgx.BeginFunc(ctx, connection, func(tx pgx.Tx) error { return pgfence.CheckClaim(ctx, tx, lock, claim) }))
+				require.NoError(b, pgx.BeginFunc(ctx, connection, func(tx pgx.Tx) error {
+					require.NoError(b, pgfence.CheckClaim(ctx, tx, lock, claim))
+					_, err := tx.Exec(ctx, "SET LOCAL synchronous_commit = off")
+					return err
+				}))
 			}
 		})
 	}

@@ -2,7 +2,6 @@ package pgfence_test
 
 import (
 	"context"
-	"regexp"
 	"testing"
 	"time"
 
@@ -45,8 +44,8 @@ func TestPromotionOfAnAsynchronousStandbyAdmitsNoStaleHolder(t *testing.T) {
 	polltest.WaitUntil(t, time.Minute, func() bool { return f.advanceMark(worker, 6) == nil })
 	formerHolder := standby.connectAs("worker")
 	f.requireRejectionInEachMode(formerHolder, "was promoted or restored")
-	standby.runStatements(regexp.MustCompile(`ALTER DATABASE .*'`).FindString(f.advanceMark(formerHolder, 5).Error()))
-	f.requireMark(standby.connectAs("worker"), 5)
+	standby.runStatements(f.findVerification(formerHolder))
+	f.requireMark(formerHolder, 5)
 }
 
 func TestCheckTrustsNoTableOfAnotherRole(t *testing.T) {

@@ -37,6 +37,7 @@ type Database interface {
 //
 // So that a paused holder does not block its successor, it sets idle_in_transaction_session_timeout
 // and tcp_user_timeout to 10 s until tx ends, unless the connection has values for them.
+// So that a crash loses no mark, it raises synchronous_commit from off to local.
 //
 // On any error it rolls back tx and the transactions that enclose it, so a caller
 // that ignores the error cannot commit.

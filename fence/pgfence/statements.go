@@ -1,10 +1,22 @@
 package pgfence
 
+// currentOrigin is the text that the table's comment must have. A failover or a recovery from an archive changes the
+// timeline. A dump copies the comment to a table with another OID, or to another database or system.
+const currentOrigin = `pg_catalog.format('marks of system %s, timeline %s, database %s, table %s',
+		(pg_catalog.pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
+		(SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()), 'meridian.meridian_fence'::regclass::oid)`
+
+// firstTimelinePattern matches the origins that a table without a comment, as version 0.7.0 created it, can have.
+const firstTimelinePattern = `'% timeline 00000001,%'`
+
+const allowsMarkLoss = `nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean IS TRUE`
+
 // inspectServer starts each check. Its column rejection says why marks could be lost, or is null.
 //
-// An asynchronous standby is visible only while it is connected, so the statement also rejects the promoted server, whose
-// timeline is above 1. Senders for logical replication have a datid. The last two columns give the
-// transaction the timeouts that end a paused holder: between statements, and while it receives a result.
+// An asynchronous standby is visible only while it is connected, and no setting of a promoted server shows that it was
+// synchronous. So the statement rejects every promoted server. Senders for logical replication have a datid.
+// The other columns make the commit wait for the disk, and give the transaction the timeouts
+// that end a paused holder: between statements, and while it receives a result.
 const inspectServer = `WITH server AS MATERIALIZED (SELECT CASE
 	WHEN relpersistence = 'u' THEN 'a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED'
 	WHEN EXISTS (SELECT FROM pg_catalog.unnest(ARRAY[nspowner, relowner]) AS owner_id
@@ -12,15 +24,20 @@ const inspectServer = `WITH server AS MATERIALIZED (SELECT CASE
 			AND NOT pg_has_role(owner_id, (SELECT datdba FROM pg_catalog.pg_database WHERE datname = current_database()), 'MEMBER'))
 		THEN 'the owners of schema meridian (' || pg_get_userbyid(nspowner) || ') and of its table meridian_fence (' || pg_get_userbyid(relowner)
 			|| ') can erase marks; each must be the caller, the owner of the database, a superuser or the value of the setting meridian.fence_owner'
-	WHEN current_setting('synchronous_standby_names') <> '' OR nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean THEN NULL
-	WHEN EXISTS (SELECT FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
+	WHEN ` + allowsMarkLoss + ` THEN NULL
+	WHEN current_setting('fsync') = 'off' THEN 'fsync (off) must be on, or a power failure loses marks; or accept that with meridian.allow_mark_loss = on'
+	WHEN current_setting('synchronous_standby_names') = '' AND EXISTS (
+		SELECT FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
 		WHERE datid IS NULL AND application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_streaming_backup', 'barman_receive_wal'))
 		THEN 'the promotion of an asynchronous standby would lose marks; set synchronous_standby_names, or accept that with meridian.allow_mark_loss = on'
-	WHEN ltrim(left(pg_walfile_name(pg_current_wal_lsn()), 8), '0') NOT IN ('1', coalesce(current_setting('meridian.verified_timeline', true), ''))
-		THEN 'the server was promoted or restored without synchronous_standby_names, and may lack marks; stop all former holders, and then run '
-			|| 'ALTER DATABASE ' || quote_ident(current_database()) || ' SET meridian.verified_timeline = '
-			|| quote_literal(ltrim(left(pg_walfile_name(pg_current_wal_lsn()), 8), '0')) || ', and reconnect'
+	ELSE (SELECT 'the server or the table was promoted or restored, and may lack marks; stop all former holders, and then run '
+			|| 'COMMENT ON TABLE meridian.meridian_fence IS ' || quote_literal(origin) || ' as its owner, or accept that with meridian.allow_mark_loss = on'
+		FROM ` + currentOrigin + ` AS origin
+		WHERE origin NOT LIKE coalesce((SELECT description FROM pg_catalog.pg_description
+			WHERE objoid = pg_class.oid AND classoid = pg_class.tableoid AND objsubid = 0), ` + firstTimelinePattern + `))
 	END AS rejection,
+	CASE WHEN current_setting('synchronous_commit') = 'off' AND NOT ` + allowsMarkLoss + `
+		THEN set_config('synchronous_commit', 'local', true) END,
 	CASE current_setting('idle_in_transaction_session_timeout') WHEN '0' THEN set_config('idle_in_transaction_session_timeout', '10s', true) END,
 	CASE current_setting('tcp_user_timeout') WHEN '0' THEN set_config('tcp_user_timeout', '10s', true) END
 	FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace ON pg_namespace.oid = relnamespace

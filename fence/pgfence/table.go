@@ -15,6 +15,8 @@ DECLARE
 	fence_table pg_catalog.pg_class;
 	trusted_roles oid[];
 	older_table record;
+	is_new_table boolean;
+	origin text;
 	create_schema text := 'CREATE SCHEMA meridian; GRANT USAGE ON SCHEMA meridian TO PUBLIC; ';
 BEGIN
 	-- No function of another role may run with the caller's privileges.
@@ -75,7 +77,8 @@ BEGIN
 		END IF;
 	END LOOP;
 
-	IF fence_table.oid IS NULL THEN
+	is_new_table := fence_table.oid IS NULL;
+	IF is_new_table THEN
 		EXECUTE create_schema || 'CREATE TABLE meridian.meridian_fence '
 			'(lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))';
 	ELSIF fence_table.relkind <> 'r' THEN
@@ -84,8 +87,17 @@ BEGIN
 		RAISE 'a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED';
 	END IF;
 
-	-- Shared grants and permits need more than the table, which only its owner can add.
+	-- Each check compares the comment with the table's current origin, to notice a failover or a restore.
 	SELECT * INTO fence_table FROM pg_class WHERE oid = 'meridian.meridian_fence'::regclass::oid;
+	IF pg_has_role(fence_table.relowner, 'USAGE') AND obj_description(fence_table.oid, 'pg_class') IS NULL
+		AND NOT ` + allowsMarkLoss + ` THEN
+		origin := ` + currentOrigin + `;
+		IF is_new_table OR origin LIKE ` + firstTimelinePattern + ` THEN
+			EXECUTE format('COMMENT ON TABLE meridian.meridian_fence IS %L', origin);
+		END IF;
+	END IF;
+
+	-- Shared grants and permits need more than the table, which only its owner can add.
 	IF pg_has_role(fence_table.relowner, 'USAGE') AND has_schema_privilege('meridian', 'CREATE')
 		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = fence_table.oid AND tgname = 'end_mode') THEN
 		-- In the row of a lock, token is the highest of any mode. If mode_token equals it, that grant was one of
@@ -169,6 +181,7 @@ END $$`
 // CreateTable creates the table meridian.meridian_fence and its schema, which needs the database's
 // CREATE privilege. If the table exists, it needs no privilege. Called by the owner of a table of
 // version 0.6.0, it adds the columns, the trigger and the functions for shared grants and permits.
+// It also records the table's origin in its comment, unless that table has a comment or may have been promoted.
 //
 // It fails if the schema or the table belongs to a role other than the caller, the database's owner,
 // a superuser or the setting meridian.fence_owner. It also fails while the marks of version 0.6.0 or older may be in another schema;

@@ -7,15 +7,22 @@ export const RAISE_MARK = String.raw`WITH server AS MATERIALIZED (SELECT CASE
 			AND NOT pg_has_role(owner_id, (SELECT datdba FROM pg_catalog.pg_database WHERE datname = current_database()), 'MEMBER'))
 		THEN 'the owners of schema meridian (' || pg_get_userbyid(nspowner) || ') and of its table meridian_fence (' || pg_get_userbyid(relowner)
 			|| ') can erase marks; each must be the caller, the owner of the database, a superuser or the value of the setting meridian.fence_owner'
-	WHEN current_setting('synchronous_standby_names') <> '' OR nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean THEN NULL
-	WHEN EXISTS (SELECT FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
+	WHEN nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean IS TRUE THEN NULL
+	WHEN current_setting('fsync') = 'off' THEN 'fsync (off) must be on, or a power failure loses marks; or accept that with meridian.allow_mark_loss = on'
+	WHEN current_setting('synchronous_standby_names') = '' AND EXISTS (
+		SELECT FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
 		WHERE datid IS NULL AND application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_streaming_backup', 'barman_receive_wal'))
 		THEN 'the promotion of an asynchronous standby would lose marks; set synchronous_standby_names, or accept that with meridian.allow_mark_loss = on'
-	WHEN ltrim(left(pg_walfile_name(pg_current_wal_lsn()), 8), '0') NOT IN ('1', coalesce(current_setting('meridian.verified_timeline', true), ''))
-		THEN 'the server was promoted or restored without synchronous_standby_names, and may lack marks; stop all former holders, and then run '
-			|| 'ALTER DATABASE ' || quote_ident(current_database()) || ' SET meridian.verified_timeline = '
-			|| quote_literal(ltrim(left(pg_walfile_name(pg_current_wal_lsn()), 8), '0')) || ', and reconnect'
+	ELSE (SELECT 'the server or the table was promoted or restored, and may lack marks; stop all former holders, and then run '
+			|| 'COMMENT ON TABLE meridian.meridian_fence IS ' || quote_literal(origin) || ' as its owner, or accept that with meridian.allow_mark_loss = on'
+		FROM pg_catalog.format('marks of system %s, timeline %s, database %s, table %s',
+		(pg_catalog.pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
+		(SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()), 'meridian.meridian_fence'::regclass::oid) AS origin
+		WHERE origin NOT LIKE coalesce((SELECT description FROM pg_catalog.pg_description
+			WHERE objoid = pg_class.oid AND classoid = pg_class.tableoid AND objsubid = 0), '% timeline 00000001,%'))
 	END AS rejection,
+	CASE WHEN current_setting('synchronous_commit') = 'off' AND NOT nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean IS TRUE
+		THEN set_config('synchronous_commit', 'local', true) END,
 	CASE current_setting('idle_in_transaction_session_timeout') WHEN '0' THEN set_config('idle_in_transaction_session_timeout', '10s', true) END,
 	CASE current_setting('tcp_user_timeout') WHEN '0' THEN set_config('tcp_user_timeout', '10s', true) END
 	FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace ON pg_namespace.oid = relnamespace
@@ -33,15 +40,22 @@ export const RAISE_MODE_MARKS = String.raw`WITH server AS MATERIALIZED (SELECT C
 			AND NOT pg_has_role(owner_id, (SELECT datdba FROM pg_catalog.pg_database WHERE datname = current_database()), 'MEMBER'))
 		THEN 'the owners of schema meridian (' || pg_get_userbyid(nspowner) || ') and of its table meridian_fence (' || pg_get_userbyid(relowner)
 			|| ') can erase marks; each must be the caller, the owner of the database, a superuser or the value of the setting meridian.fence_owner'
-	WHEN current_setting('synchronous_standby_names') <> '' OR nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean THEN NULL
-	WHEN EXISTS (SELECT FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
+	WHEN nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean IS TRUE THEN NULL
+	WHEN current_setting('fsync') = 'off' THEN 'fsync (off) must be on, or a power failure loses marks; or accept that with meridian.allow_mark_loss = on'
+	WHEN current_setting('synchronous_standby_names') = '' AND EXISTS (
+		SELECT FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid) AS activity
 		WHERE datid IS NULL AND application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_streaming_backup', 'barman_receive_wal'))
 		THEN 'the promotion of an asynchronous standby would lose marks; set synchronous_standby_names, or accept that with meridian.allow_mark_loss = on'
-	WHEN ltrim(left(pg_walfile_name(pg_current_wal_lsn()), 8), '0') NOT IN ('1', coalesce(current_setting('meridian.verified_timeline', true), ''))
-		THEN 'the server was promoted or restored without synchronous_standby_names, and may lack marks; stop all former holders, and then run '
-			|| 'ALTER DATABASE ' || quote_ident(current_database()) || ' SET meridian.verified_timeline = '
-			|| quote_literal(ltrim(left(pg_walfile_name(pg_current_wal_lsn()), 8), '0')) || ', and reconnect'
+	ELSE (SELECT 'the server or the table was promoted or restored, and may lack marks; stop all former holders, and then run '
+			|| 'COMMENT ON TABLE meridian.meridian_fence IS ' || quote_literal(origin) || ' as its owner, or accept that with meridian.allow_mark_loss = on'
+		FROM pg_catalog.format('marks of system %s, timeline %s, database %s, table %s',
+		(pg_catalog.pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
+		(SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()), 'meridian.meridian_fence'::regclass::oid) AS origin
+		WHERE origin NOT LIKE coalesce((SELECT description FROM pg_catalog.pg_description
+			WHERE objoid = pg_class.oid AND classoid = pg_class.tableoid AND objsubid = 0), '% timeline 00000001,%'))
 	END AS rejection,
+	CASE WHEN current_setting('synchronous_commit') = 'off' AND NOT nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean IS TRUE
+		THEN set_config('synchronous_commit', 'local', true) END,
 	CASE current_setting('idle_in_transaction_session_timeout') WHEN '0' THEN set_config('idle_in_transaction_session_timeout', '10s', true) END,
 	CASE current_setting('tcp_user_timeout') WHEN '0' THEN set_config('tcp_user_timeout', '10s', true) END
 	FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace ON pg_namespace.oid = relnamespace
@@ -58,6 +72,8 @@ DECLARE
 	fence_table pg_catalog.pg_class;
 	trusted_roles oid[];
 	older_table record;
+	is_new_table boolean;
+	origin text;
 	create_schema text := 'CREATE SCHEMA meridian; GRANT USAGE ON SCHEMA meridian TO PUBLIC; ';
 BEGIN
 	-- No function of another role may run with the caller's privileges.
@@ -118,7 +134,8 @@ BEGIN
 		END IF;
 	END LOOP;
 
-	IF fence_table.oid IS NULL THEN
+	is_new_table := fence_table.oid IS NULL;
+	IF is_new_table THEN
 		EXECUTE create_schema || 'CREATE TABLE meridian.meridian_fence '
 			'(lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))';
 	ELSIF fence_table.relkind <> 'r' THEN
@@ -127,8 +144,19 @@ BEGIN
 		RAISE 'a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED';
 	END IF;
 
-	-- Shared grants and permits need more than the table, which only its owner can add.
+	-- Each check compares the comment with the table's current origin, to notice a failover or a restore.
 	SELECT * INTO fence_table FROM pg_class WHERE oid = 'meridian.meridian_fence'::regclass::oid;
+	IF pg_has_role(fence_table.relowner, 'USAGE') AND obj_description(fence_table.oid, 'pg_class') IS NULL
+		AND NOT nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean IS TRUE THEN
+		origin := pg_catalog.format('marks of system %s, timeline %s, database %s, table %s',
+		(pg_catalog.pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
+		(SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()), 'meridian.meridian_fence'::regclass::oid);
+		IF is_new_table OR origin LIKE '% timeline 00000001,%' THEN
+			EXECUTE format('COMMENT ON TABLE meridian.meridian_fence IS %L', origin);
+		END IF;
+	END IF;
+
+	-- Shared grants and permits need more than the table, which only its owner can add.
 	IF pg_has_role(fence_table.relowner, 'USAGE') AND has_schema_privilege('meridian', 'CREATE')
 		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = fence_table.oid AND tgname = 'end_mode') THEN
 		-- In the row of a lock, token is the highest of any mode. If mode_token equals it, that grant was one of

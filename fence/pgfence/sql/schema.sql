@@ -5,6 +5,8 @@ DECLARE
 	fence_table pg_catalog.pg_class;
 	trusted_roles oid[];
 	older_table record;
+	is_new_table boolean;
+	origin text;
 	create_schema text := 'CREATE SCHEMA meridian; GRANT USAGE ON SCHEMA meridian TO PUBLIC; ';
 BEGIN
 	-- No function of another role may run with the caller's privileges.
@@ -65,7 +67,8 @@ BEGIN
 		END IF;
 	END LOOP;
 
-	IF fence_table.oid IS NULL THEN
+	is_new_table := fence_table.oid IS NULL;
+	IF is_new_table THEN
 		EXECUTE create_schema || 'CREATE TABLE meridian.meridian_fence '
 			'(lock_name text COLLATE "C" PRIMARY KEY, token bigint NOT NULL CHECK (token > 0))';
 	ELSIF fence_table.relkind <> 'r' THEN
@@ -74,8 +77,19 @@ BEGIN
 		RAISE 'a crash would erase the unlogged marks; run ALTER TABLE meridian.meridian_fence SET LOGGED';
 	END IF;
 
-	-- Shared grants and permits need more than the table, which only its owner can add.
+	-- Each check compares the comment with the table's current origin, to notice a failover or a restore.
 	SELECT * INTO fence_table FROM pg_class WHERE oid = 'meridian.meridian_fence'::regclass::oid;
+	IF pg_has_role(fence_table.relowner, 'USAGE') AND obj_description(fence_table.oid, 'pg_class') IS NULL
+		AND NOT nullif(current_setting('meridian.allow_mark_loss', true), '')::boolean IS TRUE THEN
+		origin := pg_catalog.format('marks of system %s, timeline %s, database %s, table %s',
+		(pg_catalog.pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
+		(SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()), 'meridian.meridian_fence'::regclass::oid);
+		IF is_new_table OR origin LIKE '% timeline 00000001,%' THEN
+			EXECUTE format('COMMENT ON TABLE meridian.meridian_fence IS %L', origin);
+		END IF;
+	END IF;
+
+	-- Shared grants and permits need more than the table, which only its owner can add.
 	IF pg_has_role(fence_table.relowner, 'USAGE') AND has_schema_privilege('meridian', 'CREATE')
 		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = fence_table.oid AND tgname = 'end_mode') THEN
 		-- In the row of a lock, token is the highest of any mode. If mode_token equals it, that grant was one of

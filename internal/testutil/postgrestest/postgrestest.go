@@ -1,6 +1,5 @@
 // Package postgrestest runs a temporary PostgreSQL server for tests and examples.
-// The server listens only on a Unix socket in a private directory, and does not
-// sync its writes.
+// The server listens only on a Unix socket in a private directory.
 package postgrestest
 
 import (
@@ -133,7 +132,7 @@ func assignDirectory(directory string) (*syscall.Credential, error) {
 
 func (s *Server) buildServerCommand(settings ...string) []string {
 	commandLine := []string{filepath.Join(s.programDirectory, "postgres"), "-D", s.directory, "-k", s.directory, "-p", socketPort}
-	for _, setting := range append([]string{"listen_addresses=", "fsync=off"}, settings...) {
+	for _, setting := range append([]string{"listen_addresses="}, settings...) {
 		commandLine = append(commandLine, "-c", setting)
 	}
 	return commandLine
