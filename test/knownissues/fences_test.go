@@ -12,6 +12,7 @@ import (
 
 	"github.com/cinderholt/meridian/fence/pgfence"
 	"github.com/cinderholt/meridian/fence/redisfence"
+	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 	"github.com/cinderholt/meridian/internal/testutil/postgrestest"
 	"github.com/cinderholt/meridian/internal/testutil/valkeytest"
 )
@@ -26,7 +27,7 @@ func TestRestoredStoreAdmitsNoStaleHolder(t *testing.T) {
 	require.NoError(t, redisfence.Advance(t.Context(), store, locks, 2))
 	require.NoError(t, store.Do(t.Context(), "DEBUG", "RELOAD", "NOSAVE").Err())
 	err := redisfence.Advance(t.Context(), store, locks, 1)
-	expectFailure(t, err != nil, "the stale holder's call on the restored snapshot returned %v", err)
+	knownissuetest.ExpectFailure(t, knownissuetest.Check(err != nil, "the restored snapshot has accepted the stale token"), "accepted the stale token")
 }
 
 func connectDatabase(t *testing.T, url string) *pgx.Conn {
@@ -53,7 +54,8 @@ func TestPausedHolderBlocksADatabaseForOneTimeout(t *testing.T) {
 	require.NoError(t, checks.Wait())
 	require.NoError(t, pgfence.Advance(t.Context(), successor, fencedLock, 2))
 	duration := time.Since(startTime)
-	expectFailure(t, duration < 2*idleTimeout, "the paused holder's transactions had the mark for %s", duration)
+	failure := knownissuetest.Check(duration < 2*idleTimeout, "the paused holder had the mark for %d idle timeouts", int(duration/idleTimeout))
+	knownissuetest.ExpectFailure(t, failure, "for [3-9] idle timeouts")
 }
 
 func TestPausedReaderOnAUnixSocketBlocksNoSuccessor(t *testing.T) {
@@ -69,8 +71,5 @@ func TestPausedReaderOnAUnixSocketBlocksNoSuccessor(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	if err = pgfence.Advance(ctx, successor, fencedLock, 2); err != nil {
-		require.ErrorIs(t, err, context.DeadlineExceeded)
-	}
-	expectFailure(t, err == nil, "the successor's Advance returned %v", err)
+	knownissuetest.ExpectFailure(t, pgfence.Advance(ctx, successor, fencedLock, 2), "deadline exceeded")
 }
