@@ -37,6 +37,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Election sets](election-sets.md)
 - [End-to-end findings](end-to-end-findings.md)
 - [Event loops with their own threads: built and rejected](event-loops.md)
+- [Expected failures that match their cause](expected-failures-by-cause.md)
 - [Expiry across leader changes](expiry-across-terms.md)
 - [The slowest acquire after a server fails](failover-time.md)
 - [The fast policy](fast-policy.md)

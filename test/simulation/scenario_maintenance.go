@@ -216,15 +216,19 @@ func (s *simulation) rebuildThirdGroup() {
 //
 // Expected: the takeover is on time, without the confirmation of the removed voter.
 func runTakeoverAfterVoterRemoval(s *simulation) {
+	voter := s.startScriptWithVoterAsAcceptor()
+	s.removeMembers(s.global, []*node{voter}) // It returns within changeOfTermsTime of the removal.
+	voter.kill(never)
+	s.isolateOwner()()
+}
+
+func (s *simulation) startScriptWithVoterAsAcceptor() (voter *node) {
 	s.configureScript(1, 1, 1, 1)
 	s.witnessCount = 1
 	s.startScript()
 	s.sendAdminRequest(&meridianv1.AdminRequest{Action: &meridianv1.AdminRequest_RemoveGroup{RemoveGroup: &meridianv1.RemoveGroup{Name: "d"}}})
 	s.waitForCondition("the group is removed", func() bool { return directory.FindGroup(s.directory, "d") == nil })
-	voter := s.nodesByName["d-voter"]
-	s.removeMembers(s.global, []*node{voter}) // It returns within changeOfTermsTime of the removal.
-	voter.kill(never)
-	s.isolateOwner()()
+	return s.nodesByName["d-voter"]
 }
 
 // drainRegion returns once the terms of the owner's any-peer lease omit region, as the command does.

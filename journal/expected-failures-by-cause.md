@@ -1,0 +1,34 @@
+# Expected failures that match their cause
+
+**Problem.** `ExpectFailure` took one boolean, so any failure passed as the known issue. When the default recovery changed, the test of a reboot with one replica down kept
+"failing as expected", although the group now waited where it had discarded its locks.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| A control run without the trigger in every test | Doubles the time, and on processes adds an assertion on time that a busy machine can fail. Kept where it is deterministic |
+| The warnings of `status` as the cause | The simulator builds a report only while every role is reachable |
+| **An error that describes what was observed, and a pattern** | Chosen. A simulated failure lists the recoveries, unregistered histories, stalled members and changing terms of that instant, and the servers' warnings |
+
+A pattern is only as exact as the description. Those of the two tests of overload on processes, and of the returning region, name the symptom, because nothing observable separates their causes.
+
+## Reports that got no page
+
+These verdicts come from reading.
+
+| Report | Why |
+|---|---|
+| A JVM `Error` in a call that changes state ends all grants of that client | The state may be incomplete, so ending the grants with notice is the safe answer |
+| A panic, a kill or a blocked pipe loses queued log records | No promise covers the log, and writing it synchronously hung the replicas. The audit log is synced |
+| An identity with rights can pin 1 MiB of input for each connection | `max_connections` bounds it, and a shared budget let stalled frames end others' locks |
+| A node of 0.5.0 that was never reached directly is not rejected | No upgrade from that release is supported |
+| `node replace` cannot finish through only the old node's endpoints | It ends with an error that says to repeat it with other endpoints |
+| A client that falls back from its agent under another identity loses its locks | No identity may renew another's session |
+| A `Cancel` that names no lock of its acquisition ends nothing | It may follow a rejected reuse of the ID, while the first grant is in use |
+| A flood at the UDP port costs other clients 100 ms | They then use TCP, and no request fails. The kernel drops the datagrams before their senders are known |
+
+## Open, without a test
+
+Goodput falls to between 52 and 67% in overload, a neighbor's p99 rises from 4 to 50 ms, ten times the peak has more rejections than in 0.5.0, and a killed gateway causes about three connections for each of its clients.
+Each needs a load that CI cannot generate steadily, and the simulator does not model those costs.
