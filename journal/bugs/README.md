@@ -231,6 +231,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A recovery never ended with only a group's replacements](recovery-with-only-replacements.md)
 - [A recreated namespace reported the crashed set of the deleted one](recreated-namespace-inherits-crashed-set.md)
 - [The Redis fence accepted a stale holder after a crash](redis-fence-lost-marks.md)
+- [The Redis fence trusted an empty server, and its advice emptied one](redis-fence-trusted-an-empty-server.md)
 - [`certs --reissue` replaced a certificate that it could not revoke](reissue-without-revocation.md)
 - [A renewal that dropped host names](reissued-host-names.md)
 - [Rejected, canceled and failed calls acted later](rejected-calls-act-later.md)
@@ -280,6 +281,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [After a rollback, the rollout never replaced two pods that could not start](rollout-kept-broken-pods.md)
 - [A pod that stayed in Terminating blocked the rollout without an error](rollout-waited-for-a-terminating-pod.md)
 - [Two procedures of the runbook could not be completed](runbook-rebuild-and-region-removal.md)
+- [An old request for priority delayed every new holder of an S3 manifest](s3-fence-repeated-an-old-pause.md)
 - [The S3 fence applied an update twice, trusted a replaced manifest, and starved a distant holder](s3-fence-repeated-and-starved-writes.md)
 - [Two consecutive moves during an upgrade gave two holders](second-move-during-an-upgrade.md)
 - [Four faults of the secondary under load or a stall](secondary-under-load.md)
@@ -309,6 +311,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A move after a clock setback gets a small token range](small-range-after-a-clock-setback.md)
 - [A snapshot was saved while the log was being read](snapshot-saved-during-a-log-read.md)
 - [A voter that led a log of its own took the cluster's groups](sole-voter-returns-after-a-restore.md)
+- [The SQL fences trusted restored and promoted tables](sql-fences-trusted-restored-and-promoted-tables.md)
 - [Overlapping stale readers starved a writer in PostgreSQL](stale-readers-starved-a-postgres-writer.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
 - [A watch named a former holder while its group's disks stalled](stall-hides-release-from-watch.md)
