@@ -21,7 +21,6 @@ These verdicts come from reading.
 |---|---|
 | A JVM `Error` in a call that changes state ends all grants of that client | The state may be incomplete, so ending the grants with notice is the safe answer |
 | A panic, a kill or a blocked pipe loses queued log records | No promise covers the log, and writing it synchronously hung the replicas. The audit log is synced |
-| An identity with rights can pin 1 MiB of input for each connection | `max_connections` bounds it, and a shared budget let stalled frames end others' locks |
 | A node of 0.5.0 that was never reached directly is not rejected | No upgrade from that release is supported |
 | `node replace` cannot finish through only the old node's endpoints | It ends with an error that says to repeat it with other endpoints |
 | A client that falls back from its agent under another identity loses its locks | No identity may renew another's session |
@@ -30,5 +29,5 @@ These verdicts come from reading.
 
 ## Open, without a test
 
-Goodput falls to between 52 and 67% in overload, a neighbor's p99 rises from 4 to 50 ms, ten times the peak has more rejections than in 0.5.0, and a killed gateway causes about three connections for each of its clients.
+The test of overload covers a neighbor's latency, but not the goodput of 52 to 67%. Ten times the peak has more rejections than in 0.5.0, and a killed gateway causes about three connections for each of its clients.
 Each needs a load that CI cannot generate steadily, and the simulator does not model those costs.

@@ -65,3 +65,7 @@ func TestGlobalRecoveryEndsWithWrongWallClocks(t *testing.T) {
 func TestOwnerServesItsOwnClientsWhenARegionReturns(t *testing.T) {
 	expectSimulatedFailure(t, simulation.BusyOwnerInRemoteOverload, "local requests were rejected; logged")
 }
+
+func TestOverloadDelaysNoOtherIdentity(t *testing.T) {
+	expectSimulatedFailure(t, simulation.NeighborInOrdinaryOverload, "the slowest cycle rises .* with 0 elections; logged: $")
+}

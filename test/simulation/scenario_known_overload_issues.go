@@ -59,3 +59,39 @@ func runBusyOwnerInRemoteOverload(s *simulation) {
 	isStopped = true
 	s.finishKnownIssue(rejectedCount == 0, "%d local requests were rejected", rejectedCount)
 }
+
+// NeighborInOrdinaryOverload is one of KnownIssues.
+var NeighborInOrdinaryOverload = Scenario{"neighbor-in-ordinary-overload", runNeighborInOrdinaryOverload}
+
+func init() { KnownIssues = append(KnownIssues, NeighborInOrdinaryOverload) }
+
+// runNeighborInOrdinaryOverload lets one identity offer twice the owner's capacity, on many connections that each send little.
+//
+// Expected: the slowest cycle of another identity's client takes at most twice as long as before.
+func runNeighborInOrdinaryOverload(s *simulation) {
+	const connectionsPerGateway, frameLength, phaseDuration = 200, 8, 2 * time.Second
+	s.startFloodScript(3)
+	s.capacity = slowOwnerCapacity
+	f, neighbor := s.newFlooder(slices.Repeat(s.listGateways("a"), connectionsPerGateway)), s.startNeighbor("a")
+	measureSlowestCycle := func() time.Duration {
+		s.runFor(phaseDuration)
+		neighbor.slowestCycleTime = 0
+		s.runFor(phaseDuration)
+		return neighbor.slowestCycleTime
+	}
+	normalTime, electionCount, isStopped := measureSlowestCycle(), s.result.Counters["elections"], false
+	s.pollUntil(s.capacity.costPerRequest*frameLength/2, func() bool {
+		var frame []byte
+		for range frameLength {
+			frame = f.appendRequest(frame, &meridianv1.Request{
+				Operation: meridianv1.Operation_OPERATION_ACQUIRE, Namespace: scriptNamespace, Name: "a-lock-of-an-expired-session", SessionId: 2, Incarnation: 1, AcquireId: 1,
+			})
+		}
+		drawItem(s.random, f.connections...).sendFrame(frame)
+		return isStopped
+	})
+	overloadTime := measureSlowestCycle()
+	isStopped = true
+	s.finishKnownIssue(overloadTime <= 2*normalTime, "the slowest cycle rises from %s to %s, with %d elections",
+		normalTime, overloadTime, s.result.Counters["elections"]-electionCount)
+}
