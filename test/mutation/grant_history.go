@@ -23,6 +23,7 @@ func init() {
 		{"HISTORY_PAGE_CHECKSUMS", "regional/grantarchive/store.go", `s.queryNumber("PRAGMA checksum_verification") != 1 || `, ""},
 		{"LEGACY_PAGE_CHECKS", "regional/grantarchive/bolt_reader.go", " || depth > maxBoltDepth", ""},
 		{"LEGACY_WHOLE_SEGMENTS", "regional/grantarchive/legacy_import.go", "; partCount != segment.PartCount {", "; false {"},
+		{"LEGACY_OUTLASTS_LOW_DISK", "regional/grantarchive/legacy_import.go", "if m.isDiskLow || ", "if true || "},
 		{"OFFER_NEEDS_MAJORITY", "regional/grant_offers.go", "2*len(awaited) < memberCount", "len(awaited) < memberCount"},
 		{"REMOVAL_AWAITS_HISTORY", "removalgate/gate.go", `replica.obstacle != "" && `, "false && "},
 		{"group-removal-awaits-history", "global/admin.go", ", l.checkHistoriesCopied(call.Request.GetRemoveGroup().Name)", ""},

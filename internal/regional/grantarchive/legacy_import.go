@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
@@ -41,37 +42,43 @@ type legacyImporter struct {
 	boltReader
 	builder       *segmentBuilder
 	cost, maxCost uint64
+	isDiskLow     bool
+	// incomplete has the histories whose deletions undoTrim has turned into missing ranges.
+	incomplete []grantlog.TrimmedHistory
 }
 
 // continueImport copies the next part of the file of format 1. It pauses on a disk that is almost full.
-func (a *Archive) continueImport() (hasMore bool, err error) {
+func (a *Archive) continueImport() (result grantlog.Maintenance, err error) {
 	if a.legacy.isFinished {
-		return false, nil
+		return result, nil
 	}
 	file, err := os.Open(a.legacy.path)
 	if a.legacy.isFinished = errors.Is(err, fs.ErrNotExist); a.legacy.isFinished {
-		return false, nil
+		return result, nil
 	} else if err != nil {
-		return false, err
+		return result, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return false, err
+		return result, err
 	}
-	if info.Size() > minGrownSize && a.isDiskLow(a.path) {
-		return false, fmt.Errorf("the disk has less than 2 GiB free, so the conversion of %s is paused", a.legacy.path)
+	isDiskLow := a.isDiskLow(a.path)
+	if info.Size() > minGrownSize && isDiskLow {
+		return result, fmt.Errorf("the disk has less than 2 GiB free, so the conversion of %s is paused", a.legacy.path)
 	}
-	importer := &legacyImporter{legacyImport: a.legacy, boltReader: boltReader{file: file, fileSize: uint64(info.Size())}, builder: &a.builder, maxCost: a.maxImportCost}
+	importer := &legacyImporter{
+		legacyImport: a.legacy, boltReader: boltReader{file: file, fileSize: uint64(info.Size())}, builder: &a.builder, maxCost: a.maxImportCost, isDiskLow: isDiskLow,
+	}
 	if err := a.runTransaction(importer.importBuckets); err != nil {
-		return false, err
+		return result, err
 	}
 	importer.hasReadFailed = importer.hasReadFailed || importer.ioErr != nil
 	importer.isRemovable = importer.isFinished && !importer.hasReadFailed
 	if a.legacy = importer.legacyImport; importer.isDamaged || importer.ioErr != nil {
 		err = errors.Join(fmt.Errorf("skipped the damaged parts of %s", a.legacy.path), importer.ioErr)
 	}
-	return !a.legacy.isFinished, err
+	return grantlog.Maintenance{HasMoreWork: !a.legacy.isFinished, Incomplete: importer.incomplete}, err
 }
 
 func (l *legacyImport) removeFile() error {
@@ -94,6 +101,7 @@ func (m *legacyImporter) importBuckets(s *store) {
 		}
 		h := createHistory(s, id, header.Settings)
 		defer h.putHeader()
+		m.undoTrim(h, id, header)
 		if first := h.findNextSegment(0); h.TrimmedRevision == 0 && (first == nil || first.Block.After >= header.TrimmedRevision) {
 			h.TrimmedRevision, h.TrimmedAtUs, h.TrimCause = header.TrimmedRevision, header.TrimmedAtUs, header.TrimCause
 		}
@@ -106,6 +114,16 @@ func (m *legacyImporter) importBuckets(s *store) {
 		}
 		return m.visitValues(bucket.value, func(value []byte) { m.importSegment(h, bucket.value, value) }) && h.err == nil
 	})
+}
+
+// undoTrim restarts the copy of h after a deletion that its size limit does not require, as on a low disk.
+// The copy would otherwise skip every earlier record, and the file with them would be deleted. Guard LEGACY_OUTLASTS_LOW_DISK.
+func (m *legacyImporter) undoTrim(h *history, id grantlog.HistoryID, header *peerpb.StoredHistory) {
+	if m.isDiskLow || h.TrimMaxSize == 0 || h.TrimMaxSize >= protocol.GetHistorySize(h.Settings) || h.TrimmedRevision <= header.TrimmedRevision {
+		return
+	}
+	m.incomplete, m.nextKey = append(m.incomplete, grantlog.TrimmedHistory{History: id, TrimmedRevision: h.TrimmedRevision}), []byte{spanKind}
+	h.TrimmedRevision, h.TrimmedAtUs, h.TrimCause, h.TrimMaxSize = header.TrimmedRevision, header.TrimmedAtUs, header.TrimCause, 0
 }
 
 // readHeader returns nil if the header is damaged, or does not belong to the name of bucket.

@@ -28,7 +28,7 @@ func isDiskLow(path string) bool {
 
 // Maintain implements grantlog.Archive.
 func (a *Archive) Maintain(limits *grantlog.Limits) (result grantlog.Maintenance, err error) {
-	result.HasMoreWork, err = a.continueImport()
+	result, err = a.continueImport()
 	if result.HasHistories = a.hasFile(); limits == nil || !result.HasHistories {
 		return result, err
 	}

@@ -1,0 +1,51 @@
+package grantarchive
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/regional/grantlog"
+)
+
+// trimHistory deletes as a write on a low disk does, with a smaller maxSize than minGrownSize.
+func trimHistory(t *testing.T, archive *Archive, maxSize uint64) (trimmedRevision int64) {
+	require.NoError(t, archive.runTransaction(func(s *store) {
+		h := createHistory(s, testHistory, nil)
+		require.NotZero(t, h.trimSegments(0, maxSize))
+		h.putHeader()
+		trimmedRevision = h.TrimmedRevision
+	}))
+	return trimmedRevision
+}
+
+func TestLowDiskDeletesNothingOfAnUnconvertedFile(t *testing.T) {
+	m := newLegacyModel()
+	for _, transactionCount := range []int{0, 1, 3} {
+		archive := newLegacyArchive(t, readLegacyFixture(t, "whole"))
+		archive.maxImportCost = 20 * importedKeyCost
+		for range transactionCount {
+			result, err := archive.Maintain(nil)
+			require.NoError(t, err)
+			require.True(t, result.HasMoreWork)
+		}
+		require.NoError(t, archive.Write([]grantlog.Write{m.buildWrite(3000, 3500), m.buildWrite(3500, m.revision)}, getTime(0)))
+		trimmedRevision := trimHistory(t, archive, 1)
+
+		result, err := archive.Maintain(nil)
+		require.NoError(t, err)
+		require.NoError(t, finishImport(archive))
+		m.requireComplete(t, rand.New(rand.NewPCG(1, 1)), archive)
+		require.Equal(t, []grantlog.TrimmedHistory{{History: testHistory, TrimmedRevision: trimmedRevision}}, result.Incomplete)
+	}
+}
+
+func TestImportKeepsADeletionByTheSizeLimit(t *testing.T) {
+	m, archive := newLegacyModel(), newLegacyArchive(t, readLegacyFixture(t, "whole"))
+	require.NoError(t, finishImport(archive))
+	enforceLimits(t, archive, listLowLimits(m)["size"], getTime(0))
+	archive.legacy = legacyImport{path: archive.legacy.path}
+	require.NoError(t, finishImport(archive))
+	require.Len(t, m.requireSound(t, archive), 1)
+}
