@@ -56,6 +56,7 @@ func init() {
 		{"rollback-may-replace-cluster", "global/delegation/recovery.go", "MayReplaceCluster = true", "MayReplaceCluster = false"},
 		// Delayed and repeated commands.
 		{"FORCED_RELEASE_ONCE", "regional/lockstate/forced_release.go", "if t.answerRepeatedRelease(c) {", "if false {"},
+		{"FORCED_RELEASE_BY_CONNECTION", "regional/lockstate/forced_release.go", "uint64(c.route.Connection)", "0"},
 		{"DELAY_RENEWAL_END", "regional/lockstate/renewals.go", "mayBeUncopied := request.SingleUse", "mayBeUncopied := false"},
 		{"WRITE_OUTLASTS_CANCELLATION", "gateway/rpcadapter/retry.go", "protocol.IsLogged(request.Operation)", "false"},
 		{"SUCCESSOR_OF_RETAINED", "regional/electionset/move.go", "!lock.IsRetained ||", "true ||"},

@@ -63,3 +63,16 @@ func TestRevokedGrantOutsideTheIndexOutlastsItsValidity(t *testing.T) {
 	f.runFor(testTTL / 2)
 	require.Equal(t, statusLocked, f.write(buildAcquire(3, false, "set/a")).Status)
 }
+
+// A client of release 0.7.0 sends no acquire_id, and each process uses the same request IDs.
+func TestForcedReleaseOfAnotherConnectionIsNoRepetition(t *testing.T) {
+	f := newFixture(t)
+	token := f.write(buildAcquireWithHold(1)).Token
+	request := buildForcedRelease(0, token)
+	require.True(t, f.write(request).State.Held)
+	f.apply(f.advanceClock(2 * testTTL)...)
+	require.Equal(t, token, f.write(request).State.Token, "a retransmission")
+	f.connection++
+	require.Equal(t, token, f.write(request).State.RetainedToken)
+	require.Zero(t, f.getLock("job").RetainedToken)
+}

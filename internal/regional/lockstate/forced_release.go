@@ -4,6 +4,8 @@ package lockstate
 // tombstone, which travels with the table, and by which a repetition gets the same outcome.
 
 import (
+	"cmp"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
@@ -14,7 +16,9 @@ const forcedReleaseTombstoneVersion = 7
 // getForcedReleaseKey identifies the call of c, and whether it has revoked a holder or ended a minimum hold.
 func getForcedReleaseKey(c *call, hadHolder bool) uint64 {
 	const multiplier = 0x9e3779b97f4a7c15 // Close tokens and close request IDs must not cancel out.
-	key := lockstore.GetTombstoneKey(uint64(c.request.Token)*multiplier^c.getAcquireID(), uint64(lockstore.ChecksumName(c.request.Name)))
+	// Every client process may use the same request IDs. Guard FORCED_RELEASE_BY_CONNECTION.
+	callID := cmp.Or(c.request.AcquireId, lockstore.GetTombstoneKey(uint64(c.route.Connection), c.request.Id))
+	key := lockstore.GetTombstoneKey(uint64(c.request.Token)*multiplier^callID, uint64(lockstore.ChecksumName(c.request.Name)))
 	if hadHolder {
 		return ^key
 	}
