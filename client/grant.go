@@ -28,6 +28,15 @@ func (g *Grant) Token() int64 { return g.acquisition.Token() }
 // Valid reads the clock and reports whether the lock is still held.
 func (g *Grant) Valid() bool { return g.Remaining() > 0 }
 
+// markDelivered reports whether the grant was valid when a close began to count it as the application's.
+func (g *Grant) markDelivered() bool {
+	g.client.mutex.Lock()
+	deadline := g.acquisition.Deadline()
+	g.acquisition.IsUndelivered = false
+	g.client.mutex.Unlock()
+	return clock.Now() < deadline || g.Valid()
+}
+
 // Remaining returns how long no conflicting grant can start even if no
 // further renewal succeeds, or 0 if the grant has ended.
 func (g *Grant) Remaining() time.Duration {

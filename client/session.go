@@ -81,12 +81,13 @@ func (s *Session) acquireLocks(ctx context.Context, paths []string, wait bool, o
 		if err != nil {
 			return nil, err
 		}
+		grant.acquisition.IsUndelivered = true
 		start := func(done clientcore.Handler) { s.state.Acquire(&grant.acquisition, done) }
 		if err := s.client.awaitCall(ctx, start, grant.acquisition.Cancel); err != nil {
 			return nil, err
 		}
 		// The grant may have ended before this goroutine was scheduled.
-		if grant.Valid() {
+		if grant.markDelivered() {
 			return grant, nil
 		}
 	}

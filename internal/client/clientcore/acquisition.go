@@ -35,6 +35,8 @@ type Acquisition struct {
 	// WaitForAvailability retries instead of reporting ErrUnavailable or
 	// ErrResourceExhausted. It also applies to the grant's commands.
 	WaitForAvailability bool
+	// IsUndelivered is for a caller that discards a grant which has ended. It clears the field as it passes the grant to the application.
+	IsUndelivered bool
 	// Observer may be nil.
 	Observer Observer
 

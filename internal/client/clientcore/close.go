@@ -82,9 +82,16 @@ func (c *Core) closeNamespaceSessions(namespaceSessions []*namespaceSession, gro
 }
 
 func (c *Core) startClosure(a *namespaceSession) {
-	unreleasedCount := a.grants.length
+	unreleasedCount := 0
 	for a.grants.head != nil {
 		grant := a.grants.head.operation.(*Acquisition)
+		if grant.IsUndelivered { // No work runs under it, so it ends like an unfinished acquisition. Guard CLOSE_CANCELS_UNDELIVERED.
+			grant.endGrant(ErrClosed)
+			grant.setPhase(phaseCanceling)
+			a.commands.moveToBack(&grant.call)
+			continue
+		}
+		unreleasedCount++
 		grant.delaysClose = true
 		grant.loseGrant(ErrClosed)
 	}
