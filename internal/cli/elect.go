@@ -37,6 +37,9 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 			if holder.stopTimeout < 0 {
 				return fmt.Errorf("--stop-timeout (%s) must not be negative", holder.stopTimeout)
 			}
+			if command.Flags().Changed("stop-timeout") && holder.stopTimeout > max(holder.ttl/2, 0) {
+				return fmt.Errorf("--stop-timeout (%s) must be at most half of --ttl (%s)", holder.stopTimeout, holder.ttl)
+			}
 			if len(holder.commandLine) > 0 && command.Flags().Changed("stop-timeout") {
 				return errors.New("--stop-timeout has no effect with a COMMAND, whose end is awaited")
 			}
@@ -61,22 +64,53 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 }
 
 func leadElection(call *invocation, holder *lockHolder, grant *client.Grant) error {
+	// The next term follows a deadline by over a fifth of the validity. That covers up to the default stop timeout.
+	reserve := holder.stopTimeout - min(holder.ttl/5, client.DefaultStopTimeout)
+	errReserve := fmt.Errorf("%s: %w: the grant has too little time left for --stop-timeout (%s)", holder.formatPaths(), client.ErrLockLost, holder.stopTimeout)
+	hasReserve := len(holder.commandLine) == 0 && reserve > 0
+	if hasReserve && grant.Remaining() <= reserve {
+		return errReserve
+	}
 	if _, err := fmt.Fprintln(timeoutWriter{os.Stdout}, grant.Token()); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		return err
 	}
 	if len(holder.commandLine) > 0 {
 		return holder.runCommand(call, grant)
 	}
-	select {
-	case <-holder.signals:
-		_ = os.Stdout.Close() // If that fails, the exit closes it.
-		select {
-		case <-time.After(holder.stopTimeout):
-		case <-grant.Context().Done():
+	for {
+		var reserveReached <-chan time.Time
+		if hasReserve {
+			reserveReached = time.After(grant.Remaining() - reserve)
 		}
-		return nil
+		select {
+		case <-holder.signals:
+			if holder.stopTimeout > 0 {
+				stopReader(grant, holder.stopTimeout)
+			}
+			return nil
+		case <-grant.Context().Done():
+			return fmt.Errorf("%s: %w", holder.formatPaths(), context.Cause(grant.Context()))
+		case <-reserveReached:
+			if remaining := grant.Remaining(); remaining > 0 && remaining <= reserve {
+				stopReader(grant, holder.stopTimeout)
+				return errReserve
+			}
+		}
+	}
+}
+
+// stopReader ends the input of stdout's reader, and waits for stopTimeout or the end of grant.
+func stopReader(grant *client.Grant, stopTimeout time.Duration) {
+	// After 2>&1, stderr would keep the pipe open. If a close fails, the exit closes the file.
+	if stdout, err := os.Stdout.Stat(); err == nil && stdout.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
+		if stderr, err := os.Stderr.Stat(); err == nil && os.SameFile(stdout, stderr) {
+			_ = os.Stderr.Close()
+		}
+	}
+	_ = os.Stdout.Close()
+	select {
+	case <-time.After(stopTimeout):
 	case <-grant.Context().Done():
-		return fmt.Errorf("%s: %w", holder.formatPaths(), context.Cause(grant.Context()))
 	}
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"io"
 	"syscall"
 	"testing"
@@ -13,15 +14,51 @@ import (
 
 func TestElectEndsItsOutputOneStopTimeoutBeforeItResigns(t *testing.T) {
 	t.Parallel()
-	record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
-	process := startCommand(t, record, "elect", "--stop-timeout", "1h", "ns/a", "value")
-	process.readLine()
-	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
-	_, err := io.ReadAll(process.stdout)
-	require.NoError(t, err)
-	require.Empty(t, releases)
-	require.NoError(t, process.Process.Kill())
-	process.requireExit(-1)
+	for name, test := range map[string]struct {
+		sharesStderr, isSignaled bool
+		validityMs               uint32
+	}{
+		"signal":                    {isSignaled: true, validityMs: 300_000},
+		"signal with shared stderr": {isSignaled: true, sharesStderr: true, validityMs: 300_000},
+		"approaching deadline":      {validityMs: 125_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			startedAt := time.Now()
+			record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
+			process := newCommandProcess(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+				record(request, response)
+				response.ValidityMs = test.validityMs
+				if request.Operation == meridianv1.Operation_OPERATION_RENEW && !test.isSignaled {
+					response.ValidityMs = 1000
+				}
+			}, "elect", "--ttl", "5m", "--stop-timeout", "2m", "ns/a", "value")
+			stdout, err := process.StdoutPipe()
+			require.NoError(t, err)
+			if process.stdout = bufio.NewReader(stdout); test.sharesStderr {
+				process.Stderr = process.Stdout
+			}
+			require.NoError(t, process.Start())
+			if test.isSignaled {
+				process.readLine()
+				require.NoError(t, process.Process.Signal(syscall.SIGTERM))
+			}
+			_, err = io.ReadAll(process.stdout)
+			require.NoError(t, err)
+			require.Empty(t, releases)
+			require.Less(t, time.Since(startedAt), time.Minute, "only the test's timeout has ended the output")
+			require.NoError(t, process.Process.Kill())
+			process.requireExit(-1)
+		})
+	}
+}
+
+func TestElectRejectsAStopTimeoutThatDoesNotFit(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, runCommandLine(t, nil, "elect --stop-timeout 6s ns/a value", exitUsage), "half of --ttl (10s)")
+	output := runCommandLine(t, nil, "elect --ttl 1m --stop-timeout 20s ns/a value", exitLockLost)
+	require.Contains(t, output, "--stop-timeout (20s)")
+	require.NotContains(t, output, mockTokenText)
 }
 
 func TestElectWaitsBeforeItResignsByDefault(t *testing.T) {
