@@ -28,6 +28,25 @@ def test_close_keeps_an_unreleased_lock_for_the_stop_timeout(server, client, pat
         closure.result()
 
 
+@pytest.mark.parametrize("closed", ["client", "session"])
+def test_close_inside_the_block_of_a_grant_leaves_its_lock_to_expire(server, client, path, closed):
+    """A signal handler's close suspends that block, which resumes afterwards."""
+    with meridian.Client.connect(server.config) as holder:
+        session = holder.create_session()
+        with pytest.raises(meridian.ClosedError), session.acquire(path):
+            (holder if closed == "client" else session).close()
+    assert client.get(path).held
+
+
+def test_close_inside_the_block_of_a_released_or_unrelated_grant_frees_its_locks(client, path):
+    session = client.create_session()
+    with client.create_session().acquire(path + "/unrelated"), session.acquire(path + "/released") as released:
+        session.acquire(path)
+        released.release()
+        session.close()
+    assert not client.get(path).held
+
+
 def test_release_ends_the_wait_of_a_close(client, path, monkeypatch):
     monkeypatch.setattr("meridian._core.session.STOP_TIMEOUT", 3600)
     session = client.create_session(ttl=15)
@@ -86,6 +105,13 @@ async def lead_with_a_shielded_task(leadership, work):
 
     leadership.create_task(run_shielded())
     await asyncio.sleep(0.05)
+
+
+async def lead_with_an_escaped_cancellation(_, work):
+    worker = asyncio.create_task(work())
+    await asyncio.sleep(0)
+    worker.cancel()
+    await worker
 
 
 @pytest.mark.parametrize("lead_term", [value for name, value in list(globals().items()) if name.startswith("lead_")])

@@ -78,8 +78,17 @@ def test_stop_leaves_the_lock_of_a_running_thread_to_expire(coordinator, client)
     assert not lock.release()
 
 
-def test_stop_frees_a_lock_of_its_own_thread(coordinator, client):
+def test_stop_leaves_a_lock_of_its_own_thread_to_expire(coordinator, client):
+    """After a signal handler's stop, that thread resumes its work."""
     lock = coordinator.get_lock(b"own-thread")
     assert lock.acquire()
+    coordinator.stop()
+    assert client.get(lock.path).held
+
+
+def test_stop_frees_the_lock_of_an_ended_thread(coordinator, client):
+    lock = coordinator.get_lock(b"ended-thread")
+    with ThreadPoolExecutor(1) as executor:
+        assert executor.submit(lock.acquire).result()
     coordinator.stop()
     assert not client.get(lock.path).held

@@ -115,7 +115,7 @@ class MeridianDriver(coordination.CoordinationDriver):
             client, session, self._client, self._session = self._client, self._session, None, None
             # The close frees every lock, and a holder works for stop_timeout after its last check.
             self._grant_removed.wait_for(lambda: not self._held_grants, self.stop_timeout)
-            holders = set(self._held_grants.values()) - {threading.current_thread()}
+            holders = list(self._held_grants.values())  # Even the current thread, which a signal may have interrupted.
             self._held_grants.clear()
         self.readers.clear()
         if session is not None and any(holder.is_alive() for holder in holders):

@@ -11,7 +11,7 @@ from meridian import aio
 from meridian._blocking.elector import THREAD_STARTS_PER_ITERATION, Campaign, Elector, run_on_thread
 from meridian._blocking.listener import ElectionListener, run_with_listener
 from meridian._blocking.loop_thread import LoopThread
-from meridian._blocking.session import Session
+from meridian._blocking.session import Session, abandon_interrupted_grants
 from meridian._clock import read_clock
 from meridian._core.contention import ContentionReport, measure_contention
 from meridian._core.history import HistoryFollower, HistoryRecord, HistoryUpdate, create_history_listing
@@ -257,6 +257,7 @@ class Client:
         """Closes every session and elector, and then the connection, within 2 s. After an error, locks may expire."""
         try:
             with contextlib.suppress(ClosedError):
+                abandon_interrupted_grants(self._thread)
                 self._thread.run_coroutine(self._client.close)
         finally:
             self._thread.stop()

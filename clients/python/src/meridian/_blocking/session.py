@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import threading
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Self
@@ -11,6 +12,9 @@ from meridian._blocking.latch import Latch
 from meridian._blocking.loop_thread import LoopThread
 from meridian.errors import ClosedError, MeridianError
 
+_entered_grants: dict["Grant", int] = {}
+"""The grants whose with blocks are running, and the IDs of their threads."""
+
 
 class Grant:
     """A held lock, several that were acquired together, or a won election. Once it ends it is never valid again.
@@ -18,7 +22,7 @@ class Grant:
     As a context manager it is released on exit, which raises LockLostError if it was lost inside the block.
     """
 
-    def __init__(self, thread: LoopThread, grant: aio.Grant) -> None:
+    def __init__(self, thread: LoopThread, session: aio.Session, grant: aio.Grant) -> None:
         self.token = grant.token
         """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
         self.shared = grant.shared
@@ -27,7 +31,7 @@ class Grant:
         """The lock's number of permits, or 0 if the grant is no permit."""
         self.slot = grant.slot
         """A permit's slot, from 0, which no other valid grant of the lock has. Otherwise 0."""
-        self._thread, self._grant = thread, grant
+        self._thread, self._session, self._grant = thread, session, grant
         self._ended = Latch()
         self._is_awaited = False
         grant.add_end_callback(self._handle_end)
@@ -43,9 +47,11 @@ class Grant:
         return self._grant.path
 
     def __enter__(self) -> Self:
+        _entered_grants[self] = threading.get_ident()
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        _entered_grants.pop(self, None)
         with contextlib.suppress(ClosedError) if error_type else contextlib.nullcontext():
             self._thread.run_coroutine(lambda: self._grant.__aexit__(error_type))
 
@@ -101,6 +107,17 @@ class Grant:
         the call raises FailedPreconditionError. After UnavailableError, the release continues in the background.
         """
         self._thread.run_coroutine(lambda: self._grant.release(successor=successor))
+
+
+def abandon_interrupted_grants(thread: LoopThread, session: aio.Session | None = None) -> None:
+    """Leaves to expire each session of a client, or only session, that has a grant whose block contains this call.
+
+    That block, which a signal handler may have interrupted, cannot use the stop timeout, and resumes after the close.
+    """
+    for grant, thread_id in _entered_grants.copy().items():
+        is_closing = grant._thread is thread and session in (None, grant._session)
+        if is_closing and thread_id == threading.get_ident() and grant.is_valid():
+            thread.run_function(grant._session.abandon_grants)
 
 
 class Session:
@@ -170,9 +187,10 @@ class Session:
     def close(self) -> None:
         """Ends the session's grants and acquisitions with ClosedError.
 
-        It frees their locks once they are released, or after 0.5 s.
+        It frees their locks once they are released, or after 0.5 s. Inside the block of a grant, it lets them expire.
         """
         with contextlib.suppress(ClosedError):
+            abandon_interrupted_grants(self._thread, self._session)
             self._thread.run_coroutine(self._session.close)
 
     def _abandon_grants(self) -> None:
@@ -184,6 +202,6 @@ class Session:
     ) -> Grant:
         async def acquire_and_wrap() -> tuple[aio.Grant, Grant]:
             grant = await acquire(timeout=timeout, wait_for_availability=wait_for_availability)
-            return grant, Grant(self._thread, grant)
+            return grant, Grant(self._thread, self._session, grant)
 
         return self._thread.run_coroutine(acquire_and_wrap, discard=lambda grants: grants[0]._withdraw())[1]

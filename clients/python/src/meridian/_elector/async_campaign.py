@@ -58,12 +58,13 @@ class Leadership(Term):
         self._stop_requested.set()
 
     async def _run_term(self, lead: Coroutine[Any, Any, object]) -> None:
+        task = self.create_task(lead, name=f"meridian-lead-{self.election}")
         try:
-            await asyncio.wait([self.create_task(lead, name=f"meridian-lead-{self.election}")])
+            await asyncio.wait([task])
         finally:
             self._scope.cancel()
             await self._scope.wait_for_tasks()
-            self._state.was_interrupted = self._scope.has_canceled_task
+            self._state.was_interrupted = self._scope.has_canceled_task or task.cancelled()
         if self._errors:
             raise self._errors[0]
 
