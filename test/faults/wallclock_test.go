@@ -23,7 +23,8 @@ var safetyCode = []string{
 }
 
 // permittedUses removes the inputs that set no deadline: the phase of renewals and token ranges, to
-// which the simulator gives wall clocks that jump, and the timestamps of grants and takeovers, which are only displayed.
+// which the simulator gives wall clocks that jump, the timestamps of grants and takeovers, which are only displayed,
+// and the dispatch of a probe for the history's retention.
 var permittedUses = strings.NewReplacer(
 	"func (c *Core) SetWallTime(wallTime time.Time)", "",
 	"\tWallTime() time.Time\n", "",
@@ -33,6 +34,7 @@ var permittedUses = strings.NewReplacer(
 	"entry.WallTimeUs, entry.UnleasedPolicies = context.Stamp.WallTime,", "",
 	"s.grants.wallTime = header.WallTimeUs\n", "",
 	"header.WallTimeUs = s.grants.wallTime\n", "",
+	"case *peerpb.Envelope_WallClockProbe:\n\t\tr.receiveWallClockProbe(envelope, body.WallClockProbe)", "default:",
 	"TimeSeconds: t.wallClock /", "",
 	"record.TimeSeconds = namespace.Group, t.wallClock/", "",
 )
@@ -42,6 +44,7 @@ var wallTimeUsers = []string{
 	"internal/client/clientcore/renewal.go",
 	"internal/global/leader.go", "internal/global/statemachine.go", "internal/global/status.go", "internal/global/token_wait.go", "internal/global/voter.go", "internal/global/wallclock.go",
 	"internal/global/delegation/recovery_wait.go", "internal/global/delegation/state.go", "internal/global/delegation/token_wait.go", "internal/global/delegation/tokens.go",
+	"internal/global/first_start.go", "internal/global/delegation/token_offset.go",
 	"internal/regional/grant_history.go", "internal/regional/grant_retention.go", "internal/regional/lockstate/grant_reads.go", "internal/regional/lockstate/grant_recorder.go",
 }
 

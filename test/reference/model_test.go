@@ -191,7 +191,7 @@ func (m *model) grantLocks(a *acquisition) {
 
 func (m *model) suspend(a *acquisition) {
 	a.isSuspended, a.isOffered, a.promotion = true, false, 0
-	m.notify(meridianv1.Event_EVENT_RESYNC, a, 0)
+	m.notify(meridianv1.Event_EVENT_RESYNC, a, a.id)
 }
 
 // settle applies the rules of the queue until none applies. claimant has sent the current ACQUIRE, or is nil.

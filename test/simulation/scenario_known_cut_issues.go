@@ -8,7 +8,7 @@ import (
 
 // These scenarios are elements of KnownIssues in which a cut coincides with another change.
 var (
-	AbandonmentInLeaderChange = Scenario{"abandonment-in-leader-change", runAbandonmentInLeaderChange}
+	AbandonmentInLeaderChange  = Scenario{"abandonment-in-leader-change", runAbandonmentInLeaderChange}
 	TakeoverDuringVoterRemoval = Scenario{"takeover-during-voter-removal", runTakeoverDuringVoterRemoval}
 )
 
