@@ -26,6 +26,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Ending a command before its lock's deadline](command-supervision.md)
 - [Shortening the commit cycle](commit-cycle.md)
 - [Finding the most contended lock](contended-locks.md)
+- [What the safety fixes cost on the main job](cost-of-the-safety-fixes.md)
 - [A request that only queues starts no log write](deferred-waiters.md)
 - [Delayed calls and floods](delayed-calls-and-floods.md)
 - [Checking the delegation rules](delegation-checks.md)

@@ -89,12 +89,14 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A flood of sessions displaced other identities' tombstones](floods-displaced-tombstones.md)
 - [Floods outside flow control ended other identities' locks](floods-outside-flow-control.md)
 - [A forced release denied its own effect](forced-release-denied-its-effect.md)
+- [A forced release was mistaken for a repetition](forced-release-mistaken-for-a-repetition.md)
 - [A forced release after a move reported "not held"](forced-release-reported-not-held.md)
 - [A history accepted the cursor of another](foreign-history-cursor.md)
 - [A recovery forgot an unlisted node](forgotten-unlisted-nodes.md)
 - [A takeover's gap started at the last grant](gap-started-at-the-last-grant.md)
 - [Gateways follow a replaced replica](gateways-follow-a-replaced-replica.md)
 - [A global recovery ignored the recorded machines](global-recovery-ignored-recorded-machines.md)
+- [A close kept the hold of a Go grant that was never returned](go-close-kept-an-undelivered-hold.md)
 - [A group that was added during a manual upgrade removed the way back](group-added-during-a-manual-upgrade.md)
 - [`group remove` dropped acceptors that a takeover still needed](group-removal-drops-acceptors.md)
 - [Process groups beyond the descriptor limit outlived their lock](groups-beyond-the-descriptor-limit.md)
@@ -194,6 +196,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A pager after `meridian lock` stops the job](pager-stops-the-lock-holder.md)
 - [A surviving leader delayed a recovery](partial-power-failure.md)
 - [A reload that was applied, but logged as ignored](partly-failed-reload.md)
+- [A paused conversion lost a history](paused-conversion-lost-a-history.md)
 - [A paused node still served requests](paused-nodes-served-requests.md)
 - [A group of release 0.6.0 resumed with an empty table, and a pinned source lost its holders](pinned-source-and-unupgraded-resumption.md)
 - [An HTTP/1.1 client that had exited kept its locks](pipelined-wait-after-exit.md)
@@ -357,3 +360,4 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [An upgrade from regional format 6 would have stopped the history](upgrade-from-format-6-dropped-observers.md)
 - [Callers that were adapted before the upgrade failed at gateways of 0.5.0](upgrade-steps-for-http-callers.md)
 - [Ordinary faults that need an attestation](waits-for-attestations.md)
+- [Work still ran when its lock passed on](work-outlasted-the-stop-timeout.md)
