@@ -36,7 +36,7 @@ var knownIssues = index{
 These are the open bugs, worst first. Each page gives the trigger, the effect, a workaround, and the tests that
 reproduce the bug as expected failures. The [guarantees](../guarantees.md) state the limits that no design removes.
 `,
-	severities: []string{"Wrong answer", "Lost data", "Security", "Crash or hang", "Outage or lost lock", "Other"},
+	severities: []string{"Two holders or a stale write", "Wrong answer", "Lost data", "Security", "Crash or hang", "Outage or lost lock", "Other"},
 }
 
 var indexes = []index{
