@@ -2,6 +2,7 @@ package grantarchive
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"testing"
 
@@ -47,6 +48,22 @@ func TestRollbackOfAnUpgradeKeepsItsHistory(t *testing.T) {
 	var failure error
 	if len(missing) > 0 {
 		failure = fmt.Errorf("a gap starts %d revisions before the upgrade", m.revision-missing[0].After)
+	}
+	knownissuetest.ExpectFailure(t, failure, "starts 0 revisions before")
+}
+
+func TestPausedConversionLeavesNoGapAfterOlderRecords(t *testing.T) {
+	archive, m := newLegacyArchive(t, readLegacyFixture(t, "whole")), newLegacyModel()
+	longer := newModel(rand.New(rand.NewPCG(1, 2)), 8000)
+	middle := (m.revision + longer.revision) / 2
+	require.NoError(t, archive.Write([]grantlog.Write{longer.buildWrite(m.revision, middle), longer.buildWrite(middle, longer.revision)}, getTime(0)))
+	require.Greater(t, trimHistory(t, archive, 1), m.revision)
+	require.NoError(t, finishImport(archive))
+	missing, err := archive.ListMissing(testHistory, longer.revision)
+	require.NoError(t, err)
+	var failure error
+	if len(missing) > 0 && missing[0].After > 0 {
+		failure = fmt.Errorf("a gap starts %d revisions before the upgrade, and the older records are kept", m.revision-missing[0].After)
 	}
 	knownissuetest.ExpectFailure(t, failure, "starts 0 revisions before")
 }
