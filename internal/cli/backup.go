@@ -2,12 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/client"
 	"github.com/cinderholt/meridian/internal/cli/backup"
 	"github.com/cinderholt/meridian/internal/client/adminpages"
+	"github.com/cinderholt/meridian/internal/directory"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -20,7 +23,10 @@ needs the read right on "*".`,
 		Args: cobra.ExactArgs(1),
 	}
 	return bindClient(command, requestTimeout, func(ctx context.Context, call *invocation) error {
-		response, err := adminpages.ReadDirectory(ctx, call.Client.Admin, &meridianv1.GetDirectory{Complete: true})
+		response, err := adminpages.ReadDirectory(ctx, call.Client.Admin, &meridianv1.GetDirectory{Complete: true, ReaderVersion: directory.LatestVersion})
+		if errors.Is(err, client.ErrInvalidArgument) { // A gateway of an earlier release rejects that field.
+			response, err = adminpages.ReadDirectory(ctx, call.Client.Admin, &meridianv1.GetDirectory{Complete: true})
+		}
 		if err != nil {
 			return err
 		}

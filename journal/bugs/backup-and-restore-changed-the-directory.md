@@ -10,4 +10,7 @@
 
 `group remove` still keeps a list that names a removed region. A rebuild removes a group and adds it again, and must not lose the setting. `status` reports the risk.
 
-**Cost.** A caller of `GetDirectory` with `complete` must page the namespaces.
+Format 6 then added the ID of a history, which the command line of 0.7.0 would have dropped in the same way. A restore would have discarded the records on surviving disks.
+So a caller now states its `reader_version`, and one without it is rejected once a history has an ID. That was found by reading, and is in the first test.
+
+**Cost.** A caller of `GetDirectory` with `complete` must set that field.

@@ -535,7 +535,10 @@ type GetDirectory struct {
 	Cached bool `protobuf:"varint,1,opt,name=cached,proto3" json:"cached,omitempty"`
 	// Reject an identity that lacks the read right on "*", instead of omitting
 	// the namespaces that it may not read.
-	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The highest Directory.version whose fields the caller keeps. With complete, the call fails if the caller would drop
+	// a setting. Without it, a caller counts as one of version 5 if it sets namespace_page, and otherwise of version 4.
+	ReaderVersion uint32 `protobuf:"varint,3,opt,name=reader_version,json=readerVersion,proto3" json:"reader_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +585,13 @@ func (x *GetDirectory) GetComplete() bool {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *GetDirectory) GetReaderVersion() uint32 {
+	if x != nil {
+		return x.ReaderVersion
+	}
+	return 0
 }
 
 type CreateNamespace struct {
@@ -2796,10 +2806,11 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\rNamespacePage\x12\x1d\n" +
 	"\n" +
 	"first_name\x18\x01 \x01(\tR\tfirstName\x12\x1b\n" +
-	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"B\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"i\n" +
 	"\fGetDirectory\x12\x16\n" +
 	"\x06cached\x18\x01 \x01(\bR\x06cached\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xd0\x02\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12%\n" +
+	"\x0ereader_version\x18\x03 \x01(\rR\rreaderVersion\"\xd0\x02\n" +
 	"\x0fCreateNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +

@@ -234,6 +234,7 @@ func (m *GetDirectory) CloneVT() *GetDirectory {
 	r := new(GetDirectory)
 	r.Cached = m.Cached
 	r.Complete = m.Complete
+	r.ReaderVersion = m.ReaderVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1484,6 +1485,9 @@ func (this *GetDirectory) EqualVT(that *GetDirectory) bool {
 		return false
 	}
 	if this.Complete != that.Complete {
+		return false
+	}
+	if this.ReaderVersion != that.ReaderVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3160,6 +3164,11 @@ func (m *GetDirectory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReaderVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReaderVersion))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Complete {
 		i--
@@ -5520,6 +5529,9 @@ func (m *GetDirectory) SizeVT() (n int) {
 	if m.Complete {
 		n += 2
 	}
+	if m.ReaderVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReaderVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7439,6 +7451,25 @@ func (m *GetDirectory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Complete = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderVersion", wireType)
+			}
+			m.ReaderVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReaderVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13684,6 +13715,25 @@ func (m *GetDirectory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Complete = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderVersion", wireType)
+			}
+			m.ReaderVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReaderVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

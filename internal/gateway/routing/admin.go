@@ -101,9 +101,9 @@ func (a *adminRelay) startCall(connection *Connection, requestID uint64, request
 		response = newFailure(meridianv1.Status_STATUS_INVALID_ARGUMENT,
 			"ticket must be set and not 0, so that a delayed copy of the call has no effect: first send the same action with request_ticket")
 	}
-	if request.GetGetDirectory().GetComplete() && request.NamespacePage == nil && router.clusterVersion.Load() >= pagedBackupVersion {
+	if request.GetGetDirectory().GetComplete() && router.wouldDropSettings(request) {
 		response = newFailure(meridianv1.Status_STATUS_FAILED_PRECONDITION,
-			"get_directory.complete requires namespace_page; upgrade the command line, because that of release 0.6.0 omits settings from a backup")
+			"get_directory.reader_version is too low for the cluster's settings, so a backup would omit some: upgrade the command line")
 	}
 	if response == nil && !a.hasCapacity(connection) {
 		response = newFailure(meridianv1.Status_STATUS_RESOURCE_EXHAUSTED, "the gateway has too many admin requests in progress (%d)", len(a.calls))

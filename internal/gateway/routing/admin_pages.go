@@ -3,6 +3,8 @@ package routing
 // An admin response costs the router's thread time only for the namespaces that the client gets.
 
 import (
+	"slices"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/directory"
@@ -14,8 +16,21 @@ func (c *Connection) canRead(namespace string) bool {
 	return c.options.CanRead == nil || c.options.CanRead(namespace)
 }
 
-// pagedBackupVersion is the first global format version whose settings the command line of release 0.6.0 omits from a backup.
+// The command line of release 0.7.0 reads pagedBackupVersion, and states that only by paging.
 const pagedBackupVersion = 5
+
+// wouldDropSettings reports whether the sender of request, a GetDirectory, does not know some settings of the cluster.
+func (r *Router) wouldDropSettings(request *meridianv1.AdminRequest) bool {
+	hasHistoryID := func(namespace *meridianv1.Namespace) bool { return namespace.History.GetId() != 0 }
+	switch version, readerVersion := r.clusterVersion.Load(), request.GetGetDirectory().ReaderVersion; {
+	case readerVersion != 0:
+		return readerVersion < version
+	case request.NamespacePage == nil:
+		return version >= pagedBackupVersion
+	default:
+		return slices.ContainsFunc(r.Directory().GetNamespaces(), hasHistoryID)
+	}
+}
 
 // getForwardedPage returns the page that the recipient of request may apply, or nil. A replica
 // knows no rights, and a voter must return a directory that the gateway can adopt.

@@ -81,12 +81,14 @@ class NamespacePage(_message.Message):
     def __init__(self, first_name: _Optional[str] = ..., max_count: _Optional[int] = ...) -> None: ...
 
 class GetDirectory(_message.Message):
-    __slots__ = ("cached", "complete")
+    __slots__ = ("cached", "complete", "reader_version")
     CACHED_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
+    READER_VERSION_FIELD_NUMBER: _ClassVar[int]
     cached: bool
     complete: bool
-    def __init__(self, cached: bool = ..., complete: bool = ...) -> None: ...
+    reader_version: int
+    def __init__(self, cached: bool = ..., complete: bool = ..., reader_version: _Optional[int] = ...) -> None: ...
 
 class CreateNamespace(_message.Message):
     __slots__ = ("name", "region", "group", "policy", "failover_regions", "creation_id", "max_ttl_ms", "additional_names", "history")
