@@ -92,6 +92,7 @@ var scenarios = map[string]func(*fixture){
 	"OtherAuthorityEndsCalls":          checkOtherAuthorityEndsCalls,
 	"IdleNamespaceSessionIsNotRenewed": checkIdleNamespaceSessionIsNotRenewed,
 	"LateFirstResponseIsRenewedAtOnce": checkLateFirstResponseIsRenewedAtOnce,
+	"RemoteOwnerIsRenewedMoreOften":    checkRemoteOwnerIsRenewedMoreOften,
 	"OutageIsReported":                 checkOutageIsReported,
 	"UnansweredRequestIsSentAgain":     checkUnansweredRequestIsSentAgain,
 	"RepeatedExpiryIsReported":         checkRepeatedExpiryIsReported,

@@ -1,6 +1,7 @@
 package conformance_test
 
 import (
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -45,4 +46,28 @@ func checkLateFirstResponseIsRenewedAtOnce(f *fixture) {
 	time.Sleep(interval / 4)
 	f.completeRoundTrip()
 	require.True(f.t, renewal.hasArrived.Load())
+}
+
+// A pause of the client or of the test changes single intervals, so their median is compared.
+func checkRemoteOwnerIsRenewedMoreOften(f *fixture) {
+	const ttl, roundTrip = 6 * time.Second, 100 * time.Millisecond
+	gateway := f.startInterceptor()
+	acquire := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_ACQUIRE)
+	renewal := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_RENEW)
+	grant := f.createSession(ttl, "").callMethod(command.Acquire, f.path)
+	acquire.waitForArrival()
+	time.Sleep(roundTrip)
+	acquire.sendResponse(&meridianv1.Response{Token: 1, Incarnation: 1, ValidityMs: clock.ToMilliseconds(ttl)})
+	grant.requireSuccess()
+	var intervals []time.Duration
+	for previousAt := time.Now(); len(intervals) < 6; previousAt = time.Now() {
+		renewal.waitForArrival()
+		next := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_RENEW)
+		time.Sleep(roundTrip)
+		renewal.sendResponse(&meridianv1.Response{Renewals: []uint64{1}, ValidityMs: clock.ToMilliseconds(ttl)})
+		intervals, renewal = append(intervals, time.Since(previousAt)), next
+	}
+	intervals = intervals[1:] // The first depends on the random phase.
+	slices.Sort(intervals)
+	require.Less(f.t, intervals[len(intervals)/2], ttl/protocol.RenewalsPerTTL*5/6)
 }

@@ -10,6 +10,9 @@ const EXPIRY_MARGIN_MS = CLOCK_RESOLUTION_MS + 10;
 /** Timers stop while the system is suspended, so none is set for longer than this. */
 const MAX_TIMER_DELAY_MS = 250;
 const RENEWALS_PER_TTL = 5;
+const MIN_REMOTE_ROUND_TRIP_MS = 50;
+/** Applies if no request was answered within that round trip, to leave time for round trips in an interruption. */
+const REMOTE_RENEWALS_PER_TTL = 8;
 const ALIGNED_TIMES_PER_INTERVAL = 20;
 const MIN_RENEWAL_INTERVAL_MS = 50;
 /** Shared by the process, so that namespace sessions with one TTL renew in one request. */
@@ -79,6 +82,7 @@ export class NamespaceSession {
   /** The latest send time of a request that got a validity, or the time of creation. */
   #extendedAt = readClock();
   #notificationCount = 0n;
+  #minRoundTripMs = Infinity;
   /** The waiters that were last sent before a gap in the notifications. */
   #gapAcquireIds = new Set<bigint>();
   #timer: NodeJS.Timeout | undefined;
@@ -254,6 +258,7 @@ export class NamespaceSession {
 
   #extendDeadline(sentAt: number, validityMs: number): void {
     this.#extendedAt = Math.max(this.#extendedAt, sentAt);
+    this.#minRoundTripMs = Math.min(this.#minRoundTripMs, readClock() - sentAt);
     this.#endsAt = Math.max(this.#endsAt, sentAt + Math.min(validityMs, this.options.ttlMs) - EXPIRY_MARGIN_MS);
   }
 
@@ -277,7 +282,8 @@ export class NamespaceSession {
    * process rounds the former up on the wall clock, so that many clients' renewals share one wake-up of a gateway.
    */
   #getRenewalDelay(now: number): number {
-    const intervalMs = this.options.ttlMs / RENEWALS_PER_TTL;
+    const isRemote = this.#minRoundTripMs >= MIN_REMOTE_ROUND_TRIP_MS;
+    const intervalMs = this.options.ttlMs / (isRemote ? REMOTE_RENEWALS_PER_TTL : RENEWALS_PER_TTL);
     let periodicMs = intervalMs - ((now + RENEWAL_PHASE * intervalMs) % intervalMs);
     if (now - NamespaceSession.#lastCommandOfProcessAt >= intervalMs) {
       const stepMs = intervalMs / ALIGNED_TIMES_PER_INTERVAL;

@@ -10,6 +10,7 @@ const MAX_SESSIONS_PER_RENEWAL = 8192;
 const BATCH_WINDOW_MS = 2;
 /** Sets the delay after a rejected renewal. */
 const RETRIES_PER_TTL = 20;
+const MAX_RETRY_DELAY_MS = 500;
 
 /** Renews a client's namespace sessions in batches, and routes events to them and to suspended calls. */
 export class Renewer {
@@ -51,12 +52,12 @@ export class Renewer {
     const id = this.channel.sendRequest(request, (response, sentAt) => {
       this.channel.removeHandler(id);
       clearTimeout(timer);
-      const retryFraction = addJitter(1) / RETRIES_PER_TTL;
+      const jitter = addJitter(1);
       for (const [index, namespaceSession] of batch.entries()) {
         const renewal = response.status === Status.OK ? response.renewals[index] : undefined;
+        const retryDelayMs = Math.min(namespaceSession.options.ttlMs / RETRIES_PER_TTL, MAX_RETRY_DELAY_MS);
         if (response.sessionsLost) namespaceSession.end(new MeridianError("LOCK_LOST", response.message));
-        else if (renewal === undefined)
-          namespaceSession.scheduleRenewal(retryFraction * namespaceSession.options.ttlMs);
+        else if (renewal === undefined) namespaceSession.scheduleRenewal(jitter * retryDelayMs);
         else namespaceSession.handleRenewal(renewal, sentAt, response.validityMs);
       }
     });

@@ -49,6 +49,8 @@ type namespaceSession struct {
 	isEnded bool
 	// hasLostLocks says that it ended with a grant, or with a command other than a waiting acquisition.
 	hasLostLocks bool
+	// hasLocalOwner is set by a round trip below minRemoteRoundTrip. It stays set, so that an overload causes no more renewals.
+	hasLocalOwner bool
 }
 
 // sessionCommand is an operation that belongs to a namespace session.
@@ -159,7 +161,7 @@ func hasValidity(status meridianv1.Status) bool {
 
 // extendDeadline counts validityMs from sentAt, and ends a if no time is left.
 func (c *Core) extendDeadline(a *namespaceSession, sentAt clock.Instant, validityMs uint32) {
-	a.extendedAt = max(a.extendedAt, sentAt)
+	a.extendedAt, a.hasLocalOwner = max(a.extendedAt, sentAt), a.hasLocalOwner || c.now.Sub(sentAt) < minRemoteRoundTrip
 	a.deadline = max(a.deadline, sentAt.Add(min(clock.FromMilliseconds(validityMs), a.ttl)))
 	if a.deadline <= c.now.Add(expiryMargin) {
 		c.endNamespaceSession(a, errDeadlinePassed)

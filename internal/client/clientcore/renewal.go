@@ -15,6 +15,11 @@ import (
 const (
 	// renewalRetriesPerTTL sets the delay after a rejected renewal.
 	renewalRetriesPerTTL = 20
+	maxRenewalRetryDelay = 500 * time.Millisecond
+	// An owner that has given no validity within minRemoteRoundTrip gets remoteRenewalsPerTTL. That leaves
+	// time for the round trips before and after an interruption of four fifths of the TTL.
+	minRemoteRoundTrip   = 50 * time.Millisecond
+	remoteRenewalsPerTTL = 8
 	// minRenewalInterval limits the renewal rate as a deadline approaches.
 	minRenewalInterval = 50 * time.Millisecond
 	// renewalWindow is how early a renewal is sent to share a request with others.
@@ -68,6 +73,9 @@ func (c *Core) scheduleRenewal(a *namespaceSession, renewAt clock.Instant) {
 // A busy client's gateway is awake anyway, and a burst would only delay its commands.
 func (c *Core) getNextRenewalTime(a *namespaceSession) clock.Instant {
 	interval := a.getRenewalInterval()
+	if !a.hasLocalOwner {
+		interval = a.ttl / remoteRenewalsPerTTL
+	}
 	start := c.now.Add(renewalWindow)
 	periodic := start.Add(interval - (time.Duration(start)+a.shard.renewalPhase)%interval)
 	if c.now.Sub(c.lastCommandAt) >= interval {
@@ -130,7 +138,7 @@ func (c *Core) handleRenewalResponse(r renewal, response *meridianv1.Response) {
 		// One jitter for all keeps the namespace sessions in one request.
 		jitter := c.addJitter(time.Second).Seconds()
 		for _, a := range r.namespaceSessions {
-			c.scheduleRenewal(a, c.now.Add(time.Duration(jitter*float64(a.ttl/renewalRetriesPerTTL))))
+			c.scheduleRenewal(a, c.now.Add(time.Duration(jitter*float64(min(a.ttl/renewalRetriesPerTTL, maxRenewalRetryDelay)))))
 		}
 		return
 	}

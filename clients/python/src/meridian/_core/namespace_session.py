@@ -17,6 +17,9 @@ from meridian._wire import get_error_reason
 from meridian.errors import LockLostError, MeridianError
 
 RENEWALS_PER_TTL = 5
+MIN_REMOTE_ROUND_TRIP = 0.05
+REMOTE_RENEWALS_PER_TTL = 8
+"""Applies if no request was answered within MIN_REMOTE_ROUND_TRIP, to leave time for round trips in an interruption."""
 ALIGNED_TIMES_PER_INTERVAL = 20
 MIN_RENEWAL_INTERVAL = 0.05
 _STATUSES_WITH_VALIDITY = (wire.STATUS_OK, wire.STATUS_QUEUED, wire.STATUS_LOCKED, wire.STATUS_NOT_HELD)
@@ -63,9 +66,9 @@ class RenewalSchedule:
         self.last_command_at = 0.0
         self._phase = system_random.random()
 
-    def get_delay(self, ttl: float, remaining: float) -> float:
+    def get_delay(self, interval: float, remaining: float) -> float:
         """Returns the time until the next periodic renewal, or a third of remaining if that is shorter."""
-        now, interval = read_clock(), ttl / RENEWALS_PER_TTL
+        now = read_clock()
         delay = interval - (now + self._phase * interval) % interval
         if now - self.last_command_at >= interval:
             # Quiet clients round up on the wall clock, so that their renewals share one wake-up of a gateway.
@@ -109,7 +112,7 @@ class NamespaceSession:
         """The cleanups to send again after a successful renewal, which would otherwise keep their locks held."""
         self._schedule, self._owner, self._settings = schedule, owner, settings
         self._attach = wire.Attach(nonce=system_random.getrandbits(64), ttl_ms=settings.ttl_ms, label=settings.label)
-        self._renew_at = math.inf
+        self._renew_at = self._min_round_trip = math.inf
         self._extended_at = read_clock()
         self._longest_validity = self._abandon_at = 0.0
         """The latter is the deadline without the reserved time."""
@@ -200,7 +203,7 @@ class NamespaceSession:
             if is_confirmation:
                 # The validity has run since the request, whose response may have waited for a secondary.
                 max_delay = max(sent_at + self.ttl / RENEWALS_PER_TTL - read_clock(), 0)
-                self.schedule_renewal(min(self._schedule.get_delay(self.ttl, self.deadline.get_remaining()), max_delay))
+                self.schedule_renewal(min(self._get_renewal_delay(), max_delay))
 
     def handle_renewal(self, renewal: int, sent_at: float, validity_ms: int) -> None:
         """Applies this namespace session's element of Response.renewals."""
@@ -246,7 +249,7 @@ class NamespaceSession:
         if not self.check_deadline():
             return
         if now >= self._renew_at:
-            self._renew_at = now + self._schedule.get_delay(self.ttl, self.deadline.get_remaining())
+            self._renew_at = now + self._get_renewal_delay()
             if self.dependents:
                 self._owner.handle_renewal_due(self)
         self._schedule_maintenance()
@@ -262,6 +265,11 @@ class NamespaceSession:
             else:
                 self.channel.send_request(request)
 
+    def _get_renewal_delay(self) -> float:
+        is_remote = self._min_round_trip >= MIN_REMOTE_ROUND_TRIP
+        interval = self.ttl / (REMOTE_RENEWALS_PER_TTL if is_remote else RENEWALS_PER_TTL)
+        return self._schedule.get_delay(interval, self.deadline.get_remaining())
+
     def _schedule_maintenance(self) -> None:
         delay = self._renew_at - read_clock() if self.incarnation else self.ttl / RENEWALS_PER_TTL
         self._timer.cancel()
@@ -274,6 +282,7 @@ class NamespaceSession:
 
     def _extend_deadline(self, sent_at: float, validity_ms: int) -> None:
         self._extended_at = max(self._extended_at, sent_at)
+        self._min_round_trip = min(self._min_round_trip, read_clock() - sent_at)
         validity = min(validity_ms / 1000, self.ttl)
         self._longest_validity = max(self._longest_validity, validity)
         self._abandon_at = max(self._abandon_at, sent_at + validity - EXPIRY_MARGIN)

@@ -14,6 +14,7 @@ from meridian.events import ClientEvent
 MAX_SESSIONS_PER_RENEWAL = 8192
 BATCH_WINDOW = 0.002
 """How long a due renewal waits to share a request with others."""
+MAX_RETRY_DELAY = 0.5
 RETRIES_PER_TTL = 20
 SUSPEND_CHECK_INTERVAL = 0.25
 MIN_DETECTED_SUSPEND = 0.005
@@ -82,14 +83,15 @@ class Renewer:
             self._channel.remove_handler(request_id)
             timer.cancel()
             renewals = response.renewals if response.status == wire.STATUS_OK else ()
-            retry_fraction = add_jitter(1) / RETRIES_PER_TTL
+            jitter = add_jitter(1)
             for index, namespace_session in enumerate(batch):
                 if response.sessions_lost:
                     namespace_session.end(LockLostError(response.message))
                 elif index < len(renewals):
                     namespace_session.handle_renewal(renewals[index], sent_at, response.validity_ms)
                 else:
-                    namespace_session.schedule_renewal(retry_fraction * namespace_session.ttl)
+                    retry_delay = min(namespace_session.ttl / RETRIES_PER_TTL, MAX_RETRY_DELAY)
+                    namespace_session.schedule_renewal(jitter * retry_delay)
 
         request = wire.Request(
             operation=wire.OPERATION_RENEW,

@@ -31,6 +31,8 @@ final class NamespaceSession {
    */
   static final long EXPIRY_MARGIN_MS = BootClock.RESOLUTION_MS + 20;
 
+  private static final long MIN_REMOTE_ROUND_TRIP_MS = 50;
+
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Set<Status> STATUSES_WITH_VALIDITY =
       Set.of(Status.STATUS_OK, Status.STATUS_QUEUED, Status.STATUS_LOCKED, Status.STATUS_NOT_HELD);
@@ -104,6 +106,7 @@ final class NamespaceSession {
   private long renewAt = NEVER;
   private long extendedAt = BootClock.now();
   private long notificationCount;
+  private long minRoundTripMs = Long.MAX_VALUE;
   private Scheduler.Timer timer;
 
   /** The waiters that were last sent before a gap in the notifications. */
@@ -293,6 +296,11 @@ final class NamespaceSession {
     }
   }
 
+  /** Uses the shortest round trip of any request, so that an overload causes no more renewals. */
+  boolean isRemote() {
+    return minRoundTripMs >= MIN_REMOTE_ROUND_TRIP_MS;
+  }
+
   /** Takes a grant, or answers a probe, which has no token. */
   void handleWaiterEvent(Response event) {
     boolean isConfirmed = incarnation != 0;
@@ -362,6 +370,7 @@ final class NamespaceSession {
 
   private void extendDeadline(long sentAt, Response response) {
     extendedAt = Math.max(extendedAt, sentAt);
+    minRoundTripMs = Math.min(minRoundTripMs, BootClock.now() - sentAt);
     long validityMs = getValidityMs(response);
     long reservedMs = endStages.getReservedMs(validityMs, BootClock.now() - sentAt);
     abandonAt = Math.max(abandonAt, sentAt + validityMs - EXPIRY_MARGIN_MS);

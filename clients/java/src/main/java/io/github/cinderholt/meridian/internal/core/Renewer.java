@@ -18,6 +18,11 @@ final class Renewer implements Channel.Listener {
   static final int RENEWALS_PER_TTL = 5;
   private static final int ALIGNED_TIMES_PER_INTERVAL = 20;
   private static final int RETRIES_PER_TTL = 20;
+  private static final long MAX_RETRY_DELAY_MS = 500;
+
+  /** Leaves a remote owner time for the round trips before and after an interruption. */
+  private static final int REMOTE_RENEWALS_PER_TTL = 8;
+
   private static final int MAX_SESSIONS_PER_RENEWAL = 8192;
   private static final long MIN_RENEWAL_INTERVAL_MS = 50;
   private static final long SUSPEND_CHECK_INTERVAL_MS = 250;
@@ -72,7 +77,8 @@ final class Renewer implements Channel.Listener {
    */
   long getRenewalDelayMs(NamespaceSession namespaceSession) {
     long now = BootClock.now();
-    long intervalMs = namespaceSession.ttlMs / RENEWALS_PER_TTL;
+    int renewalsPerTtl = namespaceSession.isRemote() ? REMOTE_RENEWALS_PER_TTL : RENEWALS_PER_TTL;
+    long intervalMs = namespaceSession.ttlMs / renewalsPerTtl;
     long delayMs = intervalMs - (now + (long) (phase * intervalMs)) % intervalMs;
     if (now - lastCommandAt >= intervalMs) {
       // Quiet clients round up on the wall clock, so that they share one wake-up of a gateway.
@@ -173,7 +179,7 @@ final class Renewer implements Channel.Listener {
   }
 
   private static void applyRenewals(List<NamespaceSession> batch, Response response, long sentAt) {
-    double retryFraction = ThreadLocalRandom.current().nextDouble(0.5, 1) / RETRIES_PER_TTL;
+    double jitter = ThreadLocalRandom.current().nextDouble(0.5, 1);
     for (int index = 0; index < batch.size(); index++) {
       NamespaceSession namespaceSession = batch.get(index);
       if (response.getSessionsLost()) {
@@ -181,7 +187,8 @@ final class Renewer implements Channel.Listener {
       } else if (response.getStatus() == Status.STATUS_OK && index < response.getRenewalsCount()) {
         namespaceSession.handleRenewal(response.getRenewals(index), sentAt, response);
       } else {
-        namespaceSession.scheduleRenewal((long) (retryFraction * namespaceSession.ttlMs));
+        long retryDelayMs = Math.min(namespaceSession.ttlMs / RETRIES_PER_TTL, MAX_RETRY_DELAY_MS);
+        namespaceSession.scheduleRenewal((long) (jitter * retryDelayMs));
       }
     }
   }

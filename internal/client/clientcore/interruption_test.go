@@ -1,0 +1,53 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+func TestRemoteHolderHasTimeToResumeAfterAnInterruption(t *testing.T) {
+	const roundTrip = 350 * time.Millisecond
+	h := newHarness(t)
+	grant := h.requestLock()
+	h.advanceTime(roundTrip)
+	h.answerRequest(grant.request, statusOK)
+	for index := range 10 {
+		renewal := h.awaitRenewals()[0]
+		h.advanceTime(roundTrip)
+		remaining := grant.Deadline().Sub(h.core.Now())
+		h.Greater(remaining, testTTL*4/5, "just before the answer to renewal %d", index)
+		h.answerRenewal(renewal, testValidityMs, 1)
+	}
+}
+
+func TestSlowAnswersOfALocalOwnerCauseNoFurtherRenewals(t *testing.T) {
+	h := newHarness(t)
+	h.acquireGrant()
+	h.answerRenewal(h.awaitRenewals()[0], testValidityMs, 1)
+	startedAt := h.core.Now()
+	for range 2 * protocol.RenewalsPerTTL {
+		renewal := h.awaitRenewals()[0]
+		h.advanceTime(300 * time.Millisecond)
+		h.answerRenewal(renewal, testValidityMs, 1)
+	}
+	h.GreaterOrEqual(h.core.Now().Sub(startedAt), 2*testTTL)
+}
+
+func TestRejectedRenewalOfALongTTLIsRetriedSoon(t *testing.T) {
+	h := newHarness(t)
+	var err error
+	h.session, err = h.core.NewSession(time.Minute, "worker")
+	h.NoError(err)
+	request := h.requestLock().request
+	response := newResponse(request, statusOK)
+	response.ValidityMs = 60_000
+	h.deliverResponse(response)
+	h.advanceTime(13 * time.Second)
+	renewal := h.renewals[0]
+	h.renewals = nil
+	h.answerRequest(renewal, statusUnavailable)
+	h.advanceTime(500 * time.Millisecond)
+	h.NotEmpty(h.renewals)
+}
