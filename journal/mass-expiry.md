@@ -20,6 +20,10 @@ The probe is the existing `EVENT_RESYNC`, so clients did not change, and a healt
 connections the full wave had no such grant. The remainder are waiters that died just before the grant, which nothing
 can exclude. The price: a live waiter that stalls for 440 ms at that moment loses its queue position.
 
+Under `fast`, the full wave reports 28,000 such grants and regrants of 9.7 s. Both follow from its cohort, whose holders and 150,000 dying waiters die at independent times within 10 s.
+A local session expires about 3.9 s after its death, so the waiter is still alive at its grant with a probability of (10 - 3.9)² / 200, which gives 27,900 grants. Such a lock reaches its
+live waiter up to 10 s late. That is a calculation; the scenario does not yet tell those grants from wrong ones.
+
 ## Reclaim rate
 
 Each entry reclaimed 512 records, so the rate fell as the commit latency rose. The full wave needs about 51,000 records/s.
