@@ -246,6 +246,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`member remove --global` failed just after `member add`](removal-just-after-an-addition.md)
 - [Removing a group, or replacing machines, lost most of a history](removal-lost-histories.md)
 - [A renewal reported an uncommitted count of notifications](renewal-reported-an-uncommitted-count.md)
+- [Remote holders did not outlast four fifths of their TTL](renewals-left-no-time-for-round-trips.md)
 - [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
 - [`node replace` waited forever for a node whose name had a certificate](replacement-with-a-used-name.md)
 - [A restart deleted a history by its former retention](replayed-history-retention.md)
