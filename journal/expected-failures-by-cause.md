@@ -32,5 +32,5 @@ These verdicts come from reading.
 The test of overload covers a neighbor's latency, but not the goodput of 52 to 67%. Ten times the peak has more rejections than in 0.5.0, and a killed gateway causes about three connections for each of its clients.
 Each needs a load that CI cannot generate steadily, and the simulator does not model those costs.
 
-A true gap in a session's events repeats all of its waiters at once. A simulated leader change with 200 waiters, by a transfer or a kill, caused no repetition, so that report has no test yet.
-Nor has the loss of local `fast` holders in a [mass expiry](mass-expiry.md) on a slow link with saturated CPUs, or behind a random load balancer whose gateway is cut off.
+The loss of local `fast` holders in a [mass expiry](mass-expiry.md) on a slow link with saturated CPUs has no test either.
+A lost event repeats all of a session's waiters, but a simulated leader change, by a transfer or a kill, did not.
