@@ -56,6 +56,8 @@ type peer[R Report] struct {
 	// report is used until expiresAt.
 	report    R
 	expiresAt clock.Instant
+	// answeredAt is when the peer's latest reply to a probe arrived.
+	answeredAt clock.Instant
 	// unsentSample is the longest round trip to the peer since the last probe.
 	unsentSample time.Duration
 	// samples are the round trips that the peer has reported in this window.
@@ -113,6 +115,7 @@ func (m *Meter[R]) ReceiveReport(from string, report R, now clock.Instant) (repl
 		return nil
 	}
 	if probe.IsReply {
+		p.answeredAt = now
 		p.unsentSample = max(p.unsentSample, min(now.Sub(clock.Instant(probe.SentAt)), maxSample))
 		if p.unsentSample > suspectSample {
 			p.suspectUntil, p.probeAt = now.Add(WindowDuration), min(p.probeAt, now.Add(m.getSuspectInterval()*3/2))
@@ -162,6 +165,13 @@ func (m *Meter[R]) ListReports(now clock.Instant) iter.Seq2[string, R] {
 			}
 		}
 	}
+}
+
+// HasAnsweredSince reports whether the peer called name has replied to a probe at since or later.
+// Unlike a report, a reply shows that the link works in both directions.
+func (m *Meter[R]) HasAnsweredSince(name string, since clock.Instant) bool {
+	p := m.findPeer(name)
+	return p != nil && p.answeredAt >= since
 }
 
 // ListUnresponsivePeers returns the peers that ListReports omits.

@@ -15,5 +15,8 @@ func init() {
 		{"MOVE_FULL_TTL", "regional/lockstate/short_expiry.go", " || t.extendsLocalSessions() {", " {"},
 		{"LOCAL_OVERRUN_VERSION", "regional/lockstate/short_expiry.go", " && t.Version() >= LocalOverrunVersion", ""},
 		{"RESIDUAL_AT_ABORT", "global/delegation/moves.go", "t.recordLocalOverrun(namespace)", ""},
+		{"unanswered-leader-pauses", "consensus/raftadapter/unanswered.go", "return 2*heardCount <= voterCount", "return false && 2*heardCount <= voterCount"},
+		{"answered-leader-resumes", "consensus/raftadapter/unanswered.go", "n.heardAt[message.GetFrom()] = n.environment.Now()", ""},
+		{"new-leader-is-not-paused", "consensus/raftadapter/unanswered.go", "max(n.heardAt[member.Id], n.unansweredFrom)", "n.heardAt[member.Id]"},
 	}...)
 }

@@ -10,7 +10,10 @@ func init() {
 		{"count-shows-dropped-event", "regional/lockstate/delays.go", "t.endNotificationDelay(output.incarnation)", ""},
 		{"suspension-answer-is-no-round-trip", probes, "probe.lateDelay, probe.sentAt = previousDelay, sentAt", ""},
 		{"cut-off-redirects-at-once", steering + "balancer.go", "b.moves.redirectAtOnce(b.clients.all, b.now)", ""},
-		{"cut-off-repeats-redirects", steering + "moves.go", "q.scheduleRepetition(c, now.Add(c.repetitionDelay))", ""},
+		{"cut-off-repeats-redirects", steering + "moves.go", "q.scheduleRepetition(c, c.repetitionDelay*5/4, now)", ""},
+		{"cut-off-repeats-direct-redirects", steering + "moves.go", "q.scheduleRepetition(c, c.repetitionDelay*2, now)", ""},
+		{"cut-off-needs-answering-peer", steering + "health.go", "(!isInMajority || isAnswering(name, report))", "(!isInMajority || true)"},
+		{"cut-off-without-answers", steering + "health.go", "(!isInMajority || ", "(false && !isInMajority || "},
 		{"HANDLE_PER_SESSION", "regional/lockstate/renewals.go", "if t.mayBeClosedByDestination(index, c) {", "if false {"},
 		{"converted-handles", "regional/lockstate/freeze.go", "table.markConvertedHandles()", ""},
 	}...)

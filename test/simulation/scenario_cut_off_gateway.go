@@ -15,6 +15,7 @@ func init() {
 		Scenario{"fast-holder-on-isolated-leader", func(s *simulation) { runFastHolderOnCutOffGateway(s, true, true) }},
 		Scenario{"fast-holder-on-isolated-follower", func(s *simulation) { runFastHolderOnCutOffGateway(s, false, true) }},
 		Scenario{"fast-holder-cut-off-from-leader", func(s *simulation) { runFastHolderOnCutOffGateway(s, false, false) }},
+		Scenario{"holders-beside-leader-without-input", runHoldersBesideLeaderWithoutInput},
 	)
 }
 
@@ -46,4 +47,29 @@ func runFastHolderOnCutOffGateway(s *simulation, isLeader, isIsolated bool) {
 	s.runFor(5 * time.Second)
 	s.requireHeld(held)
 	s.finishScript()
+}
+
+// runHoldersBesideLeaderWithoutInput drops all messages from the other nodes to a leader, whose own messages arrive.
+// Each gateway has holders.
+//
+// Expected: no follower's gateway sends its clients away, and all holders keep their locks.
+func runHoldersBesideLeaderWithoutInput(s *simulation) {
+	s.configureScript(3, 1, 1)
+	s.policies, s.timing, s.clockMode = []string{"fast"}, config.DefaultTiming(), clocksExact
+	s.hasSeparateGateways, s.embeddedGatewayCount = false, 3
+	s.startScript()
+	held := s.holdLocks("a", fastScriptTTL)
+	leader, followers := s.splitMembers(s.groups[0])
+	for index, g := range held {
+		g.client.followRedirect(s.groups[0].nodes[index%3].ClientAddress)
+	}
+	s.runFor(s.random.drawDuration(3*time.Second, 4*time.Second))
+	s.dropMessages(allNodes.without(newNodeSet(leader)), newNodeSet(leader), allKinds)
+	for range 200 {
+		s.runFor(10 * time.Millisecond)
+		for _, follower := range followers {
+			s.expectCondition(follower.roles[roleGateway].router.GetStatus().Steering.Degradation == "", "%s takes clients", follower)
+		}
+	}
+	s.finishWithHolders(held)
 }

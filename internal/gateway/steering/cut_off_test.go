@@ -25,7 +25,7 @@ func TestCutOffGatewayNamesAnAddressSoonAfterAFailedSearch(t *testing.T) {
 	var addresses []string
 	r.instances[0].client.sendRedirect = func(address string) { addresses = append(addresses, address) }
 	r.gateways[0].routes.Local = unresponsive
-	r.runFor(localCutOffDelay + 200*time.Millisecond)
+	r.runFor(localCutOffDelay + 150*time.Millisecond)
 	require.Len(t, addresses, 2)
 	require.Empty(t, addresses[0])
 	require.NotEmpty(t, addresses[1])

@@ -137,6 +137,18 @@ func (b *Balancer) compareReachability(report *peerpb.GatewayReport) int {
 	return cmp.Or(cmp.Compare(report.LocalLeaderCount, b.routes.Local.LeaderCount), cmp.Compare(report.RemoteLeaderCount, b.routes.Remote.LeaderCount))
 }
 
+// hasPeerWithMoreLocalLeaders ignores a peer that has stopped answering probes while a majority answers them. Such a peer
+// has failed or receives nothing, and the leader that it reports may be its own replica.
+func (b *Balancer) hasPeerWithMoreLocalLeaders() bool {
+	isAnswering := func(name string, _ *peerpb.GatewayReport) bool {
+		return b.meter.HasAnsweredSince(name, b.now.Add(-localCutOffDelay))
+	}
+	isInMajority := 2*(1+b.countReports(isAnswering)) > b.meter.PeerCount()+1
+	return b.countReports(func(name string, report *peerpb.GatewayReport) bool {
+		return report.LocalLeaderCount > b.routes.Local.LeaderCount && (!isInMajority || isAnswering(name, report))
+	}) > 0
+}
+
 // getCutOffDelay returns how long the present state must last until the gateway is cut off. It returns 0 if the
 // gateway misses no leader, or only those that are unresponsive for all gateways.
 func (b *Balancer) getCutOffDelay() time.Duration {
@@ -147,8 +159,7 @@ func (b *Balancer) getCutOffDelay() time.Duration {
 	gatewayCount := 1 + b.countReports(func(string, *peerpb.GatewayReport) bool { return true })
 	// A minority cannot tell. Its clients stay unless they find a gateway that is not degraded.
 	isIsolated := 2*gatewayCount <= b.meter.PeerCount()+1 && (local.HasUnresponsiveGroup || local.LeaderCount+remote.LeaderCount == 0)
-	missesLocalLeader := local.HasUnresponsiveGroup &&
-		b.countReports(func(_ string, report *peerpb.GatewayReport) bool { return report.LocalLeaderCount > local.LeaderCount }) > 0
+	missesLocalLeader := local.HasUnresponsiveGroup && b.hasPeerWithMoreLocalLeaders()
 	// Most requests are local, so a remote group does not justify more than doubling a gateway's load.
 	missesRemoteLeader := remote.HasUnresponsiveGroup &&
 		2*b.countReports(func(_ string, report *peerpb.GatewayReport) bool { return b.compareReachability(report) > 0 }) >= gatewayCount

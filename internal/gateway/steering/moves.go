@@ -20,7 +20,8 @@ const (
 	// repeatedRedirectInterval applies once redirects keep failing. Each can cost a handshake at every gateway.
 	repeatedRedirectInterval = 8 * time.Second
 	// A cut-off gateway repeats a redirect after minRepetitionDelay, and then after a quarter more each time, for a client
-	// whose load balancer may select this gateway again.
+	// whose load balancer may select this gateway again. After redirectAtOnce, it doubles the delay for a direct client, which
+	// stays if it was dialing already, or if the other gateways were degraded.
 	minRepetitionDelay = 60 * time.Millisecond
 	// A client that arrived within minStandbyAge has no standby, and its redirect costs a handshake.
 	minStandbyAge = 2 * time.Second
@@ -46,8 +47,10 @@ type moveQueue struct {
 	repeatingUntil clock.Instant
 }
 
-func (q *moveQueue) scheduleRepetition(c *Client, dueAt clock.Instant) {
-	c.leavingUntil, q.repeatingUntil = dueAt, max(q.repeatingUntil, dueAt.Add(maxBurstTickCount*actor.TickInterval))
+func (q *moveQueue) scheduleRepetition(c *Client, delay time.Duration, now clock.Instant) {
+	c.repetitionDelay = min(max(delay, minRepetitionDelay), repeatedRedirectInterval)
+	c.leavingUntil = now.Add(c.repetitionDelay)
+	q.repeatingUntil = max(q.repeatingUntil, c.leavingUntil.Add(maxBurstTickCount*actor.TickInterval))
 }
 
 // redirectAtOnce names no address, so that each client activates its standby, as it would if the gateway had failed.
@@ -56,7 +59,7 @@ func (q *moveQueue) redirectAtOnce(clients []*Client, now clock.Instant) {
 		if c.sendRedirect != nil && now.Sub(c.addedAt) >= minStandbyAge {
 			c.redirectCount = 1 // An odd count stands for a search, so the next redirect names an address.
 			q.sendRedirect(c, "", now)
-			q.scheduleRepetition(c, now.Add(minRepetitionDelay))
+			q.scheduleRepetition(c, minRepetitionDelay, now)
 		}
 	}
 }
@@ -109,8 +112,9 @@ func (q *moveQueue) sendRedirect(c *Client, address string, now clock.Instant) {
 		c.leavingUntil = now.Add(repeatedRedirectInterval)
 	}
 	if q.isCutOff && !c.isDirect {
-		c.repetitionDelay = min(max(c.repetitionDelay*5/4, minRepetitionDelay), repeatedRedirectInterval)
-		q.scheduleRepetition(c, now.Add(c.repetitionDelay))
+		q.scheduleRepetition(c, c.repetitionDelay*5/4, now)
+	} else if q.isCutOff && c.repetitionDelay != 0 {
+		q.scheduleRepetition(c, c.repetitionDelay*2, now)
 	}
 	c.sendRedirect(address)
 }

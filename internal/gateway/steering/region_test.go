@@ -36,6 +36,8 @@ type testGateway struct {
 	// Each message that the gateway sends is delayed by delay, and by a random part of jitter.
 	delay, jitter time.Duration
 	isIsolated    bool
+	// If dropsInput is set, the gateway receives no report, but its own arrive.
+	dropsInput bool
 	// If isThrottled is set, the gateway runs only in the first quarter of each throttlePeriod.
 	isThrottled bool
 }
@@ -52,7 +54,7 @@ func (g *testGateway) getRunTime(now clock.Instant) clock.Instant {
 
 func (g *testGateway) sendReport(envelope *peerpb.Envelope) {
 	r, to := g.region, g.region.findGateway(envelope.To+":2")
-	if !g.isIsolated && !to.isIsolated {
+	if !g.isIsolated && !to.isIsolated && !to.dropsInput {
 		dueAt := to.getRunTime(r.now.Add((g.delay + time.Duration(r.random.Float64()*float64(g.jitter))).Round(time.Millisecond)))
 		r.deliveries[dueAt] = append(r.deliveries[dueAt], func() { to.balancer.ReceiveReport(g.Node().Name, envelope.GetGatewayReport()) })
 	}
