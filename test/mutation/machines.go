@@ -23,6 +23,7 @@ func init() {
 	livenessMutations = append(livenessMutations, []mutation{
 		{"MACHINE_SETTING", "regional/machines.go", "!r.environment.Config().TrustsHardwareIDs() && !r.maySucceedHistory(current)", "false"},
 		{"succession-beside-lost-region", "global/delegation/succession.go", "return state.isSuccession(registration) &&", "return false &&"},
+		{"succession-of-shared-machines", "global/delegation/succession.go", " && state.isLeaseUsed(LeaseID{group.Name, lease.Policy})", ""},
 		{"REPEAT_REPORT", "regional/view.go", " || r.mustRepeatReport())", ")"},
 		// A scenario expects the wait that each of these three causes, and reports its absence as a liveness violation.
 		{"ONE_VOTER_CHANGE", "global/machines.go", "return !machines.HasUniqueMachine(record) ||", "return true ||"},
@@ -34,6 +35,7 @@ func init() {
 		{"outdated-store-on-its-machine", "consensus/recovery/machines.go", "return member != nil && len(machineIDs) > 0", "return false && member != nil"},
 	}...)
 	unitTestMutations = append(unitTestMutations, []mutation{
+		{"LOST_SUCCESSOR", "global/recovery.go", " || l.mayHaveLostSuccessor(report)", ""},
 		{"COUNT_NAMED", "consensus/replication/recovery.go", "m.admitMachine(from, message.MachineIds, false)", "m.admitMachine(from, message.MachineIds, false) || true"},
 		{"LEAD_NAMED", "consensus/replication/host.go", "h.admitsMachine(h.environment.Node().Name, h.getMachineIDs())", "true"},
 		{"MACHINE_REJOIN", "consensus/replication/membership.go", "!m.admitMachine(from, request.MachineIds, true)", "!m.admitMachine(from, request.MachineIds, true) && false"},

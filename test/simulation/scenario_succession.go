@@ -14,6 +14,7 @@ func init() {
 		{"succession-after-power-failure", runSuccessionAfterPowerFailure},
 		{"succession-of-clone", runSuccessionOfClone},
 		{"succession-beside-lost-region", runSuccessionBesideLostRegion},
+		{"succession-of-shared-machines", runSuccessionOfSharedMachines},
 	}...)
 }
 
@@ -79,4 +80,20 @@ func runSuccessionBesideLostRegion(s *simulation) {
 	s.runFor(8 * scriptDuration)
 	g.nodes[0].start()
 	s.holdLock("c", scriptDuration)
+}
+
+// runSuccessionOfSharedMachines cuts the power of a region whose machines host two groups. One machine stays down.
+//
+// Expected: both groups register again, without an operator.
+func runSuccessionOfSharedMachines(s *simulation) {
+	s.configureScript(3, 3, 3)
+	s.witnessCount, s.hasSharedNodes, s.isUnattended = 2, true, true
+	s.startScript()
+	s.waitForMachines()
+	s.holdLock("a", scriptDuration)
+	s.failPowerWithOneDown(s.groups[0])
+	s.waitForCondition("both groups register", func() bool {
+		return s.hasSucceeded(s.groups[0]) && s.hasSucceeded(s.findGroup(formatSecondGroup("a")))
+	})
+	s.finishScript()
 }

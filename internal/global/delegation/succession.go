@@ -33,10 +33,11 @@ func (s *State) checkSuccession(group *meridianv1.Group, registration *peerpb.Lo
 
 // WouldSuccessionBlockTakeover reports whether another group could not renew under the terms that registration causes.
 // Its takeover would then need the replaced acceptors, for which neither a returning replica nor `attest stopped` stands.
+// A lease without namespaces needs no takeover. The groups that share a region's machines would otherwise block each other.
 func (c *Coordinator) WouldSuccessionBlockTakeover(state *State, registration *peerpb.LogRegistration, now clock.Instant) bool {
 	return state.isSuccession(registration) && slices.ContainsFunc(state.Directory.Groups, func(group *meridianv1.Group) bool {
 		return group.Name != registration.Group && !group.Destroyed && slices.ContainsFunc(group.Leases, func(lease *meridianv1.Lease) bool {
-			return lease.Terms != nil && (lease.PreviousTerms != nil || !c.hasRenewalQuorum(group, lease, now))
+			return lease.Terms != nil && state.isLeaseUsed(LeaseID{group.Name, lease.Policy}) && (lease.PreviousTerms != nil || !c.hasRenewalQuorum(group, lease, now))
 		})
 	})
 }
