@@ -40,6 +40,7 @@ func (v *Voter) GetStatus() *meridianv1.NodeStatus {
 		Release:              buildinfo.GetVersion(),
 		LatestClusterVersion: directory.LatestVersion,
 		DirectoryIndex:       v.Directory().GetIndex(),
+		LogId:                v.Directory().GetLogId(),
 		Consensus:            v.member.GetStatus(),
 		Leases:               v.promises.ListPromises(v.environment.Now()),
 		Counters:             counters,

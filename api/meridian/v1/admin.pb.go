@@ -1695,7 +1695,7 @@ type NodeStatus struct {
 	Counters map[string]uint64 `protobuf:"bytes,10,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// A gateway's list of every node in its configuration file.
 	Topology []*NodeDescription `protobuf:"bytes,11,rep,name=topology,proto3" json:"topology,omitempty"`
-	// The identity of a replica's log. The group serves only if Group.log_id equals it.
+	// The identity of a replica's log. The group serves only if Group.log_id equals it. A voter sets Directory.log_id.
 	LogId uint64 `protobuf:"fixed64,12,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// Set by a replica.
 	StateSize *StateSize `protobuf:"bytes,20,opt,name=state_size,json=stateSize,proto3" json:"state_size,omitempty"`

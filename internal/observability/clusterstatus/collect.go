@@ -75,9 +75,27 @@ func collectObservation(ctx context.Context, source Source) (*observation, error
 	if err := tables.completeStatuses(ctx, o.statuses); err != nil {
 		return nil, fmt.Errorf("get the namespaces of a group: %w", err)
 	}
+	o.followGlobalLog(ctx, source)
 	o.resolveIdentities(ctx, source)
 	o.age = time.Since(queriedAt)
 	return o, ctx.Err() // A canceled query says nothing about its node.
+}
+
+// followGlobalLog replaces the gateway's directory with that of the voters if they lead only another log. A gateway keeps
+// the previous log until every group has reported to a restore with fewer voters, and only the new log names the missing groups.
+func (o *observation) followGlobalLog(ctx context.Context, source Source) {
+	var logIDs []uint64
+	for target, status := range o.statuses {
+		if target.role == meridianv1.Role_ROLE_VOTER && status.Consensus.GetState() == "leader" && status.LogId != 0 {
+			logIDs = append(logIDs, status.LogId)
+		}
+	}
+	if o.directory == nil || len(logIDs) == 0 || slices.Contains(logIDs, o.directory.LogId) {
+		return
+	}
+	if response, err := adminpages.ReadDirectory(ctx, newSender(source), &meridianv1.GetDirectory{}); err == nil {
+		o.directory = response.GetDirectory()
+	}
 }
 
 func (o *observation) getGatewayStatus(node string) *meridianv1.NodeStatus {

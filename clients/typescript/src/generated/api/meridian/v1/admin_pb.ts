@@ -852,7 +852,7 @@ export type NodeStatus = Message<"meridian.v1.NodeStatus"> & {
   topology: NodeDescription[];
 
   /**
-   * The identity of a replica's log. The group serves only if Group.log_id equals it.
+   * The identity of a replica's log. The group serves only if Group.log_id equals it. A voter sets Directory.log_id.
    *
    * @generated from field: fixed64 log_id = 12;
    */
