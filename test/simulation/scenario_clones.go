@@ -10,11 +10,14 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
-// MachinesWithOneHardwareID is one of KnownIssues.
-var MachinesWithOneHardwareID = Scenario{"machines-with-one-hardware-id", runMachinesWithOneHardwareID}
+// These scenarios are elements of KnownIssues.
+var (
+	MachinesWithOneHardwareID = Scenario{"machines-with-one-hardware-id", runMachinesWithOneHardwareID}
+	SoleReplicaBesideItsClone = Scenario{"sole-replica-beside-its-clone", runSoleReplicaBesideItsClone}
+)
 
 func init() {
-	KnownIssues = append(KnownIssues, MachinesWithOneHardwareID)
+	KnownIssues = append(KnownIssues, MachinesWithOneHardwareID, SoleReplicaBesideItsClone)
 	LongDirected = append(LongDirected, []Scenario{
 		{"clone-with-one-hardware-id", func(s *simulation) { s.runClone("pinned", 3) }},
 		{"clone-under-any-peer", func(s *simulation) { s.runClone("any-peer", 3) }},
@@ -229,4 +232,26 @@ func (s *simulation) expectKnownOverlap(held *grant, duration time.Duration) {
 		s.expectCondition(waiter.grant.token > held.token, "%s has a higher token than %s", waiter.grant, held)
 		s.failCheck(CheckKnownIssue, "%s overlaps %s", waiter.grant, held)
 	}
+}
+
+// runSoleReplicaBesideItsClone stops the only replica of a group, and attests a clone of it. The first machine, which has
+// not rebooted, starts again after the attestation's minute, while the clone serves behind a partition.
+//
+// Expected: the first machine does not grant the lock while the clone's holder has it.
+func runSoleReplicaBesideItsClone(s *simulation) {
+	s.startCloneScript("pinned", 1, 1, 1)
+	original := s.groups[0].nodes[0]
+	original.kill(never)
+	clone := s.startClone(original, 0)
+	waiter := s.addWaiter("a")
+	s.runFor(scriptDuration)
+	s.attestStopped(clone)
+	held := s.waitForGrant(waiter)
+	s.runFor(time.Minute)
+	servingSide := newNodeSet(clone).with(newNodeSet(s.listGateways("a")...))
+	s.isolateNodes(servingSide)
+	clone.predecessorPeers = ^servingSide
+	clone.recordDiscardedHistory() // The original's log lacks the clone's entries.
+	original.start()
+	s.expectKnownOverlap(held, 6*scriptDuration)
 }
