@@ -16,25 +16,37 @@ const defaultIdleTimeoutSeconds = 10
 const serverRow = "lock_name = X'' AND slot = 0"
 
 // selectOrigin identifies the server and the table, which the restore of a dump creates again.
-const selectOrigin = "CONCAT_WS(' ', @@server_uuid, (SELECT UNIX_TIMESTAMP(CREATE_TIME) FROM information_schema.TABLES " +
+// MariaDB has no server_uuid, and runs only the second comment.
+const selectOrigin = "CONCAT_WS(' ', /*!50700 @@server_uuid, */ /*M! @@server_id, */ " +
+	"(SELECT UNIX_TIMESTAMP(CREATE_TIME) FROM information_schema.TABLES " +
 	"WHERE TABLE_SCHEMA = 'meridian' AND TABLE_NAME = 'meridian_fence'))"
+
+const selectHasRows = "SELECT EXISTS (SELECT 1 FROM " + tableName + ")"
 
 const selectSettings = "SELECT @@innodb_flush_log_at_trx_commit, IF(@@log_bin, @@sync_binlog, 1), " + selectOrigin + ", " +
 	"(SELECT token FROM " + tableName + " WHERE " + serverRow + "), " +
 	"@meridian_allow_mark_loss <=> 1, @meridian_idle_timeout, @@wait_timeout, @@net_write_timeout"
+
+var errNoOrigin = errors.New("the record of the marks' server was deleted during the call")
 
 // endTransaction ends the transaction that any statement leaves open with autocommit = 0, and COMMIT with completion_type = CHAIN.
 const endTransaction = "COMMIT AND NO CHAIN NO RELEASE"
 
 // useConnection calls work with a connection to a server that keeps marks. Meanwhile the server ends that
 // connection, and so its transaction, if the holder pauses between statements or while it receives a result.
-func useConnection(ctx context.Context, database *sql.DB, work func(*sql.Conn) error) error {
+func useConnection(ctx context.Context, database *sql.DB, work func(*sql.Conn, serverSettings) error) error {
 	connection, err := database.Conn(ctx)
 	if err != nil {
 		return fmt.Errorf("connect to the database: %w", err)
 	}
 	defer connection.Close()
 	settings, err := checkServer(ctx, connection)
+	if errors.Is(err, errNoOrigin) {
+		// The insertion keeps an existing record, which may be another server's.
+		if err = recordServer(ctx, connection, settings.origin); err == nil {
+			settings, err = checkServer(ctx, connection)
+		}
+	}
 	if err != nil {
 		_, _ = connection.ExecContext(ctx, endTransaction) // Its snapshot would hide the remedy.
 		return err
@@ -54,7 +66,7 @@ func useConnection(ctx context.Context, database *sql.DB, work func(*sql.Conn) e
 	if err := setTimeouts(ctx, connection, min(settings.waitTimeout, idleTimeout), min(settings.writeTimeout, idleTimeout)); err != nil {
 		return fmt.Errorf("set the timeouts of a fenced transaction: %w", err)
 	}
-	return work(connection)
+	return work(connection, settings)
 }
 
 func setTimeouts(ctx context.Context, connection *sql.Conn, waitTimeout, writeTimeout int64) error {
@@ -90,7 +102,7 @@ func checkServer(ctx context.Context, connection *sql.Conn) (s serverSettings, e
 	case s.binlogSyncInterval != 1:
 		err = fmt.Errorf("sync_binlog (%d) must be 1, or a crash loses marks", s.binlogSyncInterval)
 	case !s.recordedServer.Valid:
-		return s, recordServer(ctx, connection, s.origin)
+		return s, errNoOrigin
 	case s.recordedServer.V != hashOrigin(s.origin):
 		err = errors.New("the marks are from another server_uuid or table, and a failover or a restore may have lost some; " +
 			"stop all former holders, and then run DELETE FROM " + tableName + " WHERE lock_name = ''")
@@ -100,8 +112,32 @@ func checkServer(ctx context.Context, connection *sql.Conn) (s serverSettings, e
 	return s, fmt.Errorf("%w. To accept stale writes instead, set @meridian_allow_mark_loss = 1", err)
 }
 
-// recordServer keeps an existing record.
+// confirmOrigin fails if the table was replaced after checkServer. It is the last read of tx, which has kept the table from
+// being replaced since its first statement. An earlier one would fix the snapshot.
+func (s serverSettings) confirmOrigin(ctx context.Context, tx *sql.Tx) error {
+	if s.allowsMarkLoss {
+		return nil
+	}
+	var origin string
+	if err := tx.QueryRowContext(ctx, "SELECT "+selectOrigin).Scan(&origin); err != nil {
+		return fmt.Errorf("read the origin of the marks: %w", err)
+	}
+	if origin != s.origin {
+		return errors.New("the table of marks was replaced during the call, and a restore may have lost some")
+	}
+	return nil
+}
+
+// recordServer keeps an existing record. It rejects an empty table, because a restore creates the table before it loads the rows.
 func recordServer(ctx context.Context, connection *sql.Conn, origin string) error {
+	var hasRows bool
+	if err := connection.QueryRowContext(ctx, selectHasRows).Scan(&hasRows); err != nil {
+		return fmt.Errorf("inspect table %s: %w", tableName, err)
+	}
+	if !hasRows {
+		return errors.New("the table of marks is empty, so it is new or is being restored; " +
+			"stop all former holders, and then call CreateTable or run " + SetUpTableStatement)
+	}
 	insert := fmt.Sprintf("INSERT IGNORE INTO %s (lock_name, slot, token) VALUES (X'', 0, %d)", tableName, hashOrigin(origin))
 	if err := executeStatements(ctx, connection, insert, endTransaction); err != nil {
 		return fmt.Errorf("record the server of the marks: %w", err)

@@ -20,7 +20,7 @@ func Advance(ctx context.Context, database *sql.DB, lock string, token int64) er
 // AdvanceClaim is Advance for a grant of any mode. Once it has returned nil, no fenced transaction
 // of an earlier conflicting grant can commit.
 func AdvanceClaim(ctx context.Context, database *sql.DB, lock string, claim fence.Claim) error {
-	return useConnection(ctx, database, func(connection *sql.Conn) error {
+	return useConnection(ctx, database, func(connection *sql.Conn, settings serverSettings) error {
 		check, err := prepareCheck(ctx, connection, lock, claim)
 		if err != nil {
 			return err
@@ -43,6 +43,9 @@ func AdvanceClaim(ctx context.Context, database *sql.DB, lock string, claim fenc
 			}
 		}
 		if err := checkClaim(rows, check, mode.permits); err != nil {
+			return err
+		}
+		if err := settings.confirmOrigin(ctx, tx); err != nil {
 			return err
 		}
 		if err := tx.Commit(); err != nil {

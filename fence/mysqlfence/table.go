@@ -24,6 +24,8 @@ const (
 	permits INT NOT NULL DEFAULT -1,
 	PRIMARY KEY (lock_name, slot)
 ) ENGINE = InnoDB ROW_FORMAT = DYNAMIC`
+	// SetUpTableStatement tells a new table from one whose rows a restore has not loaded yet.
+	SetUpTableStatement = "INSERT IGNORE INTO meridian.meridian_fence (lock_name, slot) VALUES ('', -1)"
 )
 
 const selectLayout = `SELECT COALESCE(MIN(ENGINE), 'none'),
@@ -33,8 +35,8 @@ WHERE TABLE_SCHEMA = 'meridian' AND TABLE_NAME = 'meridian_fence' GROUP BY TABLE
 
 const expectedEngine, expectedColumns = "InnoDB", "lock_name varbinary key, slot int key, token bigint, permits int"
 
-// CreateTable creates the table of marks if it is missing, and fails if it cannot fence: without InnoDB, it
-// would have neither row locks nor rollback. If the table exists, the call needs no privilege beyond a holder's.
+// CreateTable creates and sets up the table of marks if it is missing or empty, and fails if it cannot fence: without
+// InnoDB, it would have neither row locks nor rollback. If the table exists, the call needs no privilege beyond a holder's.
 // Like every call, it also fails if the server can lose marks.
 func CreateTable(ctx context.Context, database *sql.DB) error {
 	err := checkLayout(ctx, database)
@@ -47,7 +49,34 @@ func CreateTable(ctx context.Context, database *sql.DB) error {
 	if err != nil {
 		return err
 	}
-	return useConnection(ctx, database, func(connection *sql.Conn) error { return executeStatements(ctx, connection, endTransaction) })
+	if err := setUpTable(ctx, database); err != nil {
+		return fmt.Errorf("set up table %s: %w", tableName, err)
+	}
+	return useConnection(ctx, database, func(connection *sql.Conn, _ serverSettings) error {
+		return executeStatements(ctx, connection, endTransaction)
+	})
+}
+
+// setUpTable writes nothing to a table that has rows.
+func setUpTable(ctx context.Context, database *sql.DB) error {
+	connection, err := database.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	tx, err := beginRepeatableRead(ctx, connection)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback() //nolint:errcheck // It fails after the commit.
+	var hasRows bool
+	if err := tx.QueryRowContext(ctx, selectHasRows).Scan(&hasRows); err != nil || hasRows {
+		return err
+	}
+	if err := executeStatements(ctx, tx, SetUpTableStatement); err != nil {
+		return err
+	}
+	return tx.Commit()
 }
 
 func checkLayout(ctx context.Context, database *sql.DB) error {

@@ -32,7 +32,7 @@ func RunWithClaims(ctx context.Context, database *sql.DB, claimsByLock map[strin
 	if len(claimsByLock) == 0 {
 		return fmt.Errorf("%w: claimsByLock must not be empty", fence.ErrInvalidArgument)
 	}
-	return useConnection(ctx, database, func(connection *sql.Conn) error {
+	return useConnection(ctx, database, func(connection *sql.Conn, settings serverSettings) error {
 		checks := make([]claimCheck, 0, len(claimsByLock))
 		for _, lock := range slices.Sorted(maps.Keys(claimsByLock)) {
 			check, err := prepareCheck(ctx, connection, lock, claimsByLock[lock])
@@ -47,7 +47,10 @@ func RunWithClaims(ctx context.Context, database *sql.DB, claimsByLock map[strin
 					return err
 				}
 			}
-			return work(tx)
+			if err := work(tx); err != nil {
+				return err
+			}
+			return settings.confirmOrigin(ctx, tx)
 		})
 	})
 }

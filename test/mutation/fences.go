@@ -83,6 +83,8 @@ func init() {
 		{"mysql-flush-mode", "../fence/mysqlfence/connection.go", "case s.flushMode != 1:", "case s.flushMode < 0:"},
 		{"mysql-other-server", "../fence/mysqlfence/connection.go", "case s.recordedServer.V != hashOrigin(s.origin):", "case false:"},
 		{"mysql-restored-table", "../fence/mysqlfence/connection.go", "UNIX_TIMESTAMP(CREATE_TIME)", "0"},
+		{"mysql-empty-table", "../fence/mysqlfence/connection.go", "if !hasRows {", "if false {"},
+		{"mysql-replaced-table", "../fence/mysqlfence/connection.go", "if origin != s.origin {", "if false {"},
 		{"mysql-idle-timeout", "../fence/mysqlfence/connection.go", "min(settings.waitTimeout, idleTimeout)", "settings.waitTimeout"},
 		{"mysql-newest-token", mysqlCheck, "isNewest || raisedMode != mode", "isNewest && raisedMode != mode"},
 		{"mysql-uncommitted-read", mysqlCheck, "newestSlot, onlyIfCommitted)", `newestSlot, "")`},
