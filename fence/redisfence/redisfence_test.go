@@ -120,6 +120,7 @@ func TestInvalidArgumentsChangeNothing(t *testing.T) {
 		require.ErrorIs(t, err, fence.ErrInvalidArgument)
 	}
 	require.Equal(t, []string{"meridian:fence:"}, f.client.Keys(t.Context(), "*").Val())
+	require.Equal(t, "1", f.client.Get(t.Context(), "meridian:fence:").Val(), "the mark of the empty name")
 	f.runCommand("SET", "meridian:fence:a/b", "1.8e+18")
 	require.ErrorContains(t, f.appendToken(realToken, "a/b"), "must contain a token")
 }

@@ -1,6 +1,7 @@
 package io.github.cinderholt.meridian.internal.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.github.cinderholt.meridian.CallOptions;
@@ -45,6 +46,20 @@ class EndStagesTest {
     assertEquals(1500, stages.getReservedMs(5000, 0));
     assertEquals(1050, stages.getReservedMs(3500, 0));
     assertEquals(1050, stages.getReservedMs(1000, 0));
+  }
+
+  /** Expected to fail: docs/known-issues/thousands-of-end-stages-precede-a-fast-takeover.md. */
+  @Test
+  void thousandsOfEndStagesPrecedeTheFastTakeover() {
+    final int stageCount = 7000;
+    final double threadStartMs = 0.4;
+    final long leaseMs = 3500;
+    addNotices(stageCount);
+    double availableMs = new EndStages().getReservedMs(leaseMs, 0) + 0.22 * leaseMs;
+    assertThrows(
+        AssertionError.class,
+        () -> assertTrue(availableMs >= stageCount * threadStartMs),
+        "unexpected pass: make this an ordinary test, and delete its page in docs/known-issues");
   }
 
   @Test
