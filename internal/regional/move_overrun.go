@@ -1,8 +1,8 @@
 package regional
 
 // A local session of a fast namespace has only the rest of the lease. That does not outlast a move to another region
-// together with a stall of the link. So before the freeze, the source has the secondary ended, and lets each such session
-// renew once with the overrun (directory.ExtendsLocalSessions). Safety does not depend on this wait.
+// together with a stall of the link. So between the first copy and the freeze, the source has the secondary ended, and lets
+// each such session renew once with the overrun (directory.ExtendsLocalSessions). Safety does not depend on this wait.
 
 import (
 	"time"
@@ -19,8 +19,6 @@ const (
 	localRenewalSlack   = 100 * time.Millisecond
 	// maxLocalOverrunWait leaves a move most of its timeout. A longer lease outlasts the stall by itself.
 	maxLocalOverrunWait = 2 * time.Second
-	// maxQuickCopySize is the size up to which the wait overlaps the first copy. A larger table keeps its secondary until that has arrived.
-	maxQuickCopySize = 1 << 20
 )
 
 type localOverrunWait struct {
@@ -32,9 +30,11 @@ type localOverrunWait struct {
 // awaitLocalOverrun reports whether the freeze of outgoing must wait.
 func (r *Replica) awaitLocalOverrun(outgoing *outgoingMove, now clock.Instant) bool {
 	table, wait, view := outgoing.table, &outgoing.localOverrun, r.state.View()
-	if table.Version() < lockstate.LocalOverrunVersion || !directory.IsLeavingRegion(view, table.Namespace) ||
-		table.Size > maxQuickCopySize && !outgoing.stream.isDelivered() {
+	if table.Version() < lockstate.LocalOverrunVersion || !directory.IsLeavingRegion(view, table.Namespace) {
 		return false
+	}
+	if !outgoing.stream.isDelivered() || !outgoing.isReadableByDestination() { // Guard MOVE_KEEPS_SECONDARY: such a move may be aborted.
+		return true
 	}
 	if !wait.isChecked {
 		wait.isChecked, wait.isNeeded = true, table.HasLocalHolders()

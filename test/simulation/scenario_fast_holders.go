@@ -156,6 +156,11 @@ func runTakeoverAroundFastMove(s *simulation) {
 	s.separateNodes(owner, s.selectRegion("b"), allKinds)
 	s.startMove("b")
 	s.waitForCondition("the move is pending", func() bool { return s.getScriptNamespace().Move != nil })
+	s.takeOverFromPausedHolder(held, waiter)
+}
+
+// takeOverFromPausedHolder follows the start of a move from region a that cannot complete.
+func (s *simulation) takeOverFromPausedHolder(held *grant, waiter *lockRequest) {
 	s.runFor(3 * time.Second)
 	if s.random.IntN(3) > 0 {
 		s.waitForInstant("the move is aborted", func() bool { return s.getScriptNamespace().Move == nil })
@@ -164,7 +169,7 @@ func runTakeoverAroundFastMove(s *simulation) {
 	} else {
 		held.client.pauseUntil(s.now + 2*fastScriptTTL)
 	}
-	s.isolateNodes(owner)
+	s.isolateNodes(s.selectRegion("a"))
 	s.waitForGrant(waiter)
 	s.finishScript()
 }

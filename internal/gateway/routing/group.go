@@ -289,6 +289,22 @@ func (g *group) finishBatch(batch *batch) {
 }
 
 func (g *group) rejectBatch(batch *batch, describeFailure func(namespace string) *meridianv1.Response) {
+	g.rejectSegments(batch, func(segment protocol.Segment) { g.router.rejectSegment(segment, describeFailure) })
+}
+
+// rejectUnansweredBatch gives no STATUS_RETRY to an admin operation, because the answer
+// to a repetition would not tell whether this copy took effect. Guard ADMIN_NOT_RETRIED.
+func (g *group) rejectUnansweredBatch(batch *batch) {
+	isAdmin := func(request *meridianv1.Request, _ []byte) bool {
+		return protocol.DescribeOperation(request.Operation).Right == protocol.RightAdmin
+	}
+	g.rejectSegments(batch, func(segment protocol.Segment) {
+		g.router.admitOrReject(segment, func(request *meridianv1.Request, item []byte) bool { return !isAdmin(request, item) }, g.describeOutage)
+		g.router.admitOrReject(segment, isAdmin, g.describeUnreachable)
+	})
+}
+
+func (g *group) rejectSegments(batch *batch, rejectSegment func(protocol.Segment)) {
 	segments := batch.message.Segments
 	g.finishBatch(batch)
 	for len(segments) > 0 {
@@ -296,7 +312,7 @@ func (g *group) rejectBatch(batch *batch, describeFailure func(namespace string)
 		if err != nil {
 			panic(fmt.Sprintf("a batch for group %q cannot be decoded: %v", g.name, err))
 		}
-		g.router.rejectSegment(segment, describeFailure)
+		rejectSegment(segment)
 		segments = rest
 	}
 }
@@ -318,7 +334,7 @@ func (g *group) rejectPendingRequests() {
 	}
 	for _, batch := range g.batches {
 		if batch.message != nil && g.isRejected(batch.message.Kind) && !g.mayBeAdmitted(batch) {
-			g.rejectBatch(batch, g.describeUnreachable)
+			g.rejectUnansweredBatch(batch)
 		}
 	}
 }
@@ -331,6 +347,9 @@ func (g *group) awaitsTakeover(namespace string) bool {
 	if !g.isUnreachable || route.group != g || !route.namespace.GetSecondary().GetIsComplete() {
 		return false
 	}
+	if secondary := router.findGroup(route.namespace.Secondary.Group); secondary == nil || secondary.isUnreachable {
+		return false // Guard TAKEOVER_WAIT_REACHABLE: a takeover would not end this gateway's outage.
+	}
 	leaseDuration := directory.GetLeaseTiming(router.follower.Current(), meridianv1.Policy_POLICY_FAST).Duration
 	return router.now.Sub(g.heardAt) < directory.GetTakeoverTTL(leaseDuration, router.environment.Config().Timing.MaxClockDrift)
 }
@@ -339,6 +358,10 @@ func (g *group) describeUnreachable(namespace string) *meridianv1.Response {
 	if g.awaitsTakeover(namespace) {
 		return newFailure(meridianv1.Status_STATUS_RETRY, "namespace %q awaits its takeover from region %q", namespace, g.region)
 	}
+	return g.describeOutage(namespace)
+}
+
+func (g *group) describeOutage(namespace string) *meridianv1.Response {
 	return newOutageFailure(namespace,
 		"namespace %q is owned by region %q, whose group %q is unreachable or has no leader", namespace, g.region, g.name)
 }

@@ -25,7 +25,7 @@ func (g *group) checkBatches() {
 		queue := &g.queues[kind]
 		isOvertaken := queue.highestAnsweredID > batch.lastIDAtSend
 		if now >= batch.getExpiryTime() || isOvertaken && batch.requestCount == 0 {
-			g.rejectBatch(batch, g.describeUnreachable)
+			g.rejectUnansweredBatch(batch)
 			continue
 		}
 		if batch.isDelayed { // Its last responses are out of order, so only a timeout shows their loss.
