@@ -2,7 +2,11 @@ package simulation
 
 import "time"
 
+// TakeoverAfterLateAbort is among KnownIssues.
+var TakeoverAfterLateAbort = Scenario{"takeover-after-late-abort", runTakeoverAfterLateAbort}
+
 func init() {
+	KnownIssues = append(KnownIssues, TakeoverAfterLateAbort)
 	LongDirected = append(LongDirected,
 		Scenario{"takeover-after-blocked-fast-move", runTakeoverAfterBlockedFastMove},
 		Scenario{"takeover-around-extended-fast-move", runTakeoverAroundExtendedFastMove},
@@ -42,4 +46,25 @@ func runTakeoverAroundExtendedFastMove(s *simulation) {
 	s.waitForInstant("the secondary ends", func() bool { return s.getScriptNamespace().Secondary == nil })
 	s.separateNodes(s.selectRegion("a"), s.selectRegion("b"), allKinds)
 	s.takeOverFromPausedHolder(held, waiter)
+}
+
+// runTakeoverAfterLateAbort blocks a move with a local holder once its destination has a first copy. The owner is cut off after the abort.
+//
+// Expected: a remote holder keeps its lock.
+func runTakeoverAfterLateAbort(s *simulation) {
+	s.startFastScript("fast", true)
+	secondary := s.waitForCompleteCopy()
+	destination := s.drawOtherRegion("a", secondary)
+	s.moveGlobalLeader(secondary)
+	s.holdLock("a", fastScriptTTL)
+	held := s.holdLocks(secondary, fastScriptTTL)[0]
+	s.startMove(destination)
+	s.waitForInstant("the secondary ends", func() bool { return s.getScriptNamespace().Secondary == nil })
+	cuts := s.separateNodes(s.selectRegion("a"), s.selectRegion(destination), allKinds)
+	s.waitForInstant("the move is aborted", func() bool { return s.getScriptNamespace().LastAbort != nil })
+	s.removeRules(cuts...)
+	s.requireHeld(held)
+	s.isolateNodes(s.selectRegion("a"))
+	s.runFor(2 * fastScriptTTL)
+	s.finishKnownIssue(held.Deadline() != 0, "a remote holder lost its lock in a takeover after an aborted move")
 }
