@@ -14,7 +14,6 @@ func init() {
 		{"MOVE_ENDS_SECONDARY", "directory/validity.go", "namespace.Secondary == nil && ", ""},
 		{"MOVE_FULL_TTL", "regional/lockstate/short_expiry.go", " || t.extendsLocalSessions() {", " {"},
 		{"LOCAL_OVERRUN_VERSION", "regional/lockstate/short_expiry.go", " && t.Version() >= LocalOverrunVersion", ""},
-		{"MOVE_KEEPS_SECONDARY", "regional/move_overrun.go", "!outgoing.stream.isDelivered() || !outgoing.isReadableByDestination() {", "false {"},
 		{"ADMIN_NOT_RETRIED", "gateway/routing/group.go", "}, g.describeOutage)", "}, g.describeUnreachable)"},
 		{"TAKEOVER_WAIT_REACHABLE", "gateway/routing/group.go", " || secondary.isUnreachable", ""},
 		{"RESIDUAL_AT_ABORT", "global/delegation/moves.go", "t.recordLocalOverrun(namespace)", ""},
@@ -22,4 +21,7 @@ func init() {
 		{"answered-leader-resumes", "consensus/raftadapter/unanswered.go", "n.heardAt[message.GetFrom()] = n.environment.Now()", ""},
 		{"new-leader-is-not-paused", "consensus/raftadapter/unanswered.go", "max(n.heardAt[member.Id], n.unansweredFrom)", "n.heardAt[member.Id]"},
 	}...)
+	livenessMutations = append(livenessMutations, mutation{
+		"MOVE_KEEPS_SECONDARY", "regional/move_overrun.go", "!outgoing.stream.isDelivered() || !outgoing.isReadableByDestination() {", "false {",
+	})
 }
