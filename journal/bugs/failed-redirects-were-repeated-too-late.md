@@ -24,5 +24,7 @@ ignores the leaders of a peer that has answered none for 600 ms. That also cover
 Requiring an answer from every peer: a gateway that receives but cannot send would keep its clients.
 
 **Tests.** `one_way_cut_test.go` in `steering` has one test for each cause. The scenario `holders-beside-leader-without-input` failed 21 of 53 seeds before, and none of 60 after.
+The fault test failed one of two runs on four CPUs before. After the fix it passed four of five. In the other, a compiler and the simulator's tests shared those CPUs,
+the fastest call in any region took over 1.2 s for six seconds, and 13 `meridian lock` commands lost their locks. That loss was not traced further.
 
 **Cost.** A direct client that no gateway takes gets eight redirects in the first 8 s instead of two. They are paced as before.
