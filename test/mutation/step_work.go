@@ -22,6 +22,7 @@ func init() {
 		{"tables-in-slices", "regional/lockstate/pending_tables.go", "u.budget > 0 || ", "true || "},
 		{"pending-copy-is-kept", "regional/lockstate/view_changes.go", "!isPending || !entry.Imported", "true"},
 		{"pending-tables-are-restored", "regional/lockstate/snapshot_decoder.go", "s.restorePendingTables()", ""},
+		{"pending-table-starts-its-move", "regional/moves.go", " || state.tableSliceCount != sliceCount", ""},
 		// The shares of one identity, or of one kind of command.
 		{"watch-share", "regional/lockstate/watch_limit.go", "capacity.Size < share", "true"},
 		{"sampling-window-share", "regional/lockstate/contention_sampler.go", " && !t.shared.stopExcessSampler(c.identity)", ""},
