@@ -10,6 +10,8 @@ func init() {
 		{"SUSPEND_NOTIFIES", "regional/locktable/states.go", "t.notifyClient(EventSuspended, t.Waiters.Get(a[0]), Grant{})", ""},
 		{"SUSPEND_UNANSWERED", "regional/locktable/queue.go", "t.Waiters.Get(index).LastRequestID == command.LastRequestID", "true"},
 		{"RESUME_IN_ORDER", "regional/locktable/queue.go", "t.FindLaterWaiter(record.Lock, revision)", "t.FindLaterWaiter(record.Lock, max(revision, t.Revision*min(revision, 1)))"},
+		{"resume-beside-offers", "regional/locktable/queue.go", " || queued.Revision > record.Revision", ""},
+		{"resume-behind-older-waiter", "regional/locktable/queue.go", "queued.Revision > record.Revision", "true"},
 		{"DISPLACE_OFFER", "regional/locktable/queue.go", "t.withdrawOffers(successor)", ""},
 		{"PROBE_TOGETHER", "regional/lockstate/probes.go", "for range protocol.ProbeDepth {", "for range 0 {"},
 		{"PROBE_BLOCKING", "regional/lockstate/probes.go", "r.probeBlockingWaiter(index, reprobeInterval)", ""},
