@@ -75,6 +75,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Copies on machines with the original's hardware ID give two holders](equal-hardware-ids.md)
 - [A session that was reported as expired was alive again](expired-session-revives.md)
 - [A failed acquisition left its minimum hold](failed-acquisition-left-its-hold.md)
+- [A client stayed on a cut-off gateway after two failed redirects](failed-redirects-were-repeated-too-late.md)
 - [A stopping gateway failed calls whose writes were applied later](failed-write-applied-after-a-shutdown.md)
 - [One false attestation gives two holders during a global recovery](false-attestation-in-a-recovery.md)
 - [False gaps made clients repeat all of their waiters](false-gaps-repeated-all-waiters.md)
@@ -100,6 +101,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A group that was added during a manual upgrade removed the way back](group-added-during-a-manual-upgrade.md)
 - [`group remove` dropped acceptors that a takeover still needed](group-removal-drops-acceptors.md)
 - [Process groups beyond the descriptor limit outlived their lock](groups-beyond-the-descriptor-limit.md)
+- [Groups on the same machines blocked each other's succession](groups-blocked-each-others-succession.md)
 - [The gRPC fence ignored streams, and blamed callers for their handlers' errors](grpc-fence-streams-and-handler-errors.md)
 - [An HTTP Acquire was answered CANCELED, and took the lock](half-closed-call-reported-canceled.md)
 - [The Helm chart stopped a second server, and rejected a large backup](helm-rollout-with-a-pod-down.md)
@@ -178,6 +180,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A multi-lock waiter that froze after one probe blocked a free lock](multi-lock-waiter-frozen-after-probe.md)
 - [The MySQL fence could end before its transaction](mysql-fence-ended-before-its-transaction.md)
 - [The MySQL fence trusted a server that loses marks, and blocked valid readers](mysql-fence-lost-marks-and-blocked-readers.md)
+- [The MySQL fence trusted a restore in progress](mysql-fence-trusted-a-restore-in-progress.md)
 - [Nested `meridian lock` commands lost Ctrl-C, and stopped in a pipeline](nested-lock-lost-the-terminal.md)
 - [A new election set that crashes with its group's leader is never reported](new-election-set-crashes-with-the-leader.md)
 - [A new era confirmed expiries while the old one still acknowledged](new-era-confirmed-expiries.md)
@@ -278,6 +281,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Revoked certificates that still acted at a server](revoked-connections.md)
 - [A revoked election passed on before a reported deadline](revoked-election-passes-on-early.md)
 - [Calls waited indefinitely when every gateway was revoked](revoked-gateways-not-reported.md)
+- [A rollback that erased a succession gave two holders](rollback-erased-a-succession.md)
 - [A rolling restart delays another region's takeover](rolling-restart-blocks-takeover.md)
 - [The rollout evicted a server just after a machine had failed](rollout-beside-a-failed-machine.md)
 - [The rollout replaced a restarting server with a revision that could not start](rollout-deleted-a-restarting-server.md)
@@ -314,6 +318,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Three small defects of the clients and of gRPC](small-client-defects.md)
 - [A move after a clock setback gets a small token range](small-range-after-a-clock-setback.md)
 - [A snapshot was saved while the log was being read](snapshot-saved-during-a-log-read.md)
+- [A sole replica returned beside its clone](sole-replica-returned-beside-its-clone.md)
 - [A voter that led a log of its own took the cluster's groups](sole-voter-returns-after-a-restore.md)
 - [The SQL fences trusted restored and promoted tables](sql-fences-trusted-restored-and-promoted-tables.md)
 - [Overlapping stale readers starved a writer in PostgreSQL](stale-readers-starved-a-postgres-writer.md)
@@ -326,6 +331,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Fault runs on two cores lost locks](starved-link-emulator.md)
 - [A slow leader discarded the confirmations of its renewals](starved-read-rounds.md)
 - [`status` and the alerts missed outages](status-and-alerts-miss-outages.md)
+- [Status hid a restore with fewer voters](status-hid-a-restore-with-fewer-voters.md)
 - [`status` missed a cut that has no relay](status-misses-cut.md)
 - [Status and alerts omitted a leaderless election set](status-omits-election-sets.md)
 - [The status page listed other locks' holders, missed a leader, and hid a lookup](status-page-searches-and-order.md)

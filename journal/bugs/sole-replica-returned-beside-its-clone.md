@@ -1,8 +1,13 @@
 # A sole replica returned beside its clone
 
-- **Status.** Open.
-- **Found by** an independent model-run test of recovery with one clone, on real processes.
-- **Symptom.** A sole replica was stopped, and a clone with its hardware ID replaced it after a true attestation. The first machine's service started again, against the runbook, while the clone was behind a split. Both granted.
-- **Cause.** An expired marker shows that a store is on its own machine, so it needs no attestation. It does not show that no clone has served since.
-- **Fix left to try.** Count an expired marker as none. A sole member would then need an attestation after every stop that outlasts the delegation duration.
-- **Test.** `TestSoleReplicaBesideItsCloneGivesOneHolder`, an expected failure.
+**Found by** an independent model-run test of the new recovery default, on processes.
+
+**Shown.** The only replica of a group was stopped, and a clone with its hardware ID replaced it after a true attestation. The first machine's service started again behind a split, and both granted.
+
+**Cause.** Only a start without a marker counted as a possible clone. An expired marker shows the same machine, but not that no clone has served since.
+
+**Fix.** For that decision, an expired marker counts as none.
+
+**Test.** The scenario `sole-replica-beside-its-clone`, which had two holders. `attested-reboot-of-sole-replica` required service after such a stop with no attestation, which is the same state. It now requires the attestation there, and none after a short restart.
+
+**Cost.** By default, a group's only member needs an attestation after each stop that outlasts its marker, as after a reboot.

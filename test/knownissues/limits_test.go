@@ -10,10 +10,6 @@ func TestMachinesWithOneHardwareIDGiveOneHolder(t *testing.T) {
 	expectSimulatedFailure(t, simulation.MachinesWithOneHardwareID, "overlaps the grant")
 }
 
-func TestSoleReplicaBesideItsCloneGivesOneHolder(t *testing.T) {
-	expectSimulatedFailure(t, simulation.SoleReplicaBesideItsClone, "overlaps the grant")
-}
-
 func TestRestoreBesideAnUnlistedMajorityGivesOneHolder(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RestoreBesideUnlistedMajority, "overlaps the grant")
 }

@@ -10,16 +10,14 @@ import (
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 )
 
-// These scenarios are elements of KnownIssues.
-var (
-	MachinesWithOneHardwareID = Scenario{"machines-with-one-hardware-id", runMachinesWithOneHardwareID}
-	SoleReplicaBesideItsClone = Scenario{"sole-replica-beside-its-clone", runSoleReplicaBesideItsClone}
-)
+// MachinesWithOneHardwareID is one of KnownIssues.
+var MachinesWithOneHardwareID = Scenario{"machines-with-one-hardware-id", runMachinesWithOneHardwareID}
 
 func init() {
-	KnownIssues = append(KnownIssues, MachinesWithOneHardwareID, SoleReplicaBesideItsClone)
+	KnownIssues = append(KnownIssues, MachinesWithOneHardwareID)
 	LongDirected = append(LongDirected, []Scenario{
 		{"clone-with-one-hardware-id", func(s *simulation) { s.runClone("pinned", 3) }},
+		{"sole-replica-beside-its-clone", runSoleReplicaBesideItsClone},
 		{"clone-under-any-peer", func(s *simulation) { s.runClone("any-peer", 3) }},
 		{"clone-of-sole-replica", func(s *simulation) { s.runClone("pinned", 1) }},
 		{"clone-of-acceptor", func(s *simulation) { s.runCloneOfAcceptor(false) }},
@@ -177,20 +175,22 @@ func runCloneBesideRebuiltReplica(s *simulation) {
 	s.expectNoGrantInRegionC(held)
 }
 
-// runAttestedRebootOfSoleReplica restarts the only replica of a group after its marker has expired, and then reboots it.
+// runAttestedRebootOfSoleReplica restarts the only replica of a group at once, then after its marker has expired, and then reboots it.
 //
-// Expected: only the reboot needs an attestation, which status asks for.
+// Expected: only the last two need an attestation, which status asks for.
 func runAttestedRebootOfSoleReplica(s *simulation) {
 	s.startCloneScript("pinned", 1, 1, 1)
 	replica := s.groups[0].nodes[0]
-	replica.kill(s.now + 2*scriptDuration)
+	replica.kill(s.now + exchangeTime)
 	s.releaseLock(s.holdLock("a", scriptDuration))
-	s.rebootNodes(replica)
-	waiter := s.addWaiter("a")
-	s.runFor(4 * scriptDuration)
-	s.expectWaiting(waiter)
-	s.attestAwaitedNodes()
-	s.waitForGrant(waiter)
+	for _, interrupt := range []func(){func() { replica.kill(s.now + 2*scriptDuration) }, func() { s.rebootNodes(replica) }} {
+		interrupt()
+		waiter := s.addWaiter("a")
+		s.runFor(4 * scriptDuration)
+		s.expectWaiting(waiter)
+		s.attestAwaitedNodes()
+		s.releaseLock(s.waitForGrant(waiter))
+	}
 }
 
 // runAttestedPowerFailure reboots two replicas, while the third stays down.
@@ -253,5 +253,5 @@ func runSoleReplicaBesideItsClone(s *simulation) {
 	clone.predecessorPeers = ^servingSide
 	clone.recordDiscardedHistory() // The original's log lacks the clone's entries.
 	original.start()
-	s.expectKnownOverlap(held, 6*scriptDuration)
+	s.expectNoGrantInRegionC(held)
 }

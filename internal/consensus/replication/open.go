@@ -73,11 +73,13 @@ func Open(options Options) (*Member, error) {
 	m.writer.durable = m.node.LastPosition()
 	m.openTokenMarker(storeOptions.Identity)
 	marker := m.openMarker(storeOptions.Identity)
-	if err := m.loadHardwareIDs(marker.Incarnation != 0); err != nil {
+	hasReachedMarker := marker.Incarnation != 0
+	marker = m.eraseExpiredMarker(marker, startedAt)
+	if err := m.loadHardwareIDs(hasReachedMarker, marker.Incarnation != 0); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	m.loadMachineIDs()
-	m.startRecovery(m.eraseExpiredMarker(marker, startedAt))
+	m.startRecovery(marker)
 	m.resumeCatchUp()
 	m.node.Restart()
 	return m, nil
