@@ -24,6 +24,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [An administrator of one namespace could fill the data volume](audit-log-fills-the-volume.md)
 - [A backup or a restore silently changed the directory](backup-and-restore-changed-the-directory.md)
 - [The simulator's balance check rejected an operator's moves](balance-check-and-moved-elections.md)
+- [A `fast` move that could not start its copy ended the secondary](blocked-fast-move-ended-the-secondary.md)
 - [Log readers that stall or exit](blocked-service-logs.md)
 - [Calls to a frozen namespace never returned](calls-to-a-frozen-namespace.md)
 - [Calls hung while a restored group lacked their table](calls-to-a-missing-table.md)
@@ -173,6 +174,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`status` and the page misled in six ordinary situations](misleading-lock-diagnoses.md)
 - [A group that missed a global recovery ignored lost minimum holds](missed-recovery-lost-a-minimum-hold.md)
 - [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
+- [The move of a pending table did not start](move-of-a-pending-table-never-started.md)
 - [A move timed out just after a recovery](move-timeout-after-a-recovery.md)
 - [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)
 - [A step back of the wall clocks stopped moves](moves-after-a-clock-setback.md)
@@ -366,5 +368,6 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Untrue statements about certificates](untrue-statements-about-certificates.md)
 - [An upgrade from regional format 6 would have stopped the history](upgrade-from-format-6-dropped-observers.md)
 - [Callers that were adapted before the upgrade failed at gateways of 0.5.0](upgrade-steps-for-http-callers.md)
+- [The gateway's wait for a `fast` takeover hid an outcome, and delayed rejections](wait-for-a-takeover-hid-outcomes.md)
 - [Ordinary faults that need an attestation](waits-for-attestations.md)
 - [Work still ran when its lock passed on](work-outlasted-the-stop-timeout.md)
