@@ -10,7 +10,7 @@ func init() {
 		{"SUCCESSION_TERMS", "global/delegation/registration.go", "t.startAcceptors(group) // Guard SUCCESSION_TERMS.", "group.StartIndex += 0"},
 		{"HISTORY_PROMISE", "regional/acceptor.go", "r.coverEarlierHistory(now) // Guard HISTORY_PROMISE", ""},
 		{"COUNT_CLONE", "consensus/machines/record.go", "runningCount > 0 && !areIDsUnique", "false"},
-		{"SOLE_EXPIRED_MARKER", "consensus/replication/hardware.go", "sharesID && !isMarkerCurrent", "sharesID && !hasReachedMarker"},
+		{"SOLE_EXPIRED_MARKER", "consensus/replication/hardware.go", "hasReachedMarker) && !isMarkerCurrent", "hasReachedMarker) && !hasReachedMarker"},
 		{"SOLE_CLONE", "consensus/recovery/machines.go", "if local.MayBeClone && ", "if false && "},
 		{"VOTER_CLONE", "consensus/replication/open.go", "m.suspectClone() // Guard VOTER_CLONE", ""},
 		{"CLONE_SUPERSEDES", "consensus/replication/recovery.go", "m.suspectClone() // Guard CLONE_SUPERSEDES", ""},

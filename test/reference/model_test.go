@@ -170,7 +170,6 @@ func (m *model) mustOutwaitPredecessor(a *acquisition) bool {
 	return m.hasPredecessor && m.age < a.minHold
 }
 
-// notify takes 0 as acquireID for a suspension.
 func (m *model) notify(event meridianv1.Event, a *acquisition, acquireID uint64) {
 	m.notifications = append(m.notifications, notification{event, a.session.id, acquireID, a.connection})
 }

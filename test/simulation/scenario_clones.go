@@ -17,7 +17,8 @@ func init() {
 	KnownIssues = append(KnownIssues, MachinesWithOneHardwareID)
 	LongDirected = append(LongDirected, []Scenario{
 		{"clone-with-one-hardware-id", func(s *simulation) { s.runClone("pinned", 3) }},
-		{"sole-replica-beside-its-clone", runSoleReplicaBesideItsClone},
+		{"sole-replica-beside-its-clone", func(s *simulation) { s.runSoleReplicaBesideItsClone(true) }},
+		{"sole-replica-without-id-beside-its-clone", func(s *simulation) { s.runSoleReplicaBesideItsClone(false) }},
 		{"clone-under-any-peer", func(s *simulation) { s.runClone("any-peer", 3) }},
 		{"clone-of-sole-replica", func(s *simulation) { s.runClone("pinned", 1) }},
 		{"clone-of-acceptor", func(s *simulation) { s.runCloneOfAcceptor(false) }},
@@ -238,9 +239,15 @@ func (s *simulation) expectKnownOverlap(held *grant, duration time.Duration) {
 // not rebooted, starts again after the attestation's minute, while the clone serves behind a partition.
 //
 // Expected: the first machine does not grant the lock while the clone's holder has it.
-func runSoleReplicaBesideItsClone(s *simulation) {
+func (s *simulation) runSoleReplicaBesideItsClone(hasHardwareID bool) {
 	s.startCloneScript("pinned", 1, 1, 1)
 	original := s.groups[0].nodes[0]
+	if !hasHardwareID {
+		original.disk.HardwareIDs = nil
+		original.kill(s.now + exchangeTime)
+		s.runFor(2 * scriptDuration)
+		s.releaseLock(s.holdLock("a", scriptDuration))
+	}
 	original.kill(never)
 	clone := s.startClone(original, 0)
 	waiter := s.addWaiter("a")

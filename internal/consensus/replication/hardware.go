@@ -15,7 +15,7 @@ type hardwareState struct {
 	isStoreForeign, isSaving bool
 	// hasOtherMachine is recovery.Local.HasOtherMachine. Without it, a foreign store also records ownIDs.
 	hasOtherMachine bool
-	// isMatchedOnlyByID is set from a start without a current marker on a machine with a stored ID, until the activation.
+	// isMatchedOnlyByID is set from a start at which only a stored ID or an expired marker identifies the machine, until the activation.
 	isMatchedOnlyByID bool
 }
 
@@ -46,7 +46,7 @@ func (m *Member) loadHardwareIDs(hasReachedMarker, isMarkerCurrent bool) (err er
 	sharesID := slices.ContainsFunc(h.ownIDs, func(id string) bool { return slices.Contains(h.storedIDs, id) })
 	h.isStoreForeign = !sharesID && !hasReachedMarker || slices.Contains(h.storedIDs, foreignStoreID) // Guard UNKNOWN_MACHINE
 	h.hasOtherMachine = h.isStoreForeign && len(h.storedIDs) > 0 && !sharesID
-	h.isMatchedOnlyByID = sharesID && !isMarkerCurrent // Guard SOLE_EXPIRED_MARKER: a clone may have served since.
+	h.isMatchedOnlyByID = (sharesID || hasReachedMarker) && !isMarkerCurrent // Guard SOLE_EXPIRED_MARKER: a clone may have served since.
 	if !h.isStoreForeign || h.isSaved() {
 		return nil
 	}
