@@ -37,8 +37,9 @@ else
 fi
 
 if [[ $version == unreleased ]]; then
-	go test -count 1 -skip 'Alloc|TestFormat5' "$(find_package lockstate)"
-	go test -count 1 -skip Alloc "$(find_package delegation)"
+	# The randomized tests would record gigabytes.
+	go test -count 1 -skip 'Alloc|TestFormat5|Arbitrary|Random' "$(find_package lockstate)"
+	go test -count 1 -skip 'Alloc|Arbitrary|Random|Outrun' "$(find_package delegation)"
 	touch "$RECORDING_DIRECTORY"/{regional.rules,global.rules}
 	cd "$formats"
 	go run ./cmd/select "$RECORDING_DIRECTORY" testdata/releases/unreleased

@@ -11,6 +11,9 @@ import (
 	"github.com/cinderholt/meridian/test/formats"
 )
 
+// Beyond the smallest fullyComparedCount transitions of a tier, only one in sampleInterval is compared, because all would take an hour.
+const fullyComparedCount, sampleInterval = 200_000, 64
+
 func main() {
 	if len(os.Args) != 3 {
 		log.Fatal("usage: select RECORDING_DIRECTORY OUTPUT_DIRECTORY")
@@ -35,8 +38,8 @@ func selectTransitions(recordingPath, fixturePath string, decode decoder) error 
 		return err
 	}
 	covered := newCoverage()
-	for _, transition := range transitions {
-		if covered.addTransition(decode(transition)) {
+	for index, transition := range transitions {
+		if (index < fullyComparedCount || index%sampleInterval == 0) && covered.addTransition(decode(transition)) {
 			selected = append(selected, transition)
 		}
 	}
