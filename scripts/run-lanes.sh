@@ -8,7 +8,7 @@
 # Every target runs once, even after a failure of another.
 set -euo pipefail
 
-readonly min_cpu_count=24 max_failure_line_count=10
+readonly min_cpu_count=24 max_failure_line_count=20
 
 # run_lane runs each of its arguments as a make target, and fails if any of them did.
 run_lane() {
@@ -25,8 +25,8 @@ run_lane() {
 
 # list_failures prints the first lines of a target's log that name a failed test or its cause.
 list_failures() {
-	grep --extended-regexp --max-count "$max_failure_line_count" -- '--- FAIL|^FAILED|not ok|panic:|Error( Trace)?:|Messages:|\[ERROR\]' "$1" |
-		tr -s ' \t' ' ' | cut -c 1-200 || true
+	grep --extended-regexp --max-count "$max_failure_line_count" -- '--- FAIL|^FAILED|not ok|panic:|Error( Trace)?:|Messages:|expected *:|actual *:|in vector |\[ERROR\]' "$1" |
+		tr -s ' \t' ' ' | cut -c 1-400 || true
 }
 
 list_cpus() {

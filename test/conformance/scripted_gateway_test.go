@@ -83,6 +83,8 @@ func (g *scriptedGateways) serveConnection(index int, socket net.Conn) {
 	if protocol.ReadPreface(socket, protocol.ClientMagic) != nil || protocol.WritePreface(socket, protocol.ClientMagic) != nil {
 		return
 	}
+	// A position in the answer to a later PING, which can arrive at any time, would replace that of a step.
+	isFirstPing := true
 	for frames := protocol.NewFrameReader(socket, protocol.MaxFrameSize); ; {
 		var frame meridianv1.RequestFrame
 		if payload, err := frames.ReadFrame(); err != nil || frame.UnmarshalVT(payload) != nil {
@@ -94,9 +96,10 @@ func (g *scriptedGateways) serveConnection(index int, socket net.Conn) {
 				if g.getFault(index) == "remote" {
 					pong.Message = "other-region"
 				}
-				if g.getFault(index) != "previous-release" {
+				if isFirstPing && g.getFault(index) != "previous-release" {
 					pong.DirectoryLogId, pong.DirectoryIndex = math.MaxUint64, uint64(100+index)
 				}
+				isFirstPing = false
 				if g.acceptsStandbys.Load() {
 					pong.Standby, pong.StandbySpreadMs = request.Standby, 1
 				}

@@ -27,6 +27,7 @@ vectors:
     steps:
       - *outdated
       - *repeated
+      - {sleep: 300ms} # The client sends a PING meanwhile.
       - {respond: {status: STATUS_RETRY}}
       - *repeated
   - name: A new connection replaces the position
