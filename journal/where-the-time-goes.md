@@ -8,6 +8,10 @@ Are the machines busy or waiting, and what breaks first above the peak? One mach
 The third run asks whether the release's code meets the whole brief at once: the peak through a mass expiry, a slow link, a killed leader, and the loss and return of the hot region.
 Is the new owner still overloaded after the heal, and is the hot region's p99 half of 0.6.0's? [The first two runs](#the-first-run) follow it.
 
+The fourth run asks the first questions again after the safety fixes that follow 0.7.0: what did they cost, at which load does the hot region break, and does it recover?
+Does a mass expiry under `fast` still overload its group, where does the time after a killed leader go, and does a rolling upgrade from 0.7.0 keep every lock at the peak?
+A smaller cluster then asks why ten times the peak on 16 groups had 674,000 rejections.
+
 ## Answer (a78a13511)
 
 - **The hot region's acquire took 19 ms at the median and 57 ms at p99.** That is 2.8 and 4.7 times the idle limit, and 1.7 and 1.4 times the same hops under load. The target of 30 ms is missed.
