@@ -39,8 +39,12 @@ type CopyChunk struct {
 	Piece       uint64 `protobuf:"varint,7,opt,name=piece,proto3" json:"piece,omitempty"`
 	IsLastPiece bool   `protobuf:"varint,8,opt,name=is_last_piece,json=isLastPiece,proto3" json:"is_last_piece,omitempty"`
 	// Where the secondary's leader sends its CopyReply.
-	SourceNode    string `protobuf:"bytes,9,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
-	SourceGroup   string `protobuf:"bytes,10,opt,name=source_group,json=sourceGroup,proto3" json:"source_group,omitempty"`
+	SourceNode  string `protobuf:"bytes,9,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
+	SourceGroup string `protobuf:"bytes,10,opt,name=source_group,json=sourceGroup,proto3" json:"source_group,omitempty"`
+	// Chunks without the fields from source_node on. A secondary before regional format 7 ignores them.
+	FurtherChunks []*CopyChunk `protobuf:"bytes,11,rep,name=further_chunks,json=furtherChunks,proto3" json:"further_chunks,omitempty"`
+	// The sender's clock, which the reply repeats. Release 0.7.0 sends 0.
+	SentAt        int64 `protobuf:"varint,12,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +149,20 @@ func (x *CopyChunk) GetSourceGroup() string {
 	return ""
 }
 
+func (x *CopyChunk) GetFurtherChunks() []*CopyChunk {
+	if x != nil {
+		return x.FurtherChunks
+	}
+	return nil
+}
+
+func (x *CopyChunk) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
 // CopyReply describes the committed state of a copy.
 type CopyReply struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -157,7 +175,12 @@ type CopyReply struct {
 	PendingIndex uint64 `protobuf:"varint,5,opt,name=pending_index,json=pendingIndex,proto3" json:"pending_index,omitempty"`
 	PieceCount   uint64 `protobuf:"varint,6,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
 	// The answered chunk had no effect, because an earlier one is missing.
-	HasGap        bool `protobuf:"varint,7,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	HasGap bool `protobuf:"varint,7,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	// The replies to further_chunks, without this field and sent_at.
+	FurtherReplies []*CopyReply `protobuf:"bytes,8,rep,name=further_replies,json=furtherReplies,proto3" json:"further_replies,omitempty"`
+	// That of the answered chunk, and the secondary's regional format. Release 0.7.0 sends 0 for both.
+	SentAt        int64  `protobuf:"varint,9,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	Version       uint32 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,11 +264,32 @@ func (x *CopyReply) GetHasGap() bool {
 	return false
 }
 
+func (x *CopyReply) GetFurtherReplies() []*CopyReply {
+	if x != nil {
+		return x.FurtherReplies
+	}
+	return nil
+}
+
+func (x *CopyReply) GetSentAt() int64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
+func (x *CopyReply) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_secondary_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_secondary_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/secondary.proto\x12\rmeridian.peer\"\xa7\x02\n" +
+	"(internal/protocol/peerpb/secondary.proto\x12\rmeridian.peer\"\x81\x03\n" +
 	"\tCopyChunk\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fsecondary_id\x18\x02 \x01(\x06R\vsecondaryId\x12\x1d\n" +
@@ -259,7 +303,9 @@ const file_internal_protocol_peerpb_secondary_proto_rawDesc = "" +
 	"\vsource_node\x18\t \x01(\tR\n" +
 	"sourceNode\x12!\n" +
 	"\fsource_group\x18\n" +
-	" \x01(\tR\vsourceGroup\"\xe4\x01\n" +
+	" \x01(\tR\vsourceGroup\x12?\n" +
+	"\x0efurther_chunks\x18\v \x03(\v2\x18.meridian.peer.CopyChunkR\rfurtherChunks\x12\x17\n" +
+	"\asent_at\x18\f \x01(\x03R\x06sentAt\"\xda\x02\n" +
 	"\tCopyReply\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fsecondary_id\x18\x02 \x01(\x06R\vsecondaryId\x12\x14\n" +
@@ -268,7 +314,11 @@ const file_internal_protocol_peerpb_secondary_proto_rawDesc = "" +
 	"\rpending_index\x18\x05 \x01(\x04R\fpendingIndex\x12\x1f\n" +
 	"\vpiece_count\x18\x06 \x01(\x04R\n" +
 	"pieceCount\x12\x17\n" +
-	"\ahas_gap\x18\a \x01(\bR\x06hasGapB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
+	"\ahas_gap\x18\a \x01(\bR\x06hasGap\x12A\n" +
+	"\x0ffurther_replies\x18\b \x03(\v2\x18.meridian.peer.CopyReplyR\x0efurtherReplies\x12\x17\n" +
+	"\asent_at\x18\t \x01(\x03R\x06sentAt\x12\x18\n" +
+	"\aversion\x18\n" +
+	" \x01(\rR\aversionB9Z7github.com/cinderholt/meridian/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_secondary_proto_rawDescOnce sync.Once
@@ -288,11 +338,13 @@ var file_internal_protocol_peerpb_secondary_proto_goTypes = []any{
 	(*CopyReply)(nil), // 1: meridian.peer.CopyReply
 }
 var file_internal_protocol_peerpb_secondary_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: meridian.peer.CopyChunk.further_chunks:type_name -> meridian.peer.CopyChunk
+	1, // 1: meridian.peer.CopyReply.further_replies:type_name -> meridian.peer.CopyReply
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_secondary_proto_init() }

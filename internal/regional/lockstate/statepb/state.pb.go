@@ -669,7 +669,7 @@ func (*Command_CreateTables) isCommand_Kind() {}
 
 type CopyReplyList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each has only namespace, secondary_id and index.
+	// Each has only namespace, secondary_id, index and version.
 	Replies []*peerpb.CopyReply `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The copies that have made no progress for a long time. Each has only namespace and secondary_id. From version 7.
 	StalledCopies []*peerpb.CopyReply `protobuf:"bytes,2,rep,name=stalled_copies,json=stalledCopies,proto3" json:"stalled_copies,omitempty"`
@@ -1399,9 +1399,14 @@ type Record struct {
 	// From version 6.
 	ElectionSet *ElectionSet `protobuf:"bytes,10,opt,name=election_set,json=electionSet,proto3" json:"election_set,omitempty"`
 	// Like removed_lock, for a Lock with additional. From version 6.
-	RemovedGrant  *Grant `protobuf:"bytes,11,opt,name=removed_grant,json=removedGrant,proto3" json:"removed_grant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedGrant *Grant `protobuf:"bytes,11,opt,name=removed_grant,json=removedGrant,proto3" json:"removed_grant,omitempty"`
+	// The next three are only in a CopyChunk, from version 7. This is like removed_lock, but the lock's waiters stay.
+	ClearedLock string `protobuf:"bytes,12,opt,name=cleared_lock,json=clearedLock,proto3" json:"cleared_lock,omitempty"`
+	// Has only name, session_id and acquire_id.
+	RemovedWaiter  *Waiter         `protobuf:"bytes,13,opt,name=removed_waiter,json=removedWaiter,proto3" json:"removed_waiter,omitempty"`
+	InsertedWaiter *InsertedWaiter `protobuf:"bytes,14,opt,name=inserted_waiter,json=insertedWaiter,proto3" json:"inserted_waiter,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1511,6 +1516,88 @@ func (x *Record) GetRemovedGrant() *Grant {
 	return nil
 }
 
+func (x *Record) GetClearedLock() string {
+	if x != nil {
+		return x.ClearedLock
+	}
+	return ""
+}
+
+func (x *Record) GetRemovedWaiter() *Waiter {
+	if x != nil {
+		return x.RemovedWaiter
+	}
+	return nil
+}
+
+func (x *Record) GetInsertedWaiter() *InsertedWaiter {
+	if x != nil {
+		return x.InsertedWaiter
+	}
+	return nil
+}
+
+// InsertedWaiter follows its predecessor in the lock's queue, or among its suspended waiters. It is the first if predecessor_session_id is 0.
+type InsertedWaiter struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Waiter               *Waiter                `protobuf:"bytes,1,opt,name=waiter,proto3" json:"waiter,omitempty"`
+	PredecessorSessionId uint64                 `protobuf:"fixed64,2,opt,name=predecessor_session_id,json=predecessorSessionId,proto3" json:"predecessor_session_id,omitempty"`
+	PredecessorAcquireId uint64                 `protobuf:"varint,3,opt,name=predecessor_acquire_id,json=predecessorAcquireId,proto3" json:"predecessor_acquire_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *InsertedWaiter) Reset() {
+	*x = InsertedWaiter{}
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InsertedWaiter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InsertedWaiter) ProtoMessage() {}
+
+func (x *InsertedWaiter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InsertedWaiter.ProtoReflect.Descriptor instead.
+func (*InsertedWaiter) Descriptor() ([]byte, []int) {
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *InsertedWaiter) GetWaiter() *Waiter {
+	if x != nil {
+		return x.Waiter
+	}
+	return nil
+}
+
+func (x *InsertedWaiter) GetPredecessorSessionId() uint64 {
+	if x != nil {
+		return x.PredecessorSessionId
+	}
+	return 0
+}
+
+func (x *InsertedWaiter) GetPredecessorAcquireId() uint64 {
+	if x != nil {
+		return x.PredecessorAcquireId
+	}
+	return 0
+}
+
 type TableHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A lower bound on the time since the table started empty.
@@ -1528,7 +1615,7 @@ type TableHeader struct {
 
 func (x *TableHeader) Reset() {
 	*x = TableHeader{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1627,7 @@ func (x *TableHeader) String() string {
 func (*TableHeader) ProtoMessage() {}
 
 func (x *TableHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[14]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1640,7 @@ func (x *TableHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableHeader.ProtoReflect.Descriptor instead.
 func (*TableHeader) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TableHeader) GetAgeMs() uint64 {
@@ -1610,7 +1697,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1709,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[15]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1722,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -1718,7 +1805,7 @@ type TableStart struct {
 
 func (x *TableStart) Reset() {
 	*x = TableStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1817,7 @@ func (x *TableStart) String() string {
 func (*TableStart) ProtoMessage() {}
 
 func (x *TableStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[16]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1830,7 @@ func (x *TableStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStart.ProtoReflect.Descriptor instead.
 func (*TableStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TableStart) GetNamespace() string {
@@ -1827,7 +1914,7 @@ type CopyStart struct {
 
 func (x *CopyStart) Reset() {
 	*x = CopyStart{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1926,7 @@ func (x *CopyStart) String() string {
 func (*CopyStart) ProtoMessage() {}
 
 func (x *CopyStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[17]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1939,7 @@ func (x *CopyStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyStart.ProtoReflect.Descriptor instead.
 func (*CopyStart) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CopyStart) GetSecondaryId() uint64 {
@@ -1940,7 +2027,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2039,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[18]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2052,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Session) GetId() uint64 {
@@ -2163,7 +2250,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2262,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[19]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2275,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lock) GetName() []byte {
@@ -2324,7 +2411,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2423,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[20]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2436,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Hold) GetEndAgeMs() uint64 {
@@ -2427,7 +2514,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2526,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[21]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2539,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Waiter) GetName() []byte {
@@ -2593,7 +2680,7 @@ type TableEnd struct {
 
 func (x *TableEnd) Reset() {
 	*x = TableEnd{}
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2692,7 @@ func (x *TableEnd) String() string {
 func (*TableEnd) ProtoMessage() {}
 
 func (x *TableEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[22]
+	mi := &file_internal_regional_lockstate_statepb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2705,7 @@ func (x *TableEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableEnd.ProtoReflect.Descriptor instead.
 func (*TableEnd) Descriptor() ([]byte, []int) {
-	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TableEnd) GetRevision() int64 {
@@ -2762,7 +2849,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"firstIndex\"A\n" +
 	"\bMoveStep\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
-	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\xe5\x04\n" +
+	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\x98\x06\n" +
 	"\x06Record\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.meridian.lockstate.HeaderR\x06header\x12?\n" +
 	"\vtable_start\x18\x02 \x01(\v2\x1e.meridian.lockstate.TableStartR\n" +
@@ -2776,7 +2863,14 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\ftable_header\x18\t \x01(\v2\x1f.meridian.lockstate.TableHeaderR\vtableHeader\x12B\n" +
 	"\felection_set\x18\n" +
 	" \x01(\v2\x1f.meridian.lockstate.ElectionSetR\velectionSet\x12>\n" +
-	"\rremoved_grant\x18\v \x01(\v2\x19.meridian.lockstate.GrantR\fremovedGrant\"\xd2\x01\n" +
+	"\rremoved_grant\x18\v \x01(\v2\x19.meridian.lockstate.GrantR\fremovedGrant\x12!\n" +
+	"\fcleared_lock\x18\f \x01(\tR\vclearedLock\x12A\n" +
+	"\x0eremoved_waiter\x18\r \x01(\v2\x1a.meridian.lockstate.WaiterR\rremovedWaiter\x12K\n" +
+	"\x0finserted_waiter\x18\x0e \x01(\v2\".meridian.lockstate.InsertedWaiterR\x0einsertedWaiter\"\xb0\x01\n" +
+	"\x0eInsertedWaiter\x122\n" +
+	"\x06waiter\x18\x01 \x01(\v2\x1a.meridian.lockstate.WaiterR\x06waiter\x124\n" +
+	"\x16predecessor_session_id\x18\x02 \x01(\x06R\x14predecessorSessionId\x124\n" +
+	"\x16predecessor_acquire_id\x18\x03 \x01(\x04R\x14predecessorAcquireId\"\xd2\x01\n" +
 	"\vTableHeader\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12'\n" +
 	"\x0fhas_predecessor\x18\x02 \x01(\bR\x0ehasPredecessor\x12\x1f\n" +
@@ -2933,7 +3027,7 @@ func file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_regional_lockstate_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_regional_lockstate_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(TermEvent)(0),                // 0: meridian.lockstate.TermEvent
 	(AcquisitionState)(0),         // 1: meridian.lockstate.AcquisitionState
@@ -2951,32 +3045,33 @@ var file_internal_regional_lockstate_statepb_state_proto_goTypes = []any{
 	(*TombstoneTrim)(nil),         // 13: meridian.lockstate.TombstoneTrim
 	(*MoveStep)(nil),              // 14: meridian.lockstate.MoveStep
 	(*Record)(nil),                // 15: meridian.lockstate.Record
-	(*TableHeader)(nil),           // 16: meridian.lockstate.TableHeader
-	(*Header)(nil),                // 17: meridian.lockstate.Header
-	(*TableStart)(nil),            // 18: meridian.lockstate.TableStart
-	(*CopyStart)(nil),             // 19: meridian.lockstate.CopyStart
-	(*Session)(nil),               // 20: meridian.lockstate.Session
-	(*Lock)(nil),                  // 21: meridian.lockstate.Lock
-	(*Hold)(nil),                  // 22: meridian.lockstate.Hold
-	(*Waiter)(nil),                // 23: meridian.lockstate.Waiter
-	(*TableEnd)(nil),              // 24: meridian.lockstate.TableEnd
-	(*peerpb.Batch)(nil),          // 25: meridian.peer.Batch
-	(*v1.Directory)(nil),          // 26: meridian.v1.Directory
-	(*peerpb.DirectoryDelta)(nil), // 27: meridian.peer.DirectoryDelta
-	(*peerpb.ImportChunk)(nil),    // 28: meridian.peer.ImportChunk
-	(*peerpb.CopyChunk)(nil),      // 29: meridian.peer.CopyChunk
-	(*peerpb.CopyReply)(nil),      // 30: meridian.peer.CopyReply
-	(*peerpb.ImportReply)(nil),    // 31: meridian.peer.ImportReply
+	(*InsertedWaiter)(nil),        // 16: meridian.lockstate.InsertedWaiter
+	(*TableHeader)(nil),           // 17: meridian.lockstate.TableHeader
+	(*Header)(nil),                // 18: meridian.lockstate.Header
+	(*TableStart)(nil),            // 19: meridian.lockstate.TableStart
+	(*CopyStart)(nil),             // 20: meridian.lockstate.CopyStart
+	(*Session)(nil),               // 21: meridian.lockstate.Session
+	(*Lock)(nil),                  // 22: meridian.lockstate.Lock
+	(*Hold)(nil),                  // 23: meridian.lockstate.Hold
+	(*Waiter)(nil),                // 24: meridian.lockstate.Waiter
+	(*TableEnd)(nil),              // 25: meridian.lockstate.TableEnd
+	(*peerpb.Batch)(nil),          // 26: meridian.peer.Batch
+	(*v1.Directory)(nil),          // 27: meridian.v1.Directory
+	(*peerpb.DirectoryDelta)(nil), // 28: meridian.peer.DirectoryDelta
+	(*peerpb.ImportChunk)(nil),    // 29: meridian.peer.ImportChunk
+	(*peerpb.CopyChunk)(nil),      // 30: meridian.peer.CopyChunk
+	(*peerpb.CopyReply)(nil),      // 31: meridian.peer.CopyReply
+	(*peerpb.ImportReply)(nil),    // 32: meridian.peer.ImportReply
 }
 var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	3,  // 0: meridian.lockstate.Entry.commands:type_name -> meridian.lockstate.Command
-	25, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
-	26, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
-	27, // 3: meridian.lockstate.Command.apply_view_delta:type_name -> meridian.peer.DirectoryDelta
+	26, // 1: meridian.lockstate.Command.batch:type_name -> meridian.peer.Batch
+	27, // 2: meridian.lockstate.Command.apply_view:type_name -> meridian.v1.Directory
+	28, // 3: meridian.lockstate.Command.apply_view_delta:type_name -> meridian.peer.DirectoryDelta
 	6,  // 4: meridian.lockstate.Command.expire:type_name -> meridian.lockstate.SessionList
 	6,  // 5: meridian.lockstate.Command.disconnect:type_name -> meridian.lockstate.SessionList
 	14, // 6: meridian.lockstate.Command.freeze:type_name -> meridian.lockstate.MoveStep
-	28, // 7: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
+	29, // 7: meridian.lockstate.Command.import_chunk:type_name -> meridian.peer.ImportChunk
 	0,  // 8: meridian.lockstate.Command.term_event:type_name -> meridian.lockstate.TermEvent
 	14, // 9: meridian.lockstate.Command.ownership_release:type_name -> meridian.lockstate.MoveStep
 	14, // 10: meridian.lockstate.Command.unfreeze:type_name -> meridian.lockstate.MoveStep
@@ -2986,33 +3081,36 @@ var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	9,  // 14: meridian.lockstate.Command.end_retention:type_name -> meridian.lockstate.GrantList
 	11, // 15: meridian.lockstate.Command.record_election_sets:type_name -> meridian.lockstate.ElectionSetList
 	9,  // 16: meridian.lockstate.Command.set_validity_end:type_name -> meridian.lockstate.GrantList
-	29, // 17: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
+	30, // 17: meridian.lockstate.Command.copy_chunk:type_name -> meridian.peer.CopyChunk
 	4,  // 18: meridian.lockstate.Command.acknowledge_copies:type_name -> meridian.lockstate.CopyReplyList
-	30, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
-	30, // 20: meridian.lockstate.CopyReplyList.stalled_copies:type_name -> meridian.peer.CopyReply
+	31, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
+	31, // 20: meridian.lockstate.CopyReplyList.stalled_copies:type_name -> meridian.peer.CopyReply
 	5,  // 21: meridian.lockstate.CopyReplyList.uncopied_records:type_name -> meridian.lockstate.UncopiedRecords
 	8,  // 22: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
 	10, // 23: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
 	12, // 24: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
-	17, // 25: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	18, // 26: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	20, // 27: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	21, // 28: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	23, // 29: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	24, // 30: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	16, // 31: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	18, // 25: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	19, // 26: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	21, // 27: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	22, // 28: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	24, // 29: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	25, // 30: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	17, // 31: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
 	12, // 32: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
 	10, // 33: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
-	26, // 34: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
-	31, // 35: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
-	19, // 36: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
-	22, // 37: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
-	1,  // 38: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	24, // 34: meridian.lockstate.Record.removed_waiter:type_name -> meridian.lockstate.Waiter
+	16, // 35: meridian.lockstate.Record.inserted_waiter:type_name -> meridian.lockstate.InsertedWaiter
+	24, // 36: meridian.lockstate.InsertedWaiter.waiter:type_name -> meridian.lockstate.Waiter
+	27, // 37: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
+	32, // 38: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
+	20, // 39: meridian.lockstate.TableStart.copy:type_name -> meridian.lockstate.CopyStart
+	23, // 40: meridian.lockstate.Lock.hold:type_name -> meridian.lockstate.Hold
+	1,  // 41: meridian.lockstate.Waiter.state:type_name -> meridian.lockstate.AcquisitionState
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_regional_lockstate_statepb_state_proto_init() }
@@ -3051,7 +3149,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_regional_lockstate_statepb_state_proto_rawDesc), len(file_internal_regional_lockstate_statepb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
