@@ -11,6 +11,8 @@ const (
 	// A hash selects one of 64 shards, which grow separately, so that no command
 	// waits for a rehash of millions of entries.
 	shardBits = 6
+	// An index has one shard up to maxUnshardedCount entries, because 64 would be most of the memory of a small table.
+	maxUnshardedCount = 64 * maxBucketLoad
 
 	bucketCapacity = 7
 	// A shard doubles when its buckets average more than maxBucketLoad entries.
@@ -55,11 +57,13 @@ type indexShard[T any] struct {
 // hashIndex finds slab records by a hash of their key. Unlike a map keyed by
 // string it holds no pointers, and it leaves no tombstones under single-use keys.
 type hashIndex[T any] struct {
-	// shards is nil until the first insertion, because it would be most of the memory of an idle table.
-	shards *[1 << shardBits]indexShard[T]
+	// The length of shards is 0, 1 or 1<<shardBits.
+	shards []indexShard[T]
 }
 
-func (h *hashIndex[T]) getShard(hash uint32) *indexShard[T] { return &h.shards[hash>>(32-shardBits)] }
+func (h *hashIndex[T]) getShard(hash uint32) *indexShard[T] {
+	return &h.shards[int(hash>>(32-shardBits))&(len(h.shards)-1)]
+}
 
 func (h *hashIndex[T]) getBuckets(hash uint32) []indexBucket[T] {
 	if h.shards == nil {
@@ -97,7 +101,11 @@ func (h *hashIndex[T]) Prefetch(hash uint32) {
 
 func (h *hashIndex[T]) insert(hash uint32, record Slot[T]) {
 	if h.shards == nil {
-		h.shards = new([1 << shardBits]indexShard[T])
+		h.shards = make([]indexShard[T], 1)
+	} else if len(h.shards) == 1 && h.shards[0].count == maxUnshardedCount {
+		previous := h.shards[0].buckets
+		h.shards = make([]indexShard[T], 1<<shardBits)
+		visitEntries(previous, h.insert)
 	}
 	shard := h.getShard(hash)
 	if shard.count++; shard.count > len(shard.buckets)*maxBucketLoad {
@@ -109,10 +117,14 @@ func (h *hashIndex[T]) insert(hash uint32, record Slot[T]) {
 func (s *indexShard[T]) doubleBuckets() {
 	previous := s.buckets
 	s.buckets = make([]indexBucket[T], max(2*len(previous), 1))
-	for index := range previous {
-		bucket := &previous[index]
+	visitEntries(previous, s.storeEntry)
+}
+
+func visitEntries[T any](buckets []indexBucket[T], visit func(hash uint32, record Slot[T])) {
+	for index := range buckets {
+		bucket := &buckets[index]
 		for tagBits := bucket.control & tagHighBits; tagBits != 0; tagBits &= tagBits - 1 {
-			s.storeEntry(bucket.hashes[getFirstPosition(tagBits)], bucket.records[getFirstPosition(tagBits)])
+			visit(bucket.hashes[getFirstPosition(tagBits)], bucket.records[getFirstPosition(tagBits)])
 		}
 	}
 }

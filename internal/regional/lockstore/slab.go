@@ -26,28 +26,50 @@ type (
 	CellSlot = Slot[cell]
 )
 
-// RecordsPerPage is the number of records that a change copies after a capture.
-const RecordsPerPage = 128
+const (
+	// RecordsPerPage is the number of records that a change copies after a capture.
+	RecordsPerPage = 128
+	// The first RecordsPerPage slots are divided into small pages, because most tables have few records.
+	// One page that grows would invalidate the pointers that Edit has returned.
+	recordsPerSmallPage = 4
+	smallPageCount      = RecordsPerPage / recordsPerSmallPage
+)
 
-// Pages is a read-only view of a slab. A free record is the zero value.
-type Pages[T comparable] []*[RecordsPerPage]T
+// Pages is a read-only view of a slab, with a pointer to the first record of each page. A free record is the zero value.
+type Pages[T comparable] []*T
+
+// locateSlot returns the index of the page that has slot, and the index of the record in it.
+func locateSlot(slot uint32) (pageIndex, recordIndex uint32) {
+	if slot < RecordsPerPage {
+		return slot / recordsPerSmallPage, slot % recordsPerSmallPage
+	}
+	return slot/RecordsPerPage + (smallPageCount - 1), slot % RecordsPerPage
+}
+
+func getPageLength(pageIndex uint32) int {
+	if pageIndex < smallPageCount {
+		return recordsPerSmallPage
+	}
+	return RecordsPerPage
+}
 
 // Get returns a record for reading. The pointer is stale after the next edit,
 // allocate or free in the same slab.
 func (p Pages[T]) Get(index Slot[T]) *T {
-	// Indexing the page would check it for nil by loading its first cache line.
-	page := p[index/RecordsPerPage]
+	pageIndex, recordIndex := locateSlot(uint32(index))
 	if workcount.IsEnabled { // A call would count against the inlining budget of every caller.
 		workcount.VisitCount.Add(1)
 	}
-	return (*T)(unsafe.Add(unsafe.Pointer(page), uintptr(index%RecordsPerPage)*unsafe.Sizeof(page[0])))
+	return (*T)(unsafe.Add(unsafe.Pointer(p[pageIndex]), uintptr(recordIndex)*unsafe.Sizeof(*p[0])))
 }
 
 // Prefetch starts loading a record.
 func (p Pages[T]) Prefetch(index Slot[T]) { cpucache.Prefetch(p.Get(index)) }
 
 // GetCapacity returns a slot above every record.
-func (p Pages[T]) GetCapacity() Slot[T] { return Slot[T](len(p) * RecordsPerPage) }
+func (p Pages[T]) GetCapacity() Slot[T] {
+	return Slot[T](max(len(p)*recordsPerSmallPage, (len(p)-(smallPageCount-1))*RecordsPerPage))
+}
 
 // GetOrZero is get for an index that may exceed the capacity.
 func (p Pages[T]) GetOrZero(index Slot[T]) (record T) {
@@ -81,15 +103,16 @@ type slab[T comparable] struct {
 
 func (s *slab[T]) GetCount() int { return int(s.lastSlot) - len(s.FreeSlots) }
 
-// Iterate is that of Pages, but skips the slots that were never used. They are most of a small table's page.
+// Iterate is that of Pages, but skips the slots that were never used.
 func (s *slab[T]) Iterate(start, end Slot[T]) iter.Seq2[Slot[T], *T] {
 	return s.Pages.Iterate(max(start, 1), min(end, s.lastSlot+1))
 }
 
 // Edit returns a record for writing. The pointer is valid until capture.
 func (s *slab[T]) Edit(index Slot[T]) *T {
-	if pageIndex := index / RecordsPerPage; s.isShared[pageIndex] {
-		s.Pages[pageIndex], s.isShared[pageIndex] = new(*s.Pages[pageIndex]), false
+	if pageIndex, _ := locateSlot(uint32(index)); s.isShared[pageIndex] {
+		page := slices.Clone(unsafe.Slice(s.Pages[pageIndex], getPageLength(pageIndex)))
+		s.Pages[pageIndex], s.isShared[pageIndex] = &page[0], false
 	}
 	return s.Get(index)
 }
@@ -101,7 +124,8 @@ func (s *slab[T]) Allocate() (Slot[T], *T) {
 		return index, s.Edit(index)
 	}
 	if s.lastSlot++; s.lastSlot >= s.GetCapacity() {
-		s.Pages, s.isShared = append(s.Pages, new([RecordsPerPage]T)), append(s.isShared, false)
+		page := make([]T, getPageLength(uint32(len(s.Pages))))
+		s.Pages, s.isShared = append(s.Pages, &page[0]), append(s.isShared, false)
 	}
 	return s.lastSlot, s.Edit(s.lastSlot)
 }

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 func measureLiveHeap() int {
@@ -34,6 +32,6 @@ func TestSmallNamespacesFitTheDocumentedMemory(t *testing.T) {
 	}
 	firstSize, secondSize := measureGrowth("first"), measureGrowth("second")
 	runtime.KeepAlive(fixtures)
-	failure := knownissuetest.Check(firstSize <= maxSize, "a table's first lock and waiter take %d bytes (a further pair fits: %t)", firstSize, secondSize <= maxSize)
-	knownissuetest.ExpectFailure(t, failure, "a further pair fits: true")
+	t.Logf("the first lock and waiter take %d bytes, and a further pair %d", firstSize, secondSize)
+	require.LessOrEqual(t, max(firstSize, secondSize), maxSize)
 }
