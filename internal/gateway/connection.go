@@ -39,6 +39,8 @@ type connection struct {
 	unreadItems []byte
 	// These flags are for frames above access.InputAllowance.
 	needsReservation, hasReservation, isLargeFrameComplete, exceedsInputBudget bool
+	// frameBuffer is that of the latest such frame.
+	frameBuffer *access.FrameBuffer
 	// stallDuration is the time since the last input of such a frame, in nanoseconds.
 	stallDuration    atomic.Int64
 	stopStallMonitor context.CancelFunc

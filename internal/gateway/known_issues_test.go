@@ -2,14 +2,12 @@ package gateway
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/agent/multiplexer"
 	"github.com/cinderholt/meridian/internal/config"
-	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
@@ -45,16 +43,4 @@ func TestRateLimitDelaysNoReleaseOnExit(t *testing.T) {
 		}
 	}
 	knownissuetest.ExpectFailure(t, failure, "RESOURCE_EXHAUSTED: .*max_requests_per_second")
-}
-
-func TestLargeFramesStayWithinTheInputBudget(t *testing.T) {
-	const budgetedCount, excessCount = access.MaxInputSize / protocol.MaxFrameSize, 16
-	f := startFixture(t, time.Hour)
-	identity := f.gateway.access.GetIdentity("worker")
-	f.stallLargeFrames(budgetedCount + excessCount)
-	for deadline := time.Now().Add(testTimeout); identity.InputWaiterCount.Load() < excessCount && time.Now().Before(deadline); {
-		time.Sleep(time.Millisecond)
-	}
-	count := identity.InputWaiterCount.Load()
-	knownissuetest.ExpectFailure(t, knownissuetest.Check(count == 0, "%d frames are buffered beyond the budget", count), "^16 frames")
 }

@@ -2,7 +2,8 @@ package gateway
 
 // A connection that buffers a frame above access.InputAllowance reserves protocol.MaxFrameSize of its identity's
 // InputBytes. If those are exhausted, the frame stays in the socket, unless the identity can hold locks: the
-// renewals behind it must not wait for other connections. In both cases, each stalled large frame closes its connection.
+// renewals behind it must not wait for other connections. In both cases, each stalled large frame closes its connection,
+// and the identity's FrameBuffers bound the memory that is in use.
 
 import (
 	"context"
@@ -40,10 +41,14 @@ func (c *connection) readFrame() ([]byte, error) {
 		c.useReservation()
 		frame, err = c.frames.ReadFrame()
 	}
-	c.isLargeFrameComplete = c.hasReservation && err == nil
-	if c.isLargeFrameComplete {
+	if !c.hasReservation {
+		return frame, err
+	}
+	size, unreadSize := c.frames.GetBufferSizes()
+	c.identity.FrameBuffers.UpdateBuffer(c.frameBuffer, min(size, protocol.MaxFrameSize), len(frame)+unreadSize, time.Now())
+	if c.isLargeFrameComplete = err == nil; c.isLargeFrameComplete {
 		c.stopStallMonitor()
-	} else if c.hasReservation {
+	} else {
 		c.stallDuration.Store(0)
 	}
 	return frame, err
@@ -64,6 +69,7 @@ func (c *connection) waitForReservation() error {
 
 func (c *connection) useReservation() {
 	c.hasReservation, c.needsReservation = true, false
+	c.frameBuffer = &access.FrameBuffer{StartedAt: time.Now(), Abort: c.abort}
 	c.frames.SetMaxSize(protocol.MaxFrameSize)
 	c.stallDuration.Store(0)
 	ctx, cancel := context.WithCancel(c.gateway.lifetime)
@@ -93,6 +99,7 @@ func (c *connection) releaseReservation() {
 		return
 	}
 	c.stopStallMonitor()
+	c.identity.FrameBuffers.RemoveBuffer(c.frameBuffer)
 	c.frames.SetMaxSize(access.InputAllowance)
 	if c.exceedsInputBudget {
 		c.identity.InputWaiterCount.Add(-1)

@@ -132,6 +132,9 @@ func NewFrameReader(reader io.Reader, maxSize int) *FrameReader {
 // SetMaxSize changes the payload limit for the following frames.
 func (r *FrameReader) SetMaxSize(maxSize int) { r.maxSize = maxSize }
 
+// GetBufferSizes returns the size of the buffer, and that of the received bytes which were not yet returned.
+func (r *FrameReader) GetBufferSizes() (size, unreadSize int) { return len(r.buffer), r.end - r.start }
+
 // ReadFrame returns the next payload, which is valid until the next call. It
 // returns io.EOF only between frames. It may be called again after a timeout.
 func (r *FrameReader) ReadFrame() ([]byte, error) {

@@ -8,6 +8,7 @@ func init() {
 		{"limit-dominant-namespace", "gateway/access/rights.go", "!r.CanRead(status.DominantNamespace)", "false"},
 		{"limit-audit-wait", "gateway/access/audit.go", "case <-ctx.Done():", "case <-l.done:"},
 		{"limit-large-frames", "gateway/connection.go", "c.stream, access.InputAllowance)", "c.stream, protocol.MaxFrameSize)"},
+		{"limit-frame-buffers", "gateway/access/frame_buffers.go", "f.size > MaxInputSize", "false"},
 		{"limit-large-frames-of-holders", "gateway/largeframes.go", "c.identity.Rights().CanHoldLocks()", "false"},
 		{"limit-ticket-scans", "consensus/replication/tickets.go", "now.Add(ticketScanInterval)", "now"},
 		{"limit-samples", "observability/metrics/sharing.go", "endedAt.Add(MinSampleInterval)", "endedAt"},

@@ -37,6 +37,7 @@ type Resources struct {
 	InputBytes, Reports, CallsWithoutRights, YieldingCalls *semaphore.Weighted
 	// InputWaiterCount is the number of connections that wait for InputBytes, or exceed them.
 	InputWaiterCount *atomic.Int64
+	FrameBuffers     *FrameBuffers
 	// CallCount is the number of HTTP calls in progress.
 	CallCount *atomic.Int64
 }
@@ -48,6 +49,7 @@ func newResources() Resources {
 		CallsWithoutRights: semaphore.NewWeighted(MaxCallsWithoutRights),
 		YieldingCalls:      semaphore.NewWeighted(MaxYieldingCalls),
 		InputWaiterCount:   new(atomic.Int64),
+		FrameBuffers:       &FrameBuffers{buffers: map[*FrameBuffer]struct{}{}},
 		CallCount:          new(atomic.Int64),
 	}
 }
