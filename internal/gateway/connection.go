@@ -86,6 +86,7 @@ func (g *Gateway) openConnection(conn *net.TCPConn) {
 			c.closeSocket(newFailure(meridianv1.Status_STATUS_UNAVAILABLE, err))
 			return
 		}
+		pki.ReleaseHandshakeState(stream)
 	}
 	c.footprints = c.recordFootprints()
 
