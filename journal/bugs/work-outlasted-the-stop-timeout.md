@@ -14,8 +14,4 @@ With a shared pipe, its later messages are dropped.
 
 **Rejected.** Finishing a signal handler's close on another thread would keep the fast handover, but only the call stack identifies a handler.
 
-**What remains.**
-
-- A signal handler's close cannot know of work under a grant that has no `with` block.
-- [Tasks that the event loop's callbacks start](../../docs/known-issues/task-from-a-loop-callback-ends-with-its-term.md). A context variable could follow them, but a shared transport takes the context of
-  whichever task last resumed its reading. The term's end would then cancel unrelated tasks, such as another server's requests.
+Later fixes cover [a signal handler's close without a `with` block](python-signal-close-without-a-block.md), and [tasks that the event loop's callbacks start](asyncio-callback-tasks-outlived-their-term.md).

@@ -1,6 +1,5 @@
 """The expected failures of docs/known-issues."""
 
-import asyncio
 from unittest.mock import Mock
 
 import pytest
@@ -8,7 +7,6 @@ import pytest
 from meridian._clock import read_clock
 from meridian._core import reserved_time
 from meridian._core.namespace_session import NamespaceSession, SessionSettings
-from meridian._elector.scope import CancelScope
 
 
 class ExcessiveReserveError(AssertionError):
@@ -28,26 +26,3 @@ def test_reserved_time_follows_a_very_short_lease(monkeypatch: pytest.MonkeyPatc
     if assumed_lease == reserved_time.FAST_LEASE:
         raise ExcessiveReserveError
     assert assumed_lease <= lease
-
-
-class SurvivingTaskError(AssertionError):
-    """A task still runs after the scope of its term has ended."""
-
-
-@pytest.mark.xfail(raises=SurvivingTaskError, strict=True)
-def test_task_from_a_loop_callback_ends_with_its_term() -> None:
-    async def run_scenario() -> None:
-        scope, loop = CancelScope(lambda: False, 0), asyncio.get_running_loop()
-        started: asyncio.Future[asyncio.Task[bool]] = loop.create_future()
-
-        async def lead() -> None:
-            loop.call_soon(lambda: started.set_result(asyncio.create_task(asyncio.Event().wait())))
-
-        scope.create_task(lead())
-        task = await started
-        scope.cancel()
-        await scope.wait_for_tasks()
-        if not task.done():
-            raise SurvivingTaskError
-
-    asyncio.run(run_scenario())

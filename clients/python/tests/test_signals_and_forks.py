@@ -42,10 +42,11 @@ def test_close_may_interrupt_any_line(server, client, path, call, monkeypatch):
     monkeypatch.setattr("meridian._core.session.STOP_TIMEOUT", 0.001)  # Each of about 80 closes would wait for it.
     for line_index in itertools.count():
         with meridian.Client.connect(server.config) as other:
-            grant = other.create_session().acquire(path)
+            grant = other.create_session().acquire(f"{path}/{line_index}")
             if not call_with_interruption(partial(call, grant), line_index, other.close):
                 break
-            assert not client.get(path).held
+            assert isinstance(grant.wait_until_ended(0), meridian.ClosedError)
+            assert client.get(grant.path).held, "the interrupted call has resumed, so the lock must be left to expire"
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")

@@ -256,8 +256,7 @@ class Client:
             return
         state.closed.set()
         state.channel.fail_calls(cause)
-        # An elector closes its own session, once its work has stopped.
-        sessions = state.active_sessions - {elector.session for elector in self._electors}
+        sessions = self._list_sessions()
         closures = [*(session.start_close() for session in sessions), *(e.wait_for_stop() for e in self._electors)]
         try:
             async with asyncio.timeout(_CLOSE_TIMEOUT):
@@ -270,6 +269,10 @@ class Client:
             for elector in self._electors:
                 elector.abandon_session(_CLOSE_TIMEOUT)
             await state.channel.telemetry.close()
+
+    def _list_sessions(self) -> set[Session]:
+        """An elector closes its own session, once its work has stopped."""
+        return self._state.active_sessions - {elector.session for elector in self._electors}
 
     async def _run_read(
         self, request: wire.Request, path: str, timeout: float | None, wait_for_availability: bool

@@ -257,7 +257,7 @@ class Client:
         """Closes every session and elector, and then the connection, within 2 s. After an error, locks may expire."""
         try:
             with contextlib.suppress(ClosedError):
-                abandon_interrupted_grants(self._thread)
+                abandon_interrupted_grants(self._thread, self._client._list_sessions)
                 self._thread.run_coroutine(self._client.close)
         finally:
             self._thread.stop()

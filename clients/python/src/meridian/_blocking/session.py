@@ -3,13 +3,14 @@
 import contextlib
 import copy
 import threading
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from typing import Self
 
 from meridian import aio
 from meridian._blocking.latch import Latch
 from meridian._blocking.loop_thread import LoopThread
+from meridian._blocking.signals import is_in_signal_handler
 from meridian.errors import ClosedError, MeridianError
 
 _entered_grants: dict["Grant", int] = {}
@@ -22,7 +23,7 @@ class Grant:
     As a context manager it is released on exit, which raises LockLostError if it was lost inside the block.
     """
 
-    def __init__(self, thread: LoopThread, session: aio.Session, grant: aio.Grant) -> None:
+    def __init__(self, thread: LoopThread, grant: aio.Grant) -> None:
         self.token = grant.token
         """The fencing token, or an election's term. Pass it with each write to a guarded resource."""
         self.shared = grant.shared
@@ -31,7 +32,7 @@ class Grant:
         """The lock's number of permits, or 0 if the grant is no permit."""
         self.slot = grant.slot
         """A permit's slot, from 0, which no other valid grant of the lock has. Otherwise 0."""
-        self._thread, self._session, self._grant = thread, session, grant
+        self._thread, self._grant = thread, grant
         self._ended = Latch()
         self._is_awaited = False
         grant.add_end_callback(self._handle_end)
@@ -109,15 +110,23 @@ class Grant:
         self._thread.run_coroutine(lambda: self._grant.release(successor=successor))
 
 
-def abandon_interrupted_grants(thread: LoopThread, session: aio.Session | None = None) -> None:
-    """Leaves to expire each session of a client, or only session, that has a grant whose block contains this call.
+def abandon_interrupted_grants(thread: LoopThread, list_sessions: Callable[[], Iterable[aio.Session]]) -> None:
+    """Leaves to expire each listed session that has a grant under which the calling thread may be working.
 
-    That block, which a signal handler may have interrupted, cannot use the stop timeout, and resumes after the close.
+    That work cannot use the stop timeout, and resumes after the close. It is the grant's block or, in a signal handler,
+    any work under a grant that is not in the block of another thread.
     """
-    for grant, thread_id in _entered_grants.copy().items():
-        is_closing = grant._thread is thread and session in (None, grant._session)
-        if is_closing and thread_id == threading.get_ident() and grant.is_valid():
-            thread.run_function(grant._session.abandon_grants)
+    thread_id = threading.get_ident()
+    default_thread_id = thread_id if is_in_signal_handler() else None
+    thread_ids = {grant._grant: entering_id for grant, entering_id in _entered_grants.copy().items()}
+
+    def abandon_sessions() -> None:
+        for session in list(list_sessions()):
+            if any(thread_ids.get(grant, default_thread_id) == thread_id for grant in session.list_grants()):
+                session.abandon_grants()
+
+    if default_thread_id or thread_id in thread_ids.values():
+        thread.run_function(abandon_sessions)
 
 
 class Session:
@@ -187,10 +196,11 @@ class Session:
     def close(self) -> None:
         """Ends the session's grants and acquisitions with ClosedError.
 
-        It frees their locks once they are released, or after 0.5 s. Inside the block of a grant, it lets them expire.
+        It frees their locks once they are released, or after 0.5 s. Inside the block of a grant or a signal handler, it
+        lets them expire.
         """
         with contextlib.suppress(ClosedError):
-            abandon_interrupted_grants(self._thread, self._session)
+            abandon_interrupted_grants(self._thread, lambda: [self._session])
             self._thread.run_coroutine(self._session.close)
 
     def _abandon_grants(self) -> None:
@@ -202,6 +212,6 @@ class Session:
     ) -> Grant:
         async def acquire_and_wrap() -> tuple[aio.Grant, Grant]:
             grant = await acquire(timeout=timeout, wait_for_availability=wait_for_availability)
-            return grant, Grant(self._thread, self._session, grant)
+            return grant, Grant(self._thread, grant)
 
         return self._thread.run_coroutine(acquire_and_wrap, discard=lambda grants: grants[0]._withdraw())[1]

@@ -142,6 +142,11 @@ class Session:
         for namespace_session in list(self._namespace_sessions.values()):
             namespace_session.abandon(ClosedError("the session is left to expire"))
 
+    def list_grants(self) -> list[Grant]:
+        """Returns the grants that have not ended."""
+        dependents = (dependent for each in self._namespace_sessions.values() for dependent in each.dependents)
+        return [dependent for dependent in dependents if isinstance(dependent, Grant)]
+
     def find_namespace_session(self, namespace: str) -> NamespaceSession | None:
         return self._namespace_sessions.get(namespace)
 

@@ -11,6 +11,7 @@ from meridian._core.reserved_time import current_terms, threaded_terms
 from meridian._core.session import STOP_TIMEOUT
 from meridian._elector.pacer import Pacer
 from meridian._fork import ForkDetector, create_fork_error
+from meridian._tasks import create_detached_task
 from meridian.errors import LockLostError, MeridianError, NotHeldError
 
 
@@ -59,7 +60,7 @@ class CampaignState:
 
     async def wait_for_grant(self) -> Grant:
         if not self.stop_cause:
-            self._acquisition = self._acquisition or asyncio.create_task(self._acquire_election())
+            self._acquisition = self._acquisition or create_detached_task(self._acquire_election())
             await asyncio.wait([self._acquisition])
         if not self.stop_cause:
             await self._owner.term_pacer.wait_for_iteration()

@@ -14,6 +14,7 @@ from meridian._elector.pacer import MAX_STARTS_PER_ITERATION, Pacer
 from meridian._elector.poll import Poll
 from meridian._generated.election_pb2 import ElectionAssignment, ElectionSetPoll
 from meridian._log import log_error
+from meridian._tasks import create_detached_task
 from meridian._wire import encode_value, parse_path
 from meridian.errors import (
     ClosedError,
@@ -157,7 +158,7 @@ class ElectorState:
             await self._callback(campaign)
 
         campaign = self._campaigns[election] = CampaignState(self, election)
-        campaign.callback_task = asyncio.create_task(run_callback())
+        campaign.callback_task = create_detached_task(run_callback())
         campaign.callback_task.add_done_callback(lambda outcome: self._finish_campaign(campaign, outcome))
 
     def _finish_campaign(self, campaign: CampaignState, outcome: asyncio.Future[None]) -> None:

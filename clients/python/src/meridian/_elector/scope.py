@@ -11,6 +11,7 @@ from typing import Any, Self, TypeVar
 from meridian._core.call import settle_future
 from meridian._core.session import STOP_TIMEOUT
 from meridian._log import log_error
+from meridian._tasks import current_scope
 
 Result = TypeVar("Result")
 
@@ -24,13 +25,14 @@ RETRY_DELAY = 0.02
 class CancelScope:
     """A set of member tasks. Once it is canceled or expired, each await of a member raises CancelledError.
 
-    Any other task that a member starts is a descendant. It becomes a member when a member cancels it, directly or
-    through gather or TaskGroup, and takes no step while that cancellation may be on its way. Otherwise it may be a
-    shielded cleanup, so it becomes a member only stop_timeout seconds after the scope's cancellation.
+    Any other task that a member or one of its callbacks starts is a descendant. It becomes a member when a member
+    cancels it, directly or through gather or TaskGroup, and takes no step while that cancellation may be on its way.
+    Otherwise it may be a shielded cleanup, so it becomes a member only stop_timeout seconds after the scope's
+    cancellation.
     """
 
     def __init__(self, is_expired: Callable[[], bool], stop_timeout: float = STOP_TIMEOUT) -> None:
-        self._is_expired, self._is_canceled = is_expired, False
+        self._is_expired, self._is_canceled, self._has_ended = is_expired, False, False
         self.loop = asyncio.get_running_loop()
         self._members: set[asyncio.Task[Any]] = set()
         self._descendants: dict[asyncio.Task[Any], _GuardedCoroutine[Any]] = {}
@@ -73,8 +75,10 @@ class CancelScope:
             await asyncio.wait(self._members)
 
     async def wait_for_tasks(self) -> None:
+        """Follows cancel. A task that a callback starts after the return takes no step."""
         while self._members or self._descendants:
             await asyncio.wait([*self._members, *self._descendants])
+        self._has_ended = True
 
     def add_descendant(self, task: asyncio.Task[Any], coroutine: "_GuardedCoroutine[Any]") -> None:
         """Overrides task.cancel, because polling Task.cancelling of all descendants would take quadratic time."""
@@ -109,7 +113,9 @@ class CancelScope:
         delattr(task, "cancel")  # The override is a reference cycle.
 
     def _schedule_adoption(self) -> None:
-        if self._is_canceled and self._descendants and not self._adoption:
+        if self._has_ended:
+            self._cancel_descendants()
+        elif self._is_canceled and self._descendants and not self._adoption:
             self._adoption = self.loop.call_at(self._adopts_at, self._cancel_descendants)
 
     def _cancel_descendants(self) -> None:
@@ -133,29 +139,33 @@ class CancelScope:
         self.change_count += 1
 
 
-class _StepTaskFactory:
-    """The loop's task factory during one step of a member or descendant. It passes each task on to the previous one.
+class _ScopeTaskFactory:
+    """Adds each new task to current_scope, and passes it on to the loop's previous factory.
 
-    The application can replace a permanent factory at any time.
+    It stays after a scope's end, because a callback of that scope, such as a server's, can start a task at any time.
     """
 
-    def __init__(self, scope: CancelScope, loop: asyncio.AbstractEventLoop) -> None:
-        self._scope: CancelScope | None = scope
-        self._loop = loop
-        self._previous: Any = loop.get_task_factory()
-        loop.set_task_factory(self)
+    def __init__(self, previous: Any) -> None:
+        self._previous = previous
 
-    def finish_step(self) -> None:
-        self._scope = None  # The step may have set a factory that calls this one.
-        if self._loop.get_task_factory() is self:
-            self._loop.set_task_factory(self._previous)
+    @classmethod
+    def install(cls, loop: asyncio.AbstractEventLoop) -> None:
+        """Precedes and follows each step, because the application can replace the factory at any time."""
+        if not isinstance(previous := loop.get_task_factory(), cls):
+            loop.set_task_factory(cls(previous))
 
     def __call__(self, loop: asyncio.AbstractEventLoop, coroutine: Any, /, **options: Any) -> Any:
-        scope = self._scope
-        if not scope or isinstance(coroutine, _GuardedCoroutine) or not asyncio.iscoroutine(coroutine):
+        scope = current_scope.get()
+        if not scope or scope.loop is not loop or not asyncio.iscoroutine(coroutine):
             return self._create_task(loop, coroutine, options)
-        guarded = _GuardedCoroutine(scope, coroutine, is_member=False)
-        task = self._create_task(loop, guarded, options)
+        token = current_scope.set(None)  # The previous factory may wrap the coroutine, and call an earlier instance.
+        try:
+            if isinstance(coroutine, _GuardedCoroutine):
+                return self._create_task(loop, coroutine, options)
+            guarded = _GuardedCoroutine(scope, coroutine, is_member=False)
+            task = self._create_task(loop, guarded, options)
+        finally:
+            current_scope.reset(token)
         scope.add_descendant(task, guarded)
         return task
 
@@ -202,7 +212,8 @@ class _GuardedCoroutine(Coroutine[Any, Any, Result], Generator[Any, Any, Result]
                 return None
             self._deferred_error = ()
             scope.adopt_if_awaited(self)
-        factory = _StepTaskFactory(scope, scope.loop)
+        _ScopeTaskFactory.install(scope.loop)
+        token = current_scope.set(scope)
         was_member_running, scope.is_member_running = scope.is_member_running, self.is_member  # Eager steps nest.
         try:
             if is_canceled and self.is_member:
@@ -211,7 +222,8 @@ class _GuardedCoroutine(Coroutine[Any, Any, Result], Generator[Any, Any, Result]
             return self._coroutine.throw(*error) if error else self._coroutine.send(None)
         finally:
             scope.is_member_running = was_member_running
-            factory.finish_step()
+            current_scope.reset(token)
+            _ScopeTaskFactory.install(scope.loop)
 
     def _defer_step(self) -> bool:
         """Returns whether the cancellation may still be on its way to this descendant."""

@@ -11,6 +11,7 @@ from meridian._clock import read_clock
 from meridian._link.addresses import Address, AddressResolver
 from meridian._link.connection import Connection
 from meridian._link.tls import Credentials, CredentialsLoader, is_authentication_failure
+from meridian._tasks import create_detached_task
 
 DIAL_TIMEOUT = 5.0
 """Bounds one attempt, handshakes included, and the time in which a pass repeats attempts."""
@@ -82,7 +83,7 @@ class Pass:
         if address := self._select_address([each for each in addresses if each != self.excluded_address]):
             if self.tls and address.port and not self._credentials:
                 self._credentials = await self.tls.load_credentials()
-            self._running_attempts[address] = asyncio.create_task(self._run_attempt(address))
+            self._running_attempts[address] = create_detached_task(self._run_attempt(address))
             timeout, lookups = EXCLUSIVE_DURATION, []
         elif self._connections or not (needs_lookup or self._running_attempts):
             return False

@@ -10,6 +10,7 @@ from meridian._clock import read_clock
 from meridian._generated import wire_pb2 as wire
 from meridian._link.addresses import Address
 from meridian._link.connection import Connection
+from meridian._tasks import create_detached_task
 
 PING_INTERVAL = 5.0
 """Half of the gateway's idle timeout. It is also the timeout of a PING."""
@@ -128,7 +129,7 @@ class StandbyKeeper:
             if read_clock() > deadline:
                 self._replace_connection()
             else:
-                self._next_step = asyncio.create_task(self._dial_connection(active.address))
+                self._next_step = create_detached_task(self._dial_connection(active.address))
 
         if self._active:
             self._active.send_probe(finish_probe)

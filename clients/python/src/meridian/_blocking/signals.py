@@ -1,0 +1,38 @@
+"""Detection of a running signal handler, for which Python has no call."""
+
+import inspect
+import signal
+import sys
+import threading
+import traceback
+from functools import partial
+from types import CodeType, FrameType
+
+
+def is_in_signal_handler() -> bool:
+    """Returns whether a caller is a registered handler, or has the frame that it interrupted as an argument.
+
+    Either test alone would miss common handlers: some reset their signal first, and some delete unused arguments.
+    """
+    if threading.current_thread() is not threading.main_thread():
+        return False
+    handlers = {_find_code(signal.getsignal(number)) for number in signal.valid_signals()}
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    return any(frame.f_code in handlers or _has_interrupted_frame(frame) for frame in frames)
+
+
+def _find_code(handler: object) -> CodeType | None:
+    while isinstance(handler, partial):
+        handler = handler.func
+    if callable(handler) and not inspect.isroutine(handler):
+        handler = handler.__call__
+    return getattr(handler, "__code__", None)
+
+
+def _has_interrupted_frame(frame: FrameType) -> bool:
+    if not frame.f_back or (frame.f_code.co_argcount < 2 and not frame.f_code.co_flags & inspect.CO_VARARGS):
+        return False
+    names, variadic_name, _, values = inspect.getargvalues(frame)
+    variadic = values.get(variadic_name or "")
+    arguments = [*map(values.get, names), *(variadic if isinstance(variadic, tuple) else ())]
+    return any(argument is frame.f_back for argument in arguments)
