@@ -12,6 +12,8 @@ func init() {
 		{"ticket-proposed", tickets, "return !issued.isProposed", "return true"},
 		{"ticket-unknown-outcome", "consensus/replication/admin.go", "case mayHaveActed:", "case mayHaveActed && false:"},
 		{"ticket-request", tickets, "!issued.call.Request.EqualVT(call.Request)", "false"},
+		{"MOVE_UNKNOWN_OUTCOME", "client/clientcore/query.go", " && q.sendCount > 1 {", " && false {"},
+		{"MOVE_RETRANSMISSION_REPORTED", "gateway/routing/group.go", "g.router.retryElectionMoves(batch.message)", ""},
 		{"admin-unknown-outcome", "client/clientcore/admin.go", "a.sendCount > 1", "false"},
 		{"deletion-outcome", "gateway/routing/admin.go", "case call.isAbortableDeletion(reply.Response):", "case false:"},
 		{"init-tokens-ahead", "cli/init.go", "if !hasTokenFloor && ", "if false && "},

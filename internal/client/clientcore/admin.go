@@ -55,5 +55,5 @@ func (a *adminAction) startStep(requestTicket bool, ticket uint64) {
 func (a *adminAction) mayHaveOtherCopies() bool { return !a.admin.RequestTicket && a.sendCount > 1 }
 
 func newUnknownOutcomeError(rejection error) error {
-	return fmt.Errorf("%w: the outcome is unknown, because one copy of the request was not answered, and another was rejected: %s", ErrUnavailable, rejection.Error())
+	return fmt.Errorf("%w: the outcome is unknown, because one copy of the request may have taken effect, and another was rejected: %s", ErrUnavailable, rejection.Error())
 }

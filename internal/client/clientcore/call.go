@@ -184,9 +184,6 @@ func (c *Core) handleCallResponse(call *call, response *meridianv1.Response) {
 	}
 	switch response.Status {
 	case meridianv1.Status_STATUS_RETRY:
-		if query, isQuery := call.operation.(*Query); isQuery && call.sendCount == 1 && !protocol.IsLogged(query.Request.Operation) {
-			call.sendCount = 0 // No transmission is unanswered. RETRY can replace the response to an applied write.
-		}
 		c.retryCall(call, clock.FromMilliseconds(response.RetryAfterMs))
 	case meridianv1.Status_STATUS_UNAVAILABLE, meridianv1.Status_STATUS_RESOURCE_EXHAUSTED:
 		err, retryAfter := GetResponseError(response), clock.FromMilliseconds(response.RetryAfterMs)

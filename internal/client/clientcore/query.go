@@ -54,6 +54,7 @@ func (q *Query) handleResponse(response *meridianv1.Response) {
 		q.ValidUntil = q.sentAt.Add(clock.FromMilliseconds(response.ValidityMs))
 	}
 	err := GetResponseError(response)
+	// STATUS_RETRY can replace the response to an applied move, so any earlier transmission counts. Guard MOVE_UNKNOWN_OUTCOME.
 	if q.Request.ElectionMove != nil && response.Status == meridianv1.Status_STATUS_FAILED_PRECONDITION && q.sendCount > 1 {
 		err = newUnknownOutcomeError(err)
 	}

@@ -194,6 +194,9 @@ func (g *group) createBatch(kind peerpb.BatchKind) {
 func (g *group) sendBatch(batch *batch) {
 	if batch.sentAt != 0 {
 		g.router.counters.retransmissionCount++
+		if !batch.isRetransmitted {
+			g.router.retryElectionMoves(batch.message)
+		}
 		batch.isRetransmitted = true
 	}
 	batch.sentAt, batch.lastIDAtSend = g.router.now, g.router.lastID
