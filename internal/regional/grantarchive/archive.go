@@ -13,8 +13,8 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
-// Archive implements grantlog.Archive. It creates its file with the first write, and deletes a corrupt
-// one, because other replicas have the same records.
+// Archive implements grantlog.Archive. It creates its file with the first write, and replaces a corrupt
+// one by a copy of its intact records.
 type Archive struct {
 	path  string
 	mutex sync.Mutex
@@ -23,6 +23,8 @@ type Archive struct {
 	isClosed bool
 	builder  segmentBuilder
 	legacy   legacyImport
+	// salvagePosition is in the damaged file with the highest number.
+	salvagePosition importPosition
 	// maxImportCost and isDiskLow are replaced by tests.
 	maxImportCost uint64
 	isDiskLow     func(path string) bool
@@ -88,11 +90,10 @@ func (a *Archive) runTransaction(work func(*store)) error {
 	if !isDamage(err) {
 		return errors.Join(fmt.Errorf("%s: %w", a.path, err), closeErr)
 	}
-	a.legacy = legacyImport{path: a.legacy.path}
 	if !errors.Is(err, grantlog.ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", grantlog.ErrCorrupt, err)
 	}
-	return errors.Join(fmt.Errorf("deleted %s: %w", a.path, err), closeErr, os.Remove(a.path))
+	return errors.Join(fmt.Errorf("%s is replaced by a copy of its intact records: %w", a.path, err), closeErr, a.renameDamagedFile())
 }
 
 // convertPanic keeps the history from ending the process. The SQLite driver panics if it exhausts its memory limit.

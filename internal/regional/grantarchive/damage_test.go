@@ -59,6 +59,7 @@ func (m *model) requireSameOrDeleted(t *testing.T, directory string, content []b
 	if err != nil {
 		require.ErrorIs(t, err, grantlog.ErrCorrupt, description)
 		require.NoFileExists(t, archive.path, description)
+		require.NoError(t, os.Remove(archive.getDamagedPath(1)))
 		return true
 	}
 	var actual []string

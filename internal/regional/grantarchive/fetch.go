@@ -35,6 +35,8 @@ func startsHistory(block *peerpb.GrantBlock) bool {
 func (a *Archive) ListStored(isSelected func(grantlog.HistoryID) bool) (stored []grantlog.StoredRanges, err error) {
 	if !a.legacy.isFinished {
 		return nil, errors.New("the file of format 1 is not converted yet")
+	} else if a.countDamagedFiles() > 0 {
+		return nil, errors.New("the records of a damaged file are not copied yet")
 	} else if !a.hasFile() {
 		return nil, nil
 	}

@@ -8,24 +8,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
-func TestDamagedPageCostsOnlyItsOwnRecords(t *testing.T) {
-	m, content := writeDamageFixture(t)
-	content[len(content)-testPageSize/2] ^= 1 // The last page has a part of one segment.
-	archive := newTestArchive(t)
-	require.NoError(t, os.WriteFile(archive.path, content, 0o600))
-	list := &meridianv1.ListQuery{History: &meridianv1.HistoryQuery{}}
-	_, readErr := archive.ReadPage(&grantlog.Query{History: testHistory, List: list, Cursor: grantlog.Cursor{LastRevision: m.revision}})
-	missing, err := archive.ListMissing(testHistory, m.revision)
-	require.NoError(t, err)
-	require.NotEmpty(t, missing, "the damaged page has no record")
-	isAllMissing := missing[0].After == 0 && missing[0].Last == m.revision
-	failure := knownissuetest.Check(!isAllMissing, "every record is missing after a read that returned: %v", readErr)
-	knownissuetest.ExpectFailure(t, failure, grantlog.ErrCorrupt.Error())
+func TestDamagedRootPageCostsNoRecord(t *testing.T) {
+	m, _, content := writeSalvageFixture(t)
+	archive := openDamagedArchive(t, m, content, rootPageCount-1)
+	require.NoError(t, finishImport(archive))
+	count := countMissing(t, m, archive)
+	knownissuetest.ExpectFailure(t, knownissuetest.Check(count == 0, "%d%% of the revisions are missing", 100*count/m.revision), "^100% of")
 }
 
 // A second archive reads the file of format 1, as release 0.7.0 does after a rollback.

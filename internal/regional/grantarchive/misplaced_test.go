@@ -46,24 +46,31 @@ func TestMisplacedPageInventsAndHidesNoGrant(t *testing.T) {
 				replacements = append(replacements, version[offset:][:testPageSize])
 			}
 		}
-		for _, replacement := range replacements {
+		for i, replacement := range replacements {
 			damaged := bytes.Clone(latest)
 			copy(damaged[offset:], replacement)
-			m.requireTrueStarts(t, directory, damaged)
+			m.requireTrueStarts(t, directory, damaged, (i+offset/testPageSize)%8 == 0)
 		}
 	}
 }
 
-func (m *model) requireTrueStarts(t *testing.T, directory string, content []byte) {
+func (m *model) requireTrueStarts(t *testing.T, directory string, content []byte, salvages bool) {
 	archive := New(filepath.Join(directory, "history"))
 	defer func() { require.NoError(t, archive.Close()) }()
 	require.NoError(t, os.WriteFile(archive.path, content, 0o600))
-	page, err := archive.ReadPage(&grantlog.Query{
+	query := &grantlog.Query{
 		History: testHistory, List: &meridianv1.ListQuery{}, Cursor: grantlog.Cursor{LastRevision: m.revision}, GapCause: notReplicated, GapEndedAt: getTime(m.revision),
-	})
+	}
+	page, err := archive.ReadPage(query)
 	if err != nil {
 		require.ErrorIs(t, err, grantlog.ErrCorrupt)
-		return
+		if !salvages {
+			require.NoError(t, os.Remove(archive.getDamagedPath(1)))
+			return
+		}
+		_ = finishImport(archive) // It reports a file that it cannot open.
+		page, err = archive.ReadPage(query)
+		require.NoError(t, err)
 	}
 	listed, gaps := map[grantID]*meridianv1.HistoryRecord{}, []*meridianv1.HistoryRecord{}
 	for _, record := range page.History {

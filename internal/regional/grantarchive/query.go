@@ -72,6 +72,7 @@ func (a *Archive) ReadPage(query *grantlog.Query) (*meridianv1.ListPage, error) 
 			r.cursor.LastRevision = 0
 		}
 		if !isComplete || r.isFollowing {
+			r.cursor.LogID = query.Cursor.LogID
 			r.page.NextPageToken = r.cursor.Encode(query.History)
 		}
 	})

@@ -154,8 +154,13 @@ func (s *store) addHistory(id grantlog.HistoryID) int64 {
 	return s.queryNumber("INSERT INTO histories (id) VALUES (?2) RETURNING number", encodeHistoryID(id))
 }
 
-func (s *store) listHistories() (rows []row) {
-	s.runStatement("SELECT id, number FROM histories ORDER BY id", func(result *sqlite3.Stmt) {
+func (s *store) listHistories() []row {
+	return s.queryHistories("SELECT id, number FROM histories ORDER BY id")
+}
+
+// queryHistories requires that text selects an ID and a number.
+func (s *store) queryHistories(text string) (rows []row) {
+	s.runStatement(text, func(result *sqlite3.Stmt) {
 		if id := result.ColumnBlob(0, nil); len(id) > historyIDPrefixSize {
 			rows = append(rows, row{key: id, number: result.ColumnInt64(1)})
 		} else {
@@ -188,9 +193,9 @@ func (s *store) deleteEntry(history int64, key []byte) {
 	s.runStatement("DELETE FROM "+getTableName(key)+" WHERE history = ?1 AND key = ?2", nil, history, key)
 }
 
-// listEntries returns up to count entries from firstKey on that have its kind, which must not be partKind.
+// listEntries returns up to count entries from firstKey on that have its kind.
 func (s *store) listEntries(history int64, firstKey []byte, count int) []row {
-	text := fmt.Sprint("SELECT key, value FROM entries WHERE history = ?1 AND key >= ?2 AND key < ?3 ORDER BY key LIMIT ", count)
+	text := fmt.Sprint("SELECT key, value FROM ", getTableName(firstKey), " WHERE history = ?1 AND key >= ?2 AND key < ?3 ORDER BY key LIMIT ", count)
 	endKey := []byte{firstKey[0] + 1}
 	return s.checkOrder(s.queryRows(text, history, firstKey, endKey), firstKey, endKey)
 }

@@ -28,7 +28,10 @@ func isDiskLow(path string) bool {
 
 // Maintain implements grantlog.Archive.
 func (a *Archive) Maintain(limits *grantlog.Limits) (result grantlog.Maintenance, err error) {
+	salvaged, salvageErr := a.continueSalvage()
 	result, err = a.continueImport()
+	result.HasMoreWork, result.Incomplete = result.HasMoreWork || salvaged.HasMoreWork, append(result.Incomplete, salvaged.Incomplete...)
+	err = errors.Join(salvageErr, err)
 	if result.HasHistories = a.hasFile(); limits == nil || !result.HasHistories {
 		return result, err
 	}

@@ -125,16 +125,19 @@ type Cursor struct {
 	IsInGap bool
 	// LastRevision ends a listing. It is 0 in a token that continues up to the present.
 	LastRevision int64
+	// LogID is Directory.log_id at the cursor's issue. It identifies the cluster if the history has no RandomID, and is otherwise 0.
+	LogID uint64
 }
 
-// cursorFormat starts with its version and the HistoryID, whose RandomID follows it unless that is 0. A zero byte and the name come last.
+// cursorFormat starts with its version and the HistoryID. RandomID and LogID follow it unless both are 0, and release 0.7.0 ignores them.
+// A zero byte and the name come last.
 const cursorFormat = "1 %s %d %d %t %d"
 
 // Encode returns a page token that only history accepts.
 func (c Cursor) Encode(history HistoryID) string {
 	text := fmt.Appendf(nil, cursorFormat, history.Namespace, history.StartIndex, c.Revision, c.IsInGap, c.LastRevision)
-	if history.RandomID != 0 {
-		text = fmt.Appendf(text, "#%x", history.RandomID)
+	if history.RandomID != 0 || c.LogID != 0 {
+		text = fmt.Appendf(text, "#%x#%x", history.RandomID, c.LogID)
 	}
 	return base64.RawURLEncoding.EncodeToString(append(append(text, 0), c.Name...))
 }
@@ -150,7 +153,7 @@ func DecodeCursor(token string, history HistoryID) (c Cursor, err error) {
 	if err == nil {
 		var fields string
 		fields, c.Name, _ = strings.Cut(string(text), "\x00")
-		_, err = fmt.Sscanf(fields+"#0", cursorFormat+"#%x", &source.Namespace, &source.StartIndex, &c.Revision, &c.IsInGap, &c.LastRevision, &source.RandomID)
+		_, err = fmt.Sscanf(fields+"#0#0", cursorFormat+"#%x#%x", &source.Namespace, &source.StartIndex, &c.Revision, &c.IsInGap, &c.LastRevision, &source.RandomID, &c.LogID)
 	}
 	switch {
 	case err != nil || c.Revision < 0 || c.LastRevision < 0:

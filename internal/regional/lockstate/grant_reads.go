@@ -53,6 +53,8 @@ func (t *Table) listHistory(c *call) {
 	switch {
 	case err != nil:
 		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT, "%v", err)
+	case c.leaseMilliseconds > 0 && cursor.LogID != 0 && cursor.LogID != c.view.LogId: // Guard CURSOR_NAMES_LOG.
+		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT, "page_token is from another cluster, or from before a restore of this one; start without a cursor")
 	case c.leaseMilliseconds > 0 && cursor.Revision > int64(t.Revision):
 		c.reject(meridianv1.Status_STATUS_INVALID_ARGUMENT,
 			"page_token is from another cluster: its revision (%d) exceeds that of namespace %s (%d)", cursor.Revision, t.Namespace.Name, t.Revision)
@@ -61,6 +63,9 @@ func (t *Table) listHistory(c *call) {
 	case c.leaseMilliseconds > 0 && c.Output != nil:
 		t.shared.grants.leasedIndexes[t.Namespace.Policy] = t.shared.grants.lastIndex
 		cursor.LastRevision = min(cmp.Or(cursor.LastRevision, int64(t.Revision)), int64(t.Revision))
+		if history.RandomID == 0 {
+			cursor.LogID = c.view.LogId
+		}
 		list := c.request.List.CloneVT()
 		if list.Prefix, list.PageToken = strings.Clone(list.Prefix), ""; list.History != nil {
 			list.History.Name = strings.Clone(list.History.Name)

@@ -12,7 +12,7 @@ import (
 )
 
 // Two clusters have enabled a history of one namespace at the same index, with release 0.7.0, so neither has an ID.
-func TestEarlierHistoryRejectsAnotherClustersCursor(t *testing.T) {
+func TestEarlierCursorIsRejectedByAnotherCluster(t *testing.T) {
 	other, f := newHistoryFixture(t, newFixture(t)), newHistoryFixture(t, newFixture(t))
 	other.enableHistory()
 	f.enableHistory()
