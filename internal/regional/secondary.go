@@ -16,7 +16,7 @@ import (
 
 const (
 	// The time between two runs of changes is what the first takes at copyByteTime, from minCopyInterval up to one tick.
-	// A lock is sent with its whole queue, so a long queue is sent less often.
+	// A record that changes all the time is thus sent less often under load.
 	minCopyInterval = time.Millisecond
 	copyByteTime    = 125 * time.Nanosecond
 	// secondaryTimeout outlasts a stall of 2 s, a probe and two round trips.
@@ -27,37 +27,10 @@ const (
 
 // copyState is a leader's side of its streams and of its copies.
 type copyState struct {
-	// leaders has, by group, the sender of the last reply.
-	leaders                 map[string]string
+	links                   []*copyLink
 	nextRunTime, reportedAt clock.Instant
 	// connectedAt is the last time at which the lease's acceptors had been silent.
 	connectedAt clock.Instant
-}
-
-// copyHost implements lockstate.CopyHost.
-type copyHost struct{ *Replica }
-
-func (h copyHost) SendChunk(group string, chunk *peerpb.CopyChunk, isProbe bool) {
-	if !h.mayCopy() {
-		return
-	}
-	if chunk.SourceNode == "" { // The transport may share a chunk that was sent before.
-		chunk.SourceNode, chunk.SourceGroup = h.environment.Node().Name, h.group
-	}
-	leader := h.leadership.copies.leaders[group]
-	if leader != "" && !isProbe {
-		h.sendCopyChunk(leader, group, chunk)
-		return
-	}
-	for _, node := range h.environment.Config().ListReplicas(group) {
-		if h.sendCopyChunk(node, group, chunk); !isProbe {
-			return
-		}
-	}
-}
-
-func (h copyHost) RunInBackground(work, done func()) {
-	h.environment.RunInBackground(func() error { work(); return nil }, func(error) { done() })
 }
 
 // mayCopy is guard COPY_REGISTERED.
@@ -90,12 +63,10 @@ func (r *Replica) receiveCopyReply(envelope *peerpb.Envelope, reply *peerpb.Copy
 	if !r.mayCopy() {
 		return
 	}
-	copies := &r.leadership.copies
-	if copies.leaders == nil {
-		copies.leaders = map[string]string{}
-	}
-	copies.leaders[actor.GetSenderGroup(r.environment.Config(), envelope)] = envelope.From
-	r.state.ReceiveCopyReply(r.refreshContext(), copyHost{r}, reply)
+	context := r.refreshContext()
+	r.leadership.copies.ensureLink(actor.GetSenderGroup(r.environment.Config(), envelope)).recordReply(envelope.From, reply, context.Now)
+	r.state.ReceiveCopyReply(context, copyHost{r}, reply)
+	r.sendChunkLists()
 	r.outbox.flush(peerpb.Lane_LANE_DATA)
 }
 
@@ -116,10 +87,12 @@ func (r *Replica) advanceCopies() {
 	if size := r.state.AdvanceCopies(context, copyHost{r}); size > 0 {
 		r.leadership.copies.nextRunTime = context.Now.Add(min(max(time.Duration(size)*copyByteTime, minCopyInterval), actor.TickInterval))
 	}
+	r.sendChunkLists()
 	r.outbox.flush(peerpb.Lane_LANE_DATA)
 }
 
 func (r *Replica) tickCopies(now clock.Instant) {
+	r.state.ScanCopies()
 	r.advanceCopies()
 	copies := &r.leadership.copies
 	if now.Sub(r.getLeaseAnswerTime(meridianv1.Policy_POLICY_FAST)) > maxLeaseSilence {

@@ -20,7 +20,7 @@ func TestOnlyARegisteredLogSendsOrAcceptsChunks(t *testing.T) {
 			{Group: "west", Secondary: &meridianv1.Secondary{Group: "east", Id: 1}},
 		} {
 			n, serving := startViewTestNode(t)
-			n.replica.leadership.copies.leaders = map[string]string{"west": "b"}
+			n.replica.leadership.copies.ensureLink("west").leader = "b"
 			namespace.Name, namespace.Policy, namespace.Epoch, namespace.TableId = "books", meridianv1.Policy_POLICY_FAST, 1, 6
 			next := serving.CloneVT()
 			if next.Index, next.Namespaces = 6, []*meridianv1.Namespace{namespace}; !isRegistered {

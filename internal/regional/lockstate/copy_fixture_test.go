@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -36,10 +37,16 @@ type copyFixture struct {
 	completedBatches map[uint64]bool
 	onResponse       func(*meridianv1.Response)
 	onChange         func(*peerpb.LockChange)
+	// ignoresVersions makes the owner that of release 0.7.0, which always sends whole queues.
+	ignoresVersions bool
 }
 
 // newCopyFixture returns once the secondary has acknowledged an empty copy.
 func newCopyFixture(t testing.TB) *copyFixture {
+	return newCopyFixtureWithVersion(t, LatestVersion)
+}
+
+func newCopyFixtureWithVersion(t testing.TB, secondaryVersion uint32) *copyFixture {
 	f := &copyFixture{
 		fixture: newFixture(t), secondary: newFixture(t), directoryIndex: 1,
 		outputs: map[uint64]*meridianv1.Response{}, completedBatches: map[uint64]bool{},
@@ -50,6 +57,7 @@ func newCopyFixture(t testing.TB) *copyFixture {
 	}
 	f.context.Output, f.secondary.context.Output, f.gatewayRegion = f, secondaryOutput{f.secondary, f}, farRegion
 	f.context.Term = 1
+	f.secondary.setVersion(secondaryVersion)
 	f.setFastLease(fastLeaseMilliseconds)
 	f.secondary.setFastLease(fastLeaseMilliseconds)
 	f.assignSecondary()
@@ -98,6 +106,9 @@ type secondaryOutput struct {
 }
 
 func (o secondaryOutput) SendCopyReply(_, _ string, reply *peerpb.CopyReply) {
+	if o.owner.ignoresVersions {
+		reply.Version = 0
+	}
 	o.owner.replies = append(o.owner.replies, reply)
 }
 
@@ -118,8 +129,13 @@ func (f *copyFixture) SendChange(gateway GatewayID, change *peerpb.LockChange) {
 // CompleteBatch relies on each batch having the ID of its one request.
 func (f *copyFixture) CompleteBatch(_ GatewayID, id uint64) { f.completedBatches[id] = true }
 
-func (f *copyFixture) SendChunk(_ string, chunk *peerpb.CopyChunk, _ bool) {
+func (f *copyFixture) SendChunk(_ string, chunk *peerpb.CopyChunk) {
 	f.chunks = append(f.chunks, chunk)
+}
+
+func (f *copyFixture) SendProbe(group string, probe *peerpb.CopyChunk, _ clock.Instant) bool {
+	f.SendChunk(group, probe)
+	return true
 }
 
 func (f *copyFixture) RunInBackground(work, done func()) {
@@ -137,7 +153,10 @@ func takeAll[T any](items *[]T) (taken []T) {
 	return taken
 }
 
-func (f *copyFixture) advanceCopies() { f.state.AdvanceCopies(f.context, f) }
+func (f *copyFixture) advanceCopies() {
+	f.state.ScanCopies()
+	f.state.AdvanceCopies(f.context, f)
+}
 
 func (f *copyFixture) deliverChunk(chunk *peerpb.CopyChunk) {
 	f.secondary.apply(&statepb.Command{Kind: &statepb.Command_CopyChunk{CopyChunk: chunk}})

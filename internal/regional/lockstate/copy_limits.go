@@ -65,7 +65,7 @@ func (s *State) limitListedChanges(maxSize int) {
 	s.pruneCopyingTables()
 	var trackers []*changeTracker
 	totalSize := 0
-	for _, table := range s.copyingTables {
+	for _, table := range s.copying.waiting {
 		if k := table.tracker; k != nil {
 			trackers, totalSize = append(trackers, k), totalSize+k.estimateSize()
 		}
@@ -99,6 +99,7 @@ func (k *changeTracker) removeSupersededChanges() (removedSize int) {
 func (k *changeTracker) dropChanges() {
 	k.unlistedIndex, k.unknownIndex = k.changedIndex, k.changedIndex // Guard DROP_MARKS_UNLISTED.
 	k.changes, k.listedSize, k.byName, k.bySessionID = nil, 0, map[string]*latestChange{}, map[uint64]*latestChange{}
+	k.byWaiter = nil
 	if stream := k.stream; stream != nil {
 		if stream.changes, stream.encodedIndex = (chunkQueue{}), 0; stream.whole != nil {
 			stream.encodedIndex = stream.whole.index

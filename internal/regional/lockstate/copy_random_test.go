@@ -28,7 +28,8 @@ type remoteRecords struct {
 	localCount int
 }
 
-func describeRemoteRecords(t testing.TB, records *lockstore.Store) remoteRecords {
+func (c *copyChecker) describeRemoteRecords(records *lockstore.Store) remoteRecords {
+	t := c.t
 	described, sessions := remoteRecords{byKey: map[string]string{}}, map[uint64]*statepb.Session{}
 	grants := map[string][]string{}
 	data := encodeChanges(t, records.Capture(), &lockstore.TableCapture{})
@@ -39,6 +40,9 @@ func describeRemoteRecords(t testing.TB, records *lockstore.Store) remoteRecords
 			sessions[session.Id], described.byKey[fmt.Sprint("session ", session.Id)] = session, string(protocol.Marshal(session))
 		case sessions[grant.GetSessionId()] != nil || grant.GetHold().GetRegionId() == uint32(farRegion):
 			grant.Urgent, grant.RemoteTurnCount = false, 0
+			if grant.Hold != nil && c.hadFormat6 {
+				grant.Hold.MinHoldMs = 0
+			}
 			holder := sessions[grant.SessionId]
 			described.tokens = append(described.tokens, fmt.Sprint(string(grant.Name), " ", grant.SessionId, grant.Token))
 			grants[string(grant.Name)] = append(grants[string(grant.Name)], fmt.Sprintf("%q %t %t", protocol.Marshal(grant), holder.GetEnded(), holder.GetRevoked()))
@@ -77,14 +81,19 @@ type copyChecker struct {
 	shownKey   string
 	lockNames  []string
 	sentChunks []*peerpb.CopyChunk
+	// hadFormat6 is set if the secondary has started with that format, whose grants lack Hold.min_hold_ms.
+	hadFormat6 bool
+	// applyCommand makes one random change.
+	applyCommand func()
 }
 
-func newCopyChecker(t *testing.T, seed uint64) *copyChecker {
+func newCopyChecker(t *testing.T, seed uint64, secondaryVersion uint32) *copyChecker {
 	c := &copyChecker{
-		copyFixture: newCopyFixture(t), random: rand.New(rand.NewPCG(seed, 7)),
+		copyFixture: newCopyFixtureWithVersion(t, secondaryVersion), random: rand.New(rand.NewPCG(seed, 7)),
 		requests: map[uint64]*meridianv1.Request{}, executedAt: map[uint64]uint64{}, states: map[uint64]ownerState{},
+		hadFormat6: secondaryVersion == FastPolicyVersion,
 	}
-	c.follower = c.restoreSnapshot()
+	c.follower, c.applyCommand = c.restoreSnapshot(), func() { c.applyRandomCommands(c.random, 1) }
 	c.recordState()
 	c.onApply, c.onRequest, c.onResponse = c.recordEntry, c.recordRequest, c.checkResponse
 	c.onChange = func(change *peerpb.LockChange) {
@@ -102,7 +111,7 @@ func (c *copyChecker) recordEntry(entry []byte) {
 func (c *copyChecker) recordState() {
 	index, table := c.context.Index, c.getTable()
 	previous := c.states[index-1]
-	next := ownerState{describeRemoteRecords(c.t, table.Store), int64(table.Revision), map[string]uint64{}}
+	next := ownerState{c.describeRemoteRecords(table.Store), int64(table.Revision), map[string]uint64{}}
 	maps.Copy(next.changedAt, previous.changedAt)
 	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(previous.byKey)), maps.Keys(next.byKey)) {
 		if previous.byKey[key] != next.byKey[key] {
@@ -188,9 +197,12 @@ func (c *copyChecker) checkCopyIndex() uint64 {
 }
 
 func (c *copyChecker) checkCopy(expected ownerState) {
-	copied := describeRemoteRecords(c.t, c.secondary.state.copies[testNamespace].complete.records)
+	version := c.secondary.state.copies[testNamespace].complete
+	require.False(c.t, version.isCorrupt)
+	copied := c.describeRemoteRecords(version.records)
 	require.Equal(c.t, expected.byKey, copied.byKey)
 	require.Zero(c.t, copied.localCount)
+	checkCopiedLocks(c.t, version.records)
 }
 
 func (c *copyChecker) sendRandomRead() {
@@ -223,12 +235,16 @@ func takeRandom[T any](random *rand.Rand, items *[]T) T {
 	return item
 }
 
-// deliverRandomMessages loses, reorders and repeats chunks, also long after their terms and IDs have ended.
+// deliverRandomMessages loses, reorders, joins and repeats chunks, also long after their terms and IDs have ended.
 func (c *copyChecker) deliverRandomMessages() {
 	for len(c.chunks) > 0 && c.random.IntN(4) > 0 {
 		chunk := takeRandom(c.random, &c.chunks)
 		if c.sentChunks = append(c.sentChunks, chunk); c.random.IntN(8) == 0 {
 			chunk = c.sentChunks[c.random.IntN(len(c.sentChunks))]
+		}
+		for chunk = chunk.CloneVT(); len(c.chunks) > 0 && !c.ignoresVersions && c.random.IntN(4) == 0; {
+			further := takeRandom(c.random, &c.chunks)
+			chunk.FurtherChunks, c.sentChunks = append(chunk.FurtherChunks, further), append(c.sentChunks, further)
 		}
 		if c.deliverChunk(chunk); c.checkCopyIndex() != 0 {
 			c.checkCopy(c.states[c.checkCopyIndex()])
@@ -245,7 +261,7 @@ func (c *copyChecker) runRandomStep() {
 	switch choice := c.random.IntN(200); {
 	case choice < 90:
 		c.isRemote = c.random.IntN(2) == 0
-		c.applyRandomCommands(c.random, 1)
+		c.applyCommand()
 	case choice < 120:
 		c.sendRandomRead()
 	case choice < 150:
@@ -279,27 +295,35 @@ func (c *copyChecker) checkActivation(t *testing.T) {
 	owner := c.takeOver()
 	require.NoError(c.t, restored.Apply(&Context{GetGatewayID: c.context.GetGatewayID}, owner.entries[len(owner.entries)-1]))
 	require.Equal(c.t, dumpTable(t, owner.getTable()), dumpTable(t, restored.tables[0]))
-	require.ElementsMatch(c.t, expected.tokens, describeRemoteRecords(c.t, owner.getTable().Store).tokens)
+	require.ElementsMatch(c.t, expected.tokens, c.describeRemoteRecords(owner.getTable().Store).tokens)
 }
 
 func TestCopyHasEverythingThatTheOwnerHasShown(t *testing.T) {
 	for seed := range uint64(seedCount / 2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			c := newCopyChecker(t, seed)
+			c := newCopyChecker(t, seed, LatestVersion)
 			c.hasLockModes = seed >= firstSeedWithModes/2
-			for range 500 {
-				c.runRandomStep()
-			}
-			if seed%2 == 0 || c.checkCopyIndex() == 0 {
-				c.synchronize()
-				c.advanceCopies()
-				require.Zero(t, c.state.delayedSize)
-				for id := range c.requests {
-					require.True(t, c.completedBatches[id], "batch %d is complete", id)
-				}
-			}
-			c.checkActivation(t)
-			require.NotZero(t, c.shownIndex)
+			c.runSteps(500)
+			c.finishRun(t, seed)
 		})
 	}
+}
+
+func (c *copyChecker) runSteps(count int) {
+	for range count {
+		c.runRandomStep()
+	}
+}
+
+func (c *copyChecker) finishRun(t *testing.T, seed uint64) {
+	if seed%2 == 0 || c.checkCopyIndex() == 0 {
+		c.synchronize()
+		c.advanceCopies()
+		require.Zero(t, c.state.delayedSize)
+		for id := range c.requests {
+			require.True(t, c.completedBatches[id], "batch %d is complete", id)
+		}
+	}
+	c.checkActivation(t)
+	require.NotZero(t, c.shownIndex)
 }

@@ -17,16 +17,23 @@ const (
 	// A whole copy replaces changes that exceed maxChangeChunkSize, or queued ones that exceed maxQueuedChangeSize.
 	maxChangeChunkSize  = 1 << 20
 	maxQueuedChangeSize = 64 << 20
+	// maxWholeCopyStartCount bounds the whole copies that a tick starts, unless an output waits for them.
+	// One view may assign thousands of secondaries, and a new leader restarts all of their copies.
+	maxWholeCopyStartCount = 64
+	// maxCopyReportCount bounds each list of reports for the global leader, which are repeated until they have had their effect.
+	maxCopyReportCount = 4096
 	// copyWindowSize bounds the unacknowledged bytes of a stream.
 	copyWindowSize = 4 << 20
-	// copyProbeInterval is how long a stream waits for progress before it asks every replica of the secondary.
+	// copyProbeInterval is how long a stream waits for progress before it asks the secondary for its index.
 	copyProbeInterval = 400 * time.Millisecond
 )
 
 // CopyHost connects a leader's streams to their secondaries.
 type CopyHost interface {
-	// SendChunk sends chunk to the leader of group, or with isProbe to each of its replicas.
-	SendChunk(group string, chunk *peerpb.CopyChunk, isProbe bool)
+	// SendChunk sends chunk to the leader of group.
+	SendChunk(group string, chunk *peerpb.CopyChunk)
+	// SendProbe is for a stream that has had no answer after waitingSince. It is called again unless isSent.
+	SendProbe(group string, probe *peerpb.CopyChunk, waitingSince clock.Instant) (isSent bool)
 	// RunInBackground calls done on the caller's thread, after work.
 	RunInBackground(work func(), done func())
 }
@@ -89,35 +96,35 @@ func (s *copyStream) getActiveQueue() *chunkQueue {
 	return &s.changes
 }
 
-// HasCopyWork reports whether the leader has a new reason to call AdvanceCopies. It must also do so in each tick.
-func (s *State) HasCopyWork() bool { return s.hasCopyWork }
-
 // AdvanceCopies sends the chunks and the delayed outputs that are due. It returns the size of the changes that it has encoded.
 func (s *State) AdvanceCopies(context *Context, host CopyHost) (encodedSize int) {
 	s.context = context
-	for _, table := range s.copyingTables {
+	for index := 0; index < len(s.copying.due); index++ { //nolint:intrange // A visit may append to the slice.
+		table := s.copying.due[index]
 		if tracker := table.tracker; tracker != nil && s.ownsTable(table) {
 			encodedSize += tracker.encodeChanges()
 			tracker.sendChunks(host)
 		}
 		s.releaseOutputs(table)
+		table.isCopyDue = false
 	}
-	s.pruneCopyingTables()
-	s.hasCopyWork = false
+	clear(s.copying.due)
+	s.copying.due = s.copying.due[:0]
 	return encodedSize
 }
 
 // StopCopies is for a replica that no longer leads. Gateways send the batches of its delayed responses again.
 func (s *State) StopCopies() {
-	for _, table := range s.copyingTables {
+	for _, table := range s.copying.waiting {
 		table.delayed, table.delayedNotificationCounts = nil, nil
+		table.markCopying()
 	}
 	for _, table := range s.tables {
 		if table.tracker != nil {
 			table.tracker.stream = nil
 		}
 	}
-	s.delayedSize, s.dividedBatches, s.hasCopyWork = 0, nil, true
+	s.delayedSize, s.dividedBatches = 0, nil
 }
 
 // encodeChanges queues what has changed since the last call, and returns its size.
@@ -149,7 +156,9 @@ func (k *changeTracker) encodeChanges() (size int) {
 			return len(data)
 		}
 	}
-	if stream.whole == nil { // Otherwise that one completes first, so that responses are released under any load.
+	// An earlier whole copy completes first, so that responses are released under any load.
+	if tables := &table.shared.copying; stream.whole == nil && (tables.wholeCopyStartCount < maxWholeCopyStartCount || len(table.delayed) > 0) {
+		tables.wholeCopyStartCount++
 		stream.whole = &wholeCopy{index: k.changedIndex, startedAt: now, encoder: table.NewCopyEncoder()}
 		stream.changes, stream.encodedIndex, stream.needsWholeCopy = chunkQueue{}, k.changedIndex, false
 	}
@@ -179,7 +188,8 @@ func (k *changeTracker) encodePieces(host CopyHost) {
 			whole.pieces.addChunk(piece, whole.startedAt)
 			whole.pieceCount++
 		}
-		if whole.isEncoding, k.table.shared.hasCopyWork = false, true; isComplete {
+		k.table.markCopying()
+		if whole.isEncoding = false; isComplete {
 			whole.encoder = nil
 		}
 	})
@@ -189,33 +199,42 @@ func (k *changeTracker) sendChunks(host CopyHost) {
 	k.encodePieces(host)
 	stream, group, now := k.stream, k.table.Namespace.Secondary.Group, k.table.getContext().Now
 	queue := stream.getActiveQueue()
-	if queue.sentCount > 0 && now.Sub(max(stream.progressAt, stream.probedAt)) >= copyProbeInterval {
+	if waitingSince := max(stream.progressAt, stream.probedAt); queue.sentCount > 0 && now.Sub(waitingSince) >= copyProbeInterval {
 		// A chunk whose base is its index has no effect. It is answered with an acknowledgement, or with a gap.
 		index := queue.chunks[queue.sentCount-1].Index
-		host.SendChunk(group, k.newChunk(index, index), true)
-		stream.probedAt = now
+		if host.SendProbe(group, k.newChunk(index, index), waitingSince) {
+			stream.probedAt = now
+		}
 	}
 	for ; queue.sentCount < len(queue.chunks) && queue.sentSize < copyWindowSize; queue.sentCount++ {
 		chunk := queue.chunks[queue.sentCount].CopyChunk
 		queue.sentSize += len(chunk.Data)
-		host.SendChunk(group, chunk, false)
+		host.SendChunk(group, chunk)
 	}
 }
 
-// ReceiveCopyReply sends the outputs and the chunks that reply makes due.
+// ReceiveCopyReply sends the outputs and the chunks that reply and its further replies make due.
 func (s *State) ReceiveCopyReply(context *Context, host CopyHost, reply *peerpb.CopyReply) {
 	s.context = context
-	tracker := s.findTracker(reply)
+	s.advanceStream(host, reply)
+	for _, further := range reply.FurtherReplies {
+		s.advanceStream(host, further)
+	}
+}
+
+func (s *State) advanceStream(host CopyHost, reply *peerpb.CopyReply) {
+	context, tracker := s.context, s.findTracker(reply)
 	if tracker == nil || tracker.stream == nil {
 		return
 	}
-	tracker.acknowledgeChanges(reply.Index)
+	tracker.acknowledgeChanges(reply)
 	s.releaseOutputs(tracker.table)
 
 	stream, now := tracker.stream, context.Now
 	hasProgress := stream.changes.removeChunks(func(chunk *peerpb.CopyChunk) bool { return chunk.Index <= reply.Index })
 	if whole := stream.whole; whole != nil && whole.index <= reply.Index {
-		stream.whole, hasProgress, s.hasCopyWork = nil, true, true
+		stream.whole, hasProgress = nil, true
+		tracker.table.markCopying()
 	} else if whole != nil && reply.PendingTerm == context.Term && reply.PendingIndex == whole.index {
 		hasProgress = whole.pieces.removeChunks(func(piece *peerpb.CopyChunk) bool { return piece.Piece < reply.PieceCount })
 	}
@@ -232,9 +251,11 @@ func (s *State) ReceiveCopyReply(context *Context, host CopyHost, reply *peerpb.
 // BuildAcknowledgementCommand returns the command that logs the leader's new acknowledgements and long stalls, or nil.
 func (s *State) BuildAcknowledgementCommand() *statepb.Command {
 	var replies, stalledCopies []*peerpb.CopyReply
-	for _, table := range s.copyingTables {
+	for _, table := range s.copying.waiting {
 		if k := table.tracker; k != nil && k.acknowledgedIndex > k.loggedIndex {
-			replies = append(replies, &peerpb.CopyReply{Namespace: table.Namespace.Name, SecondaryId: k.secondaryID, Index: k.acknowledgedIndex})
+			replies = append(replies, &peerpb.CopyReply{
+				Namespace: table.Namespace.Name, SecondaryId: k.secondaryID, Index: k.acknowledgedIndex, Version: k.secondaryVersion,
+			})
 		} else if k != nil && !k.isStalled && s.version >= stalledCopyVersion && k.hasStalledSince(s.context.Now.Add(-copyStallTimeout)) {
 			stalledCopies = append(stalledCopies, &peerpb.CopyReply{Namespace: table.Namespace.Name, SecondaryId: k.secondaryID})
 		}
@@ -248,8 +269,8 @@ func (s *State) BuildAcknowledgementCommand() *statepb.Command {
 
 // ListStalledCopies returns the namespaces whose secondaries have made no progress on an outstanding chunk after since.
 func (s *State) ListStalledCopies(since clock.Instant) (namespaces []*meridianv1.Namespace) {
-	for _, table := range s.copyingTables {
-		if k := table.tracker; k != nil && k.hasStalledSince(since) {
+	for _, table := range s.copying.waiting {
+		if k := table.tracker; k != nil && k.hasStalledSince(since) && len(namespaces) < maxCopyReportCount {
 			namespaces = append(namespaces, table.Namespace)
 		}
 	}

@@ -246,6 +246,9 @@ func loadRecords(records *lockstore.Store, data []byte, version uint32, load fun
 		if record.Waiter != nil && version < locktable.DeferredWaiterVersion {
 			record.Waiter.Deferred = false
 		}
+		if version < copiedWaiterVersion {
+			record.ClearedLock, record.RemovedWaiter, record.InsertedWaiter = "", nil, nil
+		}
 		return load(record)
 	})
 }

@@ -16,11 +16,15 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
+// copiedWaiterVersion is the first format version of a secondary that takes a waiter without the rest of its queue.
+const copiedWaiterVersion = 7
+
 type changeKind uint8
 
 const (
 	changeOfLock changeKind = iota
 	changeOfGrant
+	changeOfWaiter
 	changeOfSession
 	changeOfSet
 	changeOfTombstones
@@ -32,8 +36,9 @@ type latestChange struct {
 	// hasEnded and isRevoked are those of a session, at that change.
 	hasEnded, isRevoked bool
 	// name is that of a lock or an election set. id is that of a session, the key of a tombstone, or the token of a grant.
-	name string
-	id   uint64
+	// A waiter has the name of its lock, the id of its session, and acquireID.
+	name          string
+	id, acquireID uint64
 	// visibleIndex is that of the latest change that the answer to a request for the record can show.
 	index, visibleIndex uint64
 }
@@ -63,12 +68,16 @@ type changeTracker struct {
 	nextRecordsTime clock.Instant
 	// endedIndex is that of the latest change to a session that has ended or is revoked.
 	endedIndex uint64
-	// changes has the values of both maps, in the order of their indexes. Every request looks up its
+	// changes has the values of the maps, in the order of their indexes. Every request looks up its
 	// lock and its session, and a map is several times faster with a plain key.
 	changes     []listedChange
 	byName      map[string]*latestChange
 	bySessionID map[uint64]*latestChange
-	// listedSize estimates the memory of changes and both maps.
+	// byWaiter is nil until a waiter changes.
+	byWaiter map[lockstore.WaiterName]*latestChange
+	// secondaryVersion is the secondary's format version, from its replies or their logged acknowledgements, or 0.
+	secondaryVersion uint32
+	// listedSize estimates the memory of changes and the maps.
 	listedSize int
 	// isStalled is replicated. It is set from a leader's report of a long stall until the next logged acknowledgement.
 	isStalled bool
@@ -132,11 +141,29 @@ func (k *changeTracker) ensureSessionChange(id uint64) *latestChange {
 	return change
 }
 
-func (k *changeTracker) RecordLockChange(name []byte, isVisible bool) {
+func (k *changeTracker) RecordLockChange(name []byte) {
 	change := k.ensureLockChange(name)
-	if k.listChange(change); isVisible {
-		change.visibleIndex = change.index
+	k.listChange(change)
+	change.visibleIndex = change.index
+}
+
+func (k *changeTracker) RecordWaiterChange(name []byte, sessionID, acquireID uint64) {
+	lockChange := k.ensureLockChange(name)
+	k.listChange(lockChange)
+	key := lockstore.WaiterName{LockName: lockChange.name, SessionID: sessionID, AcquireID: acquireID}
+	change := k.byWaiter[key]
+	if change == nil {
+		if k.byWaiter == nil {
+			k.byWaiter = map[lockstore.WaiterName]*latestChange{}
+		}
+		change = &latestChange{kind: changeOfWaiter, name: key.LockName, id: sessionID, acquireID: acquireID}
+		k.byWaiter[key] = change
 	}
+	k.listChange(change) // Guard COPY_EACH_WAITER.
+}
+
+func (c *latestChange) getWaiterName() lockstore.WaiterName {
+	return lockstore.WaiterName{LockName: c.name, SessionID: c.id, AcquireID: c.acquireID}
 }
 
 func (k *changeTracker) RecordGrantChange(name []byte, token protocol.Token) {
@@ -164,7 +191,7 @@ func (k *changeTracker) recordSharedLocks(record *lockstore.Session) {
 	}
 	for index := range k.table.IterateHeldLocks(record.UrgentLocks) {
 		if k.table.Locks.Get(index).IsAdditional() {
-			k.RecordLockChange(k.table.GetLockName(index), true)
+			k.RecordLockChange(k.table.GetLockName(index))
 		}
 	}
 }
@@ -199,7 +226,7 @@ func (k *changeTracker) countChangesUpTo(index uint64) int {
 
 // listChangedRecords requires that baseIndex is at least unlistedIndex and acknowledgedIndex.
 func (k *changeTracker) listChangedRecords(baseIndex uint64) *lockstore.ChangedRecords {
-	changed := &lockstore.ChangedRecords{}
+	changed := &lockstore.ChangedRecords{CopiesEachWaiter: k.secondaryVersion >= copiedWaiterVersion} // Guard COPY_WAITER_VERSION.
 	for _, listed := range k.changes[k.countChangesUpTo(baseIndex):] {
 		switch change := listed.change; {
 		case change.index != listed.index:
@@ -207,6 +234,8 @@ func (k *changeTracker) listChangedRecords(baseIndex uint64) *lockstore.ChangedR
 			changed.LockNames = append(changed.LockNames, change.name)
 		case change.kind == changeOfGrant:
 			changed.AdditionalGrants = append(changed.AdditionalGrants, &statepb.Grant{Name: change.name, Token: int64(change.id)})
+		case change.kind == changeOfWaiter:
+			changed.Waiters = append(changed.Waiters, change.getWaiterName())
 		case change.kind == changeOfSession:
 			changed.SessionIDs = append(changed.SessionIDs, change.id)
 		case change.kind == changeOfSet:
@@ -223,9 +252,10 @@ func (k *changeTracker) listChangedRecords(baseIndex uint64) *lockstore.ChangedR
 	return changed
 }
 
-// acknowledgeChanges takes an index that the secondary has committed.
-func (k *changeTracker) acknowledgeChanges(index uint64) {
-	k.acknowledgedIndex = max(k.acknowledgedIndex, min(index, k.changedIndex))
+// acknowledgeChanges takes a reply with an index that the secondary has committed.
+func (k *changeTracker) acknowledgeChanges(reply *peerpb.CopyReply) {
+	k.secondaryVersion = max(k.secondaryVersion, reply.Version)
+	k.acknowledgedIndex = max(k.acknowledgedIndex, min(reply.Index, k.changedIndex))
 	k.releasedIndex = max(k.releasedIndex, k.acknowledgedIndex)
 	count := k.countChangesUpTo(k.acknowledgedIndex)
 	for _, listed := range k.changes[:count] {
@@ -234,6 +264,8 @@ func (k *changeTracker) acknowledgeChanges(index uint64) {
 		case change.index != listed.index:
 		case change.kind == changeOfLock:
 			delete(k.byName, change.name)
+		case change.kind == changeOfWaiter:
+			delete(k.byWaiter, change.getWaiterName())
 		case change.kind == changeOfSession:
 			delete(k.bySessionID, change.id)
 		}
@@ -255,27 +287,10 @@ func (s *State) applyAcknowledgements(list *statepb.CopyReplyList) {
 		if tracker := s.findTracker(reply); tracker != nil {
 			tracker.isStalled = tracker.isStalled && reply.Index <= tracker.loggedIndex
 			tracker.loggedIndex = max(tracker.loggedIndex, reply.Index)
-			tracker.acknowledgeChanges(reply.Index)
+			tracker.acknowledgeChanges(reply)
 		}
 	}
 	s.applyStalledCopies(list.StalledCopies)
 	s.applyUncopiedRecords(list.UncopiedRecords)
 	s.pruneCopyingTables()
 }
-
-// markCopying lists the table for AdvanceCopies.
-func (t *Table) markCopying() {
-	if t.shared.hasCopyWork = true; !t.isCopying {
-		t.isCopying, t.shared.copyingTables = true, append(t.shared.copyingTables, t)
-	}
-}
-
-func (s *State) pruneCopyingTables() {
-	s.copyingTables = slices.DeleteFunc(s.copyingTables, func(t *Table) bool {
-		t.isCopying = len(t.delayed) > 0 || s.ownsTable(t) && t.tracker != nil && t.tracker.loggedIndex < t.tracker.changedIndex
-		return !t.isCopying
-	})
-}
-
-// ownsTable is false once the applied directory has removed or replaced table.
-func (s *State) ownsTable(table *Table) bool { return s.tablesByName[table.Namespace.Name] == table }

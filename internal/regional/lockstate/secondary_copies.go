@@ -20,6 +20,9 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
+// ChunkListVersion is the first format version that applies CopyChunk.further_chunks.
+const ChunkListVersion = 7
+
 // copyVersion has the remote records of a table at index of its owner's log.
 type copyVersion struct {
 	records *lockstore.Store
@@ -72,6 +75,7 @@ func (s *State) dropCopy(name string) {
 		s.uncountVersion(version)
 	}
 	delete(s.copies, name)
+	delete(s.unreportedCopies, name)
 }
 
 // uncountVersion precedes the removal of version, which may be nil.
@@ -81,9 +85,26 @@ func (s *State) uncountVersion(version *copyVersion) {
 	}
 }
 
-func (s *State) applyCopyChunk(context *Context, chunk *peerpb.CopyChunk) {
+// applyCopyChunks answers first and its further chunks in one message.
+func (s *State) applyCopyChunks(context *Context, first *peerpb.CopyChunk) {
+	reply := s.applyCopyChunk(first)
+	reply = cmp.Or(reply, &peerpb.CopyReply{Version: s.version}) // The owner probes its other streams after any answer.
+	if s.version >= ChunkListVersion {                           // Guard CHUNK_LIST_VERSION.
+		for _, chunk := range first.FurtherChunks {
+			if further := s.applyCopyChunk(chunk); further != nil {
+				reply.FurtherReplies = append(reply.FurtherReplies, further)
+			}
+		}
+	}
+	if reply.SentAt = first.SentAt; context.Output != nil && (reply.Namespace != "" || reply.SentAt != 0) {
+		context.Output.SendCopyReply(first.SourceNode, first.SourceGroup, reply)
+	}
+}
+
+// applyCopyChunk returns nil unless the group is the secondary that chunk is for.
+func (s *State) applyCopyChunk(chunk *peerpb.CopyChunk) *peerpb.CopyReply {
 	if s.version < FastPolicyVersion || s.findCopiedNamespace(chunk.Namespace, chunk.SecondaryId) == nil {
-		return
+		return nil
 	}
 	name := strings.Clone(chunk.Namespace)
 	held := s.copies[name]
@@ -91,11 +112,11 @@ func (s *State) applyCopyChunk(context *Context, chunk *peerpb.CopyChunk) {
 		held = &secondaryCopy{secondaryID: chunk.SecondaryId}
 		s.copies[name] = held
 	}
-	reply := &peerpb.CopyReply{Namespace: name, SecondaryId: chunk.SecondaryId}
+	reply := &peerpb.CopyReply{Namespace: name, SecondaryId: chunk.SecondaryId, Version: s.version}
 	switch {
 	case chunk.Index <= held.getIndex(): // Guard COPY_NEWER.
 	case s.capacity.Size >= s.capacity.MaxSize || slices.ContainsFunc(held.listVersions(), func(version *copyVersion) bool { return version.isCorrupt }):
-		held.isRefused, s.hasCopyReports = true, true
+		held.isRefused, s.unreportedCopies[name] = true, true
 	case chunk.BaseIndex > held.getIndex(): // Guard COPY_BASE.
 		reply.HasGap = true
 	case chunk.BaseIndex != 0:
@@ -109,9 +130,8 @@ func (s *State) applyCopyChunk(context *Context, chunk *peerpb.CopyChunk) {
 	} else if pending != nil {
 		reply.PendingTerm, reply.PendingIndex, reply.PieceCount = pending.term, pending.index, pending.pieceCount
 	}
-	if reply.Index = held.getIndex(); context.Output != nil {
-		context.Output.SendCopyReply(chunk.SourceNode, chunk.SourceGroup, reply)
-	}
+	reply.Index = held.getIndex()
+	return reply
 }
 
 // loadCopyChunk reports whether it has succeeded.
@@ -142,7 +162,8 @@ func (s *State) applyPiece(held *secondaryCopy, piece *peerpb.CopyChunk) bool {
 	if pending := held.pending; order == 0 && piece.Piece == pending.pieceCount { // Guard COPY_PIECE_ORDER.
 		if pending.pieceCount++; s.loadCopyChunk(pending, piece) && piece.IsLastPiece {
 			s.uncountVersion(held.complete)
-			held.complete, held.pending, pending.term, pending.pieceCount, s.hasCopyReports = pending, nil, 0, 0, true
+			held.complete, held.pending, pending.term, pending.pieceCount = pending, nil, 0, 0
+			s.unreportedCopies[strings.Clone(piece.Namespace)] = true
 		}
 	}
 	return true
@@ -150,25 +171,22 @@ func (s *State) applyPiece(held *secondaryCopy, piece *peerpb.CopyChunk) bool {
 
 // ListCopyReports returns what a secondary's leader must tell the global leader, until a directory shows the effect.
 func (s *State) ListCopyReports() (reports []*peerpb.NamespaceReport) {
-	if !s.hasCopyReports {
-		return nil
-	}
-	for _, name := range slices.Sorted(maps.Keys(s.copies)) {
+	for _, name := range slices.Sorted(maps.Keys(s.unreportedCopies)) {
 		held := s.copies[name]
 		report := &peerpb.NamespaceReport{Group: s.Group().GetName(), Namespace: name, SecondaryId: held.secondaryID}
 		switch {
 		case s.findCopiedNamespace(name, held.secondaryID) == nil: // Its activation is pending.
-			continue
 		case held.isRefused:
 			report.Kind = peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPY_REFUSED
 		case held.complete != nil && !directory.FindNamespace(s.view, name).Secondary.IsComplete:
 			report.Kind = peerpb.NamespaceReportKind_NAMESPACE_REPORT_KIND_COPY_COMPLETE
-		default:
-			continue
 		}
-		reports = append(reports, report)
+		if report.Kind == 0 {
+			delete(s.unreportedCopies, name)
+		} else if reports = append(reports, report); len(reports) == maxCopyReportCount {
+			break
+		}
 	}
-	s.hasCopyReports = len(reports) > 0
 	return reports
 }
 
@@ -222,7 +240,7 @@ func (s *State) restoreCopy(name string, start *statepb.CopyStart, records *lock
 		records: records, index: start.Index, term: start.Term, pieceCount: start.PieceCount,
 		time: time.Duration(start.TimeMs) * time.Millisecond, isCorrupt: start.IsCorrupt,
 	}
-	if s.copies[name], s.hasCopyReports = held, true; start.PieceCount == 0 {
+	if s.copies[name], s.unreportedCopies[name] = held, true; start.PieceCount == 0 {
 		held.complete = version
 	} else {
 		held.pending = version

@@ -63,8 +63,8 @@ type Table struct {
 	firstDelayedAt clock.Instant
 	// delayedNotificationCounts counts the events in delayed, by the incarnation of their session.
 	delayedNotificationCounts map[uint64]uint64
-	// isCopying is set while sharedState.copyingTables has the table.
-	isCopying bool
+	// isCopying and isCopyDue are set while copyingTables has the table as waiting, and as due.
+	isCopying, isCopyDue bool
 
 	// changedNames is empty between commands.
 	changedNames []string
@@ -86,9 +86,7 @@ type sharedState struct {
 	context *Context
 	// nextSetCheck is when a leader next compares the records of election sets with its registry.
 	nextSetCheck clock.Instant
-	// copyingTables includes the tables with delayed outputs, or with changes that no logged acknowledgement covers.
-	copyingTables []*Table
-	hasCopyWork   bool
+	copying      copyingTables
 	// uncheckedChangeSize sums the sizes of the changes that were listed since limitListedChanges last checked.
 	uncheckedChangeSize int
 	// delayedSize sums the sizes of the delayed outputs.

@@ -25,7 +25,7 @@ func (s *State) listUncopiedRecords() (lists []*statepb.UncopiedRecords) {
 		return nil
 	}
 	totalSize := 0
-	for _, table := range s.copyingTables {
+	for _, table := range s.copying.waiting {
 		k, now := table.tracker, s.context.Now
 		if k == nil || k.unknownIndex > k.releasedIndex || // Guard RECORDS_KNOWN.
 			now < k.nextRecordsTime || !k.isStalled && !k.hasStalledSince(now.Add(-uncopiedRecordsInterval)) {

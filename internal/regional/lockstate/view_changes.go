@@ -62,7 +62,6 @@ func (s *State) updateTables(previous []*meridianv1.Namespace, previousTiming di
 		update.updateTable(change.Name(), change.After)
 	}
 	update.finishUpdate()
-	s.pruneCopyingTables()
 	if previousTiming != s.fastTiming {
 		for _, table := range s.tables {
 			table.rescheduleShortExpiries(table.Namespace, previousTiming)
@@ -135,6 +134,7 @@ func (u *tableUpdate) finishUpdate() {
 	}
 	if u.hasDroppedTable {
 		work.purgeDroppedTables()
+		u.pruneCopyingTables()
 	}
 	u.mayNeedReclaim = u.mayNeedReclaim || len(work.listReclaimable()) > 0
 }
@@ -156,6 +156,9 @@ func (s *State) setEntry(table *Table, namespace *meridianv1.Namespace) {
 func (s *State) dropTable(table *Table) {
 	table.stopRecorder()
 	table.dropWatchers()
+	if len(table.delayed) > 0 {
+		table.markCopying()
+	}
 	delete(s.tablesByName, table.Namespace.Name)
 	s.countStore(table.Store, -1)
 	s.worklist.removeTable(table)
@@ -170,6 +173,7 @@ func (s *State) dropAllTables() {
 	s.tables, s.tablesByName, s.worklist = nil, map[string]*Table{}, nil
 	clear(s.imports)
 	clear(s.copies)
+	clear(s.unreportedCopies)
 	s.recountCapacity()
 }
 

@@ -9,10 +9,12 @@ import (
 
 // RemoteObserver learns of each change to a record that a secondary copies. It must not retain its arguments.
 type RemoteObserver interface {
-	// RecordLockChange gets isVisible if the answer to any session's request for the lock may show the change.
-	RecordLockChange(name []byte, isVisible bool)
+	// RecordLockChange is for a change that the answer to any session's request for the lock may show.
+	RecordLockChange(name []byte)
 	// RecordGrantChange accompanies RecordLockChange for an additional grant, which is copied by itself.
 	RecordGrantChange(name []byte, token protocol.Token)
+	// RecordWaiterChange is also a change of the lock, which only the waiter's session can rely on.
+	RecordWaiterChange(name []byte, sessionID, acquireID uint64)
 	RecordSessionChange(record *Session)
 	RecordSetChange(name string)
 }
@@ -29,29 +31,23 @@ func (t *Store) ReportSessionChange(index SessionSlot) {
 	}
 }
 
-// ReportWaiterChange accompanies a change to the lock that only the session can rely on.
-func (t *Store) ReportWaiterChange(index LockSlot, session SessionSlot) {
-	if t.Observer != nil {
-		t.reportSessionRecord(index, session, false)
+// reportWaiterChange accompanies each change to a waiter, or to its position.
+func (t *Store) reportWaiterChange(key WaiterKey) {
+	if t.Observer != nil && t.IsRemote(key.Session) {
+		t.Observer.RecordWaiterChange(t.GetLockName(key.Lock), t.Sessions.Get(key.Session).ID, key.AcquireID)
 	}
 }
 
 // reportGrantChange accompanies the start or the end of a grant of the session, and each other change to it.
 func (t *Store) reportGrantChange(index LockSlot, session SessionSlot) {
-	if t.Observer != nil {
-		t.reportSessionRecord(index, session, true)
+	if t.Observer != nil && t.IsRemote(session) {
+		t.reportRecordChange(index)
 	}
 }
 
-func (t *Store) reportSessionRecord(index LockSlot, session SessionSlot, isVisible bool) {
-	if t.IsRemote(session) {
-		t.reportRecordChange(index, isVisible)
-	}
-}
-
-func (t *Store) reportRecordChange(index LockSlot, isVisible bool) {
+func (t *Store) reportRecordChange(index LockSlot) {
 	name := t.GetLockName(index)
-	t.Observer.RecordLockChange(name, isVisible)
+	t.Observer.RecordLockChange(name)
 	if record := t.Locks.Get(index); record.IsAdditional() {
 		t.Observer.RecordGrantChange(name, record.Token) // Guard COPY_EACH_GRANT.
 	}
@@ -67,7 +63,7 @@ func (t *Store) reportHoldChange(index LockSlot) {
 // ReportLockChange accompanies a change that the copy of the lock needs, whichever session makes it.
 func (t *Store) ReportLockChange(index LockSlot) {
 	if t.Observer != nil {
-		t.reportRecordChange(index, true)
+		t.reportRecordChange(index)
 	}
 }
 

@@ -43,12 +43,15 @@ func (e *TableEncoder) includesAnyWaiter(record *Lock) bool {
 	return false
 }
 
-// ChangedRecords names the records that a copy may have in an earlier state. No lock or session is repeated.
+// ChangedRecords names the records that a copy may have in an earlier state. No lock, waiter or session is repeated.
 type ChangedRecords struct {
 	LockNames, SetNames []string
 	SessionIDs          []uint64
 	// AdditionalGrants are not covered by the names of their locks.
 	AdditionalGrants []*statepb.Grant
+	// Waiters may be only of locks in LockNames. Without CopiesEachWaiter, those are sent with all of their waiters instead.
+	Waiters          []WaiterName
+	CopiesEachWaiter bool
 	// Tombstones has those of the remote sessions that have ended meanwhile.
 	Tombstones []uint64
 }
@@ -57,7 +60,7 @@ type ChangedRecords struct {
 // They suit every state of the copy that differs from the table only in changed.
 func (t *Store) EncodeChanges(changed *ChangedRecords, maxSize int) []byte {
 	// The table cannot change during this call, so its pages need no copy-on-write.
-	e := &TableEncoder{base: &TableCapture{}, localRegion: t.Region, capture: &TableCapture{
+	e := &TableEncoder{base: &TableCapture{}, localRegion: t.Region, omitsWaiters: changed.CopiesEachWaiter, capture: &TableCapture{
 		header: t.TableHeader, gateways: t.Gateways, holds: t.Holds.Pages,
 		sessions: t.Sessions.Pages, locks: t.Locks.Pages, waiters: t.Waiters.Pages, cells: t.Cells.Pages,
 	}}
@@ -70,8 +73,19 @@ func (t *Store) EncodeChanges(changed *ChangedRecords, maxSize int) []byte {
 		encoded.Removed = !exists
 		writer.WriteRecord(&statepb.Record{ElectionSet: encoded})
 	}
+	var waiters []WaiterName
+	if changed.CopiesEachWaiter {
+		waiters = changed.Waiters
+	}
+	for _, name := range waiters {
+		writer.WriteRecord(&statepb.Record{RemovedWaiter: &statepb.Waiter{Name: []byte(name.LockName), SessionId: name.SessionID, AcquireId: name.AcquireID}})
+	}
 	for _, name := range changed.LockNames {
-		writer.WriteRecord(&statepb.Record{RemovedLock: name})
+		if changed.CopiesEachWaiter {
+			writer.WriteRecord(&statepb.Record{ClearedLock: name})
+		} else {
+			writer.WriteRecord(&statepb.Record{RemovedLock: name})
+		}
 		if index := t.FindLock(name); index != 0 {
 			e.lockOrder = append(e.lockOrder, index)
 		}
@@ -91,6 +105,11 @@ func (t *Store) EncodeChanges(changed *ChangedRecords, maxSize int) []byte {
 	}
 	for i := 0; i < len(e.lockOrder) && data.Len() <= maxSize; i++ {
 		e.writeLock(writer, i)
+	}
+	for index, predecessor := range t.iterateInsertions(waiters) {
+		if t.writeInsertedWaiter(e, writer, index, predecessor); data.Len() > maxSize {
+			return nil
+		}
 	}
 	writer.WriteRecord(&statepb.Record{TableEnd: &statepb.TableEnd{Revision: int64(t.Revision), Tombstones: changed.Tombstones}})
 	if writer.Flush(); data.Len() > maxSize {
@@ -115,6 +134,18 @@ func (t *Store) LoadCopiedRecord(record *statepb.Record) error {
 		return nil
 	case record.RemovedGrant != nil && t.FindGrantByToken(record.RemovedGrant.Name, protocol.Token(record.RemovedGrant.Token)) == 0:
 		return nil
+	case record.Lock != nil:
+		return t.loadLock(record.Lock, true)
+	case record.ClearedLock != "":
+		if index := t.FindLock(record.ClearedLock); index != 0 {
+			t.clearHead(index)
+		}
+		return nil
+	case record.RemovedWaiter != nil:
+		t.unloadWaiter(record.RemovedWaiter)
+		return nil
+	case record.InsertedWaiter != nil:
+		return t.loadInsertedWaiter(record.InsertedWaiter)
 	case record.TableEnd != nil:
 		t.Revision = max(t.Revision, protocol.Token(record.TableEnd.Revision))
 		for _, key := range record.TableEnd.Tombstones {

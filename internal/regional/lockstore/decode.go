@@ -74,7 +74,7 @@ func ReadRecords(data []byte, getTable func() *Store, load func(*statepb.Record)
 func (t *Store) LoadRecord(record *statepb.Record) error {
 	switch {
 	case record.Lock != nil:
-		return t.loadLock(record.Lock)
+		return t.loadLock(record.Lock, false)
 	case record.Waiter != nil:
 		return t.loadWaiter(record.Waiter)
 	case record.Session.GetId() != 0:
@@ -135,12 +135,13 @@ func (t *Store) loadSession(encoded *statepb.Session) error {
 	return nil
 }
 
-func (t *Store) loadLock(encoded *statepb.Lock) error {
+// loadLock gets mayHaveWaiters in a copy, whose unchanged waiters stay.
+func (t *Store) loadLock(encoded *statepb.Lock, mayHaveWaiters bool) error {
 	holder := t.FindSession(encoded.SessionId)
 	if len(encoded.Name) == 0 || holder == 0 && encoded.SessionId != 0 {
 		return fmt.Errorf("lock %q is unnamed, or its session %016x is missing", encoded.Name, encoded.SessionId)
 	}
-	index, err := t.createLoadedRecord(encoded, holder)
+	index, err := t.createLoadedRecord(encoded, holder, mayHaveWaiters)
 	if err != nil {
 		return err
 	}
@@ -181,7 +182,7 @@ func isValidMode(mode, slot uint32) bool {
 }
 
 // createLoadedRecord returns the record for encoded, with only its name, mode and start.
-func (t *Store) createLoadedRecord(encoded *statepb.Lock, holder SessionSlot) (LockSlot, error) {
+func (t *Store) createLoadedRecord(encoded *statepb.Lock, holder SessionSlot, mayHaveWaiters bool) (LockSlot, error) {
 	name, token, mode := string(encoded.Name), protocol.Token(encoded.Token), protocol.Mode(encoded.Mode)
 	hasGrant, index := holder != 0 || encoded.Hold != nil, t.FindLock(name)
 	if !isValidMode(encoded.Mode, encoded.Slot) || encoded.Additional && (!hasGrant || token <= 0 || mode == protocol.ModeExclusive) {
@@ -189,7 +190,8 @@ func (t *Store) createLoadedRecord(encoded *statepb.Lock, holder SessionSlot) (L
 	}
 	if index == 0 {
 		index = t.CreateLock(name)
-	} else if grantCount, currentMode := t.CountGrants(index); !encoded.Additional && !t.Locks.Get(index).isImplied() ||
+	} else if grantCount, currentMode := t.CountGrants(index); !encoded.Additional && !t.Locks.Get(index).isImplied() &&
+		(!mayHaveWaiters || t.Locks.Get(index).State != StateNone) ||
 		hasGrant && grantCount > 0 && (mode != currentMode || grantCount >= mode.GetHolderLimit()) ||
 		holder != 0 && t.FindGrant(WaiterKey{holder, index, encoded.AcquireId}) != 0 {
 		return 0, fmt.Errorf("lock %q is repeated, or its grant with token %d conflicts with another", name, token)
@@ -205,23 +207,32 @@ func (t *Store) createLoadedRecord(encoded *statepb.Lock, holder SessionSlot) (L
 }
 
 func (t *Store) loadWaiter(encoded *statepb.Waiter) error {
+	template, err := t.decodeWaiter(encoded)
+	if err == nil {
+		t.CreateWaiter(template, encoded.Value, string(encoded.AllNames))
+	}
+	return err
+}
+
+// decodeWaiter returns the template of a waiter that the table can take.
+func (t *Store) decodeWaiter(encoded *statepb.Waiter) (Waiter, error) {
 	if !isValidMode(encoded.Mode, 0) {
-		return fmt.Errorf("waiter for %q has the invalid mode %d", encoded.Name, encoded.Mode)
+		return Waiter{}, fmt.Errorf("waiter for %q has the invalid mode %d", encoded.Name, encoded.Mode)
 	}
 	key := WaiterKey{t.FindSession(encoded.SessionId), t.FindLock(string(encoded.Name)), encoded.AcquireId}
 	if key.Session == 0 || key.Lock == 0 || t.FindWaiter(key) != 0 {
-		return fmt.Errorf("waiter of session %016x for %q is repeated, or its session or lock is missing", encoded.SessionId, encoded.Name)
+		return Waiter{}, fmt.Errorf("waiter of session %016x for %q is repeated, or its session or lock is missing", encoded.SessionId, encoded.Name)
 	}
 	if len(encoded.AllNames) > 0 {
 		names := slices.Sorted(strings.SplitSeq(string(encoded.AllNames), NameSeparator))
 		if !slices.Contains(names, string(encoded.Name)) || len(slices.Compact(names)) != len(names) {
-			return fmt.Errorf("waiter for %q has the invalid list of names %q", encoded.Name, encoded.AllNames)
+			return Waiter{}, fmt.Errorf("waiter for %q has the invalid list of names %q", encoded.Name, encoded.AllNames)
 		}
 	}
 	if encoded.State < 0 || encoded.State > statepb.AcquisitionState_ACQUISITION_STATE_SUSPENDED {
-		return fmt.Errorf("waiter for %q has the state %s, which is not that of a waiter", encoded.Name, encoded.State)
+		return Waiter{}, fmt.Errorf("waiter for %q has the state %s, which is not that of a waiter", encoded.Name, encoded.State)
 	}
-	t.CreateWaiter(Waiter{
+	return Waiter{
 		WaiterKey: key, Revision: protocol.Token(encoded.Revision), State: cmp.Or(State(encoded.State), StateQueued),
 		Sender: Sender{
 			encoded.LastRequestId, protocol.ConnectionID(encoded.Connection), t.InternGateway(encoded.Gateway), encoded.SingleUse,
@@ -229,8 +240,7 @@ func (t *Store) loadWaiter(encoded *statepb.Waiter) error {
 		MinHoldMilliseconds: encoded.MinHoldMs, IsPromoted: encoded.Promoted, IsDeferred: encoded.Deferred,
 		Mode: protocol.Mode(encoded.Mode), StartAge: ShortAge(encoded.StartAge),
 		IsAbandoned: encoded.Abandoned && encoded.LastRequestId != 0,
-	}, encoded.Value, string(encoded.AllNames))
-	return nil
+	}, nil
 }
 
 // unloadLock empties the head of the lock name. Its additional grants stay.
@@ -239,15 +249,20 @@ func (t *Store) unloadLock(name string) error {
 	if index == 0 {
 		return fmt.Errorf("removed lock %q is missing", name)
 	}
-	t.unloadGrant(index)
 	for t.Locks.Get(index).WaiterCount != 0 {
 		t.DeleteWaiter(cmp.Or(t.Locks.Get(index).Waiters, t.Locks.Get(index).Suspended))
 	}
+	t.clearHead(index)
+	return nil
+}
+
+// clearHead leaves the waiters and the additional grants of a lock, and deletes it if it has none.
+func (t *Store) clearHead(index LockSlot) {
+	t.unloadGrant(index)
 	t.Locks.Edit(index).RemoteTurnCount = 0
 	if t.IsUnused(t.Locks.Get(index)) {
 		t.DeleteLock(index)
 	}
-	return nil
 }
 
 func (t *Store) unloadGrant(index LockSlot) {

@@ -57,3 +57,14 @@ func (edit listEditor[T]) InsertBefore(first *Slot[T], element, successor Slot[T
 		*first = element
 	}
 }
+
+// InsertAfter adds element to a list, behind predecessor, or at the front if that is 0.
+func (edit listEditor[T]) InsertAfter(first *Slot[T], element, predecessor Slot[T]) {
+	if predecessor == 0 {
+		edit.PushBack(first, element)
+		*first = element
+		return
+	}
+	successor := edit(predecessor).Next
+	edit.PushBack(&successor, element)
+}

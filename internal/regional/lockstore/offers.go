@@ -45,11 +45,17 @@ func (t *Store) countOffer(index WaiterSlot, delta int) {
 		return
 	}
 	shared := t.ensureSharing(record.Lock)
-	if shared.offerCount += delta; delta > 0 {
-		shared.lastOffer = index
-	} else if shared.lastOffer == index {
+	if shared.offerCount += delta; delta < 0 && shared.lastOffer == index {
 		shared.lastOffer = record.QueueLinks.Previous
+	} else if delta > 0 && !t.precedesOffer(record) {
+		shared.lastOffer = index
 	}
+}
+
+// precedesOffer reports whether an offered waiter follows record in its queue, as when a copy inserts it again.
+func (t *Store) precedesOffer(record *Waiter) bool {
+	next := record.QueueLinks.Next
+	return next != t.Locks.Get(record.Lock).Waiters && t.Waiters.Get(next).State == StateOffered
 }
 
 // countWaiter takes 1 for a waiter that has just been added, and -1 for one that is about to be deleted.

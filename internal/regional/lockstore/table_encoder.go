@@ -15,6 +15,8 @@ type TableEncoder struct {
 	capture, base *TableCapture
 	// If localRegion is not 0, the encoder writes only the records of remote sessions (copies.go).
 	localRegion protocol.RegionID
+	// omitsWaiters is set for a chunk that has each changed waiter by itself (copied_waiters.go).
+	omitsWaiters bool
 	// These three are nil until the first write, which may be on another thread.
 	tombstones []*statepb.TableEnd
 	lockOrder  []LockSlot
@@ -154,27 +156,30 @@ func (e *TableEncoder) writeLock(writer *RecordWriter, index int) {
 		}
 	}
 	if !e.includesRegion(getGrantRegion(c.sessions, c.holds, record)) {
-		if !e.includesAnyWaiter(record) {
+		if e.omitsWaiters || !e.includesAnyWaiter(record) {
 			return
 		}
 		e.lock = statepb.Lock{Name: e.lock.Name, Value: e.lock.Value[:0]}
 	}
 	e.record = statepb.Record{Lock: &e.lock}
-	writer.WriteRecord(&e.record)
+	if writer.WriteRecord(&e.record); e.omitsWaiters {
+		return
+	}
 	for _, first := range [...]WaiterSlot{record.Waiters, record.Suspended} {
 		for waiterIndex := range IterateQueue(c.waiters, first) {
 			if waiter := c.waiters.Get(waiterIndex); e.includesSession(waiter.Session) {
-				e.writeWaiter(writer, waiter)
+				e.record = statepb.Record{Waiter: e.encodeWaiter(e.lock.Name, waiter)}
+				writer.WriteRecord(&e.record)
 			}
 		}
 	}
 }
 
-// writeWaiter writes a waiter of e.lock.
-func (e *TableEncoder) writeWaiter(writer *RecordWriter, record *Waiter) {
+// encodeWaiter returns a message that the next call overwrites.
+func (e *TableEncoder) encodeWaiter(lockName []byte, record *Waiter) *statepb.Waiter {
 	c := e.capture
 	e.waiter = statepb.Waiter{
-		Name: e.lock.Name, SessionId: c.sessions.Get(record.Session).ID,
+		Name: lockName, SessionId: c.sessions.Get(record.Session).ID,
 		AcquireId: record.AcquireID, Revision: int64(record.Revision),
 		Value:         AppendBytes(e.waiter.Value[:0], c.cells, record.value),
 		AllNames:      AppendBytes(e.waiter.AllNames[:0], c.cells, record.AllNames),
@@ -186,8 +191,7 @@ func (e *TableEncoder) writeWaiter(writer *RecordWriter, record *Waiter) {
 	if record.State != StateQueued { // Earlier formats have only that state, and no such field.
 		e.waiter.State = statepb.AcquisitionState(record.State)
 	}
-	e.record = statepb.Record{Waiter: &e.waiter}
-	writer.WriteRecord(&e.record)
+	return &e.waiter
 }
 
 func (e *TableEncoder) writeEnd(writer *RecordWriter, _ int) {

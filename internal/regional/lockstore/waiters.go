@@ -41,23 +41,29 @@ func (t *Store) FindWaiter(key WaiterKey) WaiterSlot {
 
 // CreateWaiter appends a copy of template, with value and AllNames, to the list for its state.
 func (t *Store) CreateWaiter(template Waiter, value []byte, allNames string) WaiterSlot {
+	return t.createWaiter(template, value, allNames, func(index WaiterSlot) {
+		if template.State == StateSuspended {
+			t.QueueList.PushBack(&t.EditLock(template.Lock).Suspended, index)
+		} else {
+			t.InsertIntoQueue(index, 0)
+		}
+	})
+}
+
+func (t *Store) createWaiter(template Waiter, value []byte, allNames string, insertIntoList func(WaiterSlot)) WaiterSlot {
 	index, record := t.Waiters.Allocate()
 	*record = template
 	record.value, record.AllNames = StoreBytes(&t.Cells, value), StoreBytes(&t.Cells, allNames)
 	t.waiterIndex.insert(hashWaiterKey(record.WaiterKey), index)
 	awaited, owner := t.EditLock(record.Lock), t.Sessions.Edit(record.Session)
-	if record.State == StateSuspended {
-		t.QueueList.PushBack(&awaited.Suspended, index)
-	} else {
-		t.InsertIntoQueue(index, 0)
-	}
+	insertIntoList(index)
 	t.sessionWaiterList.PushBack(&owner.Waiters, index)
 	t.countWaiter(index, 1)
 	awaited.WaiterCount++
 	owner.WaiterCount++
 	t.countSingleUseWaiter(record, 1)
 	t.addSize(record.Session, t.getWaiterSize(record))
-	t.ReportWaiterChange(record.Lock, record.Session)
+	t.reportWaiterChange(record.WaiterKey)
 	return index
 }
 
@@ -65,7 +71,7 @@ func (t *Store) CreateWaiter(template Waiter, value []byte, allNames string) Wai
 func (t *Store) EditWaiter(index WaiterSlot) *Waiter {
 	record := t.Waiters.Edit(index)
 	t.EditLock(record.Lock)
-	t.ReportWaiterChange(record.Lock, record.Session)
+	t.reportWaiterChange(record.WaiterKey)
 	return record
 }
 
@@ -87,7 +93,7 @@ func (t *Store) countSingleUseWaiter(record *Waiter, delta int32) {
 // DeleteWaiter leaves the lock's record, even if that has become empty.
 func (t *Store) DeleteWaiter(index WaiterSlot) {
 	record := *t.Waiters.Get(index)
-	t.ReportWaiterChange(record.Lock, record.Session)
+	t.reportWaiterChange(record.WaiterKey)
 	t.countWaiter(index, -1)
 	t.waiterIndex.remove(hashWaiterKey(record.WaiterKey), index)
 	awaited, owner := t.EditLock(record.Lock), t.Sessions.Edit(record.Session)
