@@ -132,8 +132,9 @@ func (c *Controller) Tick(now clock.Instant) {
 // its window. If not, the caller passes it to Enqueue.
 func (c *Controller) Admit(kind peerpb.BatchKind, run *Run, meter *Meter) bool {
 	state := &c.kinds[kind]
-	run.Class, run.ArrivedAt = c.classifyRun(kind, run, meter), c.tickedAt
-	run.IsInteractive = kind != peerpb.BatchKind_BATCH_KIND_RENEW && meter.addRun(run) && run.Connection != 0
+	class, isExcess := c.classifyRun(kind, run, meter)
+	run.Class, run.ArrivedAt = class, c.tickedAt
+	run.IsInteractive = kind != peerpb.BatchKind_BATCH_KIND_RENEW && meter.addRun(run.Cost, isExcess) && run.Connection != 0
 	// Contended bulk runs pass through the backlog, so that they do not alternate with sparse ones, which get separate batches.
 	if run.Class == Bulk && c.IsContended(kind) || !state.backlogs[Sparse].isEmpty() || !state.backlogs[run.Class].isEmpty() || c.getFreeCost(kind, run.Class) <= 0 {
 		return false
@@ -142,22 +143,36 @@ func (c *Controller) Admit(kind peerpb.BatchKind, run *Run, meter *Meter) bool {
 	return true
 }
 
-func (c *Controller) classifyRun(kind peerpb.BatchKind, run *Run, meter *Meter) Class {
+// classifyRun also reports whether run isExcess, which means that its connection sends more than its allowance or its turn.
+// Any other run is bulk only while it must follow such a one. It does not extend that period, or a steady connection would stay bulk.
+func (c *Controller) classifyRun(kind peerpb.BatchKind, run *Run, meter *Meter) (class Class, isExcess bool) {
 	state := &c.kinds[kind]
 	meter.startTick(c.tickedAt)
+	_, bulkSize := state.backlogs[Bulk].getSizes(&run.Segment)
+	if bulkSize > identityAllowance || !state.chargeAllowance(run, meter) {
+		return Bulk, true
+	}
 	// A sparse run would take its connection's bulk runs along, past the leader's WriteQueue.
-	waitsAtLeader := kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.IsContended(kind) && c.tickedAt.Sub(meter.bulkAt) < state.bulkLatency
-	switch _, bulkSize := state.backlogs[Bulk].getSizes(&run.Segment); {
-	case bulkSize > 0 || waitsAtLeader || run.Cost > identityAllowance:
-		return Bulk
+	waitsAtLeader := kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.IsContended(kind) && c.tickedAt.Sub(meter.excessAt) < state.bulkLatency
+	if bulkSize > 0 || waitsAtLeader {
+		return Bulk, false
+	}
+	return Sparse, false
+}
+
+// chargeAllowance reports whether run fits in this tick's allowance of its connection, or else of its identity.
+func (s *kindState) chargeAllowance(run *Run, meter *Meter) bool {
+	switch {
+	case run.Cost > identityAllowance:
+		return false
 	case meter.cost < connectionAllowance:
 		meter.cost += run.Cost
-	case state.identityCosts[run.Identity] < identityAllowance:
-		state.identityCosts[run.Identity] += run.Cost
+	case s.identityCosts[run.Identity] < identityAllowance:
+		s.identityCosts[run.Identity] += run.Cost
 	default:
-		return Bulk
+		return false
 	}
-	return Sparse
+	return true
 }
 
 // GetBacklogSize returns the bytes that the connection of segment has waiting.

@@ -295,3 +295,15 @@ func TestSparseWindowFollowsAnOverloadedLeader(t *testing.T) {
 	f.SetDemand(Demand{})
 	require.Greater(t, runRounds(15), 2*time.Second)
 }
+
+func TestSteadyConnectionBecomesSparseAgainAfterABurst(t *testing.T) {
+	const bulkLatency = 5 * actor.TickInterval
+	f := newFixture(0, Demand{IsShared: true})
+	f.submitRun(newRun(1, 1, 2*identityAllowance))
+	for elapsed := actor.TickInterval; elapsed <= 2*bulkLatency; elapsed += actor.TickInterval {
+		f.RecordAnswer(write, sumUsage(f.answerRuns(actor.TickInterval)), bulkLatency)
+		f.Tick(f.now)
+		f.submitRun(newRun(1, 1, 60))
+		require.Equal(t, elapsed < bulkLatency, f.sent[0].Class == Bulk, "%s after the burst", elapsed)
+	}
+}

@@ -18,25 +18,25 @@ type Meter struct {
 	tickedAt clock.Instant
 	// cost is the part of connectionAllowance that the tick at tickedAt has used.
 	cost int
-	// bulkExcess is by how much the recent bulk cost exceeds the sparse cost. bulkAt is the time of the last bulk run.
+	// bulkExcess is by how much the cost of the recent excess runs exceeds that of the others. excessAt is the time of the last excess run.
 	bulkExcess int
-	bulkAt     clock.Instant
+	excessAt   clock.Instant
 }
 
 func (m *Meter) startTick(tickedAt clock.Instant) {
 	if m.tickedAt != tickedAt {
-		if m.tickedAt, m.cost = tickedAt, 0; tickedAt.Sub(m.bulkAt) >= meterTimeout {
+		if m.tickedAt, m.cost = tickedAt, 0; tickedAt.Sub(m.excessAt) >= meterTimeout {
 			m.bulkExcess = 0
 		}
 	}
 }
 
-// addRun reports whether run is interactive. The first runs of a flood in each tick are sparse, but not interactive.
-func (m *Meter) addRun(run *Run) (isInteractive bool) {
-	if run.Class == Bulk {
-		m.bulkExcess, m.bulkAt = min(m.bulkExcess+run.Cost, maxBulkExcess), m.tickedAt
+// addRun reports whether a run of cost is interactive. The first runs of a flood in each tick are sparse, but not interactive.
+func (m *Meter) addRun(cost int, isExcess bool) (isInteractive bool) {
+	if isExcess {
+		m.bulkExcess, m.excessAt = min(m.bulkExcess+cost, maxBulkExcess), m.tickedAt
 	} else {
-		m.bulkExcess = max(m.bulkExcess-run.Cost, 0)
+		m.bulkExcess = max(m.bulkExcess-cost, 0)
 	}
 	return m.bulkExcess == 0
 }
