@@ -120,8 +120,8 @@ So the target of 50 ms needs hosts that do not withhold CPU. Judging a machine's
 ### Wrong guess: a connection that stays bulk
 
 While a connection has bulk writes at the leader, its later writes are bulk too, to keep their order. Each of those extends that period, so a connection that never pauses stays bulk after one burst, for as long as its group is contended.
-[A patch](patches/bulk-class-expiry.patch) lets only the writes above the allowance extend it, and has a test that fails without it. It did not prevent the rejections with 16 groups, and the clients' p99 was the same with 32.
-It also changes how a slowed flood is classified, which was not measured, so it is not merged.
+A patch, [merged later](overload-isolation.md), lets only the writes above the allowance extend it, and has a test that fails without it. It did not prevent the rejections with 16 groups, and the clients' p99 was the same with 32.
+It also changes how a slowed flood is classified, which was not measured, so it was not merged then.
 
 ### One group, and one move
 

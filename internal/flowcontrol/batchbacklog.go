@@ -3,6 +3,7 @@ package flowcontrol
 import (
 	"cmp"
 	"hash/crc64"
+	"slices"
 
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
@@ -20,6 +21,10 @@ type batchBacklog struct {
 	backlog
 	// size is the memory of the batches that have runs in backlog. Of those, remoteCount have IsRemote, and bulkCount HasBulk.
 	size, remoteCount, bulkCount int
+	// remoteSize is the part of size that has IsRemote.
+	remoteSize int
+	// pushedCount is the last queuedBatch.sequenceNumber.
+	pushedCount uint64
 	// unstarted has the batches of which no run has left.
 	unstarted map[batchKey]bool
 }
@@ -32,7 +37,8 @@ type batchKey struct {
 // queuedBatch is a batch of which runCount runs still wait.
 type queuedBatch struct {
 	*peerpb.Batch
-	runCount int
+	runCount       int
+	sequenceNumber uint64
 }
 
 // pushBatch reports false for a batch with no segment. If isByGateway, an identity's gateways take
@@ -42,7 +48,8 @@ func (b *batchBacklog) pushBatch(batch *peerpb.Batch, isByGateway bool, arrivedA
 	if b.unstarted[key] { // Its gateway has sent it again, because a later batch has overtaken it.
 		return true
 	}
-	source, flowID := &queuedBatch{Batch: batch}, protocol.ConnectionID(crc64.Checksum([]byte(batch.Gateway), gatewayHashTable))
+	b.pushedCount++
+	source, flowID := &queuedBatch{Batch: batch, sequenceNumber: b.pushedCount}, protocol.ConnectionID(crc64.Checksum([]byte(batch.Gateway), gatewayHashTable))
 	for segment, rest, err := protocol.CutSegment(batch.Segments); err == nil; segment, rest, err = protocol.CutSegment(rest) {
 		if !isByGateway {
 			flowID = segment.Connection
@@ -60,7 +67,7 @@ func (b *batchBacklog) pushBatch(batch *peerpb.Batch, isByGateway bool, arrivedA
 
 func (b *batchBacklog) countBatch(batch *peerpb.Batch, sign int) {
 	if b.size += sign * len(batch.Segments); batch.IsRemote {
-		b.remoteCount += sign
+		b.remoteCount, b.remoteSize = b.remoteCount+sign, b.remoteSize+sign*len(batch.Segments)
 	}
 	if batch.HasBulk {
 		b.bulkCount += sign
@@ -87,6 +94,13 @@ func (b *batchBacklog) popRuns(minSize int) (runs []Run, size int) {
 		runs = append(runs, b.popRun())
 	}
 	return runs, size
+}
+
+// sortRunsByBatch lets joinRuns make one part of each batch. It keeps each connection's order, which is that of its batches.
+func sortRunsByBatch(runs []Run) {
+	slices.SortStableFunc(runs, func(first, second Run) int {
+		return cmp.Compare(first.source.sequenceNumber, second.source.sequenceNumber)
+	})
 }
 
 // joinRuns calls takePart with one part for the consecutive runs of each batch. runs have been removed from the backlog.

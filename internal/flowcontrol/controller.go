@@ -59,6 +59,9 @@ func (r *Run) getSize() int {
 // Usage is the cost that some requests take from the window of each class.
 type Usage [classCount]int
 
+// maxWindows bound the windows of one gateway.
+var maxWindows = Usage{Sparse: sparseWindow, Bulk: maxBulkWindow}
+
 // Controller schedules one gateway's requests for one group.
 type Controller struct {
 	Estimator
@@ -79,14 +82,16 @@ type kindState struct {
 	sharedLinkCost int
 	// linkShrunkAt is when that was last reduced.
 	linkShrunkAt clock.Instant
-	// sparseReduction is the part of sparseWindow that an overloaded leader has withdrawn.
-	sparseReduction int
+	// reductions are the parts of maxWindows that an overloaded leader has withdrawn.
+	reductions Usage
 	// deliveredCost sums the answered batches, with exponential decay.
 	deliveredCost int
 	// baseLatency is near the lowest latency of the latest batches: it falls at once, and rises slowly.
 	baseLatency time.Duration
 	// bulkLatency is that of the last batch with bulk runs.
 	bulkLatency time.Duration
+	// backlogDelay is the longest time that a run has waited before it was sent, with exponential decay.
+	backlogDelay time.Duration
 }
 
 // NewController returns a controller for a group, which isRemote if it is in another region.
@@ -121,6 +126,7 @@ func (c *Controller) Tick(now clock.Instant) {
 	for kind := range KindCount {
 		state := &c.kinds[kind]
 		state.deliveredCost -= state.deliveredCost / int(deliveryPeriod/actor.TickInterval)
+		state.backlogDelay -= state.backlogDelay / backlogDelayDivisor
 		clear(state.identityCosts)
 		if kind == peerpb.BatchKind_BATCH_KIND_READ { // Renewals wait for ticks, which hide any queue.
 			state.throttle.adjustRate(c.demand.BulkGatewayCount > 0, c.isThrottled(kind) && !state.backlogs[Bulk].isEmpty())
@@ -144,7 +150,8 @@ func (c *Controller) Admit(kind peerpb.BatchKind, run *Run, meter *Meter) bool {
 }
 
 // classifyRun also reports whether run isExcess, which means that its connection sends more than its allowance or its turn.
-// Any other run is bulk only while it must follow such a one. It does not extend that period, or a steady connection would stay bulk.
+// Any other run is bulk only while its identity is dominant, or it must follow such a one. It does not extend that period,
+// or a steady connection would stay bulk.
 func (c *Controller) classifyRun(kind peerpb.BatchKind, run *Run, meter *Meter) (class Class, isExcess bool) {
 	state := &c.kinds[kind]
 	meter.startTick(c.tickedAt)
@@ -153,7 +160,8 @@ func (c *Controller) classifyRun(kind peerpb.BatchKind, run *Run, meter *Meter) 
 		return Bulk, true
 	}
 	// A sparse run would take its connection's bulk runs along, past the leader's WriteQueue.
-	waitsAtLeader := kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.IsContended(kind) && c.tickedAt.Sub(meter.excessAt) < state.bulkLatency
+	waitsAtLeader := kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.IsContended(kind) &&
+		(c.tickedAt.Sub(meter.excessAt) < state.bulkLatency || c.demand.DominantIdentities.hasIdentity(run.Identity))
 	if bulkSize > 0 || waitsAtLeader {
 		return Bulk, false
 	}
@@ -228,12 +236,19 @@ func (c *Controller) Dequeue(kind peerpb.BatchKind, now clock.Instant) (run Run,
 		}
 		run = state.backlogs[class].popRun()
 		state.unanswered[class] += run.Cost
+		state.backlogDelay = max(state.backlogDelay, c.tickedAt.Sub(run.ArrivedAt))
 		if isPaced {
 			state.throttle.chargeCost(run.Cost*c.countBulkGateways(), now.Add(-c.getMaxBurst(kind)))
 		}
 		return run, true
 	}
 	return Run{}, false
+}
+
+// GetRetryDelay returns how long a client should pause after a rejection by the backlog of kind. That keeps the leader
+// busy for as long. An earlier request would be rejected again, which costs the gateway as much as forwarding it.
+func (c *Controller) GetRetryDelay(kind peerpb.BatchKind) time.Duration {
+	return min(max(c.kinds[kind].backlogDelay, MinRetryDelay), maxRetryDelay)
 }
 
 // getMaxBurst returns for how long unused pacing credit accumulates. Only a tick is certain
@@ -262,7 +277,10 @@ func (c *Controller) RecordAnswer(kind peerpb.BatchKind, usage Usage, latency ti
 	state := &c.kinds[kind]
 	if state.deliveredCost += usage[Sparse] + usage[Bulk]; kind == peerpb.BatchKind_BATCH_KIND_WRITE {
 		c.shedding.answeredAt = c.tickedAt
-		c.adjustSparseWindow(state, usage[Sparse], latency)
+		c.adjustWindow(state, Sparse, usage[Sparse], latency)
+		if usage[Bulk] > 0 {
+			c.adjustWindow(state, Bulk, usage[Bulk], latency)
+		}
 	}
 	if latency > 0 {
 		state.baseLatency = min(latency, state.baseLatency+latency/baseLatencySampleCount)
@@ -276,14 +294,15 @@ func (c *Controller) RecordAnswer(kind peerpb.BatchKind, usage Usage, latency ti
 	}
 }
 
-// adjustSparseWindow moves the queue of an overloaded leader to the backlog, which is fair and can be shed. Per round trip,
+// adjustWindow moves the queue of an overloaded leader to the backlog, which is fair and can be shed. Per round trip,
 // the window becomes half of what is unanswered, or else grows by a quarter. A slow link alone does not reduce it.
-func (c *Controller) adjustSparseWindow(state *kindState, answeredCost int, latency time.Duration) {
-	window := sparseWindow - state.sparseReduction + answeredCost/4
+func (c *Controller) adjustWindow(state *kindState, class Class, answeredCost int, latency time.Duration) {
+	previous := maxWindows[class] - state.reductions[class]
+	window := previous + answeredCost/4
 	if c.demand.IsOverloaded && latency > c.RoundTrip()+maxQueueDelay {
-		window = min(sparseWindow-state.sparseReduction, state.unanswered[Sparse]) - answeredCost/2
+		window = min(previous, state.unanswered[class]) - answeredCost/2
 	}
-	state.sparseReduction = sparseWindow - min(max(window, minSparseWindow), sparseWindow)
+	state.reductions[class] = maxWindows[class] - min(max(window, minReducedWindow), maxWindows[class])
 }
 
 // RecordRealCost takes what the leader reports for a batch of reads with usage.
@@ -333,7 +352,7 @@ func (c *Controller) getLinkWindow(kind peerpb.BatchKind) int {
 
 // getFreeCost returns the unused part of a window. While that is positive, a run of any cost fits.
 func (c *Controller) getFreeCost(kind peerpb.BatchKind, class Class) int {
-	window, unanswered := sparseWindow-c.kinds[kind].sparseReduction, &c.kinds[kind].unanswered
+	window, unanswered := sparseWindow-c.kinds[kind].reductions[Sparse], &c.kinds[kind].unanswered
 	if class == Bulk {
 		window = c.getBulkWindow(kind)
 	}
@@ -353,6 +372,9 @@ func (c *Controller) getBulkWindow(kind peerpb.BatchKind) int {
 		groupWindow = c.kinds[kind].throttle.getWindow(delay)
 	} else if c.IsContended(kind) {
 		groupWindow += contendedQueueCost - fullQueueCost
+		if !c.isRemote { // A remote window follows the latency in any case.
+			maxWindow -= c.kinds[kind].reductions[Bulk]
+		}
 	}
 	if kind == peerpb.BatchKind_BATCH_KIND_READ {
 		maxWindow = maxBulkReadWindow
@@ -370,7 +392,7 @@ func (c *Controller) getPipelineDelay(kind peerpb.BatchKind) time.Duration {
 	case kind == peerpb.BatchKind_BATCH_KIND_RENEW: // It waits for a tick at the gateway and at the leader.
 		return c.minRoundTrip + 2*actor.TickInterval + c.GetControlInterval()
 	case kind == peerpb.BatchKind_BATCH_KIND_WRITE && c.IsContended(kind): // Unlike fullQueueCost, contendedQueueCost does not cover a commit.
-		return min(max(c.kinds[kind].baseLatency, c.minRoundTrip), c.minRoundTrip+maxCommitDelay)
+		return min(max(c.kinds[kind].baseLatency, c.maxRoundTrip), c.minRoundTrip+maxCommitDelay)
 	default:
 		return c.minRoundTrip
 	}

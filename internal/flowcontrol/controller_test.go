@@ -204,7 +204,7 @@ func TestDemandFollowsIdentitiesAndBulkGateways(t *testing.T) {
 	now := clock.Instant(time.Hour)
 	addBatch := func(gateway string, identity protocol.IdentityID, hasBulk bool) Demand {
 		tracker.AddBatch(&peerpb.Batch{Gateway: gateway, HasBulk: hasBulk, Segments: protocol.AppendSegment(nil, protocol.Segment{Identity: identity, Connection: 1})}, now)
-		return tracker.GetDemand(now)
+		return tracker.GetDemand(false, now)
 	}
 	require.Equal(t, Demand{IsUncontended: true, BulkGatewayCount: 1}, addBatch("a", 1, true))
 	require.Equal(t, Demand{IsUncontended: true, BulkGatewayCount: 2}, addBatch("b", 0, true))

@@ -29,7 +29,10 @@ type Demand struct {
 	// IsUncontended is set if bulk writes and reads cannot delay another identity's interactive requests.
 	IsUncontended bool
 	// IsOverloaded is set while more writes wait at the leader than it can apply in pipelineApplyTime.
+	// For a gateway of the leader's region, the remote writes that it overtakes do not count.
 	IsOverloaded bool
+	// DominantIdentities have only bulk writes. It is empty for another region, whose writes all wait in the WriteQueue.
+	DominantIdentities IdentitySet
 	// BulkGatewayCount is the number of gateways that send bulk requests.
 	BulkGatewayCount int
 }
@@ -56,9 +59,19 @@ func (t *SharingTracker) IsShared(now clock.Instant) bool { return now < t.share
 // DemandTracker derives the Demand from the batches that a leader receives. The zero value is ready.
 type DemandTracker struct {
 	// competing omits the identities that only renew sessions or watch.
-	sharing, competing                SharingTracker
-	interactiveUntil, overloadedUntil clock.Instant
-	bulkUntil                         map[string]clock.Instant
+	sharing, competing                    SharingTracker
+	interactiveUntil                      clock.Instant
+	overloadedUntil, localOverloadedUntil clock.Instant
+	bulkUntil                             map[string]clock.Instant
+	dominance                             dominanceTracker
+}
+
+// QueueSizes are the bytes of the writes that a leader has yet to apply.
+type QueueSizes struct {
+	// Local and Remote wait in its WriteQueue, and Pending for the next entries.
+	Local, Remote, Pending int
+	// Unapplied are in proposed entries that need no commit for their apply.
+	Unapplied int
 }
 
 // AddBatch takes a batch that arrived at the time now.
@@ -73,7 +86,11 @@ func (t *DemandTracker) AddBatch(batch *peerpb.Batch, now clock.Instant) {
 	if !isRenewal && !batch.IsBackground {
 		t.interactiveUntil = now.Add(interactiveTimeout)
 	}
+	isLocalSparseWrite := batch.Kind == peerpb.BatchKind_BATCH_KIND_WRITE && !batch.HasBulk && !batch.IsRemote && t.sharing.IsShared(now)
 	for segment, rest, err := protocol.CutSegment(batch.Segments); err == nil; segment, rest, err = protocol.CutSegment(rest) {
+		if segment.Identity != 0 && isLocalSparseWrite {
+			t.dominance.addSparseWrites(segment.Identity, protocol.SegmentHeaderSize+len(segment.Items))
+		}
 		if segment.Identity != 0 { // A gateway's own requests have no identity.
 			t.sharing.AddIdentity(segment.Identity, now)
 		}
@@ -83,20 +100,30 @@ func (t *DemandTracker) AddBatch(batch *peerpb.Batch, now clock.Instant) {
 	}
 }
 
-// RecordQueue takes the size of the writes that wait for the log at the time now.
-func (t *DemandTracker) RecordQueue(size int, meter *ApplyMeter, now clock.Instant) {
-	if size > meter.GetPipelineSize() {
+// RecordQueue must be called every actor.TickInterval.
+func (t *DemandTracker) RecordQueue(sizes QueueSizes, meter *ApplyMeter, now clock.Instant) {
+	if sizes.Pending+sizes.Local+sizes.Remote > meter.GetPipelineSize() {
 		t.overloadedUntil = now.Add(overloadTimeout)
 	}
+	if sizes.Pending+sizes.Local > meter.GetPipelineSize() {
+		t.localOverloadedUntil = now.Add(overloadTimeout)
+	}
+	t.dominance.recordQueue(sizes, meter, now)
 }
 
-// IsOverloaded returns that field of the demand at the time now.
-func (t *DemandTracker) IsOverloaded(now clock.Instant) bool { return now < t.overloadedUntil }
+// IsUrgent reports whether gateways must learn of a changed demand before their next query.
+func (t *DemandTracker) IsUrgent(now clock.Instant) bool {
+	return now < t.overloadedUntil || t.dominance.dominant != IdentitySet{}
+}
 
-// GetDemand returns the demand at the time now.
-func (t *DemandTracker) GetDemand(now clock.Instant) Demand {
+// GetDemand returns the demand at the time now, for a gateway that isRemote or not.
+func (t *DemandTracker) GetDemand(isRemote bool, now clock.Instant) Demand {
 	maps.DeleteFunc(t.bulkUntil, func(_ string, until clock.Instant) bool { return until <= now })
 	// Before the first bulk request, it is unknown whether that will be of the interactive identity.
 	isContended := now < t.interactiveUntil && (t.competing.IsShared(now) || len(t.bulkUntil) == 0)
-	return Demand{IsShared: t.sharing.IsShared(now), IsUncontended: !isContended, IsOverloaded: t.IsOverloaded(now), BulkGatewayCount: len(t.bulkUntil)}
+	demand := Demand{IsShared: t.sharing.IsShared(now), IsUncontended: !isContended, IsOverloaded: now < t.overloadedUntil, BulkGatewayCount: len(t.bulkUntil)}
+	if !isRemote {
+		demand.IsOverloaded, demand.DominantIdentities = now < t.localOverloadedUntil, t.dominance.dominant
+	}
+	return demand
 }

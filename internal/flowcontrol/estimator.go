@@ -27,9 +27,9 @@ type Estimator struct {
 	isRemote bool
 	// roundTrips holds the latest samples, oldest first.
 	roundTrips []time.Duration
-	// minRoundTrip is their minimum, which excludes queueing.
-	minRoundTrip time.Duration
-	trend        roundTripTrend
+	// minRoundTrip is their minimum, which excludes queueing. maxRoundTrip includes the network's jitter.
+	minRoundTrip, maxRoundTrip time.Duration
+	trend                      roundTripTrend
 	// peak is a decaying maximum over the batches that were sent once.
 	peak time.Duration
 	// stall is how long the oldest batch that may still arrive has been unanswered.
@@ -42,7 +42,7 @@ func (e *Estimator) AddRoundTrip(sample time.Duration) {
 		e.roundTrips = slices.Delete(e.roundTrips, 0, 1)
 	}
 	e.roundTrips = append(e.roundTrips, sample)
-	e.minRoundTrip = slices.Min(e.roundTrips)
+	e.minRoundTrip, e.maxRoundTrip = slices.Min(e.roundTrips), slices.Max(e.roundTrips)
 	e.trend.recordSamples(e.roundTrips)
 }
 

@@ -44,9 +44,9 @@ const (
 	identityAllowance   = 16 << 10
 	// sparseWindow bounds the cost of the unanswered sparse runs.
 	sparseWindow = 512 << 10
-	// That of writes shrinks toward minSparseWindow while they wait at an overloaded leader for over maxQueueDelay.
-	minSparseWindow = 16 << 10
-	maxQueueDelay   = 3 * pipelineApplyTime
+	// That of writes, and a contended bulk one, shrink toward minReducedWindow while they wait at an overloaded leader for over maxQueueDelay.
+	minReducedWindow = 16 << 10
+	maxQueueDelay    = 3 * pipelineApplyTime
 
 	// maxBacklogSize bounds the bytes that one identity has in the backlog. A connection
 	// with less than Quantum there may use twice as much, and requests with priority three times.
@@ -54,6 +54,12 @@ const (
 	costPerBacklogByte = 16
 	// maxBacklogDelay is when a request in the backlog is rejected.
 	maxBacklogDelay = 5 * time.Second
+
+	// These bound Controller.GetRetryDelay. The first is about the time that a full local window takes to drain.
+	MinRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+	// A tick reduces kindState.backlogDelay by 1/backlogDelayDivisor.
+	backlogDelayDivisor = 8
 
 	maxBulkWindow = 8 << 20
 	// maxBulkReadWindow is lower, because the responses must fit in the leader's send queue.
@@ -69,9 +75,9 @@ const (
 	// saturates the leader, plus what fullRate puts on the link.
 	fullQueueCost = 6 << 20
 	fullRate      = 128 << 20
-	// contendedQueueCost replaces fullQueueCost for contended writes. It keeps the leader's WriteQueue from
-	// running empty, and little ahead of a sparse batch on the link.
-	contendedQueueCost = 512 << 10
+	// contendedQueueCost replaces fullQueueCost for contended writes. It fills a logWindow of full entries, keeps
+	// the leader's WriteQueue from running empty meanwhile, and puts little ahead of a sparse batch on the link.
+	contendedQueueCost = 1 << 20
 	// A throttle of reads or renewals keeps the leader's queue below 1 ms, and allows at least
 	// minThrottledRate, in cost per second.
 	throttledQueueCost = 24 << 10

@@ -7,10 +7,12 @@ const (
 	maxLogWindow = 2 << 20
 	// minBulkRate, in bytes per second, takes under 2% of a leader's time, so it cannot be the cause of a high latency.
 	minBulkRate = 2 << 20
-	// The window is spread over logWindowEntryCount entries, so that the leader applies one while the next commits.
-	logWindowEntryCount = 3
-	// The window holds what the leader applies in windowLatencyFactor times an entry's normal latency. A higher
-	// one gives larger entries and so more throughput, and delays the sparse writes more.
+	// The window holds minWindowEntryCount entries of the length that an overheadMeter gives, so a late commit does not
+	// leave the leader idle. A larger window has longer entries once it would need more than a Pacer lets be uncommitted.
+	minWindowEntryCount, maxWindowEntryCount = 6, 2 * maxPipelineDepth
+	// The minimal window is spread over probeWindowEntryCount entries.
+	probeWindowEntryCount = 3
+	// The window also holds what the leader applies in windowLatencyFactor times an entry's normal latency.
 	windowLatencyFactor = 3
 	// A sample moves logWindow.normalLatency toward itself by 1/normalLatencyDivisor of that.
 	normalLatencyDivisor = 16
@@ -19,12 +21,12 @@ const (
 	// A follower learns of a commit from a later entry, and its apply then delays the next one. A sample that
 	// included that delay would grow with the window, and enlarge it further. So it follows drainingEntryCount light entries.
 	drainingEntryCount = 3
-	// The window covers at least floorApplyTime of the leader's work.
+	// The minimal window covers at most floorApplyTime of the leader's work.
 	floorApplyTime = time.Millisecond
 )
 
-// logWindow bounds the bulk writes that a leader has logged and not yet committed. Its size follows from two measurements,
-// the leader's speed and the normal latency, so it suits any kind of request (journal/window-by-service-time.md).
+// logWindow bounds the bulk writes that a leader has logged and not yet committed. Its size follows from three measurements,
+// the leader's speed, its overhead and the normal latency, so it suits any kind of request (journal/window-by-service-time.md).
 type logWindow struct {
 	// pendingSize is taken for the next entry, and unappliedSize is in proposed ones.
 	pendingSize, unappliedSize int
@@ -35,6 +37,7 @@ type logWindow struct {
 	// lightEntryCount is the number of consecutive applied entries that were light.
 	lightEntryCount int
 	speed           ApplyMeter
+	overhead        overheadMeter
 	// lastLatency is that of the last applied entry.
 	lastLatency time.Duration
 }
@@ -42,7 +45,7 @@ type logWindow struct {
 // LoggedEntry describes an entry between its proposal and its apply.
 type LoggedEntry struct {
 	bulkSize int
-	// isLight is set if the entry and the unapplied ones before it have too few bulk writes to delay it.
+	// isLight is set if the entry and the unapplied ones before it have too few bulk writes to delay it, and it is not long itself.
 	// isUnloaded adds that the followers have applied all others too.
 	isLight, isUnloaded bool
 }
@@ -67,22 +70,25 @@ func (w *logWindow) isProbing() bool {
 }
 
 func (w *logWindow) getFullSize() int {
-	return min(w.speed.getSize(max(windowLatencyFactor*w.normalLatency, floorApplyTime)), maxLogWindow)
+	return min(w.speed.getSize(max(windowLatencyFactor*w.normalLatency, minWindowEntryCount*w.overhead.getBulkApplyTime())), maxLogWindow)
 }
 
 // getFreeSize returns the bytes that the next entry may add.
 func (w *logWindow) getFreeSize() int {
 	size := w.getFullSize()
+	entrySize := max(w.speed.getSize(w.overhead.getBulkApplyTime()), size/maxWindowEntryCount)
 	if w.isProbing() {
 		size = w.getMinSize()
+		entrySize = size / probeWindowEntryCount
 	}
-	return min(size-w.unappliedSize, size/logWindowEntryCount+1) - w.pendingSize
+	return min(size-w.unappliedSize, entrySize+1) - w.pendingSize
 }
 
-func (w *logWindow) recordProposal(bulkSize int) LoggedEntry {
+func (w *logWindow) recordProposal(size, bulkSize int) LoggedEntry {
 	w.pendingSize, w.unappliedSize = w.pendingSize-bulkSize, w.unappliedSize+bulkSize
+	w.overhead.recordProposal(bulkSize > 0)
 	isMinimal := w.isProbing() && w.unappliedSize <= w.getMinSize()+maxQueuedRunSize
-	isLight := w.unappliedSize == 0 || isMinimal
+	isLight := (w.unappliedSize == 0 || isMinimal) && size-bulkSize < w.speed.getSize(entryApplyTime/2)
 	return LoggedEntry{bulkSize: bulkSize, isLight: isLight, isUnloaded: isLight && w.lightEntryCount >= drainingEntryCount}
 }
 

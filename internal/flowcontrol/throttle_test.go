@@ -20,7 +20,7 @@ func TestOnlyInteractiveRequestsOfAnotherIdentityContend(t *testing.T) {
 	isContendedAfter := func(batch *peerpb.Batch, identity protocol.IdentityID, connection protocol.ConnectionID) bool {
 		batch.Segments = protocol.AppendSegment(nil, protocol.Segment{Identity: identity, Connection: connection})
 		tracker.AddBatch(batch, now)
-		return !tracker.GetDemand(now).IsUncontended
+		return !tracker.GetDemand(false, now).IsUncontended
 	}
 	require.True(t, isContendedAfter(&peerpb.Batch{}, 1, 1), "a flood starts throttled")
 	require.False(t, isContendedAfter(&peerpb.Batch{HasBulk: true}, 1, 1), "the flooder's own requests")

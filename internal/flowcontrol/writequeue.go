@@ -8,14 +8,19 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 )
 
-// maxRemoteCredit bounds WriteQueue.remoteCredit while no remote write waits. It covers a few batches of every region.
-const maxRemoteCredit = 32 << 10
+const (
+	// maxRemoteCredit bounds WriteQueue.remoteCredit while no remote write waits. It covers a few batches of every region.
+	maxRemoteCredit = 32 << 10
+	// While remote writes wait, a local write adds 1/remoteCreditDivisor of its size to the credit. That
+	// keeps them from starving, and leaves the leader's own region up to eight ninths of its capacity.
+	remoteCreditDivisor = 8
+)
 
 // WriteQueue decides in which order a leader logs the gateways' writes. A log is applied in order, so a request waits
 // for all that was logged before it. Two kinds of writes therefore wait here, and enter the log only as a logWindow allows:
 //
 //   - bulk writes, while the group is contended;
-//   - the writes of other regions beyond the volume of the local ones, while some of those are interactive.
+//   - the writes of other regions beyond their credit, while some local ones are interactive.
 //     Remote windows cover a long round trip, and would otherwise all be in front of a local request.
 //
 // The queue is fair among identities, and keeps each connection's order. The parts that use
@@ -25,13 +30,18 @@ type WriteQueue struct {
 	isContended bool
 	// localUntil is interactiveTimeout after the last interactive write of the leader's region.
 	localUntil clock.Instant
-	// remoteCredit is by how many bytes the local writes that did not wait exceed the remote ones outside the window.
+	// remoteCredit is the bytes of remote writes that may bypass the window. Local writes that do not wait add to it.
 	remoteCredit int
 	window       logWindow
 }
 
 // Size returns the bytes that wait.
 func (q *WriteQueue) Size() int { return q.backlog.size }
+
+// GetQueueSizes divides Size by origin.
+func (q *WriteQueue) GetQueueSizes() QueueSizes {
+	return QueueSizes{Local: q.backlog.size - q.backlog.remoteSize, Remote: q.backlog.remoteSize}
+}
 
 // SetDemand takes the group's current demand.
 func (q *WriteQueue) SetDemand(demand Demand) { q.isContended = demand.isContended() }
@@ -50,8 +60,10 @@ func (q *WriteQueue) AddBatch(batch *peerpb.Batch, isLogBehind bool, now clock.I
 	}
 	if batch.IsRemote {
 		q.remoteCredit = max(q.remoteCredit-len(batch.Segments), 0)
-	} else if q.remoteCredit += len(batch.Segments); q.backlog.remoteCount == 0 {
-		q.remoteCredit = min(q.remoteCredit, maxRemoteCredit)
+	} else if q.backlog.remoteCount > 0 {
+		q.remoteCredit += len(batch.Segments) / remoteCreditDivisor
+	} else {
+		q.remoteCredit = min(q.remoteCredit+len(batch.Segments), maxRemoteCredit)
 	}
 	if !q.backlog.isEmpty() {
 		q.logRuns(q.removeEarlierRuns(batch), true, now, logPart)
@@ -95,6 +107,7 @@ func (q *WriteQueue) LogWaitingWrites(freeEntrySize int, isApplyBehind bool, now
 }
 
 func (q *WriteQueue) logRuns(runs []Run, usesWindow bool, now clock.Instant, logPart func(*peerpb.Batch)) {
+	sortRunsByBatch(runs)
 	q.backlog.joinRuns(runs, now, func(part *peerpb.Batch) {
 		part.HasBulk = usesWindow
 		q.window.pendingSize += GetBulkSize(part)
@@ -102,9 +115,9 @@ func (q *WriteQueue) logRuns(runs []Run, usesWindow bool, now clock.Instant, log
 	})
 }
 
-// RecordProposal takes a new entry, whose parts have bulkSize bytes by GetBulkSize.
-func (q *WriteQueue) RecordProposal(bulkSize int) LoggedEntry {
-	return q.window.recordProposal(bulkSize)
+// RecordProposal takes a new entry of size bytes, whose parts have bulkSize by GetBulkSize.
+func (q *WriteQueue) RecordProposal(size, bulkSize int) LoggedEntry {
+	return q.window.recordProposal(size, bulkSize)
 }
 
 // RecordApply takes an entry that was applied latency after its proposal.
@@ -115,7 +128,11 @@ func (q *WriteQueue) RecordApply(entry LoggedEntry, latency time.Duration) {
 // RecordApplyTime takes the time for which the leader has applied an entry of size bytes.
 func (q *WriteQueue) RecordApplyTime(size int, duration time.Duration) {
 	q.window.speed.RecordApply(size, duration)
+	q.window.overhead.applyTime += duration
 }
+
+// RecordBusyTime takes the duration of one of the leader's passes, with its applies.
+func (q *WriteQueue) RecordBusyTime(duration time.Duration) { q.window.overhead.busyTime += duration }
 
 // GetBulkSize returns what part, which may be nil, takes from the window.
 func GetBulkSize(part *peerpb.Batch) int {

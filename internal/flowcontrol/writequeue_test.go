@@ -59,7 +59,7 @@ func (f *queueFixture) proposeEntry() (parts []*peerpb.Batch, entry LoggedEntry)
 	for _, part := range parts {
 		bulkSize += GetBulkSize(part)
 	}
-	return parts, f.RecordProposal(bulkSize)
+	return parts, f.RecordProposal(bulkSize, bulkSize)
 }
 
 // applyEntry visits the requests of the next entry, and calls completeBatch after each part that has an ID.
@@ -178,7 +178,7 @@ func TestRemoteWritesWaitOnlyBesideLocalOnesOrAFullLog(t *testing.T) {
 
 	f.isRemote = false
 	f.addBatch(false, 2000, 11)
-	require.Greater(t, f.countAppliedRequests(t, 1)[10], 1900, "remote writes get half of the log")
+	require.InDelta(t, 2000/remoteCreditDivisor, f.countAppliedRequests(t, 1)[10], 50, "waiting remote writes get a ninth of the log")
 }
 
 func TestCopyOfAWaitingBatchIsNotLoggedTwice(t *testing.T) {
@@ -252,11 +252,14 @@ func TestQueueDrainsBeforeRetransmissionsWhenCommitsBecomeSlow(t *testing.T) {
 	for _, commitDelay := range []time.Duration{maxCommitDelay, 100 * time.Millisecond, 400 * time.Millisecond} {
 		f := newQueueFixture()
 		f.countAppliedRequests(t, 10) // The normal latency is 1 ms.
+		for range 3 {
+			f.RecordApplyTime(Quantum, Quantum*50*time.Nanosecond)
+		}
 		for f.Size() < 2*contendedQueueCost {
 			f.addBatch(true, 1000, 10)
 		}
 		for deadline := f.now.Add(MinRetransmissionTimeout); f.now < deadline; f.now = f.now.Add(commitDelay) {
-			var entries [logWindowEntryCount]LoggedEntry
+			var entries [probeWindowEntryCount]LoggedEntry
 			for index := range entries {
 				_, entries[index] = f.proposeEntry()
 			}
@@ -306,7 +309,7 @@ func TestLatencyThatBulkWritesDoNotCauseLeavesTheWindow(t *testing.T) {
 		}
 		expectedSize := int(windowLatencyFactor * time.Millisecond / timePerByte)
 		require.InEpsilon(t, expectedSize, f.window.getFullSize(), 0.15)
-		require.Greater(t, appliedSize/entryCount, expectedSize/logWindowEntryCount*2/3)
+		require.Greater(t, appliedSize/entryCount, expectedSize/minWindowEntryCount*2/3)
 	}
 }
 

@@ -48,7 +48,7 @@ func TestWaitingWritesEnterTheLogOnlyAsTheLeaderAppliesThem(t *testing.T) {
 	leader := startContendedLeader(t)
 	replica, writes := leader.replica, &leader.replica.leadership.writes
 	for range 100 {
-		writes.RecordApply(writes.RecordProposal(0), 10*time.Millisecond)
+		writes.RecordApply(writes.RecordProposal(0, 0), 10*time.Millisecond)
 		writes.RecordApplyTime(LongEntrySize, time.Microsecond)
 	}
 	item := protocol.AppendItem(nil, newHolderCancellation())

@@ -65,9 +65,21 @@ func (r *Replica) receiveWrites(batch *peerpb.Batch) {
 	leader, now := r.leadership, r.environment.Now()
 	r.outbox.findRecipient(batch.Gateway).acceptsEarlyReply = batch.AcceptsEarlyReply
 	if batch.HasBulk {
-		leader.writes.SetDemand(leader.demand.GetDemand(now))
+		leader.writes.SetDemand(leader.demand.GetDemand(batch.IsRemote, now))
 	}
 	leader.writes.AddBatch(batch, r.isEntryFull(), now, r.queueBatch)
+}
+
+func (r *Replica) getQueueSizes() flowcontrol.QueueSizes {
+	leader := r.leadership
+	sizes := leader.writes.GetQueueSizes()
+	sizes.Pending = leader.pendingSize
+	for i := range leader.proposals {
+		if proposed := &leader.proposals[i]; proposed.mayApplyEarly && proposed.index > uint64(r.member.GetStatePosition().Index) {
+			sizes.Unapplied += proposed.size
+		}
+	}
+	return sizes
 }
 
 // queueWaitingWrites must be called before each decision to propose an entry.

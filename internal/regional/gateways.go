@@ -24,6 +24,8 @@ const maxBatchIDDistance = 1 << 40
 // gatewayLink is what a leader knows about one gateway.
 type gatewayLink struct {
 	heardAt clock.Instant
+	// isRemote is that of the gateway's last batch.
+	isRemote bool
 	// epoch is when the term started, or the gateway was last found to have possibly given up.
 	epoch         clock.Instant
 	oldestBatchID uint64
@@ -73,9 +75,10 @@ func (r *Replica) admitBatch(batch *peerpb.Batch) bool {
 		link.startEpoch(now)
 	}
 	demand.AddBatch(batch, now)
+	link.isRemote = batch.IsRemote
 	// Other gateways learn of a change from their next query.
-	needsDemand := batch.HasBulk || demand.IsOverloaded(now)
-	if batch.LinkEpoch != 0 && link.reportedEpoch != link.epoch || needsDemand && link.reportedDemand != demand.GetDemand(now) {
+	needsDemand := batch.HasBulk || demand.IsUrgent(now)
+	if batch.LinkEpoch != 0 && link.reportedEpoch != link.epoch || needsDemand && link.reportedDemand != demand.GetDemand(link.isRemote, now) {
 		r.sendLeaderInfo(batch.Gateway, 0)
 	}
 	return !link.isAbandoned(batch)
@@ -95,10 +98,12 @@ func (r *Replica) receiveLeaderQuery(gateway string, query *peerpb.LeaderQuery) 
 func (r *Replica) sendLeaderInfo(gateway string, sentAt int64) {
 	info := &peerpb.LeaderInfo{Group: r.group, Leader: r.member.Leader(), Term: r.member.Term(), SentAt: sentAt}
 	if leader := r.leadership; leader != nil {
-		link, demand := leader.ensureLink(gateway), leader.demand.GetDemand(r.environment.Now())
+		link := leader.ensureLink(gateway)
+		demand := leader.demand.GetDemand(link.isRemote, r.environment.Now())
 		link.reportedDemand, link.reportedEpoch = demand, link.epoch
 		info.LinkEpoch, info.IsShared, info.BulkGatewayCount = int64(link.epoch), demand.IsShared, uint32(demand.BulkGatewayCount)
 		info.IsUncontended, info.IsOverloaded, info.LeaderTime = demand.IsUncontended, demand.IsOverloaded, int64(r.environment.Now())
+		info.DominantIdentities = demand.DominantIdentities.EncodeIDs()
 		info.IsUnregistered, info.LapsedPolicies = !r.isRegistered() || !r.hasRecordedVoters, leader.lapsedPolicies
 	}
 	r.environment.Send(&peerpb.Envelope{To: gateway, ToRole: meridianv1.Role_ROLE_GATEWAY, Body: &peerpb.Envelope_LeaderInfo{LeaderInfo: info}})

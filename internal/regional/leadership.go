@@ -104,7 +104,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	// Renewals share one confirmation per tick. Their latency does not matter,
 	// and a confirmation costs as much as hundreds of renewals.
 	r.shareRenewals()
-	leader.demand.RecordQueue(leader.pendingSize+leader.writes.Size(), &r.applyMeter, now)
+	leader.demand.RecordQueue(r.getQueueSizes(), &r.applyMeter, now)
 
 	if now.Sub(leader.watchersExpiredAt) > protocol.WatchSubscriptionTTL {
 		leader.watchersExpiredAt = now
@@ -202,7 +202,7 @@ func (r *Replica) isAwaitingSync() bool {
 
 func (r *Replica) recordProposal(commandCount, bulkSize, importSize int, terms earlyTerms) {
 	l, now := r.leadership, r.environment.Now()
-	next := proposal{uint64(r.member.GetLastProposedIndex()), terms, commandCount, len(l.encodedEntry), now, l.writes.RecordProposal(bulkSize), importSize}
+	next := proposal{uint64(r.member.GetLastProposedIndex()), terms, commandCount, len(l.encodedEntry), now, l.writes.RecordProposal(len(l.encodedEntry), bulkSize), importSize}
 	l.proposals, l.deferredUntil = append(l.proposals, next), 0
 	l.imports.RecordProposal(importSize)
 	l.pacer.AddBatch(commandCount, now)

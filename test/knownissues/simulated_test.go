@@ -62,10 +62,6 @@ func TestGlobalRecoveryEndsWithWrongWallClocks(t *testing.T) {
 	expectSimulatedFailure(t, simulation.RecoveryWithWrongWallClocks, `awaits the groups \[\]; ns0 has no owner.*has wall clocks that agree`)
 }
 
-func TestOwnerServesItsOwnClientsWhenARegionReturns(t *testing.T) {
-	expectSimulatedFailure(t, simulation.BusyOwnerInRemoteOverload, "local requests were rejected; logged")
-}
-
 func TestOverloadDelaysNoOtherIdentity(t *testing.T) {
 	expectSimulatedFailure(t, simulation.NeighborInOrdinaryOverload, "the slowest cycle rises .* with 0 elections; logged: $")
 }

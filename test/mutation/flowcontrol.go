@@ -22,7 +22,7 @@ func init() {
 		{"write-queue-expiry", "flowcontrol/batchbacklog.go", "< RequestTimeout", ">= 0"},
 		{"remote-write-order", "flowcontrol/writequeue.go", "q.backlog.remoteCount > 0 || ", ""},
 		{"log-window-follows-speed", "flowcontrol/writequeue.go", "q.window.speed.RecordApply(size, duration)", ""},
-		{"bulk-at-leader", "flowcontrol/controller.go", "|| waitsAtLeader ||", "|| waitsAtLeader && false ||"},
+		{"bulk-at-leader", "flowcontrol/controller.go", "|| waitsAtLeader {", "|| waitsAtLeader && false {"},
 		{"sparse-batches", "gateway/routing/group.go", "if mixesClasses || ", "if mixesClasses && false || "},
 		{"output-budget", "gateway/output_budget.go", "return b.totalSize > maxTotalOutputSize", "return false"},
 		{"group-share-version", "regional/legacytable/capacity.go", "c.Version >= groupShareVersion", "true"},

@@ -12,15 +12,19 @@ import (
 
 func init() {
 	LongDirected = append(LongDirected,
-		Scenario{"handover-in-remote-overload", func(s *simulation) { s.runHandoverInOverload("b") }},
-		Scenario{"handover-in-local-overload", func(s *simulation) { s.runHandoverInOverload("a") }},
+		Scenario{"handover-in-remote-overload", func(s *simulation) { s.runHandoverInOverload("b", buildFirstGet) }},
+		Scenario{"handover-in-local-overload", func(s *simulation) { s.runHandoverInOverload("a", buildFirstGet) }},
 		Scenario{"local-client-in-remote-overload", runLocalClientInRemoteOverload},
 	)
 }
 
+func buildFirstGet(f *flooder) *meridianv1.Request {
+	return f.newQuery(meridianv1.Operation_OPERATION_GET, 0)
+}
+
 // startOrdinaryOverload makes region a slow. Many connections in region, of the same identity as the simulated clients,
-// then each send a few acquires, which together are twice its capacity. Another identity sends one request now and then.
-func (s *simulation) startOrdinaryOverload(region string) (stop func()) {
+// then each send a few acquires, which together are twice its capacity. Another identity sends a result of buildRequest now and then.
+func (s *simulation) startOrdinaryOverload(region string, buildRequest func(*flooder) *meridianv1.Request) (stop func()) {
 	const connectionsPerGateway, frameLength = 200, 8
 	f := s.newFlooder(s.listGateways("a")[:1])
 	var connections []*floodConnection
@@ -33,7 +37,7 @@ func (s *simulation) startOrdinaryOverload(region string) (stop func()) {
 	s.capacity = slowOwnerCapacity
 	isStopped := false
 	s.pollUntil(time.Second, func() bool {
-		f.connections[0].sendFrame(f.appendRequest(nil, f.newQuery(meridianv1.Operation_OPERATION_GET, 0)))
+		f.connections[0].sendFrame(f.appendRequest(nil, buildRequest(f)))
 		return isStopped
 	})
 	s.pollUntil(s.capacity.costPerRequest*frameLength/2, func() bool {
@@ -53,7 +57,7 @@ func (s *simulation) startOrdinaryOverload(region string) (stop func()) {
 // the holder sends as many acquires as an elector does after a change of the group's leader.
 //
 // Expected: each waiter is granted its lock within maxHandoverTime, and the leader stays.
-func (s *simulation) runHandoverInOverload(region string) {
+func (s *simulation) runHandoverInOverload(region string, buildOtherRequest func(*flooder) *meridianv1.Request) {
 	const campaignCount, onsetHandoverTime, maxHandoverTime = 240, 3500 * time.Millisecond, 2500 * time.Millisecond
 	s.startFloodScript(3)
 	holder, waiter := s.addClient(s.listGateways(region), probeTTL), s.addClient(s.listGateways(region), probeTTL)
@@ -64,7 +68,7 @@ func (s *simulation) runHandoverInOverload(region string) {
 		s.waitForCondition("the holder has the lock", func() bool { return len(held) > index })
 		waiter.campaign(fmt.Sprint("election-", index), func(*grant) { grantCount++ })
 	}
-	electionCount, stopOverload := s.result.Counters["elections"], s.startOrdinaryOverload(region)
+	electionCount, stopOverload := s.result.Counters["elections"], s.startOrdinaryOverload(region, buildOtherRequest)
 	s.runFor(4 * time.Second)
 	for index, limit := range []time.Duration{onsetHandoverTime, maxHandoverTime} {
 		for campaignIndex := range index * campaignCount {
@@ -99,7 +103,7 @@ func runLocalClientInRemoteOverload(s *simulation) {
 	local.slowestCycleTime = 0
 	s.runFor(time.Second)
 	normalCycleTime, electionCount := local.slowestCycleTime, s.result.Counters["elections"]
-	stopOverload := s.startOrdinaryOverload("b")
+	stopOverload := s.startOrdinaryOverload("b", buildFirstGet)
 	s.runFor(time.Second)
 	local.slowestCycleTime, local.maxCycleTime = 0, maxSlowdown*normalCycleTime+granularity
 	s.runFor(2 * time.Second)

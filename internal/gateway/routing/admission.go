@@ -96,6 +96,7 @@ func (g *group) getOverloadDescriber(kind peerpb.BatchKind) func(namespace strin
 			cause.namespace = strings.Clone(namespace)
 			scratch.cause, scratch.failure = cause, g.describeFullWindow(kind, namespace)
 		}
+		scratch.failure.RetryAfterMs = clock.ToMilliseconds(g.flow.GetRetryDelay(kind))
 		return scratch.failure
 	}
 }

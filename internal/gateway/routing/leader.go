@@ -92,6 +92,7 @@ func (g *group) handleLeaderInfo(from string, info *peerpb.LeaderInfo) {
 	}
 	g.flow.SetDemand(flowcontrol.Demand{
 		IsShared: info.IsShared, IsUncontended: info.IsUncontended, IsOverloaded: info.IsOverloaded, BulkGatewayCount: int(info.BulkGatewayCount),
+		DominantIdentities: flowcontrol.NewIdentitySet(info.DominantIdentities),
 	})
 	if from != g.leader || info.Term != g.term {
 		g.linkEpoch, g.linkEpochAt, g.writeDeadline = info.LinkEpoch, g.heardAt, writeDeadline{}

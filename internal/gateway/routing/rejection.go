@@ -6,16 +6,14 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/flowcontrol"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
-
-// retryAfterMilliseconds is about the time that a full local window takes to drain.
-const retryAfterMilliseconds = 50
 
 func newFailure(status meridianv1.Status, format string, arguments ...any) *meridianv1.Response {
 	failure := &meridianv1.Response{Status: status, Message: fmt.Sprintf(format, arguments...)}
 	if status == meridianv1.Status_STATUS_RESOURCE_EXHAUSTED {
-		failure.RetryAfterMs = retryAfterMilliseconds
+		failure.RetryAfterMs = clock.ToMilliseconds(flowcontrol.MinRetryDelay)
 	}
 	return failure
 }

@@ -11,6 +11,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/flowcontrol"
 	"github.com/cinderholt/meridian/internal/gateway/access"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
@@ -79,7 +80,7 @@ func TestOverloadIsRejectedWithin100Milliseconds(t *testing.T) {
 				if c.hasRejection {
 					rejectedCount++
 					longestDelay = max(longestDelay, now-c.unreadFrames[0].sentAt)
-					if retryAfter := retryAfterMilliseconds * time.Millisecond; now >= c.throttledUntil {
+					if retryAfter := flowcontrol.MinRetryDelay; now >= c.throttledUntil {
 						c.throttledFrom = now + responseDelay
 						c.throttledUntil = c.throttledFrom + retryAfter/2 + time.Duration(random.Int64N(int64(retryAfter/2)))
 					}

@@ -1823,6 +1823,8 @@ type LeaderInfo struct {
 	IsUncontended bool `protobuf:"varint,100,opt,name=is_uncontended,json=isUncontended,proto3" json:"is_uncontended,omitempty"`
 	// See flowcontrol.Demand. Never from release 0.6.0.
 	IsOverloaded bool `protobuf:"varint,240,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// See flowcontrol.Demand. Never from release 0.7.0 or earlier.
+	DominantIdentities []uint64 `protobuf:"fixed64,241,rep,packed,name=dominant_identities,json=dominantIdentities,proto3" json:"dominant_identities,omitempty"`
 	// The leader serves nothing, because the directory does not name its log, history or voters.
 	// Other replicas may have the registered leader, in any term.
 	IsUnregistered bool `protobuf:"varint,101,opt,name=is_unregistered,json=isUnregistered,proto3" json:"is_unregistered,omitempty"`
@@ -1932,6 +1934,13 @@ func (x *LeaderInfo) GetIsOverloaded() bool {
 		return x.IsOverloaded
 	}
 	return false
+}
+
+func (x *LeaderInfo) GetDominantIdentities() []uint64 {
+	if x != nil {
+		return x.DominantIdentities
+	}
+	return nil
 }
 
 func (x *LeaderInfo) GetIsUnregistered() bool {
@@ -3435,7 +3444,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x0foldest_batch_id\x18\x02 \x01(\x06R\roldestBatchId\x12%\n" +
 	"\x0ewrite_deadline\x18\x03 \x01(\x10R\rwriteDeadline\x12\x1d\n" +
 	"\n" +
-	"link_epoch\x18\x04 \x01(\x10R\tlinkEpoch\"\xbd\x03\n" +
+	"link_epoch\x18\x04 \x01(\x10R\tlinkEpoch\"\xef\x03\n" +
 	"\n" +
 	"LeaderInfo\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
@@ -3449,7 +3458,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vleader_time\x18\b \x01(\x10R\n" +
 	"leaderTime\x12%\n" +
 	"\x0eis_uncontended\x18d \x01(\bR\risUncontended\x12$\n" +
-	"\ris_overloaded\x18\xf0\x01 \x01(\bR\fisOverloaded\x12'\n" +
+	"\ris_overloaded\x18\xf0\x01 \x01(\bR\fisOverloaded\x120\n" +
+	"\x13dominant_identities\x18\xf1\x01 \x03(\x06R\x12dominantIdentities\x12'\n" +
 	"\x0fis_unregistered\x18e \x01(\bR\x0eisUnregistered\x12(\n" +
 	"\x0flapsed_policies\x18\x82\x01 \x01(\rR\x0elapsedPolicies\x12)\n" +
 	"\x10report_challenge\x18x \x01(\x06R\x0freportChallenge\"\xc7\x01\n" +

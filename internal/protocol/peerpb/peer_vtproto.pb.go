@@ -717,6 +717,11 @@ func (m *LeaderInfo) CloneVT() *LeaderInfo {
 	r.IsUnregistered = m.IsUnregistered
 	r.LapsedPolicies = m.LapsedPolicies
 	r.ReportChallenge = m.ReportChallenge
+	if rhs := m.DominantIdentities; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DominantIdentities = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2694,6 +2699,15 @@ func (this *LeaderInfo) EqualVT(that *LeaderInfo) bool {
 	}
 	if this.IsOverloaded != that.IsOverloaded {
 		return false
+	}
+	if len(this.DominantIdentities) != len(that.DominantIdentities) {
+		return false
+	}
+	for i, vx := range this.DominantIdentities {
+		vy := that.DominantIdentities[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5353,6 +5367,17 @@ func (m *LeaderInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DominantIdentities) > 0 {
+		for iNdEx := len(m.DominantIdentities) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DominantIdentities[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DominantIdentities)*8))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.IsOverloaded {
 		i--
 		if m.IsOverloaded {
@@ -7727,6 +7752,9 @@ func (m *LeaderInfo) SizeVT() (n int) {
 	}
 	if m.IsOverloaded {
 		n += 3
+	}
+	if len(m.DominantIdentities) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DominantIdentities)*8)) + len(m.DominantIdentities)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12096,6 +12124,58 @@ func (m *LeaderInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverloaded = bool(v != 0)
+		case 241:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DominantIdentities = append(m.DominantIdentities, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DominantIdentities) == 0 {
+					m.DominantIdentities = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DominantIdentities = append(m.DominantIdentities, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DominantIdentities", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18915,6 +18995,58 @@ func (m *LeaderInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOverloaded = bool(v != 0)
+		case 241:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DominantIdentities = append(m.DominantIdentities, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DominantIdentities) == 0 {
+					m.DominantIdentities = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DominantIdentities = append(m.DominantIdentities, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DominantIdentities", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

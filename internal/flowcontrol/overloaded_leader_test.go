@@ -1,0 +1,54 @@
+package flowcontrol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/actor"
+	"github.com/cinderholt/meridian/internal/protocol"
+)
+
+func TestContendedBulkWindowFollowsAnOverloadedLeader(t *testing.T) {
+	const capacity = 200 << 10
+	f, latency := newFixture(0, Demand{IsShared: true, IsOverloaded: true}), time.Duration(0)
+	for range 10 {
+		f.submitUntilRejected(newRun(1, 1, Quantum))
+		latency = time.Duration(sumUsage(f.sent)[Bulk]) * time.Second / capacity
+		f.RecordAnswer(write, sumUsage(f.sent), latency)
+		f.answerRuns(latency)
+		f.Tick(f.now)
+	}
+	require.Less(t, latency, 2*maxQueueDelay)
+}
+
+func TestRetryDelayFollowsTheBacklog(t *testing.T) {
+	f := newFixture(0, Demand{IsShared: true})
+	runTicks := func(count int) {
+		for range count {
+			f.now = f.now.Add(actor.TickInterval)
+			f.Tick(f.now)
+		}
+	}
+	for tickCount, expected := range map[int]time.Duration{0: MinRetryDelay, 6: 6 * actor.TickInterval, 50: maxRetryDelay} {
+		f.submitUntilRejected(newRun(1, 1, Quantum))
+		runTicks(tickCount)
+		for len(f.sent) > 0 {
+			f.answerRuns(0)
+		}
+		require.Equal(t, expected, f.GetRetryDelay(write))
+		runTicks(50)
+		require.Equal(t, MinRetryDelay, f.GetRetryDelay(write))
+	}
+}
+
+func TestEntryHasOnePartOfEachBatch(t *testing.T) {
+	const batchCount = 4
+	f := newQueueFixture()
+	for range batchCount {
+		f.addBatch(true, 1, []protocol.ConnectionID{10, 11, 12, 13, 14}...)
+	}
+	parts, _ := f.proposeEntry()
+	require.Len(t, parts, batchCount)
+}
