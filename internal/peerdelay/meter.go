@@ -33,6 +33,8 @@ const (
 	// together therefore probe it once per suspectProbeInterval.
 	suspectSample        = 10 * time.Millisecond
 	suspectProbeInterval = 20 * time.Millisecond
+	// The maximum of tailSampleCount samples is near their 90th percentile. They cover about two windows.
+	tailSampleCount = 8
 )
 
 // Report is a message that carries a probe.
@@ -45,7 +47,7 @@ type Meter[R Report] struct {
 	random       *rand.Rand
 	windowEndsAt clock.Instant
 	// These are from the last window, and are 0 if it had no sample.
-	roundTrip, minRoundTrip time.Duration
+	roundTrip, minRoundTrip, tailRoundTrip time.Duration
 }
 
 type peer[R Report] struct {
@@ -62,6 +64,9 @@ type peer[R Report] struct {
 	unsentSample time.Duration
 	// samples are the round trips that the peer has reported in this window.
 	samples []time.Duration
+	// latestSamples is a ring, whose oldest element is at latestIndex.
+	latestSamples [tailSampleCount]time.Duration
+	latestIndex   int
 }
 
 // SetPeers keeps what is known of the peers that remain. names excludes the local node.
@@ -125,27 +130,27 @@ func (m *Meter[R]) ReceiveReport(from string, report R, now clock.Instant) (repl
 	p.report, p.expiresAt = report, now.Add(InactivityTimeout)
 	if probe.SampleUs != 0 {
 		p.samples = append(p.samples, FromMicroseconds(probe.SampleUs))
+		p.latestSamples[p.latestIndex], p.latestIndex = FromMicroseconds(probe.SampleUs), (p.latestIndex+1)%tailSampleCount
 	}
 	return &peerpb.DelayProbe{SentAt: probe.SentAt, IsReply: true}
 }
 
-// FinishWindow reports whether a window has ended. If so, it updates both round trips.
+// FinishWindow reports whether a window has ended. If so, it updates the round trips.
 func (m *Meter[R]) FinishWindow(now clock.Instant) bool {
 	if now < m.windowEndsAt {
 		return false
 	}
-	var means, minimums []time.Duration
+	var means, minimums, maximums []time.Duration
 	for _, p := range m.peers {
 		if len(p.samples) > 0 {
-			var sum time.Duration
-			for _, sample := range p.samples {
-				sum += sample
-			}
-			means, minimums = append(means, sum/time.Duration(len(p.samples))), append(minimums, slices.Min(p.samples))
-			p.samples = p.samples[:0]
+			means, minimums = append(means, computeMean(p.samples)), append(minimums, slices.Min(p.samples))
+			maximums, p.samples = append(maximums, slices.Max(p.latestSamples[:])), p.samples[:0]
 		}
 	}
 	m.windowEndsAt, m.roundTrip, m.minRoundTrip = now.Add(WindowDuration), FindMedian(means), FindMedian(minimums)
+	// The slowest third may be due to those peers. A median would jump when about half of the peers have seen a stall.
+	slices.Sort(maximums)
+	m.tailRoundTrip = computeMean(maximums[:len(maximums)-len(maximums)/3])
 	return true
 }
 
@@ -155,6 +160,9 @@ func (m *Meter[R]) RoundTrip() time.Duration { return m.roundTrip }
 
 // MinRoundTrip is RoundTrip from each peer's fastest sample.
 func (m *Meter[R]) MinRoundTrip() time.Duration { return m.minRoundTrip }
+
+// TailRoundTrip averages the slowest of each peer's latest samples. Unlike RoundTrip, it shows short, frequent stalls.
+func (m *Meter[R]) TailRoundTrip() time.Duration { return m.tailRoundTrip }
 
 // ListReports yields the latest report of each peer that is not unresponsive, in the order of SetPeers.
 func (m *Meter[R]) ListReports(now clock.Instant) iter.Seq2[string, R] {
@@ -182,6 +190,14 @@ func (m *Meter[R]) ListUnresponsivePeers(now clock.Instant) (names []string) {
 		}
 	}
 	return names
+}
+
+// computeMean returns 0 if there are no values.
+func computeMean(values []time.Duration) (mean time.Duration) {
+	for _, value := range values {
+		mean += value
+	}
+	return mean / time.Duration(max(len(values), 1))
 }
 
 // FindMedian sorts values and returns their lower median, or 0 if there are none.

@@ -186,6 +186,7 @@ func (b *Balancer) buildReport() *peerpb.GatewayReport {
 		Load: uint32(b.clients.load), LeaderShare: b.routes.LeaderShare,
 		LocalLeaderCount: b.routes.Local.LeaderCount, RemoteLeaderCount: b.routes.Remote.LeaderCount,
 		SmoothedRoundTripUs: peerdelay.ToMicroseconds(b.health.smoothedRoundTrip), IsDegraded: b.IsDegraded(), IsLagging: b.health.isLagging,
+		TailRoundTripUs: peerdelay.ToMicroseconds(b.meter.TailRoundTrip()),
 	}
 }
 

@@ -2,6 +2,7 @@ package steering
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/peerdelay"
@@ -16,12 +17,15 @@ const (
 	// At most one in ejectionDivisor gateways sends its clients away for being slow, so that
 	// the others can carry them.
 	ejectionDivisor = 3
-	// A gateway lags if its smoothed round trip exceeds 1.5 times the median, plus lagMargin. Even
+	// A gateway lags if its tail round trip exceeds 1.5 times the upper quartile of those in use, plus lagMargin. Even
 	// the few clients that its capacity leaves it would be the region's slowest hundredth. Moving
 	// them gains less than for a slow one, so the others must have more room. The distance of a farther
-	// zone is added to the median, because it is no fault and does not end.
+	// zone is added to the quartile, because it is no fault and does not end.
 	lagMargin          = 2 * time.Millisecond
 	lagEjectionDivisor = 5
+	// A window adds lagEvidenceGain times the fraction by which the tail exceeds that limit. One stall is in the tails of up to three windows.
+	lagEvidenceGain     = 4
+	requiredLagEvidence = peerdelay.SustainedWindowCount + 1
 	// A slow or lagging gateway takes no clients for a hold-down, which doubles if it is slow again
 	// within maxHoldDown. Its load may have been the cause.
 	minHoldDown = 10 * time.Second
@@ -80,20 +84,18 @@ func (b *Balancer) checkSlowness() {
 		h.smoothedRoundTrip += min(own-h.smoothedRoundTrip, h.smoothedRoundTrip) / roundTripSmoothing // One stall changes little.
 		h.baseRoundTrip = min(b.meter.MinRoundTrip(), cmp.Or(h.baseRoundTrip, own)+maxBaseIncrease)
 	}
-	roundTrips, smoothedRoundTrips, highestLoad := []time.Duration{own}, []time.Duration{h.smoothedRoundTrip}, uint32(0)
-	minRoundTrips := []time.Duration{b.meter.MinRoundTrip()}
+	roundTrips := []time.Duration{own}
 	for _, report := range b.meter.ListReports(b.now) {
 		if report.Probe.RoundTripUs > 0 {
-			minRoundTrips = append(minRoundTrips, peerdelay.FromMicroseconds(report.Probe.MinRoundTripUs))
 			roundTrips = append(roundTrips, peerdelay.FromMicroseconds(report.Probe.RoundTripUs))
-			smoothedRoundTrips = append(smoothedRoundTrips, peerdelay.FromMicroseconds(report.SmoothedRoundTripUs))
-			highestLoad = max(highestLoad, report.Load)
 		}
 	}
-	median, distance := peerdelay.FindMedian(roundTrips), max(h.baseRoundTrip-peerdelay.FindMedian(minRoundTrips), 0)
-	isSlow := h.slowness.recordWindow(own > slowFactor*median+slowMargin, b.now)
-	isLagging := h.lag.recordWindow(h.smoothedRoundTrip > (peerdelay.FindMedian(smoothedRoundTrips)+distance)*3/2+lagMargin && own > median*5/4 &&
-		highestLoad >= minBalancedLoad && median < overloadedRoundTrip, b.now)
+	median, slownessEvidence := peerdelay.FindMedian(roundTrips), -float64(peerdelay.SustainedWindowCount)
+	if own > slowFactor*median+slowMargin {
+		slownessEvidence = 1
+	}
+	isSlow := h.slowness.recordWindow(slownessEvidence, peerdelay.SustainedWindowCount, b.now)
+	isLagging := h.lag.recordWindow(b.getLagEvidence(median), requiredLagEvidence, b.now)
 
 	// Gateways that are degraded already have precedence, except over a slow one if they only lag.
 	// If too many became so at once, their names decide.
@@ -103,24 +105,42 @@ func (b *Balancer) checkSlowness() {
 	h.isSlow = isSlow && len(roundTrips)/ejectionDivisor > b.countReports(func(name string, report *peerpb.GatewayReport) bool {
 		return report.IsDegraded && !report.IsLagging && (!h.isSlow || precedes(name, report))
 	})
+	// A leader whose own work is a gateway's whole share has no clients for the others to carry.
+	hasShare := func(leaderShare float32) bool { return float64(leaderShare)*leaderLoadShare*float64(len(roundTrips)) < 1 }
 	h.isLagging = isLagging && !isSlow && len(roundTrips)/lagEjectionDivisor > b.countReports(func(name string, report *peerpb.GatewayReport) bool {
-		return report.IsDegraded && (!report.IsLagging || !h.isLagging || precedes(name, report))
+		return report.IsDegraded && (!report.IsLagging || hasShare(report.LeaderShare) && (!h.isLagging || precedes(name, report)))
 	})
 }
 
-// detector turns a condition of single windows into one that lasts for a hold-down.
+// getLagEvidence returns a value from -1 to 1, which is positive if the last window's tail exceeds the limit for lag.
+func (b *Balancer) getLagEvidence(medianRoundTrip time.Duration) float64 {
+	tails, minimums, highestLoad := []time.Duration{b.meter.TailRoundTrip()}, []time.Duration{b.meter.MinRoundTrip()}, uint32(0)
+	for _, report := range b.meter.ListReports(b.now) {
+		if report.TailRoundTripUs > 0 && !report.IsDegraded {
+			tails = append(tails, peerdelay.FromMicroseconds(report.TailRoundTripUs))
+			minimums, highestLoad = append(minimums, peerdelay.FromMicroseconds(report.Probe.MinRoundTripUs)), max(highestLoad, report.Load)
+		}
+	}
+	if highestLoad < minBalancedLoad || medianRoundTrip >= overloadedRoundTrip {
+		return -1
+	}
+	distance := max(b.health.baseRoundTrip-peerdelay.FindMedian(minimums), 0)
+	slices.Sort(tails)
+	limit := (tails[(len(tails)-1)*3/4]+distance)*3/2 + lagMargin
+	return max(min(lagEvidenceGain*(b.meter.TailRoundTrip().Seconds()/limit.Seconds()-1), 1), -1)
+}
+
+// detector sums the evidence of single windows, and turns it into a condition that lasts for a hold-down.
 type detector struct {
-	windowCount int
+	evidence    float64
 	holdDown    time.Duration
 	activeUntil clock.Instant
 }
 
-func (d *detector) recordWindow(isMet bool, now clock.Instant) (isActive bool) {
-	if d.windowCount++; !isMet {
-		d.windowCount = 0
-	}
+func (d *detector) recordWindow(evidence, requiredEvidence float64, now clock.Instant) (isActive bool) {
+	d.evidence = max(min(d.evidence+evidence, requiredEvidence), 0)
 	switch {
-	case d.windowCount < peerdelay.SustainedWindowCount:
+	case d.evidence < requiredEvidence:
 		return now < d.activeUntil
 	case d.holdDown == 0 || now.Sub(d.activeUntil) > maxHoldDown:
 		d.holdDown = minHoldDown

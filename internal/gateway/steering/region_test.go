@@ -40,14 +40,23 @@ type testGateway struct {
 	dropsInput bool
 	// If isThrottled is set, the gateway runs only in the first quarter of each throttlePeriod.
 	isThrottled bool
+	// stallShare is the fraction of the slices of stallDuration in which the gateway's host withholds its CPU.
+	stallShare float64
 }
 
-const throttlePeriod = 100 * time.Millisecond
+const (
+	throttlePeriod = 100 * time.Millisecond
+	stallDuration  = 25 * time.Millisecond
+)
 
 // getRunTime returns the first instant from now at which the gateway runs.
 func (g *testGateway) getRunTime(now clock.Instant) clock.Instant {
 	if offset := time.Duration(now) % throttlePeriod; g.isThrottled && offset >= throttlePeriod/4 {
 		return now.Add(throttlePeriod - offset)
+	}
+	slice := time.Duration(now) / stallDuration
+	if g.stallShare > 0 && rand.New(rand.NewPCG(uint64(slice), uint64(g.index))).Float64() < g.stallShare {
+		return g.getRunTime(clock.Instant((slice + 1) * stallDuration))
 	}
 	return now
 }

@@ -122,9 +122,11 @@ type GatewayReport struct {
 	LocalLeaderCount  uint32 `protobuf:"varint,6,opt,name=local_leader_count,json=localLeaderCount,proto3" json:"local_leader_count,omitempty"`
 	RemoteLeaderCount uint32 `protobuf:"varint,8,opt,name=remote_leader_count,json=remoteLeaderCount,proto3" json:"remote_leader_count,omitempty"`
 	// Set in some reports. It then replaces the previous list.
-	Hosts         *HostList `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hosts *HostList `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// About the 90th percentile of the round trips to the gateway, or 0.
+	TailRoundTripUs uint32 `protobuf:"varint,13,opt,name=tail_round_trip_us,json=tailRoundTripUs,proto3" json:"tail_round_trip_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -218,6 +220,13 @@ func (x *GatewayReport) GetHosts() *HostList {
 		return x.Hosts
 	}
 	return nil
+}
+
+func (x *GatewayReport) GetTailRoundTripUs() uint32 {
+	if x != nil {
+		return x.TailRoundTripUs
+	}
+	return 0
 }
 
 // HostList has client machines whose connections should stay together.
@@ -365,7 +374,7 @@ const file_internal_protocol_peerpb_steering_proto_rawDesc = "" +
 	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x1b\n" +
 	"\tsample_us\x18\x03 \x01(\rR\bsampleUs\x12\"\n" +
 	"\rround_trip_us\x18\x04 \x01(\rR\vroundTripUs\x12)\n" +
-	"\x11min_round_trip_us\x18\x05 \x01(\rR\x0eminRoundTripUs\"\xf9\x02\n" +
+	"\x11min_round_trip_us\x18\x05 \x01(\rR\x0eminRoundTripUs\"\xa6\x03\n" +
 	"\rGatewayReport\x12/\n" +
 	"\x05probe\x18\x01 \x01(\v2\x19.meridian.peer.DelayProbeR\x05probe\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\rR\x04load\x12!\n" +
@@ -377,7 +386,8 @@ const file_internal_protocol_peerpb_steering_proto_rawDesc = "" +
 	"is_lagging\x18\f \x01(\bR\tisLagging\x12,\n" +
 	"\x12local_leader_count\x18\x06 \x01(\rR\x10localLeaderCount\x12.\n" +
 	"\x13remote_leader_count\x18\b \x01(\rR\x11remoteLeaderCount\x12-\n" +
-	"\x05hosts\x18\a \x01(\v2\x17.meridian.peer.HostListR\x05hosts\"X\n" +
+	"\x05hosts\x18\a \x01(\v2\x17.meridian.peer.HostListR\x05hosts\x12+\n" +
+	"\x12tail_round_trip_us\x18\r \x01(\rR\x0ftailRoundTripUs\"X\n" +
 	"\bHostList\x12\x1f\n" +
 	"\vhost_hashes\x18\x01 \x03(\x06R\n" +
 	"hostHashes\x12+\n" +

@@ -57,6 +57,7 @@ func (m *GatewayReport) CloneVT() *GatewayReport {
 	r.LocalLeaderCount = m.LocalLeaderCount
 	r.RemoteLeaderCount = m.RemoteLeaderCount
 	r.Hosts = m.Hosts.CloneVT()
+	r.TailRoundTripUs = m.TailRoundTripUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -181,6 +182,9 @@ func (this *GatewayReport) EqualVT(that *GatewayReport) bool {
 		return false
 	}
 	if this.IsLagging != that.IsLagging {
+		return false
+	}
+	if this.TailRoundTripUs != that.TailRoundTripUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -357,6 +361,11 @@ func (m *GatewayReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TailRoundTripUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TailRoundTripUs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsLagging {
 		i--
@@ -620,6 +629,9 @@ func (m *GatewayReport) SizeVT() (n int) {
 	}
 	if m.IsLagging {
 		n += 2
+	}
+	if m.TailRoundTripUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TailRoundTripUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1040,6 +1052,25 @@ func (m *GatewayReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLagging = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TailRoundTripUs", wireType)
+			}
+			m.TailRoundTripUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TailRoundTripUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1784,6 +1815,25 @@ func (m *GatewayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLagging = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TailRoundTripUs", wireType)
+			}
+			m.TailRoundTripUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TailRoundTripUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
