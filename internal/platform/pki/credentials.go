@@ -36,7 +36,6 @@ type keyMaterial struct {
 	certificate  tls.Certificate
 	// ownPaths are the verified paths of a node's certificate. A client's has only its leaf.
 	ownPaths [][]*x509.Certificate
-	clients  clientVerifier
 	// authorityExpiry is when the first of authorities expires, and chainExpiry the first of certificate's chain.
 	authorityExpiry, chainExpiry time.Time
 }
@@ -109,7 +108,7 @@ func (c *Credentials) ServerConfig() *tls.Config {
 
 // verifyPeer accepts the chain of a client or a node.
 func (c *Credentials) verifyPeer(chain []*x509.Certificate) (verifiedPaths, error) {
-	verified, err := c.current.Load().clients.verifyClient(chain)
+	verified, err := c.current.Load().authorities.verifyChain(chain, x509.ExtKeyUsageClientAuth)
 	if err != nil {
 		return verifiedPaths{}, err
 	}
@@ -182,7 +181,6 @@ func (c *Credentials) readKeyMaterial() error {
 	}
 	material := &keyMaterial{fileContents: contents, authorities: newAuthoritySet(authorities)}
 	material.authorityExpiry, material.chainExpiry = findEarliestExpiry(authorities), findEarliestExpiry(chain)
-	material.clients.authorities = material.authorities
 	if material.certificate, err = tls.X509KeyPair(certPEM, keyPEM); err != nil {
 		return fmt.Errorf("load %s with key %s: %w", c.certFile, c.keyFile, err)
 	}

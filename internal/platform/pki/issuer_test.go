@@ -66,7 +66,7 @@ func TestConnectionClosesWhenItsIntermediateExpires(t *testing.T) {
 		chain := writeChain(t, directory, "reports", 3, time.Hour, writeChain(t, directory, "intermediate", 2, time.Minute, root))
 		var server Credentials
 		authorities := newAuthoritySet(root)
-		server.current.Store(&keyMaterial{authorities: authorities, clients: clientVerifier{authorities: authorities}})
+		server.current.Store(&keyMaterial{authorities: authorities})
 		_, err := server.WatchPeer(tls.ConnectionState{PeerCertificates: chain}, func() {})
 		require.NoError(t, err)
 		require.Empty(t, server.RecheckPeers())

@@ -17,12 +17,13 @@ import (
 	"time"
 )
 
-// authoritySet is the content of a CA file. It is immutable, whereas the revocation list grows.
+// authoritySet is the content of a CA file. Its members are constant, whereas the revocation list grows.
 type authoritySet struct {
 	pool *x509.CertPool
 	// lineages has, for each authority, that authority and its direct and indirect issuers in the file.
 	lineages map[*x509.Certificate][]*x509.Certificate
 	members  []*x509.Certificate
+	cache    chainCache
 }
 
 func newAuthoritySet(members []*x509.Certificate) *authoritySet {
@@ -70,8 +71,8 @@ func (v verifiedPaths) formatKey() string {
 	return strings.Join(slices.Sorted(maps.Keys(hashes)), "")
 }
 
-// verifyChain finds the paths from chain, leaf first, to the set. It does not check for revocation.
-func (s *authoritySet) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) (verifiedPaths, error) {
+// findPaths finds the paths from chain, leaf first, to the set. It does not check for revocation.
+func (s *authoritySet) findPaths(chain []*x509.Certificate, usage x509.ExtKeyUsage) (verifiedPaths, error) {
 	options := x509.VerifyOptions{Roots: s.pool, Intermediates: newPool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}}
 	paths, err := chain[0].Verify(options)
 	if err != nil {

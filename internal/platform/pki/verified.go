@@ -7,42 +7,45 @@ import (
 	"time"
 )
 
-// maxVerifiedClients bounds the memory of a clientVerifier.
-const maxVerifiedClients = 16384
+// maxVerifiedChains bounds the memory of a chainCache.
+const maxVerifiedChains = 16384
 
-// clientVerifier remembers the client certificates that lead to one set of
-// authorities. The instances of a service share a certificate, so when thousands of
-// them reconnect, its signature is checked once (journal/reconnect-storms.md). Each
-// handshake still proves that it has the key, and is checked for revocation.
-type clientVerifier struct {
-	authorities *authoritySet
-
-	mutex sync.Mutex
-	// results is keyed by the hash of the whole chain, because the paths of a leaf depend on its intermediates.
-	results map[[sha256.Size]byte]verifiedPaths
+// chainCache remembers the chains that lead to one set of authorities. When thousands of clients fail over, the signature
+// of a gateway's certificate, or of one that a service's instances share, is thus checked once (journal/reconnect-storms.md).
+// Each handshake still proves that it has the key, and each use is checked for revocation.
+type chainCache struct {
+	mutex   sync.Mutex
+	results map[chainCacheKey]verifiedPaths
 }
 
-func (v *clientVerifier) verifyClient(chain []*x509.Certificate) (verifiedPaths, error) {
+type chainCacheKey struct {
+	// hash covers the whole chain, because the paths of a leaf depend on its intermediates.
+	hash  [sha256.Size]byte
+	usage x509.ExtKeyUsage
+}
+
+// verifyChain is findPaths, with a cache of its successes.
+func (s *authoritySet) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) (verifiedPaths, error) {
 	hash := sha256.New()
 	for _, certificate := range chain {
 		hash.Write(certificate.Raw)
 	}
-	key := [sha256.Size]byte(hash.Sum(nil))
-	v.mutex.Lock()
-	verified := v.results[key]
-	v.mutex.Unlock()
+	cache, key := &s.cache, chainCacheKey{[sha256.Size]byte(hash.Sum(nil)), usage}
+	cache.mutex.Lock()
+	verified := cache.results[key]
+	cache.mutex.Unlock()
 	if time.Now().Before(verified.expiry) {
 		return verified, nil
 	}
-	verified, err := v.authorities.verifyChain(chain, x509.ExtKeyUsageClientAuth)
+	verified, err := s.findPaths(chain, usage)
 	if err != nil {
 		return verifiedPaths{}, err
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.results == nil || len(v.results) >= maxVerifiedClients {
-		v.results = map[[sha256.Size]byte]verifiedPaths{}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.results == nil || len(cache.results) >= maxVerifiedChains {
+		cache.results = map[chainCacheKey]verifiedPaths{}
 	}
-	v.results[key] = verified
+	cache.results[key] = verified
 	return verified, nil
 }
