@@ -179,7 +179,8 @@ func (p *placement) isComparable(node string, now clock.Instant) bool {
 	for name, report := range p.meter.ListReports(now) {
 		if name == node && report.Probe.RoundTripUs > 0 {
 			roundTrip := peerdelay.FromMicroseconds(max(report.Probe.RoundTripUs, report.LeaderRoundTripUs))
-			return roundTrip <= p.meter.RoundTrip()+busyMargin && p.member.IsCaughtUp(node)
+			wouldHandBack := cmp.Or(p.speed.getSpeedup(report.ApplyCost), 1) < 1/minSaturatedSpeedup
+			return roundTrip <= p.meter.RoundTrip()+busyMargin && !wouldHandBack && p.member.IsCaughtUp(node)
 		}
 	}
 	return false

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
-	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 // runSpreadToFollower reports whether the only member that leads no group becomes the leader. That member
@@ -51,7 +50,5 @@ func runSpreadToFollower(t *testing.T, slowdown time.Duration) (hasLed bool) {
 func TestSpreadAvoidsAMachineThatLacksCPU(t *testing.T) {
 	const slowdown = 4
 	require.True(t, runSpreadToFollower(t, 1), "an equally fast member gets the leadership")
-	hasLed := runSpreadToFollower(t, slowdown)
-	failure := knownissuetest.Check(!hasLed, "a member with %d times the leader's apply cost became the leader", slowdown)
-	knownissuetest.ExpectFailure(t, failure, "apply cost became the leader")
+	require.False(t, runSpreadToFollower(t, slowdown), "a member with %d times the leader's apply cost became the leader", slowdown)
 }
