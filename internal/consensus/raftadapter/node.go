@@ -259,6 +259,8 @@ func (n *Node) Step(encoded *peerpb.RaftMessage, snapshotMembership *peerpb.Memb
 		if !n.checkTimeline(message) {
 			return
 		}
+	case MessagePreVote:
+		n.observePreVote(message)
 	case MessageRead:
 		if n.isCommitIndexStale() {
 			n.deferRead(message)

@@ -18,7 +18,8 @@ type appendBacklog struct {
 }
 
 type waitingAppend struct {
-	from    string
+	from string
+	// message is nil for a report of the sender's exit.
 	message *peerpb.RaftMessage
 }
 
@@ -42,7 +43,11 @@ func (m *Member) takeAppends() (size int) {
 	for len(backlog.waiting) > 0 && !backlog.isFull() {
 		next := backlog.waiting[0]
 		backlog.waiting[0], backlog.waiting = waitingAppend{}, backlog.waiting[1:]
-		m.receiveRaftMessage(next.from, next.message)
+		if next.message != nil {
+			m.receiveRaftMessage(next.from, next.message)
+		} else {
+			m.ReportExit(next.from)
+		}
 	}
 	if size = backlog.unappliedSize; backlog.isFull() {
 		size = backlog.maxSize

@@ -215,6 +215,7 @@ func (m *Member) Flush() { m.FlushUpTo(raftadapter.MaxApplySize) }
 // FlushUpTo is a Flush that stops applying entries once it has applied maxAppliedSize bytes. It returns their size.
 func (m *Member) FlushUpTo(maxAppliedSize int) (appliedSize int) {
 	maxAppliedSize += m.takeAppends()
+	m.startImminentCampaign()
 	for !m.hasFailed {
 		if !m.node.HasReady() {
 			m.startWrite()
