@@ -37,11 +37,13 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	t.refreshAge()
 	earliestCheckTime := clock.Never
 	due := timeouts{probeBudget: budget, requestedBudget: budget, suspensionBudget: budget}
+	checkCount := 0
 	for i, checkTime := range t.checkTimes {
-		if checkTime > context.Now {
+		if checkTime > context.Now || checkCount == tickBudget { // All sessions of a new leader are due together.
 			earliestCheckTime = min(earliestCheckTime, checkTime)
 		} else {
 			t.checkSession(lockstore.SessionSlot(i), context, &due)
+			checkCount++
 		}
 	}
 	if t.scheduleScan(earliestCheckTime); t.current != nil {
