@@ -3,7 +3,6 @@ package kubelock
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -12,6 +11,7 @@ import (
 	"k8s.io/client-go/tools/leaderelection"
 
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/client/validityprobe"
 )
 
 // The defaults fit every policy. They can be short because a renewal by client-go sends no request.
@@ -20,9 +20,6 @@ const (
 	DefaultRenewDeadline = 500 * time.Millisecond
 	DefaultStopTimeout   = 500 * time.Millisecond
 )
-
-// maxProbeCount keeps one slow response from rejecting options that fit.
-const maxProbeCount = 3
 
 // Options configures a Lock. A zero duration selects its default.
 type Options struct {
@@ -81,12 +78,8 @@ func (l *Lock) measureValidity(ctx context.Context) (time.Duration, error) {
 	namespace, _, _ := strings.Cut(l.path, "/")
 	var validity time.Duration
 	_, err := l.client.Get(ctx, l.path) // Rejects an invalid path.
-	for i := 0; err == nil && i < maxProbeCount && validity < 2*l.options.getReserve(); i++ {
-		var grant *client.Grant
-		if grant, err = l.session.TryAcquire(ctx, namespace+"/validity-probe/"+rand.Text()); err == nil {
-			validity = max(validity, grant.Remaining())
-			grant.ReleaseAsync(nil)
-		}
+	if err == nil {
+		validity, err = validityprobe.MeasureValidity(ctx, l.session, namespace, 2*l.options.getReserve())
 	}
 	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrResourceExhausted) {
 		return l.options.TTL, nil

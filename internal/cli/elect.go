@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/client/validityprobe"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -53,6 +55,9 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 		"without COMMAND, the time that the reader of stdout needs to stop; 0 also lets a host agent release on exit")
 	return bindClient(command, noTimeout, func(ctx context.Context, call *invocation) error {
 		holder.paths = call.args[:1]
+		if err := checkStopTimeout(ctx, call, &holder); err != nil {
+			return err
+		}
 		return holder.holdLocks(ctx, call, func(grant *client.Grant) error {
 			err := leadElection(call, &holder, grant)
 			holder.releaseLocks(call, func(ctx context.Context) error {
@@ -63,9 +68,32 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 	})
 }
 
+// getUnreservedTime returns the part of the stop timeout that may follow the grant's deadline. The next term follows that by over a fifth of the validity.
+func (h *lockHolder) getUnreservedTime() time.Duration {
+	return min(h.ttl/5, client.DefaultStopTimeout)
+}
+
+// checkStopTimeout rejects a stop timeout that would end each term between two renewals, as under the fast policy.
+func checkStopTimeout(ctx context.Context, call *invocation, holder *lockHolder) error {
+	if holder.stopTimeout <= client.DefaultStopTimeout {
+		return nil
+	}
+	session, err := call.NewSession(client.WithTTL(holder.ttl), client.WithLabel(holder.label))
+	if err != nil {
+		return err
+	}
+	namespace, _, _ := strings.Cut(holder.paths[0], "/")
+	// A measured validity lacks a round trip, and half of --ttl must still fit.
+	neededValidity := 2 * (holder.stopTimeout - holder.getUnreservedTime())
+	if validity, err := validityprobe.MeasureValidity(ctx, session, namespace, neededValidity); err == nil && validity < neededValidity {
+		return newUsageError("--stop-timeout (%s) must be at most half of the %s for which a grant in namespace %s is valid",
+			holder.stopTimeout, validity.Round(100*time.Millisecond), namespace)
+	}
+	return nil // The campaign reports any error of the measurement, or waits for the end of an outage.
+}
+
 func leadElection(call *invocation, holder *lockHolder, grant *client.Grant) error {
-	// The next term follows a deadline by over a fifth of the validity. That covers up to the default stop timeout.
-	reserve := holder.stopTimeout - min(holder.ttl/5, client.DefaultStopTimeout)
+	reserve := holder.stopTimeout - holder.getUnreservedTime()
 	errReserve := fmt.Errorf("%s: %w: the grant has too little time left for --stop-timeout (%s)", holder.formatPaths(), client.ErrLockLost, holder.stopTimeout)
 	hasReserve := len(holder.commandLine) == 0 && reserve > 0
 	if hasReserve && grant.Remaining() <= reserve {

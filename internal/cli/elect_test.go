@@ -3,14 +3,20 @@ package cli
 import (
 	"bufio"
 	"io"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
+
+func isValidityProbe(request *meridianv1.Request) bool {
+	return strings.HasPrefix(request.Name, "validity-probe/")
+}
 
 func TestElectEndsItsOutputOneStopTimeoutBeforeItResigns(t *testing.T) {
 	t.Parallel()
@@ -27,6 +33,9 @@ func TestElectEndsItsOutputOneStopTimeoutBeforeItResigns(t *testing.T) {
 			startedAt := time.Now()
 			record, releases := recordRequests(meridianv1.Operation_OPERATION_RELEASE)
 			process := newCommandProcess(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+				if response.ValidityMs = 300_000; isValidityProbe(request) {
+					return
+				}
 				record(request, response)
 				response.ValidityMs = test.validityMs
 				if request.Operation == meridianv1.Operation_OPERATION_RENEW && !test.isSignaled {
@@ -56,7 +65,18 @@ func TestElectEndsItsOutputOneStopTimeoutBeforeItResigns(t *testing.T) {
 func TestElectRejectsAStopTimeoutThatDoesNotFit(t *testing.T) {
 	t.Parallel()
 	require.Contains(t, runCommandLine(t, nil, "elect --stop-timeout 6s ns/a value", exitUsage), "half of --ttl (10s)")
-	output := runCommandLine(t, nil, "elect --ttl 1m --stop-timeout 20s ns/a value", exitLockLost)
+	limitValidity := func(request *meridianv1.Request, response *meridianv1.Response) {
+		response.ValidityMs = 35_000
+		assert.True(t, request.Operation != meridianv1.Operation_OPERATION_ACQUIRE || isValidityProbe(request), "the command has campaigned")
+	}
+	require.Contains(t, runCommandLine(t, limitValidity, "elect --ttl 1m --stop-timeout 20s ns/a value", exitUsage), "a grant in namespace ns is valid")
+
+	shortenLaterValidity := func(request *meridianv1.Request, response *meridianv1.Response) {
+		if isValidityProbe(request) {
+			response.ValidityMs = 60_000
+		}
+	}
+	output := runCommandLine(t, shortenLaterValidity, "elect --ttl 1m --stop-timeout 20s ns/a value", exitLockLost)
 	require.Contains(t, output, "--stop-timeout (20s)")
 	require.NotContains(t, output, mockTokenText)
 }

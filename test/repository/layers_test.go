@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/client/clientcore", "internal/agent/multiplexer", "internal/config", "internal/consensus/storage", "internal/protocol/multipath", "internal/protocol/prefixlog", "internal/regional/contention", "internal/regional/grantlog", "internal/regional/lockstate/statepb"},
 	{"internal/client/adminpages", "internal/client/gatewaylink", "internal/regional/grantarchive", "internal/transport/redundancy"},
 	{"client", "internal/actor", "internal/agent", "internal/gateway/access", "internal/transport"},
-	{"fence/servicefence", "internal/fenceexample", "internal/actor/actortest", "internal/consensus/raftadapter", "internal/consensus/recovery", "internal/peerdelay"},
+	{"fence/servicefence", "internal/client/validityprobe", "internal/fenceexample", "internal/actor/actortest", "internal/consensus/raftadapter", "internal/consensus/recovery", "internal/peerdelay"},
 	{"fence/grpcfence", "fence/httpfence", "internal/consensus/replication", "internal/directory", "internal/flowcontrol", "internal/lease/quorum", "internal/removalgate"},
 	{"internal/gateway/steering", "internal/lease/acceptor", "internal/regional/electionset", "internal/regional/lockstore"},
 	{"internal/regional/legacytable", "internal/regional/locktable"},
