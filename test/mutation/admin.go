@@ -14,6 +14,7 @@ func init() {
 		{"ticket-request", tickets, "!issued.call.Request.EqualVT(call.Request)", "false"},
 		{"MOVE_UNKNOWN_OUTCOME", "client/clientcore/query.go", " && q.sendCount > 1 {", " && false {"},
 		{"MOVE_RETRANSMISSION_REPORTED", "gateway/routing/group.go", "g.router.retryElectionMoves(batch.message)", ""},
+		{"AUDIT_SHARES", "gateway/access/audit_share.go", "size <= limit/2 {", "true {"},
 		{"admin-unknown-outcome", "client/clientcore/admin.go", "a.sendCount > 1", "false"},
 		{"deletion-outcome", "gateway/routing/admin.go", "case call.isAbortableDeletion(reply.Response):", "case false:"},
 		{"init-tokens-ahead", "cli/init.go", "if !hasTokenFloor && ", "if false && "},

@@ -28,6 +28,8 @@ const (
 	// maxDeniedRequestSize, only the ID and the operation are recorded.
 	maxDenialsPerMinute  = 120
 	maxDeniedRequestSize = 1024
+	// auditLineOverhead is about the size of a line without its request and message.
+	auditLineOverhead = 160
 )
 
 // AuditEvent is the stage of an operator action that a record describes.
@@ -83,6 +85,7 @@ type AuditLog struct {
 	// lastErr is the result of the write or check that ended at checkedAt.
 	lastErr   error
 	checkedAt time.Time
+	shares    auditShares
 }
 
 // OpenAuditLog creates the audit log in directory if it does not exist.
@@ -147,6 +150,9 @@ func (l *AuditLog) enqueueRecord(record AuditRecord, result chan error) error {
 		record.Request = &meridianv1.Request{Id: record.Request.Id, Operation: record.Request.Operation}
 	}
 	encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(record.Request)
+	if err == nil {
+		err = l.shares.chargeRecord(record.Identity, auditLineOverhead+len(record.Message)+len(encoded))
+	}
 	if err != nil {
 		l.droppedCount++
 		return err

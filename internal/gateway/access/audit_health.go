@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -18,20 +19,22 @@ const (
 	probeSuffix  = ".probe"
 )
 
-// GetFailure returns the reason why SyncRecord would fail, or nil. It does not access the disk.
+// GetFailure returns the reason why SyncRecord would fail for some identity, or nil. It does not access the disk.
 func (l *AuditLog) GetFailure() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if time.Since(l.checkedAt) > auditCheckInterval+AuditTimeout {
 		return fmt.Errorf("an access to %s has taken more than %s", l.path, AuditTimeout)
 	}
-	return l.lastErr
+	return cmp.Or(l.lastErr, l.shares.lastErr)
 }
 
 func (l *AuditLog) recordResult(err error) {
+	size, limit := measureAuditFile(l.path)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastErr, l.checkedAt = err, time.Now()
+	l.shares.setFileSize(size, limit)
 }
 
 // waitForLine keeps the result of GetFailure current while the queue is empty. After a failure, it returns a line of its own.
@@ -70,15 +73,22 @@ func probeVolume(path string) error {
 	return errors.Join(err, file.Sync(), file.Close(), os.Remove(file.Name()))
 }
 
-// checkFreeSpace keeps the file at path from filling its volume, which would stop the node's replicas. A volume may report no size.
+// checkFreeSpace keeps the file at path from filling its volume, which would stop the node's replicas.
 func checkFreeSpace(path string) error {
-	var volume syscall.Statfs_t
-	if info, err := os.Stat(path); err == nil && syscall.Statfs(path, &volume) == nil && volume.Blocks > 0 {
-		if limit := getAuditSizeLimit(volume.Blocks*uint64(volume.Bsize), volume.Bavail*uint64(volume.Bsize)); limit == 0 || uint64(info.Size()) > limit {
-			return fmt.Errorf("the size of %s (%d bytes) exceeds the free space that it may use (%d bytes); move it and its rotated files to another volume", path, info.Size(), limit)
-		}
+	if size, limit := measureAuditFile(path); limit == 0 || size > limit {
+		return fmt.Errorf("the size of %s (%d bytes) exceeds the free space that it may use (%d bytes); move it and its rotated files to another volume", path, size, limit)
 	}
 	return nil
+}
+
+// measureAuditFile returns no limit if the file is missing, or its volume reports no size.
+func measureAuditFile(path string) (size, limit uint64) {
+	var volume syscall.Statfs_t
+	info, err := os.Stat(path)
+	if err != nil || syscall.Statfs(path, &volume) != nil || volume.Blocks == 0 {
+		return 0, math.MaxUint64
+	}
+	return uint64(info.Size()), getAuditSizeLimit(volume.Blocks*uint64(volume.Bsize), volume.Bavail*uint64(volume.Bsize))
 }
 
 func getAuditSizeLimit(volumeSize, freeSize uint64) uint64 {
