@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
@@ -89,9 +90,12 @@ class StopNoticeTest extends ServerFixture {
     }
   }
 
-  /** An interruption needs a free thread, so it can wait for the reads. The stop cause does not. */
+  /**
+   * The stop cause must be on time. The interruption is expected to fail:
+   * docs/known-issues/slow-reads-delay-no-other-interruption-at-thread-limit.md.
+   */
   @Test
-  void slowReadsDelayNoOtherStopCauseAtThreadLimit() throws Exception {
+  void slowReadsDelayNoOtherInterruptionAtThreadLimit() throws Exception {
     // There are more reads than idle workers.
     String[] elections = {"a", "b", "c", "d", "e", "f", "g", "h"};
     BlockingQueue<SlowChannel> channels = new LinkedBlockingQueue<>();
@@ -122,6 +126,10 @@ class StopNoticeTest extends ServerFixture {
       waitUntil(() -> leaders.stream().allMatch(campaign -> campaign.getStopCause().isPresent()));
       waiting.setElections(List.of());
       waitUntil(() -> waitingLeader.getStopCause().isPresent());
+      assertThrows(
+          TimeoutException.class,
+          () -> interrupted.get(3, TimeUnit.SECONDS),
+          "unexpected pass: require the interruption, and delete its page in docs/known-issues");
     } finally {
       channels.forEach(channel -> channel.unblocked.complete(null));
     }
