@@ -33,11 +33,12 @@ func startsHistory(block *peerpb.GrantBlock) bool {
 
 // ListStored implements grantlog.Archive.
 func (a *Archive) ListStored(isSelected func(grantlog.HistoryID) bool) (stored []grantlog.StoredRanges, err error) {
-	if !a.legacy.isFinished {
+	switch {
+	case !a.legacy.isFinished:
 		return nil, errors.New("the file of format 1 is not converted yet")
-	} else if a.countDamagedFiles() > 0 {
+	case a.countDamagedFiles() > 0:
 		return nil, errors.New("the records of a damaged file are not copied yet")
-	} else if !a.hasFile() {
+	case !a.hasFile():
 		return nil, nil
 	}
 	err = a.runTransaction(func(s *store) {
