@@ -7,6 +7,8 @@ import type { Dialer } from "./dial.js";
 
 /** Half of the gateway's idle timeout. It is also the timeout of a PING. */
 const PING_INTERVAL_MS = 5000;
+/** How long a standby stays ready after a further PING, so that no failover finds it waiting for a prompt answer. */
+const PONG_TIMEOUT_MS = 1000;
 /**
  * Leaves the processors to a failover, and lets a replaced connection become the standby first. It doubles with each
  * dial that gives no standby.
@@ -24,8 +26,8 @@ const MAX_DEGRADED_PONG_COUNT = 6;
 /** Keeps an idle connection to a second gateway, so that a failover takes one round trip and no handshake. */
 export class StandbyKeeper {
   #connection: Connection | undefined;
-  /** Set while the last PING is answered. */
-  #isReady = false;
+  /** -Infinity before the connection's first answer, and Infinity while the last PING is answered. */
+  #readyUntil = -Infinity;
   #degradedPongCount = 0;
   /** Starts the next PING or, without a connection, the next dial. */
   #timer: NodeJS.Timeout | undefined;
@@ -57,10 +59,11 @@ export class StandbyKeeper {
     }
     this.#stopWork();
     this.#connection = connection;
+    this.#readyUntil = -Infinity;
     this.#degradedPongCount = 0;
     connection.on("close", () => this.#replaceConnection());
     connection.on("standby", (pong) => {
-      [this.#isReady, this.#spreadMs, this.#delayMs] = [true, pong.standbySpreadMs, 0];
+      [this.#readyUntil, this.#spreadMs, this.#delayMs] = [Infinity, pong.standbySpreadMs, 0];
       this.#degradedPongCount = pong.gatewayDegraded ? this.#degradedPongCount + 1 : 0;
     });
     this.#sendPing(connection);
@@ -68,13 +71,13 @@ export class StandbyKeeper {
   }
 
   hasReadyConnection(): boolean {
-    return this.#connection !== undefined && this.#isReady;
+    return this.#connection !== undefined && readClock() < this.#readyUntil;
   }
 
   /** Returns the standby for activation if it is at endpoint, or if that is empty. */
   take(endpoint = ""): Connection | undefined {
     const connection = this.#connection;
-    if (!connection || !this.#isReady) return undefined;
+    if (!connection || !this.hasReadyConnection()) return undefined;
     if (!["", connection.address.endpoint, formatAddress(connection.address)].includes(endpoint)) return undefined;
     this.#connection = undefined;
     this.#replaceConnection();
@@ -103,9 +106,10 @@ export class StandbyKeeper {
   }
 
   #sendPing(connection: Connection): void {
-    this.#isReady = false;
+    this.#readyUntil = Math.min(this.#readyUntil, readClock() + PONG_TIMEOUT_MS);
     this.#timer = setTimeout(() => {
-      if (this.#isReady && this.#degradedPongCount < MAX_DEGRADED_PONG_COUNT) this.#sendPing(connection);
+      const isAnswered = this.#readyUntil === Infinity;
+      if (isAnswered && this.#degradedPongCount < MAX_DEGRADED_PONG_COUNT) this.#sendPing(connection);
       else this.#replaceConnection();
     }, PING_INTERVAL_MS);
     connection.sendStandbyPing();

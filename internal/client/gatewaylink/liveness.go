@@ -128,7 +128,7 @@ func (l *Link) CheckLiveness() {
 	needsPing := l.connection.sequence.CheckTimeout(now)
 	l.connection.sendDueRepeat(now)
 	if health.state == livenessAwaiting && now >= health.deadline {
-		health.startPing(now, l.standby.connection != nil && l.standby.isReady)
+		health.startPing(now, l.standby.isReady())
 		needsPing = true
 	}
 	if needsPing {

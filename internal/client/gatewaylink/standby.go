@@ -20,6 +20,8 @@ import (
 const (
 	// standbyPingInterval is half of the gateway's idle timeout. It is also the timeout of a PING.
 	standbyPingInterval = 5 * time.Second
+	// A standby stays ready for pongTimeout after a further PING. Otherwise each failover would find some clients between a PING and its answer.
+	pongTimeout = time.Second
 	// standbyPingStep separates the instants at which quiet clients with the default TTL renew.
 	standbyPingStep = 100 * time.Millisecond
 	// minStandbyDelay leaves the processors to a failover, and lets a replaced connection become
@@ -36,8 +38,8 @@ const (
 type standbyState struct {
 	// connection is nil without a standby.
 	connection *connection
-	// isReady is set while the last PING is answered.
-	isReady bool
+	// readyUntil is 0 before the connection's first answer, and clock.Never while the last PING is answered.
+	readyUntil clock.Instant
 	// degradedPongCount counts consecutive answers.
 	degradedPongCount int
 	// timer starts the next PING or, without a connection, the next dial.
@@ -47,6 +49,8 @@ type standbyState struct {
 	// delay is the least that preceded the previous dial, or 0 once that has given a standby.
 	delay time.Duration
 }
+
+func (s *standbyState) isReady() bool { return s.connection != nil && clock.Now() < s.readyUntil }
 
 // usesStandby is false if a host agent is listed, because every failover must first try that.
 func (l *Link) usesStandby() bool {
@@ -145,17 +149,17 @@ func (l *Link) offerStandby(c *connection) (isAccepted bool) {
 		c.closeSocket()
 		return false
 	}
-	l.standby.connection, l.standby.degradedPongCount, c.activation = c, 0, nil
+	l.standby.connection, l.standby.readyUntil, l.standby.degradedPongCount, c.activation = c, 0, 0, nil
 	l.startReader(c)
 	l.pingStandby()
 	return true
 }
 
 func (l *Link) pingStandby() {
-	l.standby.isReady = false
+	l.standby.readyUntil = min(l.standby.readyUntil, clock.Now().Add(pongTimeout))
 	l.standby.connection.startPing(true)
 	l.scheduleStandbyStep(l.getStandbyPingDelay(), func() {
-		if l.standby.isReady && l.standby.degradedPongCount < maxDegradedPongCount {
+		if l.standby.readyUntil == clock.Never && l.standby.degradedPongCount < maxDegradedPongCount {
 			l.pingStandby()
 		} else {
 			l.replaceStandby()
@@ -220,7 +224,7 @@ func (l *Link) handleStandbyInput(c *connection, payload []byte, err error) (isO
 }
 
 func (s *standbyState) recordPong(pong *meridianv1.Response) {
-	s.isReady, s.delay, s.spread = true, 0, clock.FromMilliseconds(pong.StandbySpreadMs)
+	s.readyUntil, s.delay, s.spread = clock.Never, 0, clock.FromMilliseconds(pong.StandbySpreadMs)
 	if s.degradedPongCount++; !pong.GatewayDegraded {
 		s.degradedPongCount = 0
 	}
@@ -238,7 +242,7 @@ func (c *connection) finishActivation(pong *meridianv1.Response) {
 // handshake again. tried is its address, or "" if there was none to try. The mutex is released meanwhile.
 func (l *Link) activateStandby(ctx context.Context, endpoint string) (activated *connection, tried string) {
 	c := l.standby.connection
-	if c == nil || !l.standby.isReady || endpoint != "" && endpoint != c.address.endpoint && endpoint != c.address.resolved {
+	if !l.standby.isReady() || endpoint != "" && endpoint != c.address.endpoint && endpoint != c.address.resolved {
 		return nil, ""
 	}
 	activation := make(chan *meridianv1.Response, 1)

@@ -24,3 +24,12 @@ vectors:
     steps:
       - {faults: {1: silent}}
       - {request: *ping, gateway: 2}
+  - name: A standby is activated while its periodic PING is unanswered
+    prefix: watching
+    steps:
+      - {sleep: 2s}
+      - {faults: {1: silent}}
+      - {request: *ping, gateway: 1}
+      - {faults: {0: frozen, 1: frozen, 2: frozen}}
+      - {disconnect: first}
+      - {request: *watch_request, gateway: 1}

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import math
 import random
 from collections.abc import Awaitable, Callable
 
@@ -14,6 +15,8 @@ from meridian._tasks import create_detached_task
 
 PING_INTERVAL = 5.0
 """Half of the gateway's idle timeout. It is also the timeout of a PING."""
+PONG_TIMEOUT = 1.0
+"""How long a standby stays ready after a further PING, so that no failover finds it waiting for a prompt answer."""
 MIN_DIAL_DELAY = 1.1
 """Leaves the processors to a failover, and lets a replaced connection become the standby first.
 
@@ -37,8 +40,8 @@ class StandbyKeeper:
         # The host ID selects the part of the spread, so a machine's clients dial together and find the same gateway.
         self._host_share = hashlib.sha256(host_id.encode()).digest()[0] / 256
         self._connection: Connection | None = None
-        self._is_ready = False
-        """Set while the last PING is answered."""
+        self._ready_until = -math.inf
+        """Negative infinity before the connection's first answer, and infinity while the last PING is answered."""
         self._degraded_pong_count = 0
         self._next_step: asyncio.TimerHandle | asyncio.Task[None] | None = None
         """The next PING or, without a connection, the dial."""
@@ -60,19 +63,19 @@ class StandbyKeeper:
             connection.close()
             return False
         self._cancel_next_step()
-        self._connection, self._degraded_pong_count = connection, 0
+        self._connection, self._ready_until, self._degraded_pong_count = connection, -math.inf, 0
         connection.on_standby_pong, connection.on_state_change = self._record_pong, self._replace_connection
         connection.stop_monitor()
         self._send_ping(connection)
         return True
 
     def has_ready_connection(self) -> bool:
-        return self._connection is not None and self._is_ready
+        return self._connection is not None and read_clock() < self._ready_until
 
     def take(self, endpoint: str) -> Connection | None:
         """Returns the standby for activation if it is at endpoint, or if that is empty."""
         connection = self._connection
-        if not connection or not self._is_ready:
+        if not connection or not self.has_ready_connection():
             return None
         if endpoint not in ("", connection.address.endpoint, str(connection.address)):
             return None
@@ -85,7 +88,7 @@ class StandbyKeeper:
         self._replace_connection()
 
     def _record_pong(self, pong: wire.Response) -> None:
-        self._is_ready, self._spread_ms, self._delay = True, pong.standby_spread_ms, 0
+        self._ready_until, self._spread_ms, self._delay = math.inf, pong.standby_spread_ms, 0
         self._degraded_pong_count = self._degraded_pong_count + 1 if pong.gateway_degraded else 0
 
     def _cancel_next_step(self) -> None:
@@ -109,12 +112,12 @@ class StandbyKeeper:
             self._next_step = asyncio.get_running_loop().call_later(delay, self._probe_active)
 
     def _send_ping(self, connection: Connection) -> None:
-        self._is_ready = False
+        self._ready_until = min(self._ready_until, read_clock() + PONG_TIMEOUT)
         self._next_step = asyncio.get_running_loop().call_later(PING_INTERVAL, self._check_pong, connection)
         connection.send_standby_ping()
 
     def _check_pong(self, connection: Connection) -> None:
-        if self._is_ready and self._degraded_pong_count < MAX_DEGRADED_PONG_COUNT:
+        if self._ready_until == math.inf and self._degraded_pong_count < MAX_DEGRADED_PONG_COUNT:
             self._send_ping(connection)
         else:
             self._replace_connection()

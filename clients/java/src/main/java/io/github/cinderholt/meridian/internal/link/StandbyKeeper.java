@@ -17,6 +17,12 @@ final class StandbyKeeper implements Connection.Listener {
   private static final long PING_INTERVAL_MS = 5000;
 
   /**
+   * How long a standby stays ready after a further PING, so that no failover finds it waiting for a
+   * prompt answer.
+   */
+  private static final long PONG_TIMEOUT_MS = 1000;
+
+  /**
    * Leaves the processors to a failover, and lets a replaced connection become the standby first.
    * It doubles with each dial that gives no standby.
    */
@@ -47,8 +53,8 @@ final class StandbyKeeper implements Connection.Listener {
 
   private Connection connection;
 
-  /** Set while the last PING is answered. */
-  private boolean isReady;
+  /** Minimal before the connection's first answer, and maximal while the last PING is answered. */
+  private long readyUntil = Long.MIN_VALUE;
 
   private int degradedPongCount;
 
@@ -93,6 +99,7 @@ final class StandbyKeeper implements Connection.Listener {
     }
     stopWork();
     connection = next;
+    readyUntil = Long.MIN_VALUE;
     degradedPongCount = 0;
     next.setListener(this);
     sendPing();
@@ -100,7 +107,7 @@ final class StandbyKeeper implements Connection.Listener {
   }
 
   boolean hasReadyConnection() {
-    return connection != null && isReady;
+    return connection != null && BootClock.now() < readyUntil;
   }
 
   /** Returns the standby for activation if it is at {@code endpoint} or that is empty, or null. */
@@ -125,7 +132,7 @@ final class StandbyKeeper implements Connection.Listener {
   /** A standby reports only the answers to its PINGs. */
   @Override
   public void handleResponse(Response pong) {
-    isReady = true;
+    readyUntil = Long.MAX_VALUE;
     degradedPongCount = pong.getGatewayDegraded() ? degradedPongCount + 1 : 0;
     spreadMs = pong.getStandbySpreadMs();
     delayMs = 0;
@@ -145,13 +152,13 @@ final class StandbyKeeper implements Connection.Listener {
   }
 
   private void sendPing() {
-    isReady = false;
+    readyUntil = Math.min(readyUntil, BootClock.now() + PONG_TIMEOUT_MS);
     timer = scheduler.schedule(PING_INTERVAL_MS, this::checkPong);
     connection.sendStandbyPing();
   }
 
   private void checkPong() {
-    if (isReady && degradedPongCount < MAX_DEGRADED_PONG_COUNT) {
+    if (readyUntil == Long.MAX_VALUE && degradedPongCount < MAX_DEGRADED_PONG_COUNT) {
       sendPing();
     } else {
       replaceConnection();
