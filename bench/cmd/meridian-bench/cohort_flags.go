@@ -16,6 +16,7 @@ func addCohortFlags(flags *pflag.FlagSet, options *cohort.Options) {
 	flags.IntVar(&options.DyingLockCount, "dying-locks", 0, "locks that the dying sessions hold; each has a live waiter")
 	flags.BoolVar(&options.DiesSilently, "die-silently", false, "leave the connections of dead sessions open")
 	flags.Float64Var(&options.MaxClockDrift, "max-clock-drift", float64(config.DefaultTiming().MaxClockDrift), "the cluster's max_clock_drift, for the expected time of each expiry")
+	flags.DurationVar(&options.FastLease, "fast-lease", 0, "the fast lease's duration, if the dying sessions' namespace has that policy")
 	flags.BoolVar(&options.SynchronizesRenewals, "synchronize-renewals", false, "cohort: delay all writes of the population until the next multiple of the renewal interval")
 	flags.BoolVar(&options.DropsConnections, "drop-connections", false, "cohort: close all connections of the population at once")
 	flags.Float64Var(&options.OverloadRate, "overload-rate", 0, "cohort: acquires plus releases per second offered by pipelined clients, some of which retry")

@@ -30,6 +30,8 @@ type Options struct {
 	DiesSilently bool
 	// MaxClockDrift is the cluster's setting, which determines when a session expires.
 	MaxClockDrift float64
+	// FastLease is 0 unless Namespace has the policy fast. Its local sessions then expire after that duration.
+	FastLease time.Duration
 
 	// SynchronizesRenewals delays the writes of PopulationSockets until the next
 	// multiple of the renewal interval.

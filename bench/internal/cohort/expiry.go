@@ -1,10 +1,10 @@
 package cohort
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +36,8 @@ const (
 	deadlineReadDelay = 250 * time.Millisecond
 	// inspectionDelay is how overdue a regrant is when its lock's holder is read.
 	inspectionDelay = 250 * time.Millisecond
+	// A waiter that was heard within maxSilenceBeforeGrant of its holder's expiry is alive for the owner, and may get the lock.
+	maxSilenceBeforeGrant = 750 * time.Millisecond
 )
 
 // massExpiry is a cohort of sessions that die. Each of their locks has a live
@@ -52,9 +54,9 @@ type massExpiry struct {
 
 // lockHistory is what the clients saw of one lock.
 type lockHistory struct {
-	// holderDeadline is zero if the grant was lost before its holder died.
-	holderDeadline, regrantedAt time.Time
-	regrantedToken              int64
+	// holderDeadline and expiryTime are zero if the grant was lost before its holder died.
+	holderDeadline, expiryTime, regrantedAt time.Time
+	regrantedToken                          int64
 	// overdueToken is the holder's token while the regrant was overdue, or 0.
 	overdueToken int64
 }
@@ -62,12 +64,8 @@ type lockHistory struct {
 func (m *massExpiry) prepare(ctx context.Context, set *Set) (err error) {
 	m.locks = NewLocks(m.newPathPrefix(), m.DyingLockCount, m.DyingSessionCount/sessionsPerElection+1)
 	m.histories = make([]lockHistory, len(m.locks))
-	// The shuffles make the times of death of a lock's holder and waiter independent.
 	random := rand.New(rand.NewPCG(1, 1))
-	shuffleLocks := func(locks []Lock) []Lock {
-		random.Shuffle(len(locks), func(i, j int) { locks[i], locks[j] = locks[j], locks[i] })
-		return locks
-	}
+	random.Shuffle(len(m.locks), func(i, j int) { m.locks[i], m.locks[j] = m.locks[j], m.locks[i] })
 	if m.dying, err = set.openPool(ctx, m.DyingSessionCount/sessionsPerConnection, m.DyingSessionCount); err != nil {
 		return err
 	}
@@ -75,17 +73,57 @@ func (m *massExpiry) prepare(ctx context.Context, set *Set) (err error) {
 	if m.live, err = set.openPool(ctx, liveSessionCount/sessionsPerConnection, liveSessionCount); err != nil {
 		return err
 	}
-	if m.grants, err = m.dying.AcquireLocks(ctx, shuffleLocks(m.locks)); err != nil {
+	if m.grants, err = m.dying.AcquireLocks(ctx, m.locks); err != nil {
 		return err
 	}
 	deadWaiterCount := min(len(m.locks)/2, m.DyingSessionCount*locksPerLiveSession)
-	if err := m.dying.QueueWaiters(ctx, shuffleLocks(slices.Clone(m.locks))[:deadWaiterCount], func(int, *client.Grant) {}); err != nil {
+	if err := m.dying.QueueWaiters(ctx, m.selectWaitedLocks(deadWaiterCount, random), func(int, *client.Grant) {}); err != nil {
 		return err
 	}
 	return m.live.QueueWaiters(ctx, m.locks, func(index int, grant *client.Grant) {
 		now := time.Now()
 		m.updateHistory(index, func(history *lockHistory) { history.regrantedAt, history.regrantedToken = now, grant.Token() })
 	})
+}
+
+// listIndexesByConnection groups the indexes below count as the dying pool does. Its connections die in this order.
+func (m *massExpiry) listIndexesByConnection(count int) [][]int {
+	indexes := make([][]int, len(m.dying.Clients))
+	for index := range count {
+		connection := index % len(m.dying.Sessions) % len(indexes)
+		indexes[connection] = append(indexes[connection], index)
+	}
+	return indexes
+}
+
+// selectWaitedLocks returns a different lock for each dying waiter. It is a random one of those
+// whose holders expire at least maxSilenceBeforeGrant after that waiter has died.
+func (m *massExpiry) selectWaitedLocks(waiterCount int, random *rand.Rand) []Lock {
+	holders, waiters := m.listIndexesByConnection(len(m.locks)), m.listIndexesByConnection(waiterCount)
+	maxLag := GetLeastExpiryDelay(m.SessionTTL, m.getExpiryTTL(), clock.Drift(m.MaxClockDrift)) - maxSilenceBeforeGrant
+	deathInterval := m.Duration / time.Duration(len(holders))
+	selected, holder := make([]Lock, waiterCount), len(holders)-1
+	var candidates []int
+	for waiter := len(waiters) - 1; waiter >= 0; waiter-- {
+		for ; holder >= 0 && (time.Duration(waiter-holder)*deathInterval <= maxLag || len(candidates) < len(waiters[waiter])); holder-- {
+			candidates = append(candidates, holders[holder]...)
+		}
+		for _, index := range waiters[waiter] {
+			drawn, last := random.IntN(len(candidates)), len(candidates)-1
+			selected[index] = m.locks[candidates[drawn]]
+			candidates[drawn], candidates = candidates[last], candidates[:last]
+		}
+	}
+	return selected
+}
+
+// GetLeastExpiryDelay returns the shortest time from the death of a session to its expiry, which follows its last renewal by expiryTTL plus drift.
+func GetLeastExpiryDelay(ttl, expiryTTL time.Duration, drift clock.Drift) time.Duration {
+	return drift.AddMargin(expiryTTL) - min(ttl/5, expiryTTL/3)
+}
+
+func (m *massExpiry) getExpiryTTL() time.Duration {
+	return min(m.SessionTTL, cmp.Or(m.FastLease, m.SessionTTL))
 }
 
 func (m *massExpiry) updateHistory(lockIndex int, update func(*lockHistory)) {
@@ -95,18 +133,13 @@ func (m *massExpiry) updateHistory(lockIndex int, update func(*lockHistory)) {
 }
 
 func (m *massExpiry) run(ctx context.Context, end time.Time) {
-	connectionCount := len(m.dying.Clients)
-	lockIndexes := make([][]int, connectionCount)
-	for index := range m.locks {
-		connection := index % len(m.dying.Sessions) % connectionCount
-		lockIndexes[connection] = append(lockIndexes[connection], index)
-	}
+	connectionCount, lockIndexes := len(m.dying.Clients), m.listIndexesByConnection(len(m.locks))
 	var tasks sync.WaitGroup
 	for index := range connectionCount {
 		load.SleepUntil(ctx, end.Add(-m.Duration/time.Duration(connectionCount)*time.Duration(connectionCount-index)))
 		tasks.Go(func() {
-			deadline := m.killClient(index, lockIndexes[index])
-			if load.SleepUntil(ctx, m.getExpiryTime(deadline).Add(inspectionDelay)) {
+			expiryTime := m.killClient(index, lockIndexes[index])
+			if load.SleepUntil(ctx, expiryTime.Add(inspectionDelay)) {
 				m.inspectOverdueLocks(ctx, lockIndexes[index])
 			}
 		})
@@ -114,13 +147,14 @@ func (m *massExpiry) run(ctx context.Context, end time.Time) {
 	tasks.Wait()
 }
 
-// killClient returns the latest deadline of the client's grants.
+// killClient returns the latest expiry time of the client's sessions.
 func (m *massExpiry) killClient(clientIndex int, lockIndexes []int) (latest time.Time) {
 	sockets := &m.dying.sockets[clientIndex]
 	sockets.fault.Store(&socketFault{isUnresponsive: true})
 	for timeout := time.Now().Add(lastResponseTimeout); sockets.isAwaitingResponse() && time.Now().Before(timeout); {
 		time.Sleep(faultPollInterval)
 	}
+	lastRequestAt := sockets.getLastRequestTime()
 	if !m.DiesSilently {
 		sockets.closeAll()
 	}
@@ -128,9 +162,10 @@ func (m *massExpiry) killClient(clientIndex int, lockIndexes []int) (latest time
 	for _, index := range lockIndexes {
 		if now, remaining := time.Now(), m.grants[index].Remaining(); remaining > 0 {
 			deadline := now.Add(remaining)
-			m.updateHistory(index, func(history *lockHistory) { history.holderDeadline = deadline })
-			if deadline.After(latest) {
-				latest = deadline
+			expiryTime := m.getExpiryTime(deadline, lastRequestAt)
+			m.updateHistory(index, func(history *lockHistory) { history.holderDeadline, history.expiryTime = deadline, expiryTime })
+			if expiryTime.After(latest) {
+				latest = expiryTime
 			}
 		}
 	}
@@ -138,7 +173,11 @@ func (m *massExpiry) killClient(clientIndex int, lockIndexes []int) (latest time
 	return latest
 }
 
-func (m *massExpiry) getExpiryTime(deadline time.Time) time.Time {
+// getExpiryTime cannot use a deadline in a fast namespace, because that follows the owner's lease and not the last renewal.
+func (m *massExpiry) getExpiryTime(deadline, lastRequestAt time.Time) time.Time {
+	if m.getExpiryTTL() < m.SessionTTL {
+		return lastRequestAt.Add(clock.Drift(m.MaxClockDrift).AddMargin(m.getExpiryTTL()))
+	}
 	return deadline.Add(clock.Drift(m.MaxClockDrift).AddMargin(m.SessionTTL) - m.SessionTTL)
 }
 
@@ -182,7 +221,7 @@ func (m *massExpiry) addMeasurements(outcome *result.Result) {
 			if lock.Value != nil {
 				name = ElectionRegrantDelay
 			}
-			outcome.Cohorts.RecordLatency(name, history.regrantedAt.Sub(m.getExpiryTime(history.holderDeadline)))
+			outcome.Cohorts.RecordLatency(name, history.regrantedAt.Sub(history.expiryTime))
 		}
 	}
 	outcome.Cohorts.AddCount(DeadWaiterGrants, deadWaiterGrantCount)

@@ -67,6 +67,17 @@ func (s *Sockets) isAwaitingResponse() bool {
 	return false
 }
 
+// getLastRequestTime returns the last write to the socket that has had the most, which is not a standby.
+func (s *Sockets) getLastRequestTime() time.Time {
+	var maxCount, writtenAt int64
+	for key := range s.open.Range {
+		if opened := key.(*socket); opened.writeCount.Load() > maxCount {
+			maxCount, writtenAt = opened.writeCount.Load(), opened.writtenAt.Load()
+		}
+	}
+	return time.Unix(0, writtenAt)
+}
+
 // closeAll closes the sockets as the kernel does when their process exits.
 func (s *Sockets) closeAll() {
 	for opened := range s.open.Range {
@@ -79,6 +90,8 @@ type socket struct {
 	net.Conn
 	owner              *Sockets
 	isAwaitingResponse atomic.Bool
+	// writtenAt is in Unix nanoseconds.
+	writeCount, writtenAt atomic.Int64
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -100,6 +113,8 @@ func (s *socket) Write(data []byte) (int, error) {
 		}
 	}
 	s.isAwaitingResponse.Store(true)
+	s.writeCount.Add(1)
+	s.writtenAt.Store(time.Now().UnixNano())
 	return s.Conn.Write(data)
 }
 

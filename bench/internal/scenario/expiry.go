@@ -7,6 +7,7 @@ import (
 
 	"github.com/cinderholt/meridian/bench/internal/cohort"
 	"github.com/cinderholt/meridian/client"
+	"github.com/cinderholt/meridian/internal/directory"
 )
 
 const maxRegrantDelayAfterLeaderKill = 3 * time.Second
@@ -23,16 +24,19 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 		workerCount, sessionCount, lockCount, spread = 1, 1, t.scaleCount(100_000), 0
 	}
 	t.extraWorkerCount = workerCount - 1
-	// A session dies up to one renewal interval after its last renewal.
-	expiryWait := t.cluster.Config().Timing.MaxClockDrift.AddMargin(client.DefaultTTL)
-	firstExpiry, lastExpiry := baseline+expiryWait-client.DefaultTTL/5, baseline+spread+expiryWait
+	drift, expiryTTL, fastLease := t.cluster.Config().Timing.MaxClockDrift, client.DefaultTTL, time.Duration(0)
+	if t.Policy == "fast" {
+		expiryTTL, fastLease = directory.DefaultFastDuration, directory.DefaultFastDuration
+	}
+	expiryWait := drift.AddMargin(expiryTTL)
+	firstExpiry, lastExpiry := baseline+cohort.GetLeastExpiryDelay(client.DefaultTTL, expiryTTL, drift), baseline+spread+expiryWait
 	var script func() error
 	regrantTarget := maxRegrantDelay
 	if v.killsLeader {
 		regrantTarget = maxRegrantDelayAfterLeaderKill
 		// The run is long enough to measure a leader that gives every session a full TTL.
 		killOffset := (firstExpiry + lastExpiry) / 2
-		lastExpiry = killOffset + failoverTargets.maxGap + expiryWait
+		lastExpiry = max(lastExpiry, killOffset+failoverTargets.maxGap+expiryWait)
 		script = func() error {
 			t.sleepUntil(ctx, killOffset)
 			leader, err := t.cluster.FindLeader(ctx, hotRegion)
@@ -46,6 +50,7 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	measured, usage, err := t.runMeasuredLoad(ctx, lastExpiry.Truncate(time.Second)+3*time.Second, []string{
 		"--elections=0", fmt.Sprint("--dying-sessions=", sessionCount), fmt.Sprint("--dying-locks=", lockCount),
 		fmt.Sprint("--die-silently=", v.isUnresponsive), fmt.Sprint("--cohort-start=", baseline), fmt.Sprint("--cohort-duration=", spread),
+		fmt.Sprint("--fast-lease=", fastLease),
 	}, script)
 	if err != nil {
 		return err
@@ -67,6 +72,7 @@ func (v expiryVariant) run(ctx context.Context, t *trial) error {
 	}
 	o.ExpectZero("notifications beyond one per freed lock", usage.sumCounter("grant_notifications")-int64(workerCount*lockCount))
 	o.ExpectAtMost("other traffic's p99, ms", otherP99, 2*getLocalP99(measured, 0, baseline, hotRegion))
+	t.outcome.ExpectAtMost("greatest replica RSS / that before", usage.after.getPeakRSS()/usage.before.getPeakRSS(), maxRSSGrowth)
 	t.recordHealthyUsage(usage)
 	return nil
 }
