@@ -65,7 +65,3 @@ func TestGlobalRecoveryEndsWithWrongWallClocks(t *testing.T) {
 func TestOverloadDelaysNoOtherIdentity(t *testing.T) {
 	expectSimulatedFailure(t, simulation.NeighborInOrdinaryOverload, "the slowest cycle rises .* with 0 elections; logged: $")
 }
-
-func TestLostEventCausesNoBurstOfRepetitions(t *testing.T) {
-	expectSimulatedFailure(t, simulation.WaitersAfterLostEvent, `: 20\d writes arrive .* for 200 waiters; logged`)
-}

@@ -8,6 +8,7 @@ func init() {
 		{"COUNT_AFTER_TRANSIT", counts, "if isInTransit && ", "if false && isInTransit && "},
 		{"SUSPENSION_NAMED", probes, "AcquireId: reported.Key.AcquireID, NotificationCount: reported.NotificationCount,", ""},
 		{"count-shows-dropped-event", "regional/lockstate/delays.go", "t.endNotificationDelay(output.incarnation)", ""},
+		{"GAP_REPAIR_AWAITS_ANSWER", "client/clientcore/gap_repair.go", "r.lastRepeated != nil && ", "false && "},
 		{"suspension-answer-is-no-round-trip", probes, "probe.lateDelay, probe.sentAt = previousDelay, sentAt", ""},
 		{"cut-off-redirects-at-once", steering + "balancer.go", "b.moves.redirectAtOnce(b.clients.all, b.now)", ""},
 		{"cut-off-repeats-redirects", steering + "moves.go", "q.scheduleRepetition(c, c.repetitionDelay*5/4, now)", ""},

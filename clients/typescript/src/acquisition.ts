@@ -44,6 +44,10 @@ export class Acquisition implements Dependent, Waiter {
     else this.#abandon(throttle.cause, false);
   }
 
+  isUnanswered(): boolean {
+    return this.#call.isUnanswered();
+  }
+
   transmit(): void {
     this.#call.transmit();
   }

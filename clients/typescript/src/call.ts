@@ -68,6 +68,10 @@ export class Call {
     );
   }
 
+  isUnanswered(): boolean {
+    return this.#timeoutAt !== undefined;
+  }
+
   /** Shortens the timeout of an unanswered call. */
   handleDisconnect(): void {
     this.handlers.handleInterruption?.();

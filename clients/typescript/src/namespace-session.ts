@@ -3,6 +3,7 @@ import { Call, type CallHandlers } from "./call.js";
 import type { Channel } from "./channel.js";
 import { CLOCK_RESOLUTION_MS, mayClockBeAhead, readClock } from "./clock.js";
 import { getErrorReason, MeridianError } from "./errors.js";
+import { GapRepair, type RepeatableWaiter } from "./gap-repair.js";
 import { ErrorReason, Operation, type RequestFields, type Response, Status } from "./wire.js";
 
 /** A namespace session ends this long before its deadline, to absorb the clock's resolution and timer latency. */
@@ -34,8 +35,7 @@ export interface Dependent {
 }
 
 /** An acquisition that may be in a queue. */
-export interface Waiter {
-  transmit(): void;
+export interface Waiter extends RepeatableWaiter {
   acceptGrant(granted: Response): void;
 }
 
@@ -83,8 +83,7 @@ export class NamespaceSession {
   #extendedAt = readClock();
   #notificationCount = 0n;
   #minRoundTripMs = Infinity;
-  /** The waiters that were last sent before a gap in the notifications. */
-  #gapAcquireIds = new Set<bigint>();
+  readonly #gapRepair = new GapRepair(this.waiters, () => this.channel.isConnected);
   #timer: NodeJS.Timeout | undefined;
 
   constructor(
@@ -164,7 +163,7 @@ export class NamespaceSession {
       waiter?.transmit();
     } else if (this.#checkIncarnation(event)) {
       this.#recordNotifications(event.notificationCount, 1n);
-      this.#gapAcquireIds.delete(event.acquireId);
+      this.#gapRepair.removeWaiter(event.acquireId);
       if (event.token === 0n) waiter?.transmit();
       else waiter?.acceptGrant(event);
     }
@@ -264,17 +263,8 @@ export class NamespaceSession {
 
   /** Takes the server's count from a message that delivers deliveredCount notifications, and repairs any gap. */
   #recordNotifications(count: bigint, deliveredCount: bigint): void {
-    if (count > this.#notificationCount + deliveredCount) {
-      this.#gapAcquireIds = new Set(this.waiters.keys());
-      queueMicrotask(() => this.#resendWaiters());
-    }
+    if (count > this.#notificationCount + deliveredCount) this.#gapRepair.recordGap();
     if (count > this.#notificationCount) this.#notificationCount = count;
-  }
-
-  /** Runs after the frame that had a gap, because flow control would delay the answers to its offers. */
-  #resendWaiters(): void {
-    for (const acquireId of this.#gapAcquireIds) this.waiters.get(acquireId)?.transmit();
-    this.#gapAcquireIds.clear();
   }
 
   /**

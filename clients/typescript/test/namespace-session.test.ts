@@ -77,6 +77,7 @@ await test("an event that is read after the deadline grants nothing", LINUX_ONLY
   const { namespaceSession } = await createGrant(context);
   namespaceSession.waiters.set(7n, {
     transmit: context.mock.fn(),
+    isUnanswered: () => false,
     acceptGrant: () => assert.fail("the grant is late"),
   });
   simulateSuspend(context);
@@ -115,6 +116,7 @@ await test("an event of an earlier incarnation is ignored, and one of a later in
   const { namespaceSession, grant } = await createGrant(context);
   namespaceSession.waiters.set(7n, {
     transmit: context.mock.fn(),
+    isUnanswered: () => false,
     acceptGrant: () => assert.fail("the grant is stale"),
   });
   namespaceSession.handleWaiterEvent(create(ResponseSchema, { incarnation: INCARNATION - 1n, acquireId: 7n }));

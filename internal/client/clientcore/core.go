@@ -72,9 +72,10 @@ type Core struct {
 	suspended map[string]*callList
 	// waiters has the unfinished acquisitions that may be queued, by acquire ID.
 	waiters map[uint64]*Acquisition
-	// notificationGaps has those of the frame that is being received.
-	notificationGaps []notificationGap
-	watches          watchMonitor
+	// gapRepairs has one element for each namespace session that is repeating its waiters. None is due before gapRepairAt.
+	gapRepairs  []*gapRepair
+	gapRepairAt clock.Instant
+	watches     watchMonitor
 
 	shards                []*namespaceSessionShard
 	namespaceSessionsByID map[uint64]*namespaceSession
@@ -107,6 +108,7 @@ func New(now clock.Instant, random *rand.Rand) *Core {
 		namespaceSessionsByID: map[uint64]*namespaceSession{},
 		maintenanceAt:         clock.Never,
 		revocationDueAt:       clock.Never,
+		gapRepairAt:           clock.Never,
 		renewals:              map[uint64]renewal{},
 	}
 	c.addShard(0)
@@ -132,12 +134,15 @@ func (c *Core) Advance(now clock.Instant) {
 			e.advanceRevocations()
 		}
 	}
+	if c.now >= c.gapRepairAt {
+		c.repairGaps()
+	}
 	c.retryDueCalls()
 }
 
 // NextDeadline returns when Advance must next be called, or clock.Never.
 func (c *Core) NextDeadline() clock.Instant {
-	deadline := min(c.maintenanceAt, c.revocationDueAt, c.watches.getNextDeadline())
+	deadline := min(c.maintenanceAt, c.revocationDueAt, c.gapRepairAt, c.watches.getNextDeadline())
 	if c.awaiting.head != nil {
 		deadline = min(deadline, c.awaiting.head.dueAt)
 	}
@@ -208,8 +213,7 @@ func (c *Core) Receive(now clock.Instant, items []byte) error {
 		c.dispatchResponse(&c.response)
 		items = rest
 	}
-	c.resendWaitersAfterGaps()
-	c.Advance(now) // Sends the renewals that the responses made due.
+	c.Advance(now) // Sends the renewals and the repetitions that the responses made due.
 	return nil
 }
 

@@ -86,26 +86,7 @@ func (c *Core) handleWaiterEvent(event *meridianv1.Response) {
 // predate the missing notification.
 func (c *Core) recordNotifications(a *namespaceSession, notificationCount, deliveredCount uint64) {
 	if notificationCount > a.notificationCount+deliveredCount {
-		c.notificationGaps = append(c.notificationGaps, notificationGap{a, c.lastRequestID})
+		c.recordGap(a)
 	}
 	a.notificationCount = max(a.notificationCount, notificationCount)
-}
-
-// notificationGap was found after the request with lastRequestID was sent.
-type notificationGap struct {
-	namespaceSession *namespaceSession
-	lastRequestID    uint64
-}
-
-// resendWaitersAfterGaps runs at the end of a frame, so that the answers to that frame's offers are sent first.
-// After a takeover, flow control can delay a client's other waiters by several round trips.
-func (c *Core) resendWaitersAfterGaps() {
-	for _, gap := range c.notificationGaps {
-		for _, call := range gap.namespaceSession.commands.collect() {
-			if acquisition, ok := call.operation.(*Acquisition); ok && acquisition.Wait && acquisition.phase == phaseAcquiring && call.id <= gap.lastRequestID {
-				c.transmit(call)
-			}
-		}
-	}
-	c.notificationGaps = nil
 }

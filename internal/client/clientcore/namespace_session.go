@@ -36,6 +36,8 @@ type namespaceSession struct {
 	// extendedAt is the latest send time of a request that got a validity, or the time of creation.
 	extendedAt        clock.Instant
 	notificationCount uint64
+	// gapRepair is nil unless the session is repeating its waiters.
+	gapRepair *gapRepair
 
 	// commands has the unfinished session commands, queued acquisitions included.
 	commands callList

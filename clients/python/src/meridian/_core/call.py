@@ -78,6 +78,9 @@ class Call(ABC):
             self._request_id = self.channel.send_request(self.build_request(), self._classify_response)
         self._start_timeout()
 
+    def is_unanswered(self) -> bool:
+        return self._awaits_response
+
     def handle_disconnect(self) -> None:
         if self._awaits_response:
             self._start_timeout()

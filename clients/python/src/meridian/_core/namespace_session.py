@@ -10,6 +10,7 @@ from meridian._clock import read_clock, system_random
 from meridian._core.call import Call
 from meridian._core.channel import Channel
 from meridian._core.deadline import EXPIRY_MARGIN, Deadline
+from meridian._core.gap_repair import GapRepair, RepeatableWaiter
 from meridian._core.reserved_time import compute_reserved_time, estimate_lease
 from meridian._fork import create_fork_error
 from meridian._generated import wire_pb2 as wire
@@ -45,10 +46,9 @@ class Dependent(Protocol):
         """Runs before CLOSE_SESSION is sent."""
 
 
-class Waiter(Protocol):
+class Waiter(RepeatableWaiter, Protocol):
     """An acquisition that may be in a queue."""
 
-    def transmit(self) -> None: ...
     def accept_grant(self, granted: wire.Response) -> None: ...
 
 
@@ -117,8 +117,7 @@ class NamespaceSession:
         self._longest_validity = self._abandon_at = 0.0
         """The latter is the deadline without the reserved time."""
         self._notification_count = 0
-        self._gap_acquire_ids: set[int] = set()
-        """The waiters that were last sent before a gap in the notifications."""
+        self._gap_repair = GapRepair(channel, self.waiters)
         self._timer: asyncio.TimerHandle = channel.loop.call_later(self.ttl / RENEWALS_PER_TTL, self.run_maintenance)
 
     def read_end_cause(self) -> MeridianError | None:
@@ -226,7 +225,7 @@ class NamespaceSession:
             return
         if is_confirmed:
             self._record_notifications(event.notification_count, 1)
-        self._gap_acquire_ids.discard(event.acquire_id)
+        self._gap_repair.remove_waiter(event.acquire_id)
         if waiter := self.waiters.get(event.acquire_id):
             # An event has no validity, so an unconfirmed namespace session needs a response.
             if is_confirmed and event.token:
@@ -292,13 +291,5 @@ class NamespaceSession:
     def _record_notifications(self, count: int, delivered_count: int) -> None:
         """Takes the server's count from a message that delivers delivered_count notifications, and repairs any gap."""
         if count > self._notification_count + delivered_count:
-            self._gap_acquire_ids = set(self.waiters)
-            self.channel.loop.call_soon(self._resend_waiters)
+            self._gap_repair.record_gap()
         self._notification_count = max(self._notification_count, count)
-
-    def _resend_waiters(self) -> None:
-        """Runs after the frame that had a gap, because flow control would delay the answers to its offers."""
-        acquire_ids, self._gap_acquire_ids = self._gap_acquire_ids, set()
-        for acquire_id in sorted(acquire_ids):
-            if waiter := self.waiters.get(acquire_id):
-                waiter.transmit()

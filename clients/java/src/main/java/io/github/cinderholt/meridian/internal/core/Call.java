@@ -115,6 +115,10 @@ public abstract class Call {
     return isFinished;
   }
 
+  final boolean isUnanswered() {
+    return awaitsResponse;
+  }
+
   /** Sends the request under a new ID, or waits for a connection. */
   protected void transmit() {
     if (isFinished) {

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -108,9 +107,7 @@ final class NamespaceSession {
   private long notificationCount;
   private long minRoundTripMs = Long.MAX_VALUE;
   private Scheduler.Timer timer;
-
-  /** The waiters that were last sent before a gap in the notifications. */
-  private final Set<Long> gapAcquireIds = new LinkedHashSet<>();
+  private final GapRepair gapRepair;
 
   NamespaceSession(
       ClientState client, ClientSession session, String namespace, SessionOptions options) {
@@ -118,6 +115,7 @@ final class NamespaceSession {
     this.namespace = namespace;
     channel = client.getChannel();
     renewer = client.renewer;
+    gapRepair = new GapRepair(channel, waiters);
     ttlMs = options.ttl().toMillis();
     releaseOnExit = options.releaseOnExit();
     attach =
@@ -312,7 +310,7 @@ final class NamespaceSession {
     if (isConfirmed) {
       recordNotifications(event.getNotificationCount(), 1);
     }
-    gapAcquireIds.remove(event.getAcquireId());
+    gapRepair.removeWaiter(event.getAcquireId());
     Acquisition waiter = waiters.get(event.getAcquireId());
     // An event has no validity, so an unconfirmed namespace session needs a response.
     if (waiter != null && isConfirmed && event.getToken() != 0) {
@@ -383,18 +381,8 @@ final class NamespaceSession {
    */
   private void recordNotifications(long count, long deliveredCount) {
     if (count > notificationCount + deliveredCount) {
-      gapAcquireIds.addAll(waiters.keySet());
-      channel.getScheduler().schedule(0, this::resendWaiters);
+      gapRepair.recordGap();
     }
     notificationCount = Math.max(notificationCount, count);
-  }
-
-  /**
-   * Runs after the frame that had a gap, because flow control would delay the answers to its
-   * offers.
-   */
-  private void resendWaiters() {
-    gapAcquireIds.stream().map(waiters::get).filter(Objects::nonNull).forEach(Call::transmit);
-    gapAcquireIds.clear();
   }
 }
