@@ -16,16 +16,16 @@ type currentRules struct {
 	table   *Table
 	records *locktable.Table
 	// probes is indexed by the slot of an acquisition's first waiter. Only a leader keeps it (probes.go).
-	probes []acquisitionProbe
-	// waiterChecks is indexed by the slot of a session.
-	waiterChecks []waiterCheck
-	// dueSessions has the sessions whose waiters await their visit, in the order of their arrival.
-	dueSessions []lockstore.SessionSlot
-	retentions  retentionSchedule
+	probes        []acquisitionProbe
+	sessionProbes map[lockstore.SessionSlot]sessionProbe
+	// probeCount counts the events of probes and offers.
+	probeCount     int
+	waiterSchedule waiterSchedule
+	retentions     retentionSchedule
 }
 
 func newCurrentRules(table *Table) *currentRules {
-	records := locktable.New(table.Store, &table.shared.version)
+	records := locktable.New(table.Store, &table.shared.version, &table.shared.entryWork)
 	records.Durations = &table.shared.durations
 	return &currentRules{table: table, records: records}
 }

@@ -35,16 +35,19 @@ type acquisitionProbe struct {
 	lateDelay time.Duration
 	// roundTrip extends the timeout. It is 0 unless the last two answers were late.
 	roundTrip time.Duration
+	// checkTime is 0, or the time of the acquisition's entry in waiterSchedule.
+	checkTime clock.Instant
+	// sessionRequestID is 0 unless deadline is for another waiter's probe. Any later request of the session then answers it.
+	sessionRequestID uint64
 	// isSuspensionSent is set while the event of a suspension may be unanswered.
 	isSuspensionSent bool
 }
 
-// waiterCheck is the next visit of a session's waiters.
-type waiterCheck struct {
-	// No probe of those waiters is due before time.
-	time clock.Instant
-	// isRequested is false for a periodic visit. isDue is set while dueSessions has the session.
-	isRequested, isDue bool
+// sessionProbe is the last probe of a native session with many waiters.
+type sessionProbe struct {
+	sentAt clock.Instant
+	// lastRequestID is that of the session at sentAt.
+	lastRequestID uint64
 }
 
 // getProbe accepts any waiter of the acquisition. The next call may invalidate the result.
@@ -60,15 +63,7 @@ func (r *currentRules) getProbe(index lockstore.WaiterSlot) *acquisitionProbe {
 }
 
 func (r *currentRules) restartProbes() {
-	r.probes, r.waiterChecks, r.dueSessions, r.retentions = nil, nil, nil, retentionSchedule{}
-}
-
-// scheduleWaiterCheck makes checkWaiters visit the waiters of a session at checkTime.
-func (r *currentRules) scheduleWaiterCheck(index lockstore.SessionSlot, checkTime clock.Instant) {
-	if int(index) < len(r.waiterChecks) && checkTime <= r.waiterChecks[index].time {
-		r.waiterChecks[index].time, r.waiterChecks[index].isRequested = checkTime, true
-	}
-	r.table.scheduleCheck(index, checkTime)
+	r.probes, r.sessionProbes, r.waiterSchedule, r.retentions = nil, nil, waiterSchedule{}, retentionSchedule{}
 }
 
 // recordAnswer follows an ACQUIRE that leaves its acquisition waiting. A first late answer is tested
@@ -80,9 +75,10 @@ func (r *currentRules) recordAnswer(key lockstore.WaiterKey) {
 	}
 	index := r.records.FindWaiter(key)
 	if r.records.Waiters.Get(index).State != lockstore.StateQueued {
-		r.scheduleWaiterCheck(key.Session, context.Now.Add(staleTimeout))
+		r.scheduleWaiterCheck(index, context.Now.Add(staleTimeout))
 	}
 	probe := r.getProbe(index)
+	probe.sessionRequestID = 0
 	sentAt, previousDelay, isSuspensionSent := probe.sentAt, probe.lateDelay, probe.isSuspensionSent
 	probe.heardAt, probe.sentAt, probe.deadline, probe.isSuspensionSent = context.Now, 0, 0, false
 	switch delay := context.Now.Sub(sentAt); {
@@ -102,6 +98,7 @@ func (r *currentRules) recordAnswer(key lockstore.WaiterKey) {
 }
 
 func (r *currentRules) sendProbeEvent(index lockstore.WaiterSlot, notificationCount uint64) {
+	r.probeCount++
 	record := r.records.Waiters.Get(index)
 	r.sendToAcquisition(record.WaiterKey, record.Sender, &meridianv1.Response{
 		Event: meridianv1.Event_EVENT_RESYNC, AcquireId: record.AcquireID, NotificationCount: notificationCount,
@@ -110,11 +107,24 @@ func (r *currentRules) sendProbeEvent(index lockstore.WaiterSlot, notificationCo
 
 // sendProbe starts the timeout of an acquisition, unless that is running. NotificationCount is 0 except for an offer.
 func (r *currentRules) sendProbe(index lockstore.WaiterSlot, notificationCount uint64) {
-	if probe, now := r.getProbe(index), r.table.getContext().Now; probe.deadline == 0 {
-		probe.sentAt, probe.deadline = cmp.Or(probe.sentAt, now), now.Add(protocol.ProbeTimeout+probe.roundTrip)
-		r.scheduleWaiterCheck(r.records.Waiters.Get(index).Session, probe.deadline)
-	}
+	r.startProbeTimeout(index)
 	r.sendProbeEvent(index, notificationCount)
+}
+
+func (r *currentRules) startProbeTimeout(index lockstore.WaiterSlot) {
+	if probe, now := r.getCurrentProbe(index), r.table.getContext().Now; probe.deadline == 0 {
+		probe.sentAt, probe.deadline = cmp.Or(probe.sentAt, now), now.Add(protocol.ProbeTimeout+probe.roundTrip)
+		r.scheduleWaiterCheck(index, probe.deadline)
+	}
+}
+
+// getCurrentProbe is getProbe, after it has ended a timeout that another request of the session has answered.
+func (r *currentRules) getCurrentProbe(index lockstore.WaiterSlot) *acquisitionProbe {
+	probe := r.getProbe(index)
+	if probe.sessionRequestID != 0 && probe.sessionRequestID != r.records.Sessions.Get(r.records.Waiters.Get(index).Session).LastRequestID {
+		probe.sentAt, probe.deadline, probe.sessionRequestID = 0, 0, 0
+	}
+	return probe
 }
 
 func (r *currentRules) sendOffer(offered locktable.Event) {
@@ -162,27 +172,47 @@ func (r *currentRules) probeWaiter(index lockstore.WaiterSlot, isSilent bool) {
 	if !isSilent && !r.records.NeedsOffer(index) || !r.records.IsResponsive(index) {
 		return
 	}
-	if probe := r.getProbe(index); probe.deadline == 0 && r.table.getContext().Now.Sub(probe.heardAt) >= staleTimeout {
+	if probe := r.getCurrentProbe(index); probe.deadline == 0 && r.table.getContext().Now.Sub(probe.heardAt) >= staleTimeout && !r.shareProbe(index) {
 		r.sendProbe(index, 0)
 	}
 }
 
+// shareProbe reports whether it has started the waiter's timeout under a recent, unanswered probe of its session. Otherwise
+// the caller must send one. A native client answers for all of its waiters, of which thousands may be due. Guard PROBE_SHARED.
+func (r *currentRules) shareProbe(index lockstore.WaiterSlot) bool {
+	record, now := r.records.Waiters.Get(index), r.table.getContext().Now
+	owner := r.records.Sessions.Get(record.Session)
+	if record.IsSingleUse || owner.WaiterCount <= maxCheaplyRepeatedWaiters {
+		return false
+	}
+	if last := r.sessionProbes[record.Session]; last.lastRequestID == owner.LastRequestID && now.Sub(last.sentAt) < staleTimeout {
+		r.startProbeTimeout(index)
+		r.getProbe(index).sessionRequestID = owner.LastRequestID
+		return true
+	}
+	if r.sessionProbes == nil {
+		r.sessionProbes = map[lockstore.SessionSlot]sessionProbe{}
+	}
+	r.sessionProbes[record.Session] = sessionProbe{now, owner.LastRequestID}
+	return false
+}
+
 // probeBlockingWaiter probes the waiter, which may be 0, if it has been silent for interval.
-// Otherwise checkWaiters will, provided that it still blocks another.
+// Otherwise checkWaiter will, provided that it still blocks another.
 func (r *currentRules) probeBlockingWaiter(index lockstore.WaiterSlot, interval time.Duration) {
 	if index == 0 || r.records.Waiters.Get(index).State != lockstore.StateQueued {
 		return
 	}
-	switch probe := r.getProbe(index); {
+	switch probe := r.getCurrentProbe(index); {
 	case probe.deadline == clock.Never:
 	case !r.records.IsResponsive(index): // It would be suspended at its turn, with no timeout.
 		probe.deadline = r.table.getContext().Now
-		r.scheduleWaiterCheck(r.records.Waiters.Get(index).Session, probe.deadline)
+		r.scheduleWaiterCheck(index, probe.deadline)
 	case probe.deadline != 0:
 	case r.table.getContext().Now.Sub(probe.heardAt) >= interval:
 		r.sendProbe(index, 0)
 	default:
-		r.scheduleWaiterCheck(r.records.Waiters.Get(index).Session, probe.heardAt.Add(interval))
+		r.scheduleWaiterCheck(index, probe.heardAt.Add(interval))
 	}
 }
 
@@ -191,7 +221,6 @@ func (r *currentRules) checkWaiters(sessionIndex lockstore.SessionSlot, due *tim
 	if t.Sessions.Get(sessionIndex).WaiterCount == 0 {
 		return
 	}
-	r.visitDueWaiters(sessionIndex, due)
 	record := t.Sessions.Get(sessionIndex)
 	switch inactivityTime := t.getInactivityTime(sessionIndex); {
 	case now < inactivityTime:
@@ -210,46 +239,6 @@ func (r *currentRules) checkWaiters(sessionIndex lockstore.SessionSlot, due *tim
 	}
 }
 
-// visitDueWaiters postpones a visit that scheduleWaiterCheck has not requested until reprobeInterval after the last one.
-// All active sessions are checked in the same tick of each scanInterval, and each may have thousands of waiters.
-// So those visits are left to visitDueSessions, and delay no requested one.
-func (r *currentRules) visitDueWaiters(sessionIndex lockstore.SessionSlot, due *timeouts) {
-	for int(sessionIndex) >= len(r.waiterChecks) {
-		r.waiterChecks = append(r.waiterChecks, waiterCheck{})
-	}
-	switch check := &r.waiterChecks[sessionIndex]; {
-	case r.table.getContext().Now < check.time:
-		r.table.scheduleCheck(sessionIndex, check.time)
-	case check.isRequested && due.requestedBudget > 0:
-		due.requestedBudget -= r.visitWaiters(sessionIndex, due)
-	case !check.isDue:
-		check.isDue, r.dueSessions = true, append(r.dueSessions, sessionIndex)
-	}
-}
-
-// visitDueSessions visits about budget waiters, and leaves the others to the next tick.
-func (r *currentRules) visitDueSessions(budget int, due *timeouts) {
-	for ; len(r.dueSessions) > 0 && budget > 0; r.dueSessions = r.dueSessions[1:] {
-		index := r.dueSessions[0]
-		r.waiterChecks[index].isDue, budget = false, budget-1
-		if record := r.records.Sessions.Get(index); record.WaiterCount > 0 && !record.HasEnded {
-			budget -= r.visitWaiters(index, due)
-		}
-	}
-	if len(r.dueSessions) > 0 {
-		r.table.scheduleScan(r.table.getContext().Now)
-	}
-}
-
-func (r *currentRules) visitWaiters(sessionIndex lockstore.SessionSlot, due *timeouts) (waiterCount int) {
-	t, check := r.table, &r.waiterChecks[sessionIndex]
-	check.time, check.isRequested = t.roundDownToScan(t.getContext().Now.Add(reprobeInterval)), false
-	for index := range t.IterateSessionWaiters(sessionIndex) {
-		r.checkWaiter(index, due)
-	}
-	return int(t.Sessions.Get(sessionIndex).WaiterCount)
-}
-
 // checkWaiter depends only on the replicated state and on r.probes, so it also continues the work of an earlier leader.
 func (r *currentRules) checkWaiter(index lockstore.WaiterSlot, due *timeouts) {
 	t, now, record := r.table, r.table.getContext().Now, r.table.Waiters.Get(index)
@@ -257,7 +246,7 @@ func (r *currentRules) checkWaiter(index lockstore.WaiterSlot, due *timeouts) {
 		r.checkDeferredWaiter(index)
 		return
 	}
-	switch probe := r.getProbe(index); {
+	switch probe := r.getCurrentProbe(index); {
 	case probe.deadline == 0 && record.State == lockstore.StateOffered:
 		r.sendProbe(index, 0)
 		r.probeQueues(index)
@@ -265,9 +254,9 @@ func (r *currentRules) checkWaiter(index lockstore.WaiterSlot, due *timeouts) {
 		r.probeBlockingWaiter(index, reprobeInterval)
 	case probe.deadline == 0:
 	case now < probe.deadline:
-		r.scheduleWaiterCheck(record.Session, probe.deadline)
+		r.scheduleWaiterCheck(index, probe.deadline)
 	default:
-		probe.deadline = clock.Never
+		probe.deadline, probe.sessionRequestID = clock.Never, 0
 		due.silent = append(due.silent, &statepb.Acquisition{
 			SessionId: t.Sessions.Get(record.Session).ID, AcquireId: record.AcquireID,
 			Name: string(t.GetLockName(record.Lock)), LastRequestId: record.LastRequestID,
@@ -284,7 +273,7 @@ func (r *currentRules) checkDeferredWaiter(index lockstore.WaiterSlot) {
 	checkTime := t.getTimeAtAge(clock.FromMilliseconds(record.MinHoldMilliseconds))
 	if context.Now >= checkTime {
 		r.sendProbeEvent(index, 0)
-		checkTime = context.Now.Add(reprobeInterval)
+		checkTime = clock.Never
 	}
-	r.scheduleWaiterCheck(record.Session, checkTime)
+	r.scheduleWaiterCheck(index, min(checkTime, context.Now.Add(reprobeInterval))) // The entry may outlast the waiter.
 }

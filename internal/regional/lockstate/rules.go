@@ -34,7 +34,7 @@ type tableRules interface {
 	// probeWaiter asks a waiter to show that it is alive, unless it is known to be. isSilent is set if its session has
 	// been.
 	probeWaiter(index lockstore.WaiterSlot, isSilent bool)
-	// checkWaiters adds the due timeouts of a session's waiters, and schedules the check for later ones.
+	// checkWaiters adds the timeouts that affect all waiters of a session, and schedules the check for later ones.
 	checkWaiters(index lockstore.SessionSlot, due *timeouts)
 
 	// The methods of this group are queries.
@@ -54,7 +54,7 @@ type timeouts struct {
 	expiredLeaders, expired, unresponsive, stale []lockstore.SessionSlot
 	silent                                       []*statepb.Acquisition
 	// Each budget is the number of waiters that the scan may still visit for one purpose.
-	probeBudget, requestedBudget, suspensionBudget int
+	probeBudget, suspensionBudget int
 }
 
 // selectRules must follow the loading of the table's records, and each change of the state's version.

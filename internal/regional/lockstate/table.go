@@ -101,6 +101,7 @@ type sharedState struct {
 	// samplers has the sampling windows of the group's tables.
 	samplers  []*contentionSampler
 	durations locktable.Durations
+	entryWork locktable.EntryWork
 }
 
 // newTable requires records that are completely loaded. It gives every session a full TTL.

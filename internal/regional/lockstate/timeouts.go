@@ -17,6 +17,8 @@ const (
 	staleTimeout = 250 * time.Millisecond
 	// tickBudget is the number of records that the scans of one tick visit for each purpose, in all tables together.
 	tickBudget = 1 << 14
+	// eventCost is the part of a budget that a probe or a suspension takes.
+	eventCost = 4
 	// maxProbeOverrun is the number of further visits, for the starts of the queues only.
 	maxProbeOverrun = 2 * tickBudget
 )
@@ -36,7 +38,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	t.deleteExpiredSubscriptions(budget)
 	t.refreshAge()
 	earliestCheckTime := clock.Never
-	due := timeouts{probeBudget: budget, requestedBudget: budget, suspensionBudget: budget}
+	due := timeouts{probeBudget: budget, suspensionBudget: budget}
 	checkCount := 0
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now || checkCount == tickBudget { // All sessions of a new leader are due together.
@@ -47,7 +49,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 		}
 	}
 	if t.scheduleScan(earliestCheckTime); t.current != nil {
-		t.current.visitDueSessions(budget, &due)
+		t.current.checkDueWaiters(budget, &due)
 	}
 	if len(due.stale) > 0 {
 		commands = append(

@@ -74,7 +74,7 @@ func (t *Table) Acquire(
 		key.Lock = t.lockSlots[0]
 		return t.describeGrant(t.FindGrant(key)), nil
 	case waitingCount == nameCount:
-		return t.repeatAcquisition(t.GetAcquisition(waiterIndex), command), nil
+		return t.repeatAcquisition(t.GetAcquisition(waiterIndex), command)
 	case command.ExistingOnly, command.IsSingleUse && t.IsUsedID(sessionIndex, command.AcquireID):
 		return Grant{}, rejectionNotHeld
 	case t.resumeDeferredWaiters(command.MinHoldMilliseconds):
@@ -118,7 +118,7 @@ func (t *Table) endOrphanedGrants(lockIndex lockstore.LockSlot) {
 }
 
 // repeatAcquisition is the only way in which a waiter shows that it is alive.
-func (t *Table) repeatAcquisition(a Acquisition, command *AcquireCommand) Grant {
+func (t *Table) repeatAcquisition(a Acquisition, command *AcquireCommand) (Grant, *lockstore.Rejection) {
 	for _, index := range a {
 		t.SetSender(index, t.buildSender(command))
 		record := t.EditWaiter(index)
@@ -129,10 +129,11 @@ func (t *Table) repeatAcquisition(a Acquisition, command *AcquireCommand) Grant 
 	case first.State != lockstore.StateSuspended:
 	case t.getUnknownHold(first.MinHoldMilliseconds) > 0:
 		t.deferAcquisition(a)
-	default:
-		t.resume(a)
+	case !t.resume(a):
+		t.advanceQueues()
+		return Grant{}, rejectionOffered // It stays suspended until the offers are decided.
 	}
-	return t.claimLocks(a)
+	return t.claimLocks(a), nil
 }
 
 func (t *Table) buildSender(command *AcquireCommand) lockstore.Sender {

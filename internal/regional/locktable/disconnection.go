@@ -37,7 +37,7 @@ func (t *Table) takeDisconnectedAcquisitions(sessionIndex lockstore.SessionSlot)
 	}
 	waiters, isListed := t.frontWaiters[sessionIndex]
 	if !isListed {
-		waiters = slices.Collect(t.IterateSessionWaiters(sessionIndex))
+		waiters = slices.DeleteFunc(slices.Collect(t.IterateSessionWaiters(sessionIndex)), func(index lockstore.WaiterSlot) bool { return !t.isAtFront(index) })
 	}
 	if delete(t.frontWaiters, sessionIndex); t.Sessions.Get(sessionIndex).WaiterCount > 1 {
 		t.frontWaiters[sessionIndex] = nil

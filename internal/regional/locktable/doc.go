@@ -20,7 +20,7 @@
 //
 //   - The grants and offers of a lock have one mode, which limits their number. Each token is a revision of the table.
 //   - An acquisition is offered exactly if only offers precede it in each of its queues, and its locks have room for it.
-//     Only a cascade of over maxCascadeLength changes leaves that to later commands.
+//     Only a cascade that exceeds maxEntryWork leaves that to later commands.
 //   - A queue has its promoted waiters first, and then the others in the order of their revisions.
 //
 // spec/queue.pml models the queue, and spec/holds.pml the minimum hold. docs/design/lock-table.md explains both.

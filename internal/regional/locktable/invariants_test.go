@@ -47,7 +47,7 @@ func TestViolatedInvariantStopsTheReplica(t *testing.T) {
 		},
 	} {
 		t.Run(expected, func(t *testing.T) {
-			table := New(lockstore.New(), new(uint32(ExactRepetitionVersion)))
+			table := New(lockstore.New(), new(uint32(ExactRepetitionVersion)), &EntryWork{})
 			table.Namespace, table.Capacity.MaxSize = &meridianv1.Namespace{Epoch: 1}, 1<<20
 			var index lockstore.SessionSlot
 			for sessionID := range uint64(2) {

@@ -42,7 +42,7 @@ func (t *Table) takeMissedTurn(index lockstore.WaiterSlot, command *AcquireComma
 	takesRemoteTurn := command.IsRemote && awaited.RemoteTurnCount > 0
 	owner.MissedLockChecksum = 0
 	isReserved := t.getOccupancy(key.Lock).count == 0
-	if !hasOwnTurn && !takesRemoteTurn || len(command.Names) > 1 || isReserved || command.Mode.IsShared() {
+	if !hasOwnTurn && !takesRemoteTurn || len(command.Names) > 1 || isReserved || command.Mode.IsShared() || t.displacesManyOffers(Acquisition{index}, 0) {
 		return
 	}
 	if takesRemoteTurn {

@@ -10,14 +10,11 @@ import (
 // of one lock is promoted, so two acquisitions have the same order in every queue that they share. The oldest
 // is first in all of its queues, and waits only for holders: there is no cycle.
 
-// maxCascadeLength is the number of further changes to queues that those of one command may cause, as when a release
-// admits readers or passes dead waiters. It is part of the rules for applying an entry.
-const maxCascadeLength = 1 << 14
-
 // advanceQueues ends every command. It restores the invariant that a waiter is offered exactly if it has its turn,
 // unless that takes too long.
 func (t *Table) advanceQueues() {
-	cascadeEnd := len(t.changedLocks) + maxCascadeLength
+	initialCount := len(t.changedLocks)
+	cascadeEnd := initialCount + t.work.getCommandLimit()
 	for i := 0; i < len(t.changedLocks); i++ { //nolint:intrange // The loop appends to the slice.
 		index := t.changedLocks[i]
 		switch record := t.Locks.Get(index); {
@@ -34,6 +31,7 @@ func (t *Table) advanceQueues() {
 			}
 		}
 	}
+	t.work.addCommand(len(t.changedLocks) - initialCount)
 	t.changedLocks, t.blockedRevision = t.changedLocks[:0], 0
 }
 

@@ -11,7 +11,7 @@ import (
 // closeRecordBudget bounds the work that closing a session does in its own command.
 const closeRecordBudget = 1024
 
-// Close ends a session at its client's request, and hands its contended locks on in the same command.
+// Close ends a session at its client's request, and hands its contended locks on in the same command unless earlier ones were costly.
 func (t *Table) Close(sessionIndex lockstore.SessionSlot) *lockstore.Rejection {
 	if t.mayBeRenewedElsewhere(t.Sessions.Get(sessionIndex)) {
 		return rejectionInherited
@@ -25,7 +25,10 @@ func (t *Table) Close(sessionIndex lockstore.SessionSlot) *lockstore.Rejection {
 	}
 	t.Sessions.Edit(sessionIndex).IsClosed = t.Namespace.GetHistory() != nil
 	t.EndSession(sessionIndex)
-	t.reclaimRecords(sessionIndex, true, closeRecordBudget)
+	record := t.Sessions.Get(sessionIndex)
+	if *t.version < boundedCloseVersion || !t.work.isUsedUp() || record.WaiterCount+record.LockCount <= maxUnchargedWork {
+		t.work.addCommand(closeRecordBudget - t.reclaimRecords(sessionIndex, true, closeRecordBudget))
+	}
 	return nil
 }
 

@@ -95,13 +95,16 @@ func (t *Table) suspend(a Acquisition) {
 }
 
 // resume returns a suspended acquisition to its queues, by its original revision, during its own ACQUIRE.
-// If that can grant it beside the offers, it withdraws none. Guard RESUME_IN_ORDER.
-func (t *Table) resume(a Acquisition) {
+// If that can grant it beside the offers, it withdraws none. It reports false if it would withdraw too many. Guard RESUME_IN_ORDER.
+func (t *Table) resume(a Acquisition) bool {
 	fitsBesideOffers := !slices.ContainsFunc(a, func(index lockstore.WaiterSlot) bool {
 		record := t.Waiters.Get(index)
 		next := t.FindNextWaiter(record.Lock)
 		return !t.getOccupancy(record.Lock).admitsMode(record.Mode) || next != 0 && !t.precedesWaiter(record, next)
 	})
+	if !fitsBesideOffers && t.displacesManyOffers(a, t.Waiters.Get(a[0]).Revision) {
+		return false
+	}
 	t.setState(a, lockstore.StateQueued)
 	for _, index := range a {
 		lockIndex := t.Waiters.Get(index).Lock
@@ -111,6 +114,7 @@ func (t *Table) resume(a Acquisition) {
 			t.insertInOrder(index)
 		}
 	}
+	return true
 }
 
 // remove ends a waiting acquisition.

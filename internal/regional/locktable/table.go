@@ -10,6 +10,7 @@ type Table struct {
 	*lockstore.Store
 	// version is the format version of the state that has the table (version.go).
 	version *uint32
+	work    *EntryWork
 	// GrantObserver is nil unless the namespace has a history.
 	GrantObserver GrantObserver
 	// ContentionObserver is nil unless this replica has a sampling window for the namespace.
@@ -30,10 +31,10 @@ type Table struct {
 	lockSlots []lockstore.LockSlot
 }
 
-// New requires a store that is empty, or has the records of the current format.
-func New(records *lockstore.Store, version *uint32) *Table {
+// New requires a store that is empty, or has the records of the current format. The tables of a state share work.
+func New(records *lockstore.Store, version *uint32, work *EntryWork) *Table {
 	records.HasHeader = true
-	return &Table{Store: records, version: version, frontWaiters: map[lockstore.SessionSlot][]lockstore.WaiterSlot{}}
+	return &Table{Store: records, version: version, work: work, frontWaiters: map[lockstore.SessionSlot][]lockstore.WaiterSlot{}}
 }
 
 // eventKind is what an event reports.

@@ -14,6 +14,10 @@ const (
 	frontDisconnectionVersion = 7
 	// skippedSuccessorVersion suspends the unresponsive waiters that a release to a successor passes, if they are many.
 	skippedSuccessorVersion = 7
-	// boundedCascadeVersion ends a command after maxCascadeLength changes to queues.
+	// boundedCascadeVersion ends a cascade of changes to queues when its entry has used up its EntryWork.
 	boundedCascadeVersion = 7
+	// boundedCloseVersion then also leaves the records of a closed session to Reclaim.
+	boundedCloseVersion = 7
+	// boundedWithdrawalVersion lets no returning or promoted waiter withdraw more than maxWithdrawnWaiters offers.
+	boundedWithdrawalVersion = 7
 )
