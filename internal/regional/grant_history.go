@@ -41,6 +41,7 @@ type grantHistory struct {
 
 	writes     []grantlog.Write
 	queuedSize int
+	spills     grantSpills
 	reads      historyReadQueue
 	// peerFetches has envelopes with a GrantFetch or a GrantOffer.
 	peerFetches []*peerpb.Envelope
@@ -60,6 +61,7 @@ type grantHistory struct {
 // archiveJob has the input and the results of one job.
 type archiveJob struct {
 	writes      []grantlog.Write
+	spills      spillJob
 	limits      *grantlog.Limits
 	reads       []*lockstate.HistoryRead
 	peerFetches []*peerpb.Envelope
@@ -146,6 +148,9 @@ func (r *Replica) advanceGrantHistory(now clock.Instant) {
 		for _, write := range work.Writes {
 			g.queueWrite(write, now)
 		}
+		for _, write := range work.Spills {
+			g.queueSpill(write)
+		}
 		for _, read := range work.Reads {
 			if err := g.checkPeriod(read.Query.List.History, now); err != nil {
 				read.Reject(r.refreshContext(), meridianv1.Status_STATUS_INVALID_ARGUMENT, err.Error())
@@ -183,6 +188,8 @@ func (g *grantHistory) checkPeriod(query *meridianv1.HistoryQuery, now clock.Ins
 func (g *grantHistory) queueWrite(write grantlog.Write, now clock.Instant) {
 	switch {
 	case g.archive == nil:
+	case write.Spill != nil:
+		g.spills.queueFinalWrite(write)
 	case g.queuedSize < maxQueuedGrantSize:
 		g.writes, g.queuedSize = append(g.writes, write), g.queuedSize+len(write.Block.Records)+len(write.HeldRecords)
 	default:
@@ -196,18 +203,20 @@ func (g *grantHistory) fetchLostWrite(write *grantlog.Write, now clock.Instant) 
 
 func (r *Replica) startArchiveJob(now clock.Instant) {
 	g := &r.grants
-	reads := g.reads.takeReads(maxQueriesPerJob, func(read *lockstate.HistoryRead) bool { return !g.fetches.delaysReads(read.Query.History, now) })
+	reads := g.reads.takeReads(maxQueriesPerJob, func(read *lockstate.HistoryRead) bool {
+		return !g.fetches.delaysReads(read.Query.History, now) && !g.spills.delaysReads(read.Query.History)
+	})
 	checks, interval := g.fetches.takeDueChecks(r.state.View(), r.group, now), idleArchiveInterval
 	if len(g.writes) > 0 {
 		interval = minArchiveInterval
 	}
-	isAwaited := len(reads)+len(checks)+len(g.peerFetches) > 0 || g.isListingDue || g.limits != nil || g.maintenance.HasMoreWork
+	isAwaited := len(reads)+len(checks)+len(g.peerFetches) > 0 || g.isListingDue || g.limits != nil || g.maintenance.HasMoreWork || g.spills.hasWork()
 	if !isAwaited && g.jobStartedAt != 0 && now.Sub(g.jobStartedAt) < interval && g.queuedSize < grantlog.MaxBlockSize {
 		return
 	}
 	fetchCount := min(len(g.peerFetches), maxQueriesPerJob)
 	job := &archiveJob{writes: g.writes, limits: g.limits, reads: reads, checks: checks, peerFetches: g.peerFetches[:fetchCount:fetchCount]}
-	if g.isListingDue {
+	if job.spills = g.spills.takeJob(r.state.HasSpilledGrants()); g.isListingDue {
 		job.offers, job.directory, g.isListingDue = g.offers, r.directory.Current(), false
 	}
 	g.writes, g.queuedSize, g.limits, g.peerFetches, g.isJobRunning, g.jobStartedAt = nil, 0, nil, g.peerFetches[fetchCount:], true, now
@@ -218,11 +227,12 @@ func (r *Replica) startArchiveJob(now clock.Instant) {
 func (job *archiveJob) run(archive grantlog.Archive, wallTime int64) error {
 	var maintenanceErr error
 	job.maintenance, maintenanceErr = archive.Maintain(job.limits)
+	spillErr := job.spills.run(archive, wallTime)
 	job.writeErr = archive.Write(job.writes, wallTime)
 	if job.offers != nil {
 		job.stored, job.listErr = archive.ListStored(func(id grantlog.HistoryID) bool { return findHistoryNamespace(job.directory, id) != nil })
 	}
-	failures := []error{maintenanceErr, job.writeErr, job.listErr}
+	failures := []error{maintenanceErr, spillErr, job.writeErr, job.listErr}
 	for _, read := range job.reads {
 		page, err := archive.ReadPage(&read.Query)
 		if failures = append(failures, err); err != nil {
@@ -255,6 +265,9 @@ func (r *Replica) finishArchiveJob(job *archiveJob, err error) {
 	}
 	for i := 0; job.writeErr != nil && i < len(job.writes); i++ {
 		g.fetchLostWrite(&job.writes[i], context.Now)
+	}
+	for i := range job.spills.lostWrites {
+		g.fetchLostWrite(&job.spills.lostWrites[i], context.Now)
 	}
 	if errors.Is(err, grantlog.ErrCorrupt) {
 		r.state.RestartGrantScans()

@@ -28,6 +28,8 @@ type viewTestNode struct {
 	reportedMembers   *meridianv1.GroupMembers
 	copyMessageCount  int
 	registrationCount int
+	// lastReply is the last one with a response.
+	lastReply *peerpb.BatchReply
 }
 
 func (n *viewTestNode) Send(envelope *peerpb.Envelope) {
@@ -36,6 +38,9 @@ func (n *viewTestNode) Send(envelope *peerpb.Envelope) {
 	}
 	if envelope.GetLogRegistration() != nil {
 		n.registrationCount++
+	}
+	if reply := envelope.GetBatchReply(); len(reply.GetSegments()) > 0 {
+		n.lastReply = reply
 	}
 	if isCopyMessage(envelope) {
 		n.copyMessageCount++

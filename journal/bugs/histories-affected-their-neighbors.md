@@ -9,4 +9,4 @@ While one `fast` namespace's secondary was stalled, every other history of the g
 
 **Tests.** `TestIdentitiesTakeTurnsAtTheArchive`, `TestEachIdentityHasItsOwnLimitOfHistoryReads` and `TestStalledHistoryDropsNoBlockOfAnother`.
 
-**Limit.** The stalled namespace itself still gets a reported gap beyond 64 MiB.
+**Limit.** The stalled namespace itself still got a reported gap beyond 64 MiB, until [its blocks waited on the disk](stalled-secondary-dropped-its-history.md).

@@ -5,6 +5,8 @@ func init() {
 	const recorder, retention = "regional/lockstate/grant_recorder.go", "regional/grant_retention.go"
 	unitTestMutations = append(unitTestMutations, []mutation{
 		{"GRANTS_AWAIT_COMMIT", recorder, "pending.lastIndex <= commitIndex && ", ""},
+		{"GRANTS_SPILLED", recorder, "work.Spills = recording.spillBlocks() //", "//"},
+		{"SPILLS_PRECEDE_READS", "regional/grant_spills.go", "return s.finalCounts[id] > 0", "return false"},
 		{"GRANTS_AWAIT_LEASE", recorder, " && pending.lastIndex <= t.shared.grants.leasedIndexes[t.Namespace.Policy]", ""},
 		{"GRANTS_AWAIT_SECONDARY", recorder, "t.tracker != nil && min(pending.dependency, ", "false && min(pending.dependency, "},
 		{"cursor-of-another-history", "regional/grantlog/archive.go", "case source != history:", "case false:"},

@@ -23,6 +23,7 @@ type Archive struct {
 	isClosed bool
 	builder  segmentBuilder
 	legacy   legacyImport
+	spills   spillFiles
 	// salvagePosition is in the damaged file with the highest number.
 	salvagePosition importPosition
 	// maxImportCost and isDiskLow are replaced by tests.
@@ -32,7 +33,10 @@ type Archive struct {
 
 // New does not access the disk. The names of the files start with pathPrefix.
 func New(pathPrefix string) *Archive {
-	return &Archive{path: pathPrefix + ".sqlite", legacy: legacyImport{path: pathPrefix + ".db"}, maxImportCost: maxImportCost, isDiskLow: isDiskLow}
+	return &Archive{
+		path: pathPrefix + ".sqlite", legacy: legacyImport{path: pathPrefix + ".db"}, maxImportCost: maxImportCost, isDiskLow: isDiskLow,
+		spills: spillFiles{directory: pathPrefix + ".waiting", byHistory: map[grantlog.HistoryID]*spillQueue{}},
+	}
 }
 
 // Close waits for the call in progress. Later ones fail.

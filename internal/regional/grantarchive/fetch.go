@@ -102,7 +102,7 @@ func (h *history) selectSegments(ranges []*peerpb.RevisionRange) (segments []*pe
 // encodeBlock puts the starts in the order of their tokens, as in a replica's own block.
 func encodeBlock(segment *peerpb.GrantSegment, records []grantlog.Record) *peerpb.GrantBlock {
 	slices.SortFunc(records, compareGrants)
-	block := copyBlockHeader(segment.Block)
+	block := grantlog.CopyBlockHeader(segment.Block)
 	data := make([]byte, 0, segment.RawSize)
 	for i := range records {
 		data = grantlog.AppendRecord(data, grantlog.GetBase(block), &records[i])

@@ -41,7 +41,7 @@ func (a *Archive) Write(writes []grantlog.Write, now int64) error {
 }
 
 func (b *segmentBuilder) insertWrite(h *history, write *grantlog.Write, now int64) {
-	block := copyBlockHeader(write.Block)
+	block := grantlog.CopyBlockHeader(write.Block)
 	if write.IsFetched {
 		var err error
 		block.Records, err = s2.Decode(nil, write.Block.Records)
@@ -67,7 +67,7 @@ func (b *segmentBuilder) insertBlock(h *history, block *peerpb.GrantBlock) {
 		return
 	}
 	for _, hole := range missing {
-		clipped, records := copyBlockHeader(block), b.records
+		clipped, records := grantlog.CopyBlockHeader(block), b.records
 		if clipped.After, clipped.Last = hole.After, hole.Last; hole.After != block.After || hole.Last != block.Last {
 			records = clipRecords(records, clipped)
 		}
@@ -89,13 +89,6 @@ func (h *history) updateIdleTime(block *peerpb.GrantBlock) {
 	if segment := h.findSegment(block.Last); segment != nil && segment.Block.Last == block.Last && block.IdleUntilUs != 0 {
 		segment.Block.IdleUntilUs = block.IdleUntilUs
 		h.putSegment(segment)
-	}
-}
-
-func copyBlockHeader(block *peerpb.GrantBlock) *peerpb.GrantBlock {
-	return &peerpb.GrantBlock{
-		After: block.After, Last: block.Last, StartedAtUs: block.StartedAtUs, EndedAtUs: block.EndedAtUs, GapCause: block.GapCause,
-		RecordedAtUs: block.RecordedAtUs, IdleUntilUs: block.IdleUntilUs,
 	}
 }
 

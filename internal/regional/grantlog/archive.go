@@ -29,6 +29,12 @@ type Archive interface {
 	ListStored(isSelected func(HistoryID) bool) ([]StoredRanges, error)
 	// AnswerFetch returns nil for a probe of ranges in which it has nothing.
 	AnswerFetch(fetch *peerpb.GrantFetch) (*peerpb.GrantFetchReply, error)
+	// PutSpill keeps the records of a write that is not final yet. No read shows them.
+	PutSpill(write *Write) error
+	// TakeSpill returns those records to a write with the same Spill. The writes of a history must keep their order.
+	TakeSpill(write *Write) error
+	// DeleteSpills also deletes those of an earlier process.
+	DeleteSpills() error
 }
 
 // Limits decide what an archive deletes.
@@ -97,10 +103,27 @@ type Write struct {
 	IsFetched bool
 	// HeldRecords describes grants from before the replica began to record, relative to the zero Base.
 	HeldRecords []byte
+	// Spill is nil unless the records of a final write must first be taken from the disk.
+	Spill *Spill
 }
 
 // GetHistoryID returns the history that w belongs to.
 func (w *Write) GetHistoryID() HistoryID { return NewHistoryID(w.Namespace, w.Settings) }
+
+// Spill stands for the records of a block that have left the memory before it was final.
+type Spill struct {
+	// Sequence rises with each spill of a replica. Size is that of the records.
+	Sequence uint64
+	Size     int
+}
+
+// CopyBlockHeader returns block without its records.
+func CopyBlockHeader(block *peerpb.GrantBlock) *peerpb.GrantBlock {
+	return &peerpb.GrantBlock{
+		After: block.After, Last: block.Last, StartedAtUs: block.StartedAtUs, EndedAtUs: block.EndedAtUs, GapCause: block.GapCause,
+		RecordedAtUs: block.RecordedAtUs, IdleUntilUs: block.IdleUntilUs,
+	}
+}
 
 // GetBase returns the base of the records of block.
 func GetBase(block *peerpb.GrantBlock) Base { return Base{block.After, block.StartedAtUs} }

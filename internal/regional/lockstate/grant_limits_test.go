@@ -92,3 +92,29 @@ func TestGrantThatEndsDuringAReadHasItsEnd(t *testing.T) {
 	f.archiveGrants(f.context.Index)
 	require.Equal(t, meridianv1.EndCause_END_CAUSE_RELEASED, f.response.Page.History[1].EndCause)
 }
+
+func TestWaitingBlocksLeaveTheMemory(t *testing.T) {
+	for _, isDiscarded := range []bool{false, true} {
+		owner := newCopyFixture(t)
+		f := newHistoryFixture(t, owner.fixture)
+		owner.namespace.History = newHistorySettings()
+		f.apply(owner.buildView("owner", owner.namespace))
+		owner.send(fromRemote, buildAcquire(1, false, "a"))
+		recorder := f.getTable().recorder
+		recorder.open.block.Records = make([]byte, maxUnspilledGrantSize+1)
+		recorder.closeBlock()
+		spills := f.state.TakeGrantWork(f.context, f.context.Index).Spills
+		require.Len(t, spills, 1)
+		require.Zero(t, f.state.grants.pendingSize+recorder.closedSize)
+		require.True(t, f.state.HasSpilledGrants())
+
+		if isDiscarded {
+			f.apply(owner.buildTakeover("owner"))
+		} else {
+			owner.synchronize()
+		}
+		writes := f.state.TakeGrantWork(f.context, f.context.Index).Writes
+		require.Equal(t, !isDiscarded, len(writes) > 0 && writes[len(writes)-1].Spill == spills[0].Spill)
+		require.False(t, f.state.HasSpilledGrants())
+	}
+}

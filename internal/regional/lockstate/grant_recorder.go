@@ -23,7 +23,8 @@ const (
 	blockDuration = time.Second
 	// awaitedBlockDuration keeps frequent reads from dividing a busy history into many segments, which would slow later reads.
 	awaitedBlockDuration = 200 * time.Millisecond
-	// maxPendingGrantSize bounds the memory of a group's closed blocks. Beyond it, those of a history that exceeds its share become a gap.
+	// maxPendingGrantSize bounds the memory of a group's closed blocks between two ticks, which spill them.
+	// Beyond it, those of a history that exceeds its share become a gap.
 	maxPendingGrantSize = 64 << 20
 	// minIdleDuration is the time after which a history without events records that it had none.
 	minIdleDuration = 4 * time.Second
@@ -47,6 +48,8 @@ type grantRecording struct {
 	idleScanQueue []*grantRecorder
 	finalWrites   []grantlog.Write
 	pendingSize   int
+	// spillCount counts the closed blocks with a spill.
+	spillCount int
 	// hasReads is set while any recorder may have reads.
 	hasReads bool
 	// hasFullBlock is set if the entry in progress has filled an open block.
@@ -91,6 +94,8 @@ type pendingBlock struct {
 	block                 *peerpb.GrantBlock
 	heldRecords           []byte
 	lastIndex, dependency uint64
+	// spill is nil while the block has its records (grant_spills.go).
+	spill *grantlog.Spill
 }
 
 func (b *pendingBlock) getSize() int { return len(b.block.Records) + len(b.heldRecords) }
@@ -183,6 +188,7 @@ func (t *Table) stopRecorder() {
 	isTransferred := t.IsFrozen() && !t.MayUnfreeze
 	r.releaseBlocks(func(pending *pendingBlock) bool { return isTransferred || r.isServed(pending) })
 	t.shared.grants.pendingSize -= r.closedSize
+	t.shared.grants.uncountSpills(r.closed)
 	for _, read := range r.reads {
 		read.Reject(t.getContext(), meridianv1.Status_STATUS_RETRY, "the namespace has changed its owner or its history")
 	}
@@ -294,10 +300,10 @@ func (r *grantRecorder) releaseBlocks(isFinal func(*pendingBlock) bool) {
 	recording, count := &r.table.shared.grants, 0
 	for ; count < len(r.closed) && isFinal(&r.closed[count]); count++ {
 		pending := &r.closed[count]
-		recording.finalWrites = append(recording.finalWrites,
-			grantlog.Write{Namespace: r.table.Namespace.Name, Settings: r.settings, Block: pending.block, HeldRecords: pending.heldRecords})
+		recording.finalWrites = append(recording.finalWrites, r.buildWrite(pending))
 		r.finalRevision, r.closedSize = pending.block.Last, r.closedSize-pending.getSize()
 	}
+	recording.uncountSpills(r.closed[:count])
 	r.closed = slices.Delete(r.closed, 0, count)
 }
 
@@ -372,7 +378,9 @@ func (s *State) CloseIdleBlocks() {
 
 // GrantWork is what the archive has to do. Reads follow Writes.
 type GrantWork struct {
-	Writes  []grantlog.Write
+	Writes []grantlog.Write
+	// Spills are not final. Each is followed by a write with its Spill and without records, unless its block is discarded.
+	Spills  []grantlog.Write
 	Reads   []*HistoryRead
 	Started []StartedRecording
 }
@@ -397,5 +405,6 @@ func (s *State) TakeGrantWork(context *Context, commitIndex uint64) (work GrantW
 		recording.pendingSize -= len(write.Block.Records) + len(write.HeldRecords)
 	}
 	work.Writes, work.Started, recording.finalWrites, recording.startedRecordings = recording.finalWrites, recording.startedRecordings, nil, nil
+	work.Spills = recording.spillBlocks() // Guard GRANTS_SPILLED.
 	return work
 }

@@ -1,10 +1,7 @@
 package lockstate
 
 import (
-	"slices"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
@@ -30,21 +27,4 @@ func TestEarlierCursorIsRejectedByAnotherCluster(t *testing.T) {
 	}
 	failure := knownissuetest.Check(f.response.Status == meridianv1.Status_STATUS_INVALID_ARGUMENT, "the read has %s, and lists %q", f.response.Status, names)
 	knownissuetest.ExpectFailure(t, failure, `STATUS_OK, and lists \["listed"\]`)
-}
-
-func TestStalledSecondaryLeavesNoGapInItsHistory(t *testing.T) {
-	f := newHistoryFixture(t, newFixture(t))
-	f.enableHistory()
-	f.acquire(1, "before")
-	require.Equal(t, []string{"before"}, f.archiveGrants(f.context.Index))
-	waitingSize := 2 * maxPendingGrantSize // That of the blocks which wait for the secondary.
-	f.state.grants.pendingSize += waitingSize
-	f.getTable().recorder.closedSize += waitingSize
-	f.acquire(1, "during")
-	f.archiveGrants(f.context.Index)
-	f.state.grants.pendingSize -= waitingSize
-	f.getTable().recorder.closedSize -= waitingSize
-	lines := f.listHistory()
-	const gap = "GAP_CAUSE_NOT_REPLICATED"
-	knownissuetest.ExpectFailure(t, knownissuetest.Check(!slices.Contains(lines, gap), "the history is %q", lines), `"before [^"]*" "`+gap)
 }

@@ -1,0 +1,94 @@
+package regional
+
+// While a secondary is stalled, the blocks of its history wait on the disk (lockstate/grant_spills.go). Once they
+// are final, each job stores a part of them, so that the other histories' writes and reads continue.
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/cinderholt/meridian/internal/regional/grantlog"
+)
+
+// maxSpillSizePerJob is the size at which a job takes no further spilled block.
+const maxSpillSizePerJob = 2 * grantlog.MaxBlockSize
+
+// grantSpills is the replica's side of its spilled blocks.
+type grantSpills struct {
+	// unstored have yet to be put on the disk. finalWrites are final, and have their records there.
+	unstored, finalWrites []grantlog.Write
+	// finalCounts counts finalWrites by history.
+	finalCounts  map[grantlog.HistoryID]int
+	lastSequence uint64
+	// isDiskClean is false at the start, because an earlier process may have left files.
+	isDiskClean bool
+}
+
+// spillJob is a part of an archiveJob.
+type spillJob struct {
+	deletesAll            bool
+	unstored, finalWrites []grantlog.Write
+	// lostWrites are those of finalWrites that are not in the archive afterwards.
+	lostWrites []grantlog.Write
+}
+
+// queueSpill drops write if the archive is too slow. Its block is then fetched once it is final.
+func (g *grantHistory) queueSpill(write grantlog.Write) {
+	g.spills.lastSequence++
+	if write.Spill.Sequence = g.spills.lastSequence; g.archive != nil && g.queuedSize < maxQueuedGrantSize {
+		g.spills.unstored, g.queuedSize = append(g.spills.unstored, write), g.queuedSize+write.Spill.Size
+	}
+}
+
+func (s *grantSpills) queueFinalWrite(write grantlog.Write) {
+	if s.finalCounts == nil {
+		s.finalCounts = map[grantlog.HistoryID]int{}
+	}
+	s.finalWrites = append(s.finalWrites, write)
+	s.finalCounts[write.GetHistoryID()]++
+}
+
+// delaysReads is guard SPILLS_PRECEDE_READS: a read would list the blocks that are not yet stored as a gap.
+func (s *grantSpills) delaysReads(id grantlog.HistoryID) bool { return s.finalCounts[id] > 0 }
+
+func (s *grantSpills) hasWork() bool { return len(s.unstored)+len(s.finalWrites) > 0 }
+
+// takeJob gets hasWaitingBlocks while the state has a spilled block.
+func (s *grantSpills) takeJob(hasWaitingBlocks bool) spillJob {
+	isNeeded := hasWaitingBlocks || s.hasWork()
+	job, count := spillJob{deletesAll: !isNeeded && !s.isDiskClean, unstored: s.unstored}, 0
+	for size := 0; count < len(s.finalWrites) && size < maxSpillSizePerJob; count++ {
+		id := s.finalWrites[count].GetHistoryID()
+		if s.finalCounts[id]--; s.finalCounts[id] == 0 {
+			delete(s.finalCounts, id)
+		}
+		size += s.finalWrites[count].Spill.Size
+	}
+	job.finalWrites, s.finalWrites = slices.Clone(s.finalWrites[:count]), s.finalWrites[count:]
+	s.unstored, s.isDiskClean = nil, !isNeeded
+	return job
+}
+
+func (job *spillJob) run(archive grantlog.Archive, wallTime int64) error {
+	if job.deletesAll {
+		return archive.DeleteSpills()
+	}
+	var firstErr error
+	for i := range job.unstored {
+		firstErr = cmp.Or(firstErr, archive.PutSpill(&job.unstored[i]))
+	}
+	var loaded []grantlog.Write
+	for _, write := range job.finalWrites {
+		if err := archive.TakeSpill(&write); err != nil {
+			job.lostWrites, firstErr = append(job.lostWrites, write), cmp.Or(firstErr, err)
+		} else {
+			loaded = append(loaded, write)
+		}
+	}
+	err := archive.Write(loaded, wallTime)
+	if err != nil {
+		job.lostWrites = job.finalWrites
+	}
+	return errors.Join(firstErr, err)
+}

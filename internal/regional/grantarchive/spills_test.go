@@ -1,0 +1,75 @@
+package grantarchive
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/grantlog"
+)
+
+const spillSize = 1 << 20
+
+// putSpills returns count writes, each with spillSize bytes that cannot be compressed.
+func putSpills(t *testing.T, archive *Archive, settings *meridianv1.HistorySettings, count int) (writes []grantlog.Write) {
+	for index := range count {
+		data := make([]byte, spillSize)
+		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(data)
+		writes = append(writes, grantlog.Write{
+			Namespace: "books", Settings: settings, Block: &peerpb.GrantBlock{Last: int64(index), Records: data[:index+1]}, HeldRecords: data[index+1:],
+			Spill: &grantlog.Spill{Sequence: uint64(index), Size: spillSize},
+		})
+		require.NoError(t, archive.PutSpill(&writes[index]))
+	}
+	return writes
+}
+
+func takeSpill(t *testing.T, archive *Archive, expected grantlog.Write) error {
+	write := expected
+	write.Block, write.HeldRecords = grantlog.CopyBlockHeader(write.Block), nil
+	err := archive.TakeSpill(&write)
+	if err == nil {
+		require.True(t, expected.Block.EqualVT(write.Block))
+		require.Equal(t, expected.HeldRecords, write.HeldRecords)
+	}
+	return err
+}
+
+func TestSpillsKeepTheNewestRecordsWithinTheLimits(t *testing.T) {
+	const count = 20
+	for _, test := range []struct {
+		maxSize   uint64
+		isDiskLow bool
+		keptCount int
+	}{{0, false, count}, {4 * spillSize, false, 4}, {0, true, minGrownSize / spillSize}} {
+		archive := New(filepath.Join(t.TempDir(), "history"))
+		archive.isDiskLow = func(string) bool { return test.isDiskLow }
+		for index, write := range putSpills(t, archive, &meridianv1.HistorySettings{MaxSize: test.maxSize}, count) {
+			require.Equal(t, index >= count-test.keptCount, takeSpill(t, archive, write) == nil, "spill %d of %+v", index, test)
+		}
+		files, err := os.ReadDir(archive.spills.directory)
+		require.NoError(t, err)
+		require.Empty(t, files)
+	}
+}
+
+func TestDamagedOrDiscardedSpillAffectsNoOther(t *testing.T) {
+	prefix := filepath.Join(t.TempDir(), "history")
+	archive := New(prefix)
+	writes := putSpills(t, archive, &meridianv1.HistorySettings{}, 4)
+	path := filepath.Join(archive.spills.directory, "2")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[100]++
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	require.ErrorContains(t, takeSpill(t, archive, writes[1]), "is damaged")
+	require.NoError(t, takeSpill(t, archive, writes[2]))
+
+	require.NoError(t, New(prefix).DeleteSpills())
+	require.NoDirExists(t, archive.spills.directory)
+}
