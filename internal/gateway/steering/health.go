@@ -17,7 +17,7 @@ const (
 	// At most one in ejectionDivisor gateways sends its clients away for being slow, so that
 	// the others can carry them.
 	ejectionDivisor = 3
-	// A gateway lags if its tail round trip exceeds 1.5 times the upper quartile of those in use, plus lagMargin. Even
+	// A gateway lags if its tail round trip exceeds 1.25 times the upper quartile of those in use, plus lagMargin. Even
 	// the few clients that its capacity leaves it would be the region's slowest hundredth. Moving
 	// them gains less than for a slow one, so the others must have more room. The distance of a farther
 	// zone is added to the quartile, because it is no fault and does not end.
@@ -126,7 +126,11 @@ func (b *Balancer) getLagEvidence(medianRoundTrip time.Duration) float64 {
 	}
 	distance := max(b.health.baseRoundTrip-peerdelay.FindMedian(minimums), 0)
 	slices.Sort(tails)
-	limit := (tails[(len(tails)-1)*3/4]+distance)*3/2 + lagMargin
+	quartile := tails[(len(tails)-1)*3/4] + distance
+	limit := quartile*5/4 + lagMargin
+	if b.health.isLagging { // A gateway that is slower than the others even without clients would lag again with them.
+		limit = quartile + lagMargin/2
+	}
 	return max(min(lagEvidenceGain*(b.meter.TailRoundTrip().Seconds()/limit.Seconds()-1), 1), -1)
 }
 

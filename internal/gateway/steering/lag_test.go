@@ -72,3 +72,16 @@ func TestLaggingLeaderWithoutClientsKeepsNoOtherGatewayInUse(t *testing.T) {
 	r.runFor(10 * time.Second)
 	require.Equal(t, []int{0, 0, 0}, r.countHosts()[:3])
 }
+
+func TestEmptiedGatewayReturnsOnlyOnceItIsAsFastAsTheOthers(t *testing.T) {
+	r := newBalancedRegion(t, 5)
+	lagging := r.gateways[0]
+	lagging.delay = 8 * time.Millisecond
+	r.runFor(5 * time.Second)
+	lagging.delay = 3 * time.Millisecond
+	r.runFor(3 * minHoldDown)
+	require.Zero(t, r.countHosts()[0])
+	lagging.delay = time.Millisecond
+	r.runFor(3 * minHoldDown)
+	require.NotZero(t, r.countHosts()[0])
+}
