@@ -27,13 +27,19 @@ def close_after_a_reset(close: Close, *arguments: Any) -> None:
     close()
 
 
-def close_without_arguments(close: Close, number: int, frame: object) -> None:
-    del number, frame
+def close_after_rebinding(close: Close, _: int, frame: object) -> None:
+    frame = repr(frame)
+    close()
+
+
+def close_without_a_frame_after_a_reset(close: Close, number: int, frame: object) -> None:
+    del frame
+    signal.signal(number, signal.SIG_IGN)
     close()
 
 
 @pytest.mark.parametrize("closed", ["client", "session"])
-@pytest.mark.parametrize("handler", [close_after_a_reset, close_without_arguments])
+@pytest.mark.parametrize("handler", [close_after_a_reset, close_after_rebinding, close_without_a_frame_after_a_reset])
 def test_close_in_a_signal_handler_keeps_the_lock_of_the_interrupted_step(
     server: Any, client: meridian.Client, path: str, closed: str, handler: Callable[..., None]
 ) -> None:

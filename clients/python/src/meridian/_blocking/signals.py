@@ -10,15 +10,15 @@ from types import CodeType, FrameType
 
 
 def is_in_signal_handler() -> bool:
-    """Returns whether a caller is a registered handler, or has the frame that it interrupted as an argument.
+    """Returns whether a caller is a registered handler, or has the arguments of one.
 
-    Either test alone would miss common handlers: some reset their signal first, and some delete unused arguments.
+    Either test alone would miss common handlers: some reset their signal first, and some rebind their arguments.
     """
     if threading.current_thread() is not threading.main_thread():
         return False
     handlers = {_find_code(signal.getsignal(number)) for number in signal.valid_signals()}
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-    return any(frame.f_code in handlers or _has_interrupted_frame(frame) for frame in frames)
+    return any(frame.f_code in handlers or _has_handler_arguments(frame) for frame in frames)
 
 
 def _find_code(handler: object) -> CodeType | None:
@@ -29,10 +29,14 @@ def _find_code(handler: object) -> CodeType | None:
     return getattr(handler, "__code__", None)
 
 
-def _has_interrupted_frame(frame: FrameType) -> bool:
+def _has_handler_arguments(frame: FrameType) -> bool:
     if not frame.f_back or (frame.f_code.co_argcount < 2 and not frame.f_code.co_flags & inspect.CO_VARARGS):
         return False
     names, variadic_name, _, values = inspect.getargvalues(frame)
+    positional_names = names[: frame.f_code.co_argcount]
+    if len(positional_names) >= 2 and positional_names[-1] not in values:  # The function has deleted its last argument.
+        number = values.get(positional_names[-2], signal.SIGINT)
+        return isinstance(number, int) and number in signal.valid_signals()
     variadic = values.get(variadic_name or "")
     arguments = [*map(values.get, names), *(variadic if isinstance(variadic, tuple) else ())]
     return any(argument is frame.f_back for argument in arguments)
