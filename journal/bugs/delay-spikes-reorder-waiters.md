@@ -7,4 +7,4 @@
 **Not built.** The leader could extend a probe while the waiter's gateway is silent too. But for 440 ms a spike looks like a cut or a frozen gateway, so in those cases an election
 in a healthy region would have no leader for over 2 s instead of 500 ms. That is worse than losing one turn.
 
-`TestDelaySpikeKeepsTheOrderOfWaiters` is the expected failure.
+The scenario `waiter-behind-delay-spike` checks that the passed waiter is next.
