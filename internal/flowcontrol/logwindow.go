@@ -18,6 +18,8 @@ const (
 	normalLatencyDivisor = 16
 	// During a flood, the log is drained for one such sample after every probeEntryCount entries.
 	probeEntryCount = 256
+	// A probe is abandoned after maxProbeLength entries. Writes that bypass the window may never let the log drain.
+	maxProbeLength = 3 * maxWindowEntryCount
 	// A follower learns of a commit from a later entry, and its apply then delays the next one. A sample that
 	// included that delay would grow with the window, and enlarge it further. So it follows drainingEntryCount light entries.
 	drainingEntryCount = 3
@@ -32,7 +34,7 @@ type logWindow struct {
 	pendingSize, unappliedSize int
 	// normalLatency follows the median of the entries that no bulk writes delayed.
 	normalLatency time.Duration
-	// loadedEntryCount is the number of entries since the last of those.
+	// loadedEntryCount is the number of entries since the last of those, or the last abandoned probe.
 	loadedEntryCount int
 	// lightEntryCount is the number of consecutive applied entries that were light.
 	lightEntryCount int
@@ -97,7 +99,7 @@ func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration) {
 	if w.lightEntryCount++; !entry.isLight {
 		w.lightEntryCount = 0
 	}
-	if w.loadedEntryCount++; entry.isUnloaded {
+	if w.loadedEntryCount++; entry.isUnloaded || w.loadedEntryCount >= probeEntryCount+maxProbeLength {
 		w.loadedEntryCount = 0
 	}
 	switch {

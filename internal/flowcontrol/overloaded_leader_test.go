@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cinderholt/meridian/internal/actor"
-	"github.com/cinderholt/meridian/internal/protocol"
 )
 
 func TestContendedBulkWindowFollowsAnOverloadedLeader(t *testing.T) {
@@ -47,8 +46,23 @@ func TestEntryHasOnePartOfEachBatch(t *testing.T) {
 	const batchCount = 4
 	f := newQueueFixture()
 	for range batchCount {
-		f.addBatch(true, 1, []protocol.ConnectionID{10, 11, 12, 13, 14}...)
+		f.addBatch(true, 1, 10, 11, 12, 13, 14)
 	}
 	parts, _ := f.proposeEntry()
 	require.Len(t, parts, batchCount)
+}
+
+// Long sparse entries are never light, so no probe beside them gets its sample.
+func TestProbeEndsBesideHeavySparseWrites(t *testing.T) {
+	const entryCount, timePerByte = 10 * probeEntryCount, 30 * time.Nanosecond
+	var window logWindow
+	probingCount := 0
+	for range entryCount {
+		window.speed.RecordApply(Quantum, Quantum*timePerByte)
+		window.recordApply(window.recordProposal(window.speed.GetEntrySize(), 0), time.Millisecond)
+		if window.isProbing() {
+			probingCount++
+		}
+	}
+	require.Less(t, probingCount, entryCount/8)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // runRegionReturn heals the cut after the takeover. The hot region's clients then open new sessions at the
-// new owner, and send it their whole load until the failback. No other session may lose a lock.
+// new owner, and send it their whole load until the failback. No other session may lose a lock, and no request of that owner's own clients may fail.
 // Give --other-cpus few CPUs to overload that owner.
 func runRegionReturn(ctx context.Context, t *trial) error {
 	const observation = 25 * time.Second
@@ -29,8 +29,10 @@ func runRegionReturn(ctx context.Context, t *trial) error {
 		return err
 	}
 	others := slices.DeleteFunc(t.cluster.ListRegions(), func(region string) bool { return region == hotRegion })
-	t.outcome.RecordValue("other regions' p99 before the cut, ms", getLocalP99(measured, 0, baseline, others...))
-	t.outcome.RecordValue("new owner's local p99 after the heal, ms", getLocalP99(measured, healOffset, duration, nearestRegion))
+	normalP99 := getLocalP99(measured, 0, baseline, others...)
+	t.outcome.RecordValue("other regions' p99 before the cut, ms", normalP99)
+	t.outcome.ExpectAtMost("new owner's local p99 after the heal, ms", getLocalP99(measured, healOffset, duration, nearestRegion), 2*normalP99)
+	t.outcome.ExpectZero("failed requests of its own clients", measured.SummarizePhase(healOffset, duration, nearestRegion).CountErrors())
 	t.outcome.RecordValue("returned operations/s", measured.SummarizePhase(healOffset, duration, hotRegion).OperationsPerSecond)
 	t.outcome.RecordValue("Raft elections after the heal", float64(usage.countElections()))
 	return nil
