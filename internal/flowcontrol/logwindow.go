@@ -18,8 +18,8 @@ const (
 	normalLatencyDivisor = 16
 	// During a flood, the log is drained for one such sample after every probeEntryCount entries.
 	probeEntryCount = 256
-	// A probe is abandoned after maxProbeLength entries. Writes that bypass the window may never let the log drain.
-	maxProbeLength = 3 * maxWindowEntryCount
+	// Writes that bypass the window may never let the log drain. A probe is abandoned after maxBypassCount entries with many of those.
+	maxBypassCount = maxWindowEntryCount
 	// A follower learns of a commit from a later entry, and its apply then delays the next one. A sample that
 	// included that delay would grow with the window, and enlarge it further. So it follows drainingEntryCount light entries.
 	drainingEntryCount = 3
@@ -36,6 +36,8 @@ type logWindow struct {
 	normalLatency time.Duration
 	// loadedEntryCount is the number of entries since the last of those, or the last abandoned probe.
 	loadedEntryCount int
+	// bypassCount is the number of entries that have prolonged the current probe.
+	bypassCount int
 	// lightEntryCount is the number of consecutive applied entries that were light.
 	lightEntryCount int
 	speed           ApplyMeter
@@ -90,7 +92,13 @@ func (w *logWindow) recordProposal(size, bulkSize int) LoggedEntry {
 	w.pendingSize, w.unappliedSize = w.pendingSize-bulkSize, w.unappliedSize+bulkSize
 	w.overhead.recordProposal(bulkSize > 0)
 	isMinimal := w.isProbing() && w.unappliedSize <= w.getMinSize()+maxQueuedRunSize
-	isLight := (w.unappliedSize == 0 || isMinimal) && size-bulkSize < w.speed.getSize(entryApplyTime/2)
+	isLong := size-bulkSize >= w.speed.getSize(entryApplyTime/2)
+	isLight := (w.unappliedSize == 0 || isMinimal) && !isLong
+	if w.loadedEntryCount >= probeEntryCount && !isLight && (isLong || bulkSize > 0) {
+		if w.bypassCount++; w.bypassCount >= maxBypassCount {
+			w.loadedEntryCount, w.bypassCount = 0, 0
+		}
+	}
 	return LoggedEntry{bulkSize: bulkSize, isLight: isLight, isUnloaded: isLight && w.lightEntryCount >= drainingEntryCount}
 }
 
@@ -99,8 +107,8 @@ func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration) {
 	if w.lightEntryCount++; !entry.isLight {
 		w.lightEntryCount = 0
 	}
-	if w.loadedEntryCount++; entry.isUnloaded || w.loadedEntryCount >= probeEntryCount+maxProbeLength {
-		w.loadedEntryCount = 0
+	if w.loadedEntryCount++; entry.isUnloaded {
+		w.loadedEntryCount, w.bypassCount = 0, 0
 	}
 	switch {
 	case entry.isUnloaded && w.normalLatency == 0:

@@ -27,7 +27,7 @@ func init() {
 		{"local-overload-report", "flowcontrol/demand.go", "now < t.localOverloadedUntil", "now < t.overloadedUntil"},
 		{"entries-follow-the-overhead", "flowcontrol/logwindow.go", "w.overhead.recordProposal(bulkSize > 0)", ""},
 		{"dominance-expires", "flowcontrol/dominance.go", " || now.Sub(t.dominantSince) >= maxDominanceDuration", ""},
-		{"probe-is-abandoned", "flowcontrol/logwindow.go", " || w.loadedEntryCount >= probeEntryCount+maxProbeLength", ""},
+		{"probe-is-abandoned", "flowcontrol/logwindow.go", "w.bypassCount++; ", ""},
 		{"balancing-pause", "regional/electionset/planner.go", "p.observeVacancies()", ""},
 		{"no-handover-in-a-surge", "regional/placement.go", "if p.load.isSurging {", "if false {"},
 		{"bulk-waits-for-the-apply", "regional/batches.go", "r.isEarlyApplyBehind()", "false"},
