@@ -157,6 +157,10 @@ func (s *simulation) computeStateDigest(r *role) (digest uint64) {
 		s.requireNoError(err)
 		var record statepb.Record
 		s.requireNoError(record.UnmarshalVTUnsafe(item))
+		if record.UncopiedRecords != nil { // It is no replicated state: a leader knows of later acknowledgements.
+			data = rest
+			continue
+		}
 		if record.Waiter == nil {
 			checksum = tableChecksum
 		}

@@ -233,6 +233,9 @@ func dumpState(t testing.TB, state *State) (dump []string) {
 	var tableCount int
 	var previousHolderID uint64
 	require.NoError(t, lockstore.ReadRecords(encodeSnapshot(t, state), func() *lockstore.Store { return nil }, func(record *statepb.Record) error {
+		if record.UncopiedRecords != nil { // It is no replicated state.
+			return nil
+		}
 		if record.TableStart != nil {
 			tableCount++
 		}

@@ -32,9 +32,10 @@ func TestStalledCopyStopsNewRemoteAcquisitions(t *testing.T) {
 			require.Equal(t, statusOK, f.outputs[f.send(fromLocal, buildAcquire(2, false, "local"))].GetStatus())
 			require.Equal(t, meridianv1.Status_STATUS_UNAVAILABLE, f.outputs[f.send(fromRemote, buildAcquire(3, false, "a"))].GetStatus())
 			f.replaceLeader(f.restoreSnapshot())
+			listedCount := len(f.getTable().tracker.changes)
 			f.send(fromRemote, buildAcquire(1, false, "b"))
 			require.Equal(t, 2, f.getTable().LockCount(), "a replica that has loaded a snapshot rejects it too")
-			require.Empty(t, f.getTable().tracker.changes)
+			require.Len(t, f.getTable().tracker.changes, listedCount)
 
 			endStall(f)
 			require.NotZero(t, f.complete(fromRemote, buildAcquire(3, false, "a")).Token)
@@ -66,11 +67,11 @@ func TestDroppedChangesAreDelayedAndCopied(t *testing.T) {
 			f.send(fromRemote, buildAcquire(1, false, fmt.Sprint(index)))
 			f.advanceCopies()
 		}
-		expectedSnapshot := encodeSnapshot(t, f.state)
+		expectedState := dumpState(t, f.state)
 		f.chunks = nil
 		f.state.limitListedChanges(1000)
 		require.Zero(t, f.getTable().tracker.estimateSize())
-		require.Equal(t, expectedSnapshot, encodeSnapshot(t, f.state))
+		require.Equal(t, expectedState, dumpState(t, f.state))
 
 		id := f.send(fromLocal, buildGet("released"))
 		require.NotContains(t, f.outputs, id)

@@ -260,8 +260,8 @@ func (s *State) BuildAcknowledgementCommand() *statepb.Command {
 			stalledCopies = append(stalledCopies, &peerpb.CopyReply{Namespace: table.Namespace.Name, SecondaryId: k.secondaryID})
 		}
 	}
-	list := &statepb.CopyReplyList{Replies: replies, StalledCopies: stalledCopies, UncopiedRecords: s.listUncopiedRecords()}
-	if len(list.Replies)+len(list.StalledCopies)+len(list.UncopiedRecords) == 0 {
+	list := &statepb.CopyReplyList{Replies: replies, StalledCopies: stalledCopies}
+	if len(list.Replies)+len(list.StalledCopies) == 0 {
 		return nil
 	}
 	return &statepb.Command{Kind: &statepb.Command_AcknowledgeCopies{AcknowledgeCopies: list}}

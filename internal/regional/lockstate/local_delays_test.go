@@ -1,6 +1,7 @@
 package lockstate
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -59,37 +60,52 @@ func TestLaterOutputWithAnEarlierDependencyProlongsNoDelay(t *testing.T) {
 	require.Contains(t, f.outputs, second)
 }
 
-func TestLoggedRecordsLimitTheDelaysAfterASnapshot(t *testing.T) {
+func TestSnapshotLimitsTheDelaysToUncopiedRecords(t *testing.T) {
 	f := newCopyFixture(t)
 	f.complete(fromRemote, buildAcquire(2, false, "closed"))
 	f.stallCopy()
 	f.send(fromRemote, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_CLOSE_SESSION, SessionId: 2})
-	restored := f.restoreSnapshot()
-	f.context.Now = f.context.Now.Add(2 * uncopiedRecordsInterval)
-	command := f.state.BuildAcknowledgementCommand()
-	f.replaceLeader(restored)
-	require.True(t, f.isReadDelayed("unused"))
-
-	f.apply(command)
-	require.False(t, f.isReadDelayed("unused"))
-	require.Equal(t, statusOK, f.outputs[f.send(fromLocal, buildAcquire(3, false, "local"))].GetStatus())
-	require.True(t, f.isReadDelayed("uncopied"))
-	require.True(t, f.isReadDelayed("closed"))
+	for range 2 {
+		f.replaceLeader(f.restoreSnapshot())
+		require.False(t, f.isReadDelayed("unused"))
+		require.Equal(t, statusOK, f.outputs[f.send(fromLocal, buildAcquire(3, false, fmt.Sprint(f.lastRequestID)))].GetStatus())
+		require.True(t, f.isReadDelayed("uncopied"))
+		require.True(t, f.isReadDelayed("closed"))
+	}
 	f.synchronize()
 	require.False(t, f.isReadDelayed("uncopied"))
 	require.Zero(t, f.getTable().tracker.listedSize)
 	require.NotZero(t, f.takeOver().getTable().FindLock("uncopied"))
 }
 
-func TestIncompleteRecordsEndNoDelay(t *testing.T) {
+func TestLocalReadIgnoresManyUncopiedRecordsAfterASnapshot(t *testing.T) {
+	const lockCount = 2 << 20 / protocol.MaxNameLength
 	f := newCopyFixture(t)
-	held := f.complete(fromRemote, buildAcquire(2, false, "released"))
-	f.stallCopy()
-	f.context.Now = f.context.Now.Add(2 * uncopiedRecordsInterval)
-	outdated := f.state.BuildAcknowledgementCommand()
-	f.send(fromRemote, buildRelease(2, held.Token, "released"))
+	f.skipsInvariants = true
+	formatName := func(index int) string { return fmt.Sprintf("%0*d", protocol.MaxNameLength, index) }
+	for index := range lockCount {
+		f.send(fromRemote, buildAcquire(uint64(2+index), false, formatName(index)))
+	}
 	f.replaceLeader(f.restoreSnapshot())
-	f.apply(outdated)
-	require.True(t, f.isReadDelayed("released"))
-	require.Nil(t, f.state.BuildAcknowledgementCommand(), "this leader does not know the records")
+	require.False(t, f.isReadDelayed("unused"))
+	for index := range lockCount {
+		require.True(t, f.isReadDelayed(formatName(index)))
+	}
+}
+
+func TestIncompleteRecordsEndNoDelay(t *testing.T) {
+	for name, loseRecords := range map[string]func(*copyFixture){
+		"dropped list": func(f *copyFixture) { f.getTable().tracker.dropChanges() },
+		"format 6":     func(f *copyFixture) { f.setVersion(uncopiedRecordsVersion - 1) },
+	} {
+		f := newCopyFixture(t)
+		held := f.complete(fromRemote, buildAcquire(2, false, "released"))
+		f.send(fromRemote, buildRelease(2, held.Token, "released"))
+		loseRecords(f)
+		f.replaceLeader(f.restoreSnapshot())
+		f.setVersion(LatestVersion)
+		f.replaceLeader(f.restoreSnapshot())
+		require.True(t, f.isReadDelayed("released"), name)
+		require.True(t, f.isReadDelayed("unused"), name)
+	}
 }

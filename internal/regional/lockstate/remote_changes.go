@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional/lockstate/statepb"
@@ -62,10 +61,8 @@ type changeTracker struct {
 	releasedIndex uint64
 	// The changes up to unlistedIndex precede the assignment or this replica's snapshot, or were dropped (copy_limits.go).
 	unlistedIndex uint64
-	// unknownIndex is unlistedIndex until a leader has logged which records those changes concern (uncopied_records.go), and then 0.
+	// unknownIndex is unlistedIndex, or 0 if the snapshot has named the records that those changes concern (uncopied_records.go).
 	unknownIndex uint64
-	// A leader logs its uncopied records no earlier than nextRecordsTime.
-	nextRecordsTime clock.Instant
 	// endedIndex is that of the latest change to a session that has ended or is revoked.
 	endedIndex uint64
 	// changes has the values of the maps, in the order of their indexes. Every request looks up its
@@ -105,11 +102,13 @@ func (t *Table) followSecondary() {
 	t.markCopying()
 }
 
-// restoreTracker is for a table from a snapshot, which does not say what the unacknowledged changes were.
-func (t *Table) restoreTracker(start *statepb.TableStart) {
+// restoreTracker is for a table from a snapshot, which at most names the records with unacknowledged changes.
+func (t *Table) restoreTracker(start *statepb.TableStart, uncopied []*statepb.UncopiedRecords) {
 	if t.Namespace.Secondary != nil && t.current != nil {
 		t.startTracker(start.ChangedIndex, start.AcknowledgedIndex)
-		t.tracker.isStalled = start.IsCopyStalled
+		if t.tracker.isStalled = start.IsCopyStalled; uncopied != nil {
+			t.tracker.restoreUncopiedRecords(uncopied)
+		}
 		t.markCopying()
 	}
 }
@@ -291,6 +290,5 @@ func (s *State) applyAcknowledgements(list *statepb.CopyReplyList) {
 		}
 	}
 	s.applyStalledCopies(list.StalledCopies)
-	s.applyUncopiedRecords(list.UncopiedRecords)
 	s.pruneCopyingTables()
 }

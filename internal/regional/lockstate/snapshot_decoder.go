@@ -20,8 +20,9 @@ type SnapshotDecoder struct {
 	state *State
 	table *lockstore.Store
 	// owned has the tables that are neither imports nor copies, in order, and starts their first records.
-	owned  []*lockstore.Store
-	starts []*statepb.TableStart
+	owned    []*lockstore.Store
+	starts   []*statepb.TableStart
+	uncopied map[*lockstore.Store][]*statepb.UncopiedRecords
 	// pending is the start of a record whose end has not arrived.
 	pending []byte
 }
@@ -47,13 +48,17 @@ func (d *SnapshotDecoder) Write(data []byte) (int, error) {
 func (d *SnapshotDecoder) loadRecord(record *statepb.Record) (err error) {
 	switch {
 	case d.state == nil:
-		d.state = New()
+		d.state, d.uncopied = New(), map[*lockstore.Store][]*statepb.UncopiedRecords{}
 		return d.state.loadHeader(record.Header)
 	case record.TableStart != nil:
 		d.table, err = d.startTable(record.TableStart)
 		return err
 	case d.table == nil:
 		return errors.New("a record precedes its table")
+	case record.UncopiedRecords != nil:
+		part := &statepb.UncopiedRecords{} // The names of record alias the snapshot.
+		d.uncopied[d.table] = append(d.uncopied[d.table], part)
+		return part.UnmarshalVT(protocol.Marshal(record.UncopiedRecords))
 	default:
 		return d.table.LoadRecord(record)
 	}
@@ -85,7 +90,7 @@ func (d *SnapshotDecoder) FinishState(now clock.Instant) (*State, error) {
 		}
 		table := newTable(records, &s.sharedState, now)
 		s.tables, s.tablesByName[records.Namespace.Name] = append(s.tables, table), table
-		table.restoreTracker(d.starts[i])
+		table.restoreTracker(d.starts[i], d.uncopied[records])
 		table.followHistorySettings(true)
 		if table.Namespace.Imported {
 			table.importedAt = now // The snapshot may directly follow the transfer.

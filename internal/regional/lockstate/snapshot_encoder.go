@@ -17,10 +17,14 @@ func (s *State) CaptureSnapshot() func(io.Writer) error {
 	header.WallTimeUs = s.grants.wallTime
 	var starts []*statepb.TableStart
 	var captures []*lockstore.TableCapture
+	uncopied := map[*statepb.TableStart][]*statepb.UncopiedRecords{}
 	for _, table := range s.tables {
 		table.closeGrantBlock() // A restart from the snapshot no longer derives its events.
 		starts = append(starts, table.encodeStart())
 		captures = append(captures, table.Capture())
+		if parts := table.listUncopiedRecords(); parts != nil {
+			uncopied[starts[len(starts)-1]] = parts
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.imports)) {
 		starts = append(starts, &statepb.TableStart{Namespace: name, ImportProgress: s.imports[name].progress.CloneVT()})
@@ -36,6 +40,9 @@ func (s *State) CaptureSnapshot() func(io.Writer) error {
 		writer.WriteRecord(&statepb.Record{Header: header})
 		for i, start := range starts {
 			writer.WriteRecord(&statepb.Record{TableStart: start})
+			for _, part := range uncopied[start] {
+				writer.WriteRecord(&statepb.Record{UncopiedRecords: part})
+			}
 			lockstore.NewTableEncoder(captures[i], &lockstore.TableCapture{}).WriteRecords(writer, math.MaxInt)
 		}
 		writer.Flush()

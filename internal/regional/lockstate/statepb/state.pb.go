@@ -673,10 +673,8 @@ type CopyReplyList struct {
 	Replies []*peerpb.CopyReply `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The copies that have made no progress for a long time. Each has only namespace and secondary_id. From version 7.
 	StalledCopies []*peerpb.CopyReply `protobuf:"bytes,2,rep,name=stalled_copies,json=stalledCopies,proto3" json:"stalled_copies,omitempty"`
-	// These change no replicated state. From version 7.
-	UncopiedRecords []*UncopiedRecords `protobuf:"bytes,3,rep,name=uncopied_records,json=uncopiedRecords,proto3" json:"uncopied_records,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyReplyList) Reset() {
@@ -723,19 +721,10 @@ func (x *CopyReplyList) GetStalledCopies() []*peerpb.CopyReply {
 	return nil
 }
 
-func (x *CopyReplyList) GetUncopiedRecords() []*UncopiedRecords {
-	if x != nil {
-		return x.UncopiedRecords
-	}
-	return nil
-}
-
-// UncopiedRecords has every record of a table with a visible change up to the log index that its secondary has not acknowledged.
+// The UncopiedRecords of a table name every record with a visible change that its secondary may lack. They are the knowledge of
+// the replica that has written the snapshot, and no replicated state. A table without any may have such a change to any record.
 type UncopiedRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	SecondaryId   uint64                 `protobuf:"fixed64,2,opt,name=secondary_id,json=secondaryId,proto3" json:"secondary_id,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	LockNames     []string               `protobuf:"bytes,4,rep,name=lock_names,json=lockNames,proto3" json:"lock_names,omitempty"`
 	SessionIds    []uint64               `protobuf:"fixed64,5,rep,packed,name=session_ids,json=sessionIds,proto3" json:"session_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -770,27 +759,6 @@ func (x *UncopiedRecords) ProtoReflect() protoreflect.Message {
 // Deprecated: Use UncopiedRecords.ProtoReflect.Descriptor instead.
 func (*UncopiedRecords) Descriptor() ([]byte, []int) {
 	return file_internal_regional_lockstate_statepb_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *UncopiedRecords) GetNamespace() string {
-	if x != nil {
-		return x.Namespace
-	}
-	return ""
-}
-
-func (x *UncopiedRecords) GetSecondaryId() uint64 {
-	if x != nil {
-		return x.SecondaryId
-	}
-	return 0
-}
-
-func (x *UncopiedRecords) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
 }
 
 func (x *UncopiedRecords) GetLockNames() []string {
@@ -1405,8 +1373,10 @@ type Record struct {
 	// Has only name, session_id and acquire_id.
 	RemovedWaiter  *Waiter         `protobuf:"bytes,13,opt,name=removed_waiter,json=removedWaiter,proto3" json:"removed_waiter,omitempty"`
 	InsertedWaiter *InsertedWaiter `protobuf:"bytes,14,opt,name=inserted_waiter,json=insertedWaiter,proto3" json:"inserted_waiter,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a snapshot, after a table_start. From version 7.
+	UncopiedRecords *UncopiedRecords `protobuf:"bytes,15,opt,name=uncopied_records,json=uncopiedRecords,proto3" json:"uncopied_records,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1533,6 +1503,13 @@ func (x *Record) GetRemovedWaiter() *Waiter {
 func (x *Record) GetInsertedWaiter() *InsertedWaiter {
 	if x != nil {
 		return x.InsertedWaiter
+	}
+	return nil
+}
+
+func (x *Record) GetUncopiedRecords() *UncopiedRecords {
+	if x != nil {
+		return x.UncopiedRecords
 	}
 	return nil
 }
@@ -2794,15 +2771,11 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"copy_chunk\x18\xd2\x01 \x01(\v2\x18.meridian.peer.CopyChunkH\x00R\tcopyChunk\x12S\n" +
 	"\x12acknowledge_copies\x18\xd3\x01 \x01(\v2!.meridian.lockstate.CopyReplyListH\x00R\x11acknowledgeCopies\x12&\n" +
 	"\rcreate_tables\x18\xfb\x01 \x01(\tH\x00R\fcreateTablesB\x06\n" +
-	"\x04kind\"\xd4\x01\n" +
+	"\x04kind\"\x84\x01\n" +
 	"\rCopyReplyList\x122\n" +
 	"\areplies\x18\x01 \x03(\v2\x18.meridian.peer.CopyReplyR\areplies\x12?\n" +
-	"\x0estalled_copies\x18\x02 \x03(\v2\x18.meridian.peer.CopyReplyR\rstalledCopies\x12N\n" +
-	"\x10uncopied_records\x18\x03 \x03(\v2#.meridian.lockstate.UncopiedRecordsR\x0funcopiedRecords\"\xa8\x01\n" +
-	"\x0fUncopiedRecords\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
-	"\fsecondary_id\x18\x02 \x01(\x06R\vsecondaryId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1d\n" +
+	"\x0estalled_copies\x18\x02 \x03(\v2\x18.meridian.peer.CopyReplyR\rstalledCopies\"Q\n" +
+	"\x0fUncopiedRecords\x12\x1d\n" +
 	"\n" +
 	"lock_names\x18\x04 \x03(\tR\tlockNames\x12\x1f\n" +
 	"\vsession_ids\x18\x05 \x03(\x06R\n" +
@@ -2849,7 +2822,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"firstIndex\"A\n" +
 	"\bMoveStep\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x17\n" +
-	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\x98\x06\n" +
+	"\amove_id\x18\x02 \x01(\x04R\x06moveId\"\xe8\x06\n" +
 	"\x06Record\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.meridian.lockstate.HeaderR\x06header\x12?\n" +
 	"\vtable_start\x18\x02 \x01(\v2\x1e.meridian.lockstate.TableStartR\n" +
@@ -2866,7 +2839,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\rremoved_grant\x18\v \x01(\v2\x19.meridian.lockstate.GrantR\fremovedGrant\x12!\n" +
 	"\fcleared_lock\x18\f \x01(\tR\vclearedLock\x12A\n" +
 	"\x0eremoved_waiter\x18\r \x01(\v2\x1a.meridian.lockstate.WaiterR\rremovedWaiter\x12K\n" +
-	"\x0finserted_waiter\x18\x0e \x01(\v2\".meridian.lockstate.InsertedWaiterR\x0einsertedWaiter\"\xb0\x01\n" +
+	"\x0finserted_waiter\x18\x0e \x01(\v2\".meridian.lockstate.InsertedWaiterR\x0einsertedWaiter\x12N\n" +
+	"\x10uncopied_records\x18\x0f \x01(\v2#.meridian.lockstate.UncopiedRecordsR\x0funcopiedRecords\"\xb0\x01\n" +
 	"\x0eInsertedWaiter\x122\n" +
 	"\x06waiter\x18\x01 \x01(\v2\x1a.meridian.lockstate.WaiterR\x06waiter\x124\n" +
 	"\x16predecessor_session_id\x18\x02 \x01(\x06R\x14predecessorSessionId\x124\n" +
@@ -3085,21 +3059,21 @@ var file_internal_regional_lockstate_statepb_state_proto_depIdxs = []int32{
 	4,  // 18: meridian.lockstate.Command.acknowledge_copies:type_name -> meridian.lockstate.CopyReplyList
 	31, // 19: meridian.lockstate.CopyReplyList.replies:type_name -> meridian.peer.CopyReply
 	31, // 20: meridian.lockstate.CopyReplyList.stalled_copies:type_name -> meridian.peer.CopyReply
-	5,  // 21: meridian.lockstate.CopyReplyList.uncopied_records:type_name -> meridian.lockstate.UncopiedRecords
-	8,  // 22: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
-	10, // 23: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
-	12, // 24: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
-	18, // 25: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
-	19, // 26: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
-	21, // 27: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
-	22, // 28: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
-	24, // 29: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
-	25, // 30: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
-	17, // 31: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
-	12, // 32: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
-	10, // 33: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
-	24, // 34: meridian.lockstate.Record.removed_waiter:type_name -> meridian.lockstate.Waiter
-	16, // 35: meridian.lockstate.Record.inserted_waiter:type_name -> meridian.lockstate.InsertedWaiter
+	8,  // 21: meridian.lockstate.AcquisitionList.acquisitions:type_name -> meridian.lockstate.Acquisition
+	10, // 22: meridian.lockstate.GrantList.grants:type_name -> meridian.lockstate.Grant
+	12, // 23: meridian.lockstate.ElectionSetList.sets:type_name -> meridian.lockstate.ElectionSet
+	18, // 24: meridian.lockstate.Record.header:type_name -> meridian.lockstate.Header
+	19, // 25: meridian.lockstate.Record.table_start:type_name -> meridian.lockstate.TableStart
+	21, // 26: meridian.lockstate.Record.session:type_name -> meridian.lockstate.Session
+	22, // 27: meridian.lockstate.Record.lock:type_name -> meridian.lockstate.Lock
+	24, // 28: meridian.lockstate.Record.waiter:type_name -> meridian.lockstate.Waiter
+	25, // 29: meridian.lockstate.Record.table_end:type_name -> meridian.lockstate.TableEnd
+	17, // 30: meridian.lockstate.Record.table_header:type_name -> meridian.lockstate.TableHeader
+	12, // 31: meridian.lockstate.Record.election_set:type_name -> meridian.lockstate.ElectionSet
+	10, // 32: meridian.lockstate.Record.removed_grant:type_name -> meridian.lockstate.Grant
+	24, // 33: meridian.lockstate.Record.removed_waiter:type_name -> meridian.lockstate.Waiter
+	16, // 34: meridian.lockstate.Record.inserted_waiter:type_name -> meridian.lockstate.InsertedWaiter
+	5,  // 35: meridian.lockstate.Record.uncopied_records:type_name -> meridian.lockstate.UncopiedRecords
 	24, // 36: meridian.lockstate.InsertedWaiter.waiter:type_name -> meridian.lockstate.Waiter
 	27, // 37: meridian.lockstate.Header.view:type_name -> meridian.v1.Directory
 	32, // 38: meridian.lockstate.TableStart.import_progress:type_name -> meridian.peer.ImportReply
