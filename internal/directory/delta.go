@@ -21,6 +21,8 @@ const (
 	// A pushed delta repeats earlier steps up to these totals, so that a lost message needs no query.
 	maxRepeatedStepCount = 8
 	maxRepeatedNameCount = 64
+	// A delta with up to minSharedNamespaceCount entries is always copied.
+	minSharedNamespaceCount = 4096
 	// Whole directories go to one recipient at about 2 MB/s.
 	maxUnpacedNamespaceCount   = 1024
 	answerIntervalPerNamespace = 50 * time.Microsecond
@@ -156,12 +158,21 @@ func (h *History) joinSteps(steps []historyStep) *peerpb.DirectoryDelta {
 // ApplyDelta returns the directory that delta makes of base, or nil if it is not for base. The result shares the
 // other entries with base, and nothing with delta, whose strings may alias a much larger message.
 func ApplyDelta(base *meridianv1.Directory, delta *peerpb.DirectoryDelta) *meridianv1.Directory {
+	return applyDelta(base, delta, false)
+}
+
+// applyDelta with mayShare requires a delta whose memory never changes. The result then keeps its entries if those are
+// most of the directory, as after a takeover. Copying 65,536 of them would take half of an election timeout.
+func applyDelta(base *meridianv1.Directory, delta *peerpb.DirectoryDelta, mayShare bool) *meridianv1.Directory {
 	isBase := func(position *peerpb.DirectoryPosition) bool { return GetPosition(position) == GetPosition(base) }
 	if base == nil || delta.GetChanged() == nil || !slices.ContainsFunc(delta.Bases, isBase) { // Guard DELTA_BASE.
 		return nil
 	}
-	next := &meridianv1.Directory{}
-	_ = next.UnmarshalVT(protocol.Marshal(delta.Changed)) // The encoding of a message is valid.
-	next.Namespaces = MergeSorted(base.Namespaces, next.Namespaces, delta.RemovedNames, (*meridianv1.Namespace).GetName)
+	next, copied, shared := &meridianv1.Directory{}, delta.Changed, []*meridianv1.Namespace(nil)
+	if mayShare && len(copied.Namespaces) > max(len(base.Namespaces)/2, minSharedNamespaceCount) {
+		copied, shared = ReplaceNamespaces(copied, nil), copied.Namespaces
+	}
+	_ = next.UnmarshalVT(protocol.Marshal(copied)) // The encoding of a message is valid.
+	next.Namespaces = MergeSorted(base.Namespaces, append(next.Namespaces, shared...), delta.RemovedNames, (*meridianv1.Namespace).GetName)
 	return next
 }

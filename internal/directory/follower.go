@@ -86,7 +86,7 @@ func (f *Follower) AcceptDelta(envelope *peerpb.Envelope) (changed bool) {
 	if Includes(f.current, GetPosition(delta.GetChanged())) {
 		return false
 	}
-	if next := ApplyDelta(f.current, delta); next != nil {
+	if next := applyDelta(f.current, delta, true); next != nil {
 		return f.Accept(next)
 	}
 	if now >= f.nextRepairAt {

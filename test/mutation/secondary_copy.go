@@ -30,7 +30,7 @@ func init() {
 		{"DELAY_UNLISTED", delays, "getVisibleIndex(), t.tracker.unknownIndex) //", "getVisibleIndex(), 0) //"},
 		{"DELAY_WATCHES", delays, "max(source.dependency, dependency) //", "dependency * 0 //"},
 		{"delay-for-every-lock-of-a-grant", delays, "if granted.HasSeveralLocks {", "if false {"},
-		{"DELAY_DISCARDED", delays, "!s.ownsTable(t) {", "false {"},
+		{"DELAY_DISCARDED", delays, "t.isDropped {", "false {"},
 		{"DELAY_PARTS", delays, "len(s.dividedBatches) > 0 {", "false {"},
 		{"PART_REGION", "flowcontrol/batchbacklog.go", " RegionId: source.RegionId,", ""},
 		{"FIRST_RENEWAL", "client/clientcore/namespace_session.go", "max(call.sentAt.Add(a.getRenewalInterval()), c.now)", "clock.Never"},

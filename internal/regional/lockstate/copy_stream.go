@@ -101,7 +101,7 @@ func (s *State) AdvanceCopies(context *Context, host CopyHost) (encodedSize int)
 	s.context = context
 	for index := 0; index < len(s.copying.due); index++ { //nolint:intrange // A visit may append to the slice.
 		table := s.copying.due[index]
-		if tracker := table.tracker; tracker != nil && s.ownsTable(table) {
+		if tracker := table.tracker; tracker != nil && !table.isDropped {
 			encodedSize += tracker.encodeChanges()
 			tracker.sendChunks(host)
 		}

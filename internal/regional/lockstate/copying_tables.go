@@ -56,13 +56,10 @@ func (s *State) ScanCopies() {
 func (s *State) pruneCopyingTables() {
 	tables, isFinished := &s.copying, func(t *Table) bool { return !t.isCopying }
 	for index, t := range slices.Backward(tables.waiting) {
-		t.isCopying = len(t.delayed) > 0 || t.tracker != nil && t.tracker.loggedIndex < t.tracker.changedIndex && s.ownsTable(t)
+		t.isCopying = len(t.delayed) > 0 || t.tracker != nil && t.tracker.loggedIndex < t.tracker.changedIndex && !t.isDropped
 		if t.isCopyDue = t.isCopyDue && t.isCopying; !t.isCopying && index < tables.scannedCount {
 			tables.scannedCount--
 		}
 	}
 	tables.waiting, tables.due = slices.DeleteFunc(tables.waiting, isFinished), slices.DeleteFunc(tables.due, isFinished)
 }
-
-// ownsTable is false once the applied directory has removed or replaced table.
-func (s *State) ownsTable(table *Table) bool { return s.tablesByName[table.Namespace.Name] == table }

@@ -206,7 +206,7 @@ func (t *Table) delayOutput(output delayedOutput) {
 // releaseOutputs sends the outputs that no longer wait, and rejects those that are overdue.
 func (s *State) releaseOutputs(t *Table) {
 	for len(t.delayed) > 0 {
-		if output := t.delayed[0]; !s.ownsTable(t) {
+		if output := t.delayed[0]; t.isDropped {
 			// The end of the secondary ID may be the takeover that has activated the copy. Guard DELAY_DISCARDED.
 			t.rejectOutput(output, meridianv1.Status_STATUS_RETRY, "the namespace has changed owner")
 		} else if output.dependency <= t.getReleasedIndex() && t.isServing() { // Guard DELAY_LEASE.

@@ -65,6 +65,8 @@ type Table struct {
 	delayedNotificationCounts map[uint64]uint64
 	// isCopying and isCopyDue are set while copyingTables has the table as waiting, and as due.
 	isCopying, isCopyDue bool
+	// isDropped is set once the applied directory has removed or replaced the table.
+	isDropped bool
 
 	// changedNames is empty between commands.
 	changedNames []string

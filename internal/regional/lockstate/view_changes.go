@@ -152,13 +152,17 @@ func (s *State) setEntry(table *Table, namespace *meridianv1.Namespace) {
 	table.followSecondary()
 }
 
+func (t *Table) markDropped() {
+	t.stopRecorder()
+	t.dropWatchers()
+	if t.isDropped = true; len(t.delayed) > 0 {
+		t.markCopying()
+	}
+}
+
 // dropTable leaves table in s.tables.
 func (s *State) dropTable(table *Table) {
-	table.stopRecorder()
-	table.dropWatchers()
-	if len(table.delayed) > 0 {
-		table.markCopying()
-	}
+	table.markDropped()
 	delete(s.tablesByName, table.Namespace.Name)
 	s.countStore(table.Store, -1)
 	s.worklist.removeTable(table)
@@ -167,9 +171,9 @@ func (s *State) dropTable(table *Table) {
 // dropAllTables precedes the first view of another global log, in which table IDs have other meanings.
 func (s *State) dropAllTables() {
 	for _, table := range s.tables {
-		table.stopRecorder()
-		table.dropWatchers()
+		table.markDropped()
 	}
+	s.pruneCopyingTables()
 	s.tables, s.tablesByName, s.worklist = nil, map[string]*Table{}, nil
 	clear(s.imports)
 	clear(s.copies)
