@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cinderholt/meridian/internal/config"
+	"github.com/cinderholt/meridian/internal/platform/gcheadroom"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/server"
 )
@@ -65,6 +66,7 @@ func runServer(ctx context.Context, flags serverFlags, logger *slog.Logger) erro
 	if err := errors.Join(err, vfs.CheckMachineIDFile()); err != nil {
 		return err
 	}
+	gcheadroom.Start()
 	node, err := server.Start(cfg, flags.node, logger)
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ const modulePrefix = "github.com/cinderholt/meridian/"
 // layers lists packages from the lowest layer to the highest. A pattern that ends in "/..."
 // is a directory tree. Outside its tests, a package imports only from its own tree and from lower layers.
 var layers = [][]string{
-	{"api/...", "fence", "internal/platform/asyncwriter", "internal/platform/buildinfo", "internal/platform/clock", "internal/platform/cpucache", "internal/platform/invariant", "internal/platform/retry", "internal/platform/vfs", "internal/platform/workcount", "internal/transport/datagram", "internal/consensus/raftlog"},
+	{"api/...", "fence", "internal/platform/asyncwriter", "internal/platform/buildinfo", "internal/platform/clock", "internal/platform/cpucache", "internal/platform/gcheadroom", "internal/platform/invariant", "internal/platform/retry", "internal/platform/vfs", "internal/platform/workcount", "internal/transport/datagram", "internal/consensus/raftlog"},
 	{"fence/logfence", "fence/mysqlfence", "fence/pgfence", "fence/redisfence", "fence/s3fence", "internal/cli/backup", "internal/consensus/machines", "internal/cli/supervisor", "internal/platform/hostprocess", "internal/platform/netio", "internal/platform/pki", "internal/protocol", "internal/protocol/peerpb"},
 	{"internal/client/clientcore", "internal/agent/multiplexer", "internal/config", "internal/consensus/storage", "internal/protocol/multipath", "internal/protocol/prefixlog", "internal/regional/contention", "internal/regional/grantlog", "internal/regional/lockstate/statepb"},
 	{"internal/client/adminpages", "internal/client/gatewaylink", "internal/regional/grantarchive", "internal/transport/redundancy"},
