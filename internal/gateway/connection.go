@@ -48,13 +48,16 @@ type connection struct {
 	lastRequestAt atomic.Int64
 	// nextInTask belongs to the writer of the output queue.
 	nextInTask *connection
+	// stopWatchingPeer is nil without TLS.
+	stopWatchingPeer func() bool
+	path             datagramPath
+
+	// The footprints are last, because the garbage collector scans an object only up to its last pointer.
+
 	// datagramFootprints is constant once hasDatagramFootprints is set.
 	hasDatagramFootprints atomic.Bool
 	datagramFootprints    netio.Footprints
-	// stopWatchingPeer is nil without TLS.
-	stopWatchingPeer func() bool
-	footprints       netio.Footprints
-	path             datagramPath
+	footprints            netio.Footprints
 }
 
 func (g *Gateway) openConnection(conn *net.TCPConn) {

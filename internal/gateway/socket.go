@@ -21,6 +21,9 @@ const (
 	maxRetryInterval = 50 * time.Millisecond
 )
 
+// closedConn stands for each detached socket's TCPConn, so that those can be freed. Its methods return errors.
+var closedConn = new(net.TCPConn)
+
 // socket is the net.Conn beneath TLS. crypto/tls cannot resume a partial write,
 // so after the handshake Write only collects records, and the connection's writer
 // sends them. That also joins the records of a large frame into one system call.
@@ -45,6 +48,7 @@ func (s *socket) detach() error {
 	if err := s.detached.Adopt(s.TCPConn); err != nil {
 		return err
 	}
+	s.TCPConn = closedConn
 	// The listener has checked only the descriptor that this one duplicates.
 	err := netio.CheckReserve(s.detached.Descriptor())
 	if err != nil {

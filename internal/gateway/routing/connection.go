@@ -156,8 +156,8 @@ func (r *Router) sendResync(isAffected func(namespace string) bool) {
 	}
 }
 
-// checkRequest returns the response to a request that is not to be routed, or nil.
-func (c *Connection) checkRequest(request *meridianv1.Request, itemSize int) *meridianv1.Response {
+// checkRequest returns the response to a request that is not to be routed, or nil. For a PING, it overwrites and returns pong.
+func (c *Connection) checkRequest(request *meridianv1.Request, itemSize int, pong *meridianv1.Response) *meridianv1.Response {
 	err := protocol.ValidateRequest(request)
 	if err == nil {
 		err = cmp.Or(protocol.ValidateRequestFields(request), validatePadding(request, itemSize))
@@ -172,15 +172,15 @@ func (c *Connection) checkRequest(request *meridianv1.Request, itemSize int) *me
 		return &meridianv1.Response{Status: meridianv1.Status_STATUS_INVALID_ARGUMENT, Message: unsupported.Error()}
 	case request.Operation == meridianv1.Operation_OPERATION_PING:
 		// Without a version, the gateway has no directory, and may have started cut off.
-		response := &meridianv1.Response{Message: c.router.region, GatewayDegraded: version == 0 || c.router.balancer.IsAvoided()}
-		c.router.addDirectoryPosition(response).IdentityHash = uint64(c.options.Identity)
+		*pong = meridianv1.Response{Message: c.router.region, GatewayDegraded: version == 0 || c.router.balancer.IsAvoided()}
+		c.router.addDirectoryPosition(pong).IdentityHash = uint64(c.options.Identity)
 		if request.ListCapabilities {
-			response.Capabilities = protocol.ListCapabilities(version)
+			pong.Capabilities = protocol.ListCapabilities(version)
 		}
 		if c.options.FinishPing != nil && c.carrier == nil {
-			c.options.FinishPing(request, response)
+			c.options.FinishPing(request, pong)
 		}
-		return response
+		return pong
 	case request.Operation == meridianv1.Operation_OPERATION_DESCRIBE_HOST:
 		return nil // Like a PING, it needs no right, and is limited by its local cost.
 	case c.options.Admit != nil:

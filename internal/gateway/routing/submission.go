@@ -43,6 +43,8 @@ type Submission struct {
 	sessionUpdates  []sessionUpdate
 	request         meridianv1.Request
 	item, responses []byte
+	// pong is reused for the response to each PING.
+	pong meridianv1.Response
 	// responseStreamID is that of the last selector in responses, or 0.
 	responseStreamID uint64
 }
@@ -81,7 +83,7 @@ func (s *Submission) addRequest(connection *Connection, item []byte) {
 	if getBatchKind(s.request.Operation) != peerpb.BatchKind_BATCH_KIND_WRITE && protocol.HasNestedMessage(&s.request) {
 		connection.addLocalCost(flowcontrol.NestedMessageCost)
 	}
-	if response := connection.checkRequest(&s.request, len(item)); response == nil {
+	if response := connection.checkRequest(&s.request, len(item), &s.pong); response == nil {
 		s.AddAdmittedRequest(connection, &s.request, s.addIdentityName(connection, item))
 	} else if response != Deferred {
 		connection.addLocalCost(flowcontrol.GetLocalCost(len(item), 1))

@@ -4,7 +4,7 @@ import "reflect"
 
 const (
 	lineSize     = 64
-	maxSpanCount = 23
+	maxSpanCount = 15
 	// bufferPrefixSize is the part of a byte slice that a small message uses.
 	bufferPrefixSize = 128
 )

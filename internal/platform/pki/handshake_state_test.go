@@ -36,6 +36,7 @@ func TestReleaseHandshakeStateKeepsUnreadRecords(t *testing.T) {
 	ReleaseHandshakeState(server)
 	require.Zero(t, findPrivateField[bytes.Buffer](server, "hand").Cap())
 	require.Equal(t, smallRecordBufferSize, findPrivateField[bytes.Buffer](server, "rawInput").Cap())
+	require.Nil(t, *findPrivateField[func(string, []byte, int) ([]byte, error)](server, "ekm"))
 	_, _, err = GetPeerIdentity(server.ConnectionState())
 	require.Error(t, err)
 	rest, err := io.ReadAll(server)
