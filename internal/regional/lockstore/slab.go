@@ -46,7 +46,7 @@ func locateSlot(slot uint32) (pageIndex, recordIndex uint32) {
 	return slot/RecordsPerPage + (smallPageCount - 1), slot % RecordsPerPage
 }
 
-func getPageLength(pageIndex uint32) int {
+func getPageLength(pageIndex int) uint8 {
 	if pageIndex < smallPageCount {
 		return recordsPerSmallPage
 	}
@@ -95,10 +95,10 @@ func (p Pages[T]) Iterate(start, end Slot[T]) iter.Seq2[Slot[T], *T] {
 // them, in copy-on-write pages, so a snapshot does not stop changes.
 type slab[T comparable] struct {
 	Pages[T]
-	// isShared[i] is true if a capture may still read pages[i].
-	isShared  []bool
-	FreeSlots []Slot[T]
-	lastSlot  Slot[T]
+	// sharedLengths[i] is the length of page i if a capture may still read it, and else 0.
+	sharedLengths []uint8
+	FreeSlots     []Slot[T]
+	lastSlot      Slot[T]
 }
 
 func (s *slab[T]) GetCount() int { return int(s.lastSlot) - len(s.FreeSlots) }
@@ -109,12 +109,19 @@ func (s *slab[T]) Iterate(start, end Slot[T]) iter.Seq2[Slot[T], *T] {
 }
 
 // Edit returns a record for writing. The pointer is valid until capture.
+//
+// It calls neither Get nor slices.Clone, to stay within the inlining budget. Otherwise each caller would check
+// the result for nil by loading the record's first cache line, which is often a miss (journal/server-memory.md).
 func (s *slab[T]) Edit(index Slot[T]) *T {
-	if pageIndex, _ := locateSlot(uint32(index)); s.isShared[pageIndex] {
-		page := slices.Clone(unsafe.Slice(s.Pages[pageIndex], getPageLength(pageIndex)))
-		s.Pages[pageIndex], s.isShared[pageIndex] = &page[0], false
+	pageIndex, recordIndex := locateSlot(uint32(index))
+	if s.sharedLengths[pageIndex] != 0 {
+		s.Pages[pageIndex] = unsafe.SliceData(append([]T(nil), unsafe.Slice(s.Pages[pageIndex], s.sharedLengths[pageIndex])...))
+		s.sharedLengths[pageIndex] = 0
 	}
-	return s.Get(index)
+	if workcount.IsEnabled {
+		workcount.VisitCount.Add(1)
+	}
+	return (*T)(unsafe.Add(unsafe.Pointer(s.Pages[pageIndex]), uintptr(recordIndex)*unsafe.Sizeof(*s.Pages[0])))
 }
 
 func (s *slab[T]) Allocate() (Slot[T], *T) {
@@ -124,8 +131,8 @@ func (s *slab[T]) Allocate() (Slot[T], *T) {
 		return index, s.Edit(index)
 	}
 	if s.lastSlot++; s.lastSlot >= s.GetCapacity() {
-		page := make([]T, getPageLength(uint32(len(s.Pages))))
-		s.Pages, s.isShared = append(s.Pages, &page[0]), append(s.isShared, false)
+		page := make([]T, getPageLength(len(s.Pages)))
+		s.Pages, s.sharedLengths = append(s.Pages, &page[0]), append(s.sharedLengths, 0)
 	}
 	return s.lastSlot, s.Edit(s.lastSlot)
 }
@@ -142,8 +149,8 @@ func (s *slab[T]) Free(index Slot[T]) {
 
 // capture returns a view that later changes do not affect.
 func (s *slab[T]) capture() Pages[T] {
-	for i := range s.isShared {
-		s.isShared[i] = true
+	for i := range s.sharedLengths {
+		s.sharedLengths[i] = getPageLength(i)
 	}
 	return slices.Clone(s.Pages)
 }
