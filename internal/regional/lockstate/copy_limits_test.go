@@ -91,3 +91,15 @@ func TestRepeatedChangesOfOneRecordDelayNoOtherLock(t *testing.T) {
 	require.Less(t, len(f.getTable().tracker.changes), 5)
 	require.Contains(t, f.outputs, f.send(fromLocal, buildGet("b")))
 }
+
+func TestLongBacklogIsNotListedForAChunk(t *testing.T) {
+	f := newCopyFixture(t)
+	f.send(fromRemote, buildAcquire(1, false, "a"))
+	tracker := f.getTable().tracker
+	for index := range maxChunkRecordCount {
+		tracker.RecordLockChange(fmt.Append(nil, index))
+	}
+	require.Nil(t, tracker.listChangedRecords(tracker.acknowledgedIndex))
+	f.synchronize()
+	require.Equal(t, 1, f.takeOver().getTable().LockCount())
+}

@@ -17,6 +17,8 @@ const (
 	// A whole copy replaces changes that exceed maxChangeChunkSize, or queued ones that exceed maxQueuedChangeSize.
 	maxChangeChunkSize  = 1 << 20
 	maxQueuedChangeSize = 64 << 20
+	// More records than maxChunkRecordCount count as too large, so that a new leader does not encode a long backlog in vain.
+	maxChunkRecordCount = maxChangeChunkSize / 16
 	// maxWholeCopyStartCount bounds the whole copies that a tick starts, unless an output waits for them.
 	// One view may assign thousands of secondaries, and a new leader restarts all of their copies.
 	maxWholeCopyStartCount = 64
@@ -147,7 +149,10 @@ func (k *changeTracker) encodeChanges() (size int) {
 	stream.needsWholeCopy = stream.needsWholeCopy || baseIndex < k.unlistedIndex
 	table.refreshAge()
 	if !stream.needsWholeCopy {
-		data := table.EncodeChanges(k.listChangedRecords(baseIndex), maxChangeChunkSize)
+		var data []byte
+		if changed := k.listChangedRecords(baseIndex); changed != nil {
+			data = table.EncodeChanges(changed, maxChangeChunkSize)
+		}
 		if stream.needsWholeCopy = data == nil || stream.changes.size > maxQueuedChangeSize; !stream.needsWholeCopy {
 			chunk := k.newChunk(baseIndex, k.changedIndex)
 			chunk.Data, stream.encodedIndex = data, k.changedIndex

@@ -224,11 +224,18 @@ func (k *changeTracker) countChangesUpTo(index uint64) int {
 }
 
 // listChangedRecords requires that baseIndex is at least unlistedIndex and acknowledgedIndex.
+// It returns nil for more than maxChunkRecordCount records.
 func (k *changeTracker) listChangedRecords(baseIndex uint64) *lockstore.ChangedRecords {
 	changed := &lockstore.ChangedRecords{CopiesEachWaiter: k.secondaryVersion >= copiedWaiterVersion} // Guard COPY_WAITER_VERSION.
+	recordCount := 0
 	for _, listed := range k.changes[k.countChangesUpTo(baseIndex):] {
+		if listed.change.index != listed.index {
+			continue
+		}
+		recordCount++
 		switch change := listed.change; {
-		case change.index != listed.index:
+		case recordCount > maxChunkRecordCount:
+			return nil
 		case change.kind == changeOfLock:
 			changed.LockNames = append(changed.LockNames, change.name)
 		case change.kind == changeOfGrant:
