@@ -6,6 +6,8 @@ func init() {
 		{"AGE_BEFORE_QUERY", "regional/lockstate/ages.go", "p.recordedAt < coveredUntil", "true"},
 		{"age-of-unanswered-renewal", "regional/lockstate/ages.go", "min(age, now.Sub(known.renewedAt))", "now.Sub(known.renewedAt)"},
 		{"revocation-is-recorded", "regional/lockstate/forced_release.go", "t.recordRevocation(c)", ""},
+		{"copy-needs-live-session", "regional/lockstate/current_rules.go", "failure.LastRequestID == 0 || ", ""},
+		{"copy-needs-native-client", "regional/lockstate/current_rules.go", "request.SingleUse || request.Incarnation == 0", "false"},
 		{"upgrade-records-all", "regional/lockstate/state.go", "s.RecordAllSessions(context.Now)", ""},
 		{"validity-from-sharing", "regional/lockstate/liveness.go", "now.Sub(known.sharedAt)", "now.Sub(known.renewedAt)"},
 		{"no-renewal-while-expiring", "regional/lockstate/liveness.go", "return !known.isExpiring", "return true"},
