@@ -106,7 +106,9 @@ func (b *Balancer) checkSlowness() {
 		return report.IsDegraded && !report.IsLagging && (!h.isSlow || precedes(name, report))
 	})
 	// A leader whose own work is a gateway's whole share has no clients for the others to carry.
-	hasShare := func(leaderShare float32) bool { return float64(leaderShare)*leaderLoadShare*float64(len(roundTrips)) < 1 }
+	hasShare := func(leaderShare float32) bool {
+		return float64(leaderShare)*leaderLoadShare*float64(len(roundTrips)) < 1
+	}
 	h.isLagging = isLagging && !isSlow && len(roundTrips)/lagEjectionDivisor > b.countReports(func(name string, report *peerpb.GatewayReport) bool {
 		return report.IsDegraded && (!report.IsLagging || hasShare(report.LeaderShare) && (!h.isLagging || precedes(name, report)))
 	})
