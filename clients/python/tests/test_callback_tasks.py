@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
@@ -117,5 +118,35 @@ def test_connection_handler_ends_before_the_next_term(server: Any, path: str) ->
             await client.start_elector(meridian.ElectorConfig(path, ["a"], label="a"), lead=lead)
             await asyncio.wait_for(has_second_term.wait(), TIMEOUT)
             assert events == ["term", "handler ended", "term"]
+
+    asyncio.run(run_scenario())
+
+
+class SurvivingTaskError(AssertionError):
+    """A task still runs after the scope of its term has ended."""
+
+
+@pytest.mark.xfail(sys.version_info < (3, 12), reason="a known issue", raises=SurvivingTaskError, strict=True)
+def test_directly_built_task_ends_with_its_term() -> None:
+    async def run_scenario() -> None:
+        async def discard_one_cancellation() -> None:
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.Event().wait()
+            await asyncio.Event().wait()
+
+        async def lead() -> list[asyncio.Task[None]]:
+            return [asyncio.Task(discard_one_cancellation()), aio.create_detached_task(discard_one_cancellation())]
+
+        scope, other = CancelScope(lambda: False, 0), CancelScope(lambda: False, 0)
+        task, *unrelated = *await scope.create_task(lead()), *await other.create_task(lead())
+        scope.cancel()
+        await scope.wait_for_tasks()
+        was_done, is_unrelated_canceled = task.done(), any(each.cancelling() for each in unrelated)
+        for each in task, *unrelated:
+            each.cancel()  # asyncio.run cancels only once.
+        await asyncio.sleep(0)
+        assert not is_unrelated_canceled
+        if not was_done:
+            raise SurvivingTaskError
 
     asyncio.run(run_scenario())

@@ -66,3 +66,23 @@ def test_close_in_a_signal_handler_frees_the_lock_of_another_thread(client: meri
         signal.signal(signal.SIGUSR1, lambda *_: session.close())
         signal.raise_signal(signal.SIGUSR1)
     assert not client.get(path).held
+
+
+class FreedLockError(AssertionError):
+    """The lock is free, although the step that a signal handler interrupted had not resumed."""
+
+
+@pytest.mark.xfail(raises=FreedLockError, strict=True)
+def test_close_in_an_unrecognized_handler_keeps_the_lock(client: meridian.Client, path: str) -> None:
+    session = client.create_session(ttl=15)
+    session.acquire(path)
+
+    def handle_signal(number: int, frame: object) -> None:
+        frame = repr(frame)
+        signal.signal(number, signal.SIG_IGN)
+        session.close()
+
+    signal.signal(signal.SIGUSR1, handle_signal)
+    signal.raise_signal(signal.SIGUSR1)
+    if not client.get(path).held:
+        raise FreedLockError

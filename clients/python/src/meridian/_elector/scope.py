@@ -10,6 +10,7 @@ from typing import Any, Self, TypeVar
 
 from meridian._core.call import settle_future
 from meridian._core.session import STOP_TIMEOUT
+from meridian._elector.direct_tasks import find_direct_tasks
 from meridian._log import log_error
 from meridian._tasks import current_scope
 
@@ -76,9 +77,21 @@ class CancelScope:
 
     async def wait_for_tasks(self) -> None:
         """Follows cancel. A task that a callback starts after the return takes no step."""
-        while self._members or self._descendants:
-            await asyncio.wait([*self._members, *self._descendants])
-        self._has_ended = True
+        while True:
+            while self._members or self._descendants:
+                await asyncio.wait([*self._members, *self._descendants])
+            await self._cancel_direct_tasks(direct_tasks := await find_direct_tasks(self))
+            if not (direct_tasks or self._members or self._descendants):
+                self._has_ended = True
+                return
+
+    async def _cancel_direct_tasks(self, tasks: list[asyncio.Task[Any]]) -> None:
+        """Their steps are not guarded, so the caller repeats the cancellation until they have ended."""
+        if tasks:
+            _, running = await asyncio.wait(tasks, timeout=max(self._adopts_at - self.loop.time(), 0))
+            for task in running:
+                self.has_canceled_task |= task.cancel()
+            await asyncio.wait(tasks, timeout=RETRY_DELAY)
 
     def add_descendant(self, task: asyncio.Task[Any], coroutine: "_GuardedCoroutine[Any]") -> None:
         """Overrides task.cancel, because polling Task.cancelling of all descendants would take quadratic time."""
