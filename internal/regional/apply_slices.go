@@ -9,10 +9,10 @@ func (r *Replica) flushMember() (isSliceOver bool) {
 	r.member.SetMaxFlushSize(r.applyMeter.GetPipelineSize())
 	if r.leadership == nil || !r.hasLogBacklog() {
 		r.member.Flush()
-		return false
+		return r.member.IsApplySliceOver()
 	}
 	sliceSize := r.applyMeter.GetSliceSize()
-	return r.member.FlushUpTo(sliceSize) >= sliceSize
+	return r.member.FlushUpTo(sliceSize) >= sliceSize || r.member.IsApplySliceOver()
 }
 
 // isEarlyApplyBehind reports whether the last proposal may be applied before its commit, and has not been.

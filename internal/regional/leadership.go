@@ -116,7 +116,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	r.state.PushThrottledChanges(&r.context)
 	r.outbox.flush(peerpb.Lane_LANE_DATA)
 	r.outbox.confirmEarlyReplies()
-	for _, command := range appendFirstReclaim(timeouts) {
+	for _, command := range appendFirstReclaim(timeouts, r.reclaimMeter.getMaxBudget()) {
 		r.queueCommand(command)
 	}
 
@@ -162,7 +162,7 @@ func (r *Replica) proposeCommands() (hasProposed bool) {
 		}
 		commands := leader.pendingCommands[:count:count]
 		if r.state.MayNeedReclaim() {
-			budget := leader.reclaims.takeBudget(r.environment.Now(), r.state.NeedsUrgentReclaim())
+			budget := min(leader.reclaims.takeBudget(r.environment.Now(), r.state.NeedsUrgentReclaim()), r.reclaimMeter.getMaxBudget())
 			commands = append(commands, &statepb.Command{Kind: &statepb.Command_Reclaim{Reclaim: budget}})
 		}
 		r.context.Stamp = r.getEntryStamp()

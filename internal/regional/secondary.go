@@ -22,13 +22,16 @@ const (
 	// secondaryTimeout outlasts a stall of 2 s, a probe and two round trips.
 	secondaryTimeout = 3 * time.Second
 	// maxLeaseSilence is how recently a quorum must have answered an owner that blames its secondary.
-	maxLeaseSilence = time.Second
+	maxLeaseSilence   = time.Second
+	maxCopyReplySlice = 5 * time.Millisecond
 )
 
 // copyState is a leader's side of its streams and of its copies.
 type copyState struct {
 	links                   []*copyLink
 	nextRunTime, reportedAt clock.Instant
+	// replies have arrived, and await handleCopyReplies.
+	replies []*peerpb.CopyReply
 	// connectedAt is the last time at which the lease's acceptors had been silent.
 	connectedAt clock.Instant
 }
@@ -63,11 +66,28 @@ func (r *Replica) receiveCopyReply(envelope *peerpb.Envelope, reply *peerpb.Copy
 	if !r.mayCopy() {
 		return
 	}
+	copies := &r.leadership.copies
+	copies.ensureLink(actor.GetSenderGroup(r.environment.Config(), envelope)).recordReply(envelope.From, reply, r.environment.Now())
+	copies.replies = append(copies.replies, reply)
+}
+
+// handleCopyReplies takes the received replies for maxCopyReplySlice, and leaves the others to the next pass. Those
+// of a stalled link arrive together, and release seconds of responses.
+func (r *Replica) handleCopyReplies() {
+	copies := &r.leadership.copies
+	if len(copies.replies) == 0 || !r.mayCopy() {
+		copies.replies = nil
+		return
+	}
 	context := r.refreshContext()
-	r.leadership.copies.ensureLink(actor.GetSenderGroup(r.environment.Config(), envelope)).recordReply(envelope.From, reply, context.Now)
-	r.state.ReceiveCopyReply(context, copyHost{r}, reply)
+	for isDue := true; isDue; isDue = len(copies.replies) > 0 && r.environment.Now().Sub(context.Now) < maxCopyReplySlice {
+		r.state.ReceiveCopyReply(context, copyHost{r}, copies.replies[0])
+		copies.replies[0], copies.replies = nil, copies.replies[1:]
+	}
 	r.sendChunkLists()
-	r.outbox.flush(peerpb.Lane_LANE_DATA)
+	if r.outbox.flush(peerpb.Lane_LANE_DATA); len(copies.replies) > 0 {
+		r.environment.ScheduleFlush(0)
+	}
 }
 
 // flushCopies sends new changes, or schedules a flush for them.

@@ -13,7 +13,9 @@ type raftHost struct{ *Member }
 
 func (h raftHost) SendMessage(message *peerpb.RaftMessage) { h.sendRaftMessage(message) }
 
-func (h raftHost) MayApply(position raftlog.Position) bool { return h.checkEarlyEntry(position) }
+func (h raftHost) MayApply(position raftlog.Position) bool {
+	return !h.endApplySliceIfDue() && h.checkEarlyEntry(position)
+}
 
 func (h raftHost) ApplyEntry(position raftlog.Position, data []byte) {
 	if position.Index <= h.early.last.Index {

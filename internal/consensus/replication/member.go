@@ -134,6 +134,7 @@ type Member struct {
 	tokenMarker markerFile
 	writer      writerState
 	appends     appendBacklog
+	applySlice  applySlice
 	early       earlyState
 	notices     noticeState
 	lag         lagState
@@ -212,11 +213,20 @@ func (m *Member) Tick() {
 // proposals that keep the disks and the followers busy.
 func (m *Member) Flush() { m.FlushUpTo(raftadapter.MaxApplySize) }
 
-// FlushUpTo is a Flush that stops applying entries once it has applied maxAppliedSize bytes. It returns their size.
+// FlushUpTo is a Flush that stops applying entries once it has applied maxAppliedSize bytes, or for maxApplySliceDuration. It returns their size.
 func (m *Member) FlushUpTo(maxAppliedSize int) (appliedSize int) {
-	maxAppliedSize += m.takeAppends()
+	receivedSize := m.takeAppends()
+	maxAppliedSize += receivedSize
+	m.startApplySlice()
 	m.startImminentCampaign()
 	for !m.hasFailed {
+		if m.applySlice.isOver {
+			m.appends.unappliedSize += max(receivedSize-appliedSize, 0)
+			m.startWrite()
+			m.maintainSnapshots()
+			m.environment.ScheduleFlush(0)
+			return appliedSize
+		}
 		if !m.node.HasReady() {
 			m.startWrite()
 		}
@@ -242,8 +252,10 @@ func (m *Member) FlushUpTo(maxAppliedSize int) (appliedSize int) {
 			return appliedSize
 		}
 		if earlyData != nil && !m.node.HasReady() {
-			m.applyEarly(earlyData) // Guard EARLY_SAME_DATA
-			appliedSize += len(earlyData)
+			if !m.endApplySliceIfDue() {
+				m.applyEarly(earlyData) // Guard EARLY_SAME_DATA
+				appliedSize += len(earlyData)
+			}
 			continue
 		}
 		size, err := m.node.HandleReady(m.startWrite)

@@ -16,7 +16,7 @@ type currentRules struct {
 	table   *Table
 	records *locktable.Table
 	// probes is indexed by the slot of an acquisition's first waiter. Only a leader keeps it (probes.go).
-	probes        []acquisitionProbe
+	probes        probePages
 	sessionProbes map[lockstore.SessionSlot]sessionProbe
 	// probeCount counts the events of probes and offers.
 	probeCount     int

@@ -43,6 +43,24 @@ type acquisitionProbe struct {
 	isSuspensionSent bool
 }
 
+// probePages grows by at most one page at a time. A new leader would otherwise copy a slice of many megabytes repeatedly.
+type probePages [][]acquisitionProbe
+
+func (p *probePages) ensureRecord(index lockstore.WaiterSlot) *acquisitionProbe {
+	const pageLength = 1024
+	for int(index/pageLength) >= len(*p) {
+		*p = append(*p, nil)
+	}
+	page, offset := &(*p)[index/pageLength], int(index%pageLength)
+	if index >= pageLength && *page == nil {
+		*page = make([]acquisitionProbe, pageLength)
+	}
+	for offset >= len(*page) { // A small table has a short first page.
+		*page = append(*page, acquisitionProbe{})
+	}
+	return &(*page)[offset]
+}
+
 // sessionProbe is the last probe of a native session with many waiters.
 type sessionProbe struct {
 	sentAt clock.Instant
@@ -53,13 +71,11 @@ type sessionProbe struct {
 // getProbe accepts any waiter of the acquisition. The next call may invalidate the result.
 func (r *currentRules) getProbe(index lockstore.WaiterSlot) *acquisitionProbe {
 	index = r.records.GetFirstWaiter(index)
-	for int(index) >= len(r.probes) {
-		r.probes = append(r.probes, acquisitionProbe{})
+	probe := r.probes.ensureRecord(index)
+	if revision := r.records.Waiters.Get(index).Revision; probe.revision != revision {
+		*probe = acquisitionProbe{revision: revision}
 	}
-	if revision := r.records.Waiters.Get(index).Revision; r.probes[index].revision != revision {
-		r.probes[index] = acquisitionProbe{revision: revision}
-	}
-	return &r.probes[index]
+	return probe
 }
 
 func (r *currentRules) restartProbes() {

@@ -55,6 +55,8 @@ type timeouts struct {
 	silent                                       []*statepb.Acquisition
 	// Each budget is the number of waiters that the scan may still visit for one purpose.
 	probeBudget, suspensionBudget int
+	// Below minProbeBudget, the probes for further holders are left to the next tick.
+	minProbeBudget int
 }
 
 // selectRules must follow the loading of the table's records, and each change of the state's version.

@@ -86,3 +86,25 @@ func TestStepWorkOfProbeTimeoutIgnoresOtherWaitersOfItsSession(t *testing.T) {
 		return count
 	})
 }
+
+func TestProbesForManyHoldersAreSpreadOverTicks(t *testing.T) {
+	const lockCount = tickBudget
+	f := newFixture(t)
+	f.skipsInvariants = true
+	f.writeAll(lockCount, func(index int) *meridianv1.Request {
+		request := buildAcquire(holderSessionID+uint64(index/10), false, fmt.Sprint(index))
+		request.Attach = &meridianv1.Attach{TtlMs: uint32(expiringHolderTTL.Milliseconds())}
+		return request
+	})
+	f.writeAll(lockCount, func(index int) *meridianv1.Request {
+		request := buildNumberedWaiter(index, fmt.Sprint(index))
+		request.SingleUse = true
+		return request
+	})
+	for f.resyncCount == 0 {
+		f.measureTicks(testTick)
+	}
+	require.Less(t, f.resyncCount, lockCount/3)
+	f.measureTicks(3 * testTick)
+	require.Equal(t, lockCount, f.resyncCount)
+}

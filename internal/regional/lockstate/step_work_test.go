@@ -123,7 +123,7 @@ func TestStepWorkOfNewLeader(t *testing.T) {
 			count := f.measureTicks(reprobeInterval)
 			for index := range f.getTable().Waiters.Iterate(0, f.getTable().Waiters.GetCapacity()) {
 				first := f.getTable().current.records.GetFirstWaiter(index)
-				require.NotZero(t, f.getTable().current.probes[first].revision, "no tick has visited waiter %d", index)
+				require.NotZero(t, f.getTable().current.probes.ensureRecord(first).revision, "no tick has visited waiter %d", index)
 			}
 			return count
 		})

@@ -18,7 +18,7 @@ const (
 	// tickBudget is the number of records that the scans of one tick visit for each purpose, in all tables together.
 	tickBudget = 1 << 14
 	// eventCost is the part of a budget that a probe or a suspension takes.
-	eventCost = 4
+	eventCost = 8
 	// maxProbeOverrun is the number of further visits, for the starts of the queues only.
 	maxProbeOverrun = 2 * tickBudget
 )
@@ -38,7 +38,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	t.deleteExpiredSubscriptions(budget)
 	t.refreshAge()
 	earliestCheckTime := clock.Never
-	due := timeouts{probeBudget: budget, suspensionBudget: budget}
+	due := timeouts{probeBudget: budget, minProbeBudget: budget / 2, suspensionBudget: budget}
 	checkCount := 0
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now || checkCount == tickBudget { // All sessions of a new leader are due together.
@@ -107,7 +107,9 @@ func (t *Table) checkUnexpiredSession(index lockstore.SessionSlot, context *Cont
 	nextCheckTime := t.getExpiryTime(index, context.Drift)
 	if probeTime := nextCheckTime.Add(-probeLeadTime); context.Now < probeTime {
 		nextCheckTime = probeTime
-	} else if known := t.liveness.get(index); !known.hasProbedWaiters {
+	} else if known := t.liveness.get(index); !known.hasProbedWaiters && due.probeBudget < due.minProbeBudget {
+		nextCheckTime = context.Now
+	} else if !known.hasProbedWaiters {
 		known.hasProbedWaiters = true
 		t.probeWaiters(index, context.Now, due)
 	}

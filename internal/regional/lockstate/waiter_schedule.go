@@ -58,7 +58,7 @@ func (r *currentRules) checkDueWaiters(budget int, due *timeouts) {
 			return
 		}
 		checks.PopMin()
-		if probe := &r.probes[check.index]; probe.checkTime == check.time && check.revision == r.records.Waiters.GetOrZero(check.index).Revision {
+		if probe := r.probes.ensureRecord(check.index); probe.checkTime == check.time && check.revision == r.records.Waiters.GetOrZero(check.index).Revision {
 			probe.checkTime = 0
 			for _, index := range r.records.GetAcquisition(check.index) {
 				budget -= r.visitWaiter(index, due)

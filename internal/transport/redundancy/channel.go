@@ -32,6 +32,8 @@ const (
 	activeDuration = 10 * time.Second
 	// maxStallMargin is how much longer than a round trip a stall may be and activate nothing.
 	maxStallMargin = time.Second
+	// maxSilence is how much longer than a round trip the peer may be silent while a relay works.
+	maxSilence = 400 * time.Millisecond
 	// After idleTimeout without an envelope to send, a channel is inactive. After as long
 	// without a packet from the peer, it sends only probes.
 	idleTimeout = 5 * time.Second
@@ -214,7 +216,7 @@ func (c *Channel[N]) Poll(now time.Time) (packets []Packet[N], delay time.Durati
 				c.routes[kind].dropFragments()
 				break
 			}
-			relay = c.paths.selected.relay
+			relay, buffers = c.paths.selected.relay, buffers[:min(len(buffers), c.countHedgedLanes(now))]
 		}
 		route := &c.routes[kind]
 		route.addFragments(kind, buffers, copyCounts[kind], now.Sub(c.polledAt), now)
@@ -227,6 +229,15 @@ func (c *Channel[N]) Poll(now time.Time) (packets []Packet[N], delay time.Durati
 	return packets, c.getPollDelay(now)
 }
 
+// countHedgedLanes returns how many lanes are relayed, and copied again after a timeout. While no path answers, that is only
+// the control lane: further copies would all arrive together after the stall, with the envelopes on TCP. Guard SILENCE_LIMITS_COPIES.
+func (c *Channel[N]) countHedgedLanes(now time.Time) int {
+	if min(now.Sub(c.heardAt), now.Sub(c.activatedAt)) > c.paths.getRoundTrip()+maxSilence {
+		return int(peerpb.Lane_LANE_CONTROL + 1)
+	}
+	return len(c.outgoing)
+}
+
 // selectCopyCounts decides how often each route carries an envelope, and which envelopes it carries again.
 func (c *Channel[N]) selectCopyCounts(now time.Time) (copyCounts [routeCount]int) {
 	hasRelayFailed := c.paths.selectRelay()
@@ -235,7 +246,9 @@ func (c *Channel[N]) selectCopyCounts(now time.Time) (copyCounts [routeCount]int
 		return copyCounts
 	}
 	for lane := range c.outgoing {
-		c.outgoing[lane].rewindIfLost(now.Add(-c.paths.getRoundTrip() - c.hedger.getMargin() - retransmissionMargin))
+		if lane < c.countHedgedLanes(now) {
+			c.outgoing[lane].rewindIfLost(now.Add(-c.paths.getRoundTrip() - c.hedger.getMargin() - retransmissionMargin))
+		}
 		if hasRelayFailed {
 			c.outgoing[lane].cursors[relayedRoute] = cursor{}
 		}
