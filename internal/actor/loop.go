@@ -24,6 +24,8 @@ const maxMailboxLength = 1 << 16
 // saturationTime is much longer than a pass of a loop that keeps up with its input.
 const saturationTime = 2 * time.Millisecond
 
+const longPassTickCount = 2
+
 // LoopOptions connects a Loop to its node.
 type LoopOptions struct {
 	Role meridianv1.Role
@@ -37,6 +39,8 @@ type LoopOptions struct {
 	Send        func(*peerpb.Envelope)
 	FlushOutput func()
 	Fail        func(error)
+	// OnLongPass may be nil. It is called on another goroutine, at each tick of a pass that has spanned longPassTickCount.
+	OnLongPass func()
 }
 
 // input is a message or a callback.
@@ -75,6 +79,8 @@ type Loop struct {
 	mutex           sync.Mutex
 	mailbox         []input
 	isPassRequested bool
+	// passTickCount is Ticker.countTicks at the start of the last pass.
+	passTickCount int64
 	// isStopping makes a pass on another goroutine end with a handoff.
 	isStopping bool
 	// isBusy is also true before Run starts and after it ends.
@@ -119,6 +125,16 @@ func (l *Loop) Run(ctx context.Context, actor Actor) {
 func (l *Loop) requestPass() {
 	if l.claimActor(func() { l.isPassRequested = true }) {
 		l.runPass()
+	}
+}
+
+// reportLongPass precedes the ticker's requestPass. A pass that has yet to get a processor counts too.
+func (l *Loop) reportLongPass() {
+	l.mutex.Lock()
+	isLong := l.isBusy && l.options.Ticker.countTicks()-l.passTickCount >= longPassTickCount
+	l.mutex.Unlock()
+	if isLong && l.options.OnLongPass != nil {
+		l.options.OnLongPass()
 	}
 }
 
@@ -207,6 +223,7 @@ func (l *Loop) handleInputs() {
 	l.mutex.Lock()
 	l.inputs, l.mailbox, l.isPassRequested = l.mailbox, l.inputs[:0], false
 	tickCount := l.options.Ticker.countTicks()
+	l.passTickCount = tickCount
 	l.mutex.Unlock()
 
 	// Messages precede the tick, so that a late loop does not take its own delay

@@ -43,6 +43,9 @@ func (t *Ticker) runTimer(ctx context.Context, sleeper *netio.Sleeper, phase tim
 	for ctx.Err() == nil {
 		sleeper.Sleep(period - (time.Since(t.startedAt)+phase)%period)
 		for _, loop := range t.listLoops() {
+			loop.reportLongPass()
+		}
+		for _, loop := range t.listLoops() {
 			loop.requestPass()
 		}
 	}

@@ -4,6 +4,27 @@ package regional
 // went on proposing and applying them would leave the other requests unread in its mailbox, and then log
 // those behind a full window. So such a pass applies one slice, and the next pass proposes (journal/apply-slices.md).
 
+import (
+	"time"
+
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
+)
+
+// maxTimeoutScanDuration is how long a tick should search for timeouts. The suspensions that it finds take as long again to apply.
+const maxTimeoutScanDuration = 8 * time.Millisecond
+
+// getNextBudgetShift takes the duration of the last search. A leader that lacks processors thus postpones
+// probes and suspensions, which only delays waiters, and has time for the renewals that keep locks.
+func getNextBudgetShift(shift int, duration time.Duration) int {
+	if duration < maxTimeoutScanDuration/4 {
+		return max(shift-1, 0)
+	}
+	for ; duration > maxTimeoutScanDuration; duration /= 2 {
+		shift++
+	}
+	return min(shift, lockstate.MaxBudgetShift)
+}
+
 // flushMember reports whether the leader must read its mailbox before it proposes or applies more.
 func (r *Replica) flushMember() (isSliceOver bool) {
 	r.member.SetMaxFlushSize(r.applyMeter.GetPipelineSize())

@@ -113,6 +113,7 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 		}
 	}
 	timeouts := r.state.ListTimeoutCommands(r.refreshContext())
+	r.context.BudgetShift = getNextBudgetShift(r.context.BudgetShift, r.environment.Now().Sub(r.context.Now))
 	r.state.PushThrottledChanges(&r.context)
 	r.outbox.flush(peerpb.Lane_LANE_DATA)
 	r.outbox.confirmEarlyReplies()

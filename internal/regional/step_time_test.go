@@ -9,6 +9,7 @@ import (
 	"github.com/cinderholt/meridian/internal/actor"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
 
 // advancingEnvironment adds a millisecond to its clock at each read.
@@ -52,4 +53,12 @@ func TestReclaimBudgetFollowsTheTimePerRecord(t *testing.T) {
 	}
 	meter.recordEntry(maxReclaimBudget, time.Second)
 	require.EqualValues(t, maxReclaimBudget/2, meter.getMaxBudget(), "one preemption")
+}
+
+func TestSlowSearchForTimeoutsLowersItsBudget(t *testing.T) {
+	require.Zero(t, getNextBudgetShift(0, maxTimeoutScanDuration))
+	require.Equal(t, 2, getNextBudgetShift(0, 4*maxTimeoutScanDuration))
+	require.Equal(t, 2, getNextBudgetShift(2, maxTimeoutScanDuration/2))
+	require.Equal(t, 1, getNextBudgetShift(2, 0))
+	require.Equal(t, lockstate.MaxBudgetShift, getNextBudgetShift(2, time.Second))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cinderholt/meridian/internal/consensus/replication"
 	"github.com/cinderholt/meridian/internal/gateway"
 	"github.com/cinderholt/meridian/internal/global"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional"
@@ -30,8 +31,9 @@ type role struct {
 	loop  *actor.Loop
 	actor actor.Actor
 	// member is nil for the gateway.
-	member *replication.Member
-	outbox *transport.Outbox
+	member     *replication.Member
+	outbox     *transport.Outbox
+	heartbeats heartbeatRepeater
 	// stop returns once the actor no longer runs. close then releases its resources.
 	stop  func()
 	close func() error
@@ -51,6 +53,7 @@ func (s *Server) newRole(kind meridianv1.Role, group string) *role {
 		Fail:        func(err error) { s.handleFailure(r, err) },
 		Send:        func(envelope *peerpb.Envelope) { s.sendEnvelope(r, envelope) },
 		FlushOutput: r.flushOutbox,
+		OnLongPass:  func() { r.heartbeats.repeatHeartbeats(clock.Now(), s.transport.Send) },
 	})
 	return r
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/gateway"
 	"github.com/cinderholt/meridian/internal/observability/metrics"
+	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/platform/pki"
 	"github.com/cinderholt/meridian/internal/protocol/peerpb"
 	"github.com/cinderholt/meridian/internal/regional"
@@ -151,6 +152,7 @@ func (s *Server) sendEnvelope(sender *role, envelope *peerpb.Envelope) {
 	case envelope.To == s.node.Name:
 		s.dispatchEnvelope(envelope, sender.loop)
 	case envelope.GetReplication() != nil:
+		sender.heartbeats.recordMessage(envelope, clock.Now)
 		s.transport.Send(envelope) // The other members work on it while this one applies entries.
 	default:
 		sender.outbox.Add(envelope)

@@ -67,12 +67,12 @@ func (s *Sockets) isAwaitingResponse() bool {
 	return false
 }
 
-// getLastRequestTime returns the last write to the socket that has had the most, which is not a standby.
+// getLastRequestTime returns the last write to the socket in use. A standby's last write may be later, but not its last two.
 func (s *Sockets) getLastRequestTime() time.Time {
-	var maxCount, writtenAt int64
+	var previousWrittenAt, writtenAt int64
 	for key := range s.open.Range {
-		if opened := key.(*socket); opened.writeCount.Load() > maxCount {
-			maxCount, writtenAt = opened.writeCount.Load(), opened.writtenAt.Load()
+		if opened := key.(*socket); opened.previousWrittenAt.Load() > previousWrittenAt {
+			previousWrittenAt, writtenAt = opened.previousWrittenAt.Load(), opened.writtenAt.Load()
 		}
 	}
 	return time.Unix(0, writtenAt)
@@ -90,8 +90,8 @@ type socket struct {
 	net.Conn
 	owner              *Sockets
 	isAwaitingResponse atomic.Bool
-	// writtenAt is in Unix nanoseconds.
-	writeCount, writtenAt atomic.Int64
+	// The times of the last two writes are in Unix nanoseconds.
+	previousWrittenAt, writtenAt atomic.Int64
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -113,8 +113,7 @@ func (s *socket) Write(data []byte) (int, error) {
 		}
 	}
 	s.isAwaitingResponse.Store(true)
-	s.writeCount.Add(1)
-	s.writtenAt.Store(time.Now().UnixNano())
+	s.previousWrittenAt.Store(s.writtenAt.Swap(time.Now().UnixNano()))
 	return s.Conn.Write(data)
 }
 

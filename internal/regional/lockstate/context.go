@@ -67,6 +67,8 @@ type Context struct {
 	Logger *slog.Logger
 
 	event meridianv1.Response
+	// BudgetShift halves the budgets of ListTimeoutCommands that many times, up to MaxBudgetShift.
+	BudgetShift int
 }
 
 func (c *Context) logWarning(message string, attributes ...any) {

@@ -93,7 +93,10 @@ func (t *Table) setScanTime(scanTime clock.Instant) {
 }
 
 // minTableBudget is a table's part of tickBudget while the scans of many others are due.
-const minTableBudget = tickBudget / 16
+const minTableBudget = tickBudget >> MaxBudgetShift
+
+// MaxBudgetShift is the highest Context.BudgetShift that has an effect.
+const MaxBudgetShift = 4
 
 // ListTimeoutCommands returns the commands of Table.appendTimeoutCommands for all tables.
 func (s *State) ListTimeoutCommands(context *Context) (commands []*statepb.Command) {
@@ -102,7 +105,7 @@ func (s *State) ListTimeoutCommands(context *Context) (commands []*statepb.Comma
 	s.tickSetSummary(context.Now)
 	dueTables := s.getWorklist().scans.appendDueTables(nil, 0, context.Now)
 	for _, table := range dueTables {
-		commands = table.appendTimeoutCommands(commands, context, max(tickBudget/len(dueTables), minTableBudget))
+		commands = table.appendTimeoutCommands(commands, context, max(tickBudget>>context.BudgetShift/len(dueTables), minTableBudget))
 	}
 	return s.appendSetCommands(commands, context.Now)
 }
