@@ -11,6 +11,7 @@ func init() {
 		{"apply-in-slices", "consensus/replication/host.go", "!h.endApplySliceIfDue() && ", ""},
 		{"early-apply-in-slices", "consensus/replication/member.go", "if !m.endApplySliceIfDue() {", "if true {"},
 		{"copy-replies-in-slices", "regional/secondary.go", " && r.environment.Now().Sub(context.Now) < maxCopyReplySlice", ""},
+		{"heartbeat-repetition-ends", "server/heartbeats.go", "!last.isOutdated(now) && ", ""},
 		{"probes-in-slices", "regional/lockstate/timeouts.go", "due.probeBudget < due.minProbeBudget", "false"},
 		{"count-shows-dropped-event", "regional/lockstate/delays.go", "t.endNotificationDelay(output.incarnation)", ""},
 		{"GAP_REPAIR_AWAITS_ANSWER", "client/clientcore/gap_repair.go", "r.lastRepeated != nil && ", "false && "},
