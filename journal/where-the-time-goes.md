@@ -8,9 +8,7 @@ Are the machines busy or waiting, and what breaks first above the peak? One mach
 The third run asks whether the release's code meets the whole brief at once: the peak through a mass expiry, a slow link, a killed leader, and the loss and return of the hot region.
 Is the new owner still overloaded after the heal, and is the hot region's p99 half of 0.6.0's? [The first two runs](#the-first-run) follow it.
 
-The fourth run asks the first questions again after the safety fixes that follow 0.7.0: what did they cost, at which load does the hot region break, and does it recover?
-Does a mass expiry under `fast` still overload its group, where does the time after a killed leader go, and does a rolling upgrade from 0.7.0 keep every lock at the peak?
-A smaller cluster then asks why ten times the peak on 16 groups had 674,000 rejections.
+[The fourth run](time-after-the-safety-fixes.md) has the newest table.
 
 ## Answer (a78a13511)
 
@@ -43,7 +41,7 @@ So compare figures only within one series.
 | 9e57c9891 | untraced; traced | 20; 50, and 24; 63 | 3.3, 3.9 | 7.8; 27 | 93% |
 | **a78a13511** | untraced; traced | **19; 57**, and 20; 55 | 2.3, 2.7 | 6.8; 12 | 82% |
 
-[The tracing patch](patches/trace-stages.patch) records one request in 64, and every log entry. Each stage is a duration on one machine; a network stage is the
+[The tracing patch](patches/trace-stages.patch), which has since been ported, records one request in 64, and every log entry. Each stage is a duration on one machine; a network stage is the
 difference of two such durations, so clock offsets cancel. Tracing took 4% of the leader's CPU samples.
 
 ## The table
