@@ -14,8 +14,8 @@ const (
 	probeWindowEntryCount = 3
 	// The window also holds what the leader applies in windowLatencyFactor times an entry's normal latency.
 	windowLatencyFactor = 3
-	// A sample moves logWindow.normalLatency toward itself by 1/normalLatencyDivisor of that.
-	normalLatencyDivisor = 16
+	// A sample moves a movingMedian toward itself by 1/medianStepDivisor of that.
+	medianStepDivisor = 16
 	// During a flood, the log is drained for one such sample after every probeEntryCount entries.
 	probeEntryCount = 256
 	// Writes that bypass the window may never let the log drain. A probe is abandoned after maxBypassCount entries with many of those.
@@ -32,8 +32,8 @@ const (
 type logWindow struct {
 	// pendingSize is taken for the next entry, and unappliedSize is in proposed ones.
 	pendingSize, unappliedSize int
-	// normalLatency follows the median of the entries that no bulk writes delayed.
-	normalLatency time.Duration
+	// unloadedLatency is of the entries that no bulk writes delayed, and overallLatency of all.
+	unloadedLatency, overallLatency movingMedian
 	// loadedEntryCount is the number of entries since the last of those, or the last abandoned probe.
 	loadedEntryCount int
 	// bypassCount is the number of entries that have prolonged the current probe.
@@ -57,7 +57,7 @@ type LoggedEntry struct {
 // HasBulk reports whether the entry uses the window.
 func (e LoggedEntry) HasBulk() bool { return e.bulkSize > 0 }
 
-// getMinSize allows about minBulkRate at once if commits take longer than maxCommitDelay. normalLatency needs dozens of them to follow.
+// getMinSize allows about minBulkRate at once if commits take longer than maxCommitDelay. The normal latency needs dozens of them to follow.
 func (w *logWindow) getMinSize() int {
 	return min(w.scaleToSpeed(minLogWindow+int(minBulkRate*max(w.lastLatency-maxCommitDelay, 0).Seconds())), maxLogWindow)
 }
@@ -74,7 +74,7 @@ func (w *logWindow) isProbing() bool {
 }
 
 func (w *logWindow) getFullSize() int {
-	return min(w.speed.getSize(max(windowLatencyFactor*w.normalLatency, minWindowEntryCount*w.overhead.getBulkApplyTime())), maxLogWindow)
+	return min(w.speed.getSize(max(windowLatencyFactor*w.getNormalLatency(), minWindowEntryCount*w.overhead.getBulkApplyTime())), maxLogWindow)
 }
 
 // getFreeSize returns the bytes that the next entry may add.
@@ -110,12 +110,27 @@ func (w *logWindow) recordApply(entry LoggedEntry, latency time.Duration) {
 	if w.loadedEntryCount++; entry.isUnloaded {
 		w.loadedEntryCount, w.bypassCount = 0, 0
 	}
+	if w.overallLatency.addSample(latency); entry.isUnloaded {
+		w.unloadedLatency.addSample(latency)
+	}
+}
+
+// getNormalLatency follows a fall sooner than the few unloaded entries of a flood would. A lower
+// quantile would not cover the jitter of commits, so the leader would idle while writes wait.
+func (w *logWindow) getNormalLatency() time.Duration {
+	return min(w.unloadedLatency.value, w.overallLatency.value)
+}
+
+// movingMedian follows the median of its samples. The zero value has none.
+type movingMedian struct{ value time.Duration }
+
+func (m *movingMedian) addSample(sample time.Duration) {
 	switch {
-	case entry.isUnloaded && w.normalLatency == 0:
-		w.normalLatency = latency
-	case entry.isUnloaded && latency > w.normalLatency:
-		w.normalLatency += w.normalLatency/normalLatencyDivisor + 1
-	case latency < w.normalLatency:
-		w.normalLatency -= w.normalLatency / normalLatencyDivisor
+	case m.value == 0:
+		m.value = sample
+	case sample > m.value:
+		m.value += m.value/medianStepDivisor + 1
+	case sample < m.value:
+		m.value -= m.value / medianStepDivisor
 	}
 }

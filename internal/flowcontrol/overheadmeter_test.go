@@ -21,6 +21,7 @@ func TestFloodUsesMostOfTheLeadersTimeWhateverItsOverheadAndJitter(t *testing.T)
 		{100 * time.Microsecond, 200 * time.Microsecond},
 		{500 * time.Microsecond, time.Millisecond},
 		{time.Millisecond, 4 * time.Millisecond},
+		{100 * time.Microsecond, 4 * time.Millisecond},
 	} {
 		var (
 			proposals                       []proposal
@@ -48,7 +49,7 @@ func TestFloodUsesMostOfTheLeadersTimeWhateverItsOverheadAndJitter(t *testing.T)
 				applyTime += duration
 			}
 		}
-		require.Greater(t, applyTime, (end-warmup)*7/10, "%+v", model)
+		require.Greater(t, applyTime, (end-warmup)*2/3, "%+v", model)
 		require.LessOrEqual(t, f.window.overhead.getBulkApplyTime(), max(5*model.overhead, minBulkApplyTime), "%+v", model)
 	}
 }

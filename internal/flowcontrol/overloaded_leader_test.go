@@ -66,3 +66,22 @@ func TestProbeEndsBesideHeavySparseWrites(t *testing.T) {
 	}
 	require.Less(t, probingCount, entryCount/8)
 }
+
+func TestRemoteCreditStaysLowWhileItsQueueIsBrieflyEmpty(t *testing.T) {
+	f := newQueueFixture()
+	isRemoteBatchQueued := func() bool {
+		f.isRemote = false
+		f.addBatch(false, 100, 11)
+		f.isRemote = true
+		f.addBatch(false, 50, 10)
+		defer f.countAppliedRequests(t, 10)
+		return f.Size() > 0
+	}
+	f.isRemote, f.isLogBehind = true, true
+	f.addBatch(false, 1, 10)
+	f.now, f.isLogBehind = f.now.Add(maxCommitDelay), false
+	f.countAppliedRequests(t, 1)
+	require.True(t, isRemoteBatchQueued())
+	f.now = f.now.Add(overloadTimeout)
+	require.False(t, isRemoteBatchQueued())
+}

@@ -11,7 +11,7 @@ import (
 const (
 	// maxRemoteCredit bounds WriteQueue.remoteCredit while no remote write waits. It covers a few batches of every region.
 	maxRemoteCredit = 32 << 10
-	// While remote writes wait, a local write adds 1/remoteCreditDivisor of its size to the credit. That
+	// While remote writes wait or the queue is congested, a local write adds 1/remoteCreditDivisor of its size to the credit. That
 	// keeps them from starving, and leaves the leader's own region up to eight ninths of its capacity.
 	remoteCreditDivisor = 8
 )
@@ -30,6 +30,8 @@ type WriteQueue struct {
 	isContended bool
 	// localUntil is interactiveTimeout after the last interactive write of the leader's region.
 	localUntil clock.Instant
+	// congestedUntil is overloadTimeout after the last write that waited for maxCommitDelay.
+	congestedUntil clock.Instant
 	// remoteCredit is the bytes of remote writes that may bypass the window. Local writes that do not wait add to it.
 	remoteCredit int
 	window       logWindow
@@ -60,16 +62,24 @@ func (q *WriteQueue) AddBatch(batch *peerpb.Batch, isLogBehind bool, now clock.I
 	}
 	if batch.IsRemote {
 		q.remoteCredit = max(q.remoteCredit-len(batch.Segments), 0)
-	} else if q.backlog.remoteCount > 0 {
-		q.remoteCredit += len(batch.Segments) / remoteCreditDivisor
 	} else {
-		q.remoteCredit = min(q.remoteCredit+len(batch.Segments), maxRemoteCredit)
+		q.addRemoteCredit(len(batch.Segments), now)
 	}
 	if !q.backlog.isEmpty() {
 		q.logRuns(q.removeEarlierRuns(batch), true, now, logPart)
 	}
 	q.window.pendingSize += GetBulkSize(batch)
 	logPart(batch)
+}
+
+// addRemoteCredit takes size bytes of local writes. An overloading region's window shrinks, so its queue is empty at times.
+func (q *WriteQueue) addRemoteCredit(size int, now clock.Instant) {
+	if now < q.congestedUntil || q.backlog.remoteCount > 0 {
+		size /= remoteCreditDivisor
+	}
+	if q.remoteCredit += size; q.backlog.remoteCount == 0 {
+		q.remoteCredit = min(q.remoteCredit, maxRemoteCredit)
+	}
 }
 
 // removeEarlierRuns returns the waiting runs of the connections in batch, which must precede it. Letting
@@ -107,7 +117,9 @@ func (q *WriteQueue) LogWaitingWrites(freeEntrySize int, isApplyBehind bool, now
 }
 
 func (q *WriteQueue) logRuns(runs []Run, usesWindow bool, now clock.Instant, logPart func(*peerpb.Batch)) {
-	sortRunsByBatch(runs)
+	if sortRunsByBatch(runs); len(runs) > 0 && now.Sub(runs[0].ArrivedAt) >= maxCommitDelay {
+		q.congestedUntil = now.Add(overloadTimeout)
+	}
 	q.backlog.joinRuns(runs, now, func(part *peerpb.Batch) {
 		part.HasBulk = usesWindow
 		q.window.pendingSize += GetBulkSize(part)

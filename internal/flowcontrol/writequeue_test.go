@@ -285,7 +285,7 @@ func TestFollowersApplyDoesNotRaiseTheNormalLatency(t *testing.T) {
 		f.RecordApply(entry, commitDelay+time.Duration(previousSize+entry.bulkSize)*timePerByte)
 		previousSize = entry.bulkSize
 	}
-	require.Less(t, f.window.normalLatency, commitDelay*3/2)
+	require.Less(t, f.window.getNormalLatency(), commitDelay*3/2)
 }
 
 // On a busy machine any entry with bulk writes is slow, whatever its size.
