@@ -99,7 +99,11 @@ func (m *Member) sendRaftMessage(message *peerpb.RaftMessage) {
 		}
 		m.requestNotices(destination.node, message)
 	case raftadapter.MessageAppendResponse:
-		defer m.sendNotices(message)
+		if m.options.EarlyApply != nil {
+			// The response shares a packet with the notice for the leader's node, and with TCP's acknowledgement of the append.
+			lane = peerpb.Lane_LANE_DATA
+		}
+		m.sendNotices(message)
 	case raftadapter.MessageHeartbeat:
 		m.addAttachments(&destination.attachments, message)
 	case raftadapter.MessageHeartbeatResponse:

@@ -102,7 +102,7 @@ func (m *Member) recordNoticeRequest(message *peerpb.RaftMessage) {
 	state.pending = append(state.pending, pendingNotice{message.Index + uint64(len(message.Entries)), message.SyncNoticeRequest})
 }
 
-// sendNotices follows each response to an append. An acknowledgement leaves only after its sync.
+// sendNotices accompanies each response to an append. An acknowledgement leaves only after its sync.
 func (m *Member) sendNotices(response *peerpb.RaftMessage) {
 	state := &m.notices
 	if len(state.pending) == 0 || response.Reject || response.Term != state.term { // Guard NOTICE_TERM
