@@ -6,6 +6,13 @@ import (
 	"os"
 
 	"github.com/cinderholt/meridian/internal/cli"
+	"github.com/cinderholt/meridian/internal/platform/hostprocess"
 )
+
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "server" {
+		hostprocess.SlowMonitorThread()
+	}
+}
 
 func main() { os.Exit(cli.Run(os.Args[1:])) }

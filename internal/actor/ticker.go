@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cinderholt/meridian/internal/platform/hostprocess"
 	"github.com/cinderholt/meridian/internal/platform/netio"
 )
 
@@ -42,6 +43,7 @@ func (t *Ticker) runTimer(ctx context.Context, sleeper *netio.Sleeper, phase tim
 	defer sleeper.Close()
 	for ctx.Err() == nil {
 		sleeper.Sleep(period - (time.Since(t.startedAt)+phase)%period)
+		hostprocess.ResetTimerSlack() // The busy threads take turns at running this goroutine.
 		for _, loop := range t.listLoops() {
 			loop.reportLongPass()
 		}

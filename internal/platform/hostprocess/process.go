@@ -1,4 +1,4 @@
-// Package hostprocess identifies the processes of this machine, and detects their exit.
+// Package hostprocess identifies the processes of this machine, detects their exit, and sets the timer slack of this one.
 package hostprocess
 
 import (

@@ -3,6 +3,8 @@ package vfs
 import (
 	"errors"
 	"io/fs"
+	"math/bits"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +25,9 @@ type directFile struct {
 // enableDirectWrites selects the file systems whose direct writes are fast. Durability does not depend on
 // that choice, because 9p can report the type of its server's file system.
 func enableDirectWrites(file osFile) File {
+	if bits.UintSize < 64 {
+		return file // writeDirectly passes its offset in one register.
+	}
 	var status unix.Statfs_t
 	if unix.Fstatfs(int(file.Fd()), &status) == nil && (status.Type == unix.EXT4_SUPER_MAGIC || status.Type == unix.XFS_SUPER_MAGIC) {
 		return &directFile{osFile: file}
@@ -54,7 +59,8 @@ func (f *directFile) writeDirectly(data []byte, offset int64) (int, error) {
 	if err := f.setDirect(true); err != nil {
 		return 0, err
 	}
-	return unix.Pwrite(int(f.Fd()), data, offset)
+	count, err := callDisk(unix.SYS_PWRITE64, f.Fd(), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(offset))
+	return int(count), err
 }
 
 func (f *directFile) setDirect(isDirect bool) error {

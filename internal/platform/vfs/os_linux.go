@@ -15,7 +15,7 @@ import (
 // syncData calls fdatasync, which needs no journal commit after an overwrite.
 func (f osFile) syncData() error {
 	for {
-		err := unix.Fdatasync(int(f.Fd()))
+		_, err := callDisk(unix.SYS_FDATASYNC, f.Fd(), 0, 0, 0)
 		if err == nil {
 			return nil
 		}
