@@ -1,0 +1,42 @@
+# The timer slack of Go's threads
+
+## Problem
+
+Go's monitor thread sleeps for 20 µs at a time after each ordinary system call, and a replica makes one for every log write. By its `schedstat`, it had
+11 to 18% of the CPU time of a server short of CPU, and half of its context switches. A profile by `perf` showed only 0.5% at half of the peak, and Go's profiles omit it.
+
+[An earlier test](batch-pacing.md) gave that thread 1 ms of timer slack, and a follower on a separate machine then used 0.61 cores instead of 0.77. It was dropped, because setting another thread's slack needs a privilege.
+
+The other threads have the opposite problem. An idle one sleeps for 3 µs before it steals a goroutine that has just been woken, and Linux's default slack of 50 µs is added to that.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| **The server sets its slack, and executes itself again.** The monitor thread inherits it, and the others lower theirs | Kept. The process, its signals and its arguments stay the same. It repeats the program's initialization |
+| `syscall.AllThreadsSyscall` | It fails in a build with cgo, as from `go install` |
+| A log write always gives up its processor (`entersyscallblock`), so that the monitor thread can sleep | **Wrong guess.** The end of the call wakes that thread: it took 174 ms per second instead of 183 |
+| A slack of 250 µs | 104 ms per second, against 54 with 1 ms |
+
+A thread can inherit the long slack from the monitor thread at any time. So each tick sets the slack of the thread that runs it.
+
+The monitor thread also takes the processor from a thread that waits for its disk, and now needs up to 2 ms for that. With several groups or few cores, syncs could hold all processors.
+So only one disk call for every four processors keeps its own. The others use `entersyscallblock`.
+
+## Results
+
+[A temporary build](patches/commit-path-variants.patch) switched its variant every 241 ms in all processes. Each figure is the median over the cycles of a ratio to the reference.
+
+| `hot-peak` at 0.04 of its scale, on busy CPUs; two runs | p50 | p99 | CPU of all servers |
+|---|---|---|---|
+| 1 ms for the monitor thread | 0.89; 0.95 | 0.95; 1.04 | 0.96; 0.96 |
+| **That, and 1 ns for the others** | 0.93 | 0.92 | 0.95 |
+| Those, and no log write keeps its processor | 0.92 | 0.95 | 0.97 |
+
+The second change by itself, in three runs at the full scale, switched every 964 ms:
+
+| | Reference | 1 ns for the other threads |
+|---|---|---|
+| p50, ms | 2.80, 2.66, 2.80 | 2.99, 2.61, 2.64 |
+| p99, ms | 6.45, 6.03, 6.53 | 6.43, 5.52, 5.66 |
+| Cores of the hot region | 7.45, 7.52, 7.70 | 7.97, 7.86, 7.86 |
