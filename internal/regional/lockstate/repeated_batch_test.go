@@ -9,9 +9,9 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 )
 
-// buildConfirmedAcquire returns a try of a session that has its incarnation.
-func (f *fixture) buildConfirmedAcquire(sessionID uint64, name string) *meridianv1.Request {
-	request := buildAcquire(sessionID, false, name)
+// buildConfirmedAcquire returns a try of the lock "a" by a session that has its incarnation.
+func (f *fixture) buildConfirmedAcquire(sessionID uint64) *meridianv1.Request {
+	request := buildAcquire(sessionID, false, "a")
 	request.Incarnation = f.acquire(sessionID, getSessionLabel(sessionID)).Incarnation
 	return request
 }
@@ -19,7 +19,7 @@ func (f *fixture) buildConfirmedAcquire(sessionID uint64, name string) *meridian
 func TestCopyOfAGrantedAcquireGetsItsTokenAndRenewsNothing(t *testing.T) {
 	for _, isShared := range []bool{false, true} {
 		f := newFixture(t)
-		acquire := f.buildConfirmedAcquire(1, "a")
+		acquire := f.buildConfirmedAcquire(1)
 		acquire.Shared = isShared
 		token, grantedAt := f.write(acquire).Token, f.context.Now
 		f.acquire(1, "b")
@@ -34,7 +34,7 @@ func TestCopyOfAGrantedAcquireGetsItsTokenAndRenewsNothing(t *testing.T) {
 
 func TestCopyOfAnAcquireWithoutItsOwnGrantIsRejected(t *testing.T) {
 	f := newFixture(t)
-	acquire, refused := f.buildConfirmedAcquire(1, "a"), f.buildConfirmedAcquire(2, "a")
+	acquire, refused := f.buildConfirmedAcquire(1), f.buildConfirmedAcquire(2)
 	token := f.write(acquire).Token
 	require.Equal(t, meridianv1.Status_STATUS_LOCKED, f.write(refused).Status)
 	requireRetries := func() {
@@ -52,7 +52,7 @@ func TestCopyOfAnAcquireWithoutItsOwnGrantIsRejected(t *testing.T) {
 // These callers take a deadline, or their incarnation, only from the response.
 func TestCopyOfAnAcquireThatNeedsAValidityIsRejected(t *testing.T) {
 	f := newFixture(t)
-	singleUse := f.buildConfirmedAcquire(1, "a")
+	singleUse := f.buildConfirmedAcquire(1)
 	singleUse.SingleUse = true
 	for _, request := range []*meridianv1.Request{singleUse, buildAcquire(2, false, "b")} {
 		require.Positive(t, f.write(request).Token)
@@ -62,7 +62,7 @@ func TestCopyOfAnAcquireThatNeedsAValidityIsRejected(t *testing.T) {
 
 func TestCopyOfAnAcquireOfARevokedSessionIsRejected(t *testing.T) {
 	f := newFixture(t)
-	acquire := f.buildConfirmedAcquire(1, "a")
+	acquire := f.buildConfirmedAcquire(1)
 	token := f.write(acquire).Token
 	f.write(&meridianv1.Request{Operation: meridianv1.Operation_OPERATION_FORCE_RELEASE, Name: "a", Token: token})
 	require.Equal(t, meridianv1.Status_STATUS_SESSION_EXPIRED, f.write(acquire).Status)
