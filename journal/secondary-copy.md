@@ -7,7 +7,7 @@ The [design page](../docs/design/secondary-copy.md) has the rules. These were th
 |---|---|---|
 | What does a session record? | A flag "remote"; its region | The region. With a flag, the sessions that a home region opens during a takeover would stay remote after the failback, and wait for the secondary forever. It fits in the record's padding |
 | How does the owner find changes? | Compare two captures, as a move does; a hook in the store | The hook. A comparison visits every record, and each capture makes the next write to each page copy it. Without a secondary the hook is one comparison with nil |
-| What is the unit of a change? | A session; a lock; one grant or waiter | A lock with its remote waiters. An elector's session has a thousand locks, and single waiters would need their own encoding of the order. The cost is a chunk that grows with a queue |
+| What is the unit of a change? | A session; a lock; one grant or waiter | A lock with its remote waiters. An elector's session has a thousand locks, and single waiters would need their own encoding of the order. The cost was a chunk that grew with a queue, until [waiters were sent singly](bugs/copy-traffic-grew-with-queues-and-namespaces.md) |
 | What does a new leader know? | Nothing, so everything waits for a whole copy; every replica lists the changes | The list. A rolling restart would otherwise stop local traffic for each copy. Only a snapshot with unacknowledged changes still does |
 | How does a gateway treat a batch with delayed responses? | As unanswered; as complete; as a third state | The third. Unanswered, it keeps its window, counts as overtaken and is sent again. Complete, its requests wait for the client's own timeout when the owner is lost |
 | How are chunks sent? | One at a time; pipelined | Pipelined. One at a time, a change waits half a round trip on average before it is even sent |
