@@ -48,13 +48,14 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     request.setAcquireId(channel.allocateId()).setWait(wait).setValue(value);
     request.setMinHoldMs(minHoldMs);
     joinNamespaceSession();
-    long throttleMs = namespaceSession.throttledUntil - BootClock.now();
+    Channel.Throttle throttle = channel.throttles.get(names.namespace());
+    long throttleMs = throttle == null ? 0 : throttle.until() - BootClock.now();
     if (throttleMs <= 0) {
       transmit();
     } else if (waitForAvailability) {
       scheduleRetry(throttleMs);
     } else {
-      abandon(namespaceSession.throttleCause, false);
+      abandon(throttle.cause(), false);
     }
     return outcome;
   }
@@ -121,9 +122,10 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     int uncertainCount = sendCount;
     if (error.getCode() == Code.RESOURCE_EXHAUSTED) {
       uncertainCount--; // The last transmission has no effect.
-      namespaceSession.throttledUntil =
-          BootClock.now() + Scheduler.addJitter(error.getRetryAfter().toMillis());
-      namespaceSession.throttleCause = error;
+      if (!error.getRetryAfter().isZero()) {
+        long until = BootClock.now() + Scheduler.addJitter(error.getRetryAfter().toMillis());
+        channel.throttles.put(names.namespace(), new Channel.Throttle(until, error));
+      }
     }
     if (!waitForAvailability && !wasQueued) {
       abandon(error, uncertainCount > 0);
