@@ -17,7 +17,8 @@ share no connection. A response can now wait behind the batches of its node's ga
 | 0.04 | 13,300 to 11,900 | 29,900 to 26,800 | 1.00 | 0.99 |
 | 0.5 | 43,500 to 37,600 | 95,900 to 86,800 | 0.98 | 1.00 |
 
-On one machine that changes neither latency nor CPU beyond the noise. It is kept for separate machines, where [packets cost most](where-the-time-goes.md), and was not measured there.
+On one machine that changes neither latency nor CPU beyond the noise. `mixed` at half of its scale had 11% fewer segments and 2% less CPU.
+It is kept for separate machines, where [packets cost most](where-the-time-goes.md). There it was measured only [together with the timer slack](timer-slack.md#results).
 
-**Not kept:** in a group of three, a follower's gateway could do without the other follower's notices. At half of the peak that saved another 16% of the writes and 4% of the CPU.
-But that gateway would wait for each slow sync of its own disk, and groups of five would gain nothing.
+**Not kept:** in a group of three, a follower's gateway could do without the other follower's notices. At half of the peak that saved another 16% of the writes and 4% of the CPU, but it raised the p50 of `mixed` by 4%.
+That gateway would wait for each slow sync of its own disk, and groups of five would gain nothing.

@@ -15,3 +15,18 @@ A noisy local benchmark of the lock table had suggested 6 to 10%.
 
 **Result.** No cost shows beyond the spread. The first run with the fixes waited longest for the host's CPUs. The p99.9 of 66 ms was not traced; SQLite's syncs beside the log's are the first suspect.
 The changes were not timed one by one, and a saturated single namespace was not timed.
+
+## One by one
+
+These ran later, on busy CPUs, alternately with 343e5d65.
+
+| Suspect | 0.7.0 | With the fixes | Verdict |
+|---|---|---|---|
+| The apply with 1,000 locks: the least and the median of six runs, ns | 189; 319 | 200; 238 | The runs differ by a factor of two, so 6 to 10% is neither shown nor excluded |
+| The same with 400,000 locks | 236; 381 | 269; 358 | The same |
+| The same over 21 namespaces | 264; 376 | 259; 320 | The same |
+| One saturated namespace, thousand operations/s; one run each, with two cores for each server | 843 | 888 | No cost shows |
+| Idle gateways' queries: cores of an idle cluster | 0.60, 0.64, 0.56 | 0.63, 0.57, 0.54 | No cost shows |
+| Its TCP segments per second | 7,950; 7,690; 7,590 | 7,850; 7,720; 7,800 | The same |
+
+`fdatasync` [replaced another call](bugs/direct-writes-without-a-sync.md), so it costs nothing on a disk without forced unit access. Remote sessions are 5% of the peak's, so their higher rate adds 3% to its renewals. Neither was timed, or changed.

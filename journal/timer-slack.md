@@ -18,14 +18,14 @@ The other threads have the opposite problem. An idle one sleeps for 3 µs before
 | A log write always gives up its processor (`entersyscallblock`), so that the monitor thread can sleep | **Wrong guess.** The end of the call wakes that thread: it took 174 ms per second instead of 183 |
 | A slack of 250 µs | 104 ms per second, against 54 with 1 ms |
 
-A thread can inherit the long slack from the monitor thread at any time. So each tick sets the slack of the thread that runs it.
+A thread can inherit the long slack from the monitor thread at any time. So each tick sets the slack of the thread that runs it. In one sample, two threads of ten still had the long slack, and had run fewer than a dozen times.
 
 The monitor thread also takes the processor from a thread that waits for its disk, and now needs up to 2 ms for that. With several groups or few cores, syncs could hold all processors.
 So only one disk call for every four processors keeps its own. The others use `entersyscallblock`.
 
 ## Results
 
-[A temporary build](patches/commit-path-variants.patch) switched its variant every 241 ms in all processes. Each figure is the median over the cycles of a ratio to the reference.
+[A temporary build](patches/commit-path-variants.patch), on 819a1445, switched its variant every 241 ms in all processes. Each figure is the median over the cycles of a ratio to the reference.
 
 | `hot-peak` at 0.04 of its scale, on busy CPUs; two runs | p50 | p99 | CPU of all servers |
 |---|---|---|---|
@@ -33,7 +33,18 @@ So only one disk call for every four processors keeps its own. The others use `e
 | **That, and 1 ns for the others** | 0.93 | 0.92 | 0.95 |
 | Those, and no log write keeps its processor | 0.92 | 0.95 | 0.97 |
 
-The second change by itself, in three runs at the full scale, switched every 964 ms:
+| `mixed` at half of its scale, on 16 reserved CPUs; one run | p50 | p99 | CPU of all servers |
+|---|---|---|---|
+| 250 µs for the monitor thread | 1.01 | 1.00 | 0.97 |
+| **1 ms** | 1.00 | 1.00 | 0.92 |
+| The default slack, and no log write keeps its processor | 1.05 | 0.97 | 1.00 |
+
+On [separate machines](where-the-time-goes.md), both slacks and [the responses' lane](append-response-lane.md) alternated with the reference every 3 s, for 108 s of the hot region's load.
+The p50 went from 13.3 to 12.9 ms, with a standard error of 0.4, and the p99 stayed at 43 to 44. The leader used 0.99 cores instead of 1.06, and its threads waited for a CPU for 1.06 s per second instead of 1.33.
+
+An idle cluster has 5,900 context switches a second instead of 7,000, with the same CPU time.
+
+The slack of the other threads by itself, in three runs at the full scale, switched every 964 ms:
 
 | | Reference | 1 ns for the other threads |
 |---|---|---|
