@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -104,11 +105,11 @@ func (m *massExpiry) selectWaitedLocks(waiterCount int, random *rand.Rand) []Loc
 	deathInterval := m.Duration / time.Duration(len(holders))
 	selected, holder := make([]Lock, waiterCount), len(holders)-1
 	var candidates []int
-	for waiter := len(waiters) - 1; waiter >= 0; waiter-- {
-		for ; holder >= 0 && (time.Duration(waiter-holder)*deathInterval <= maxLag || len(candidates) < len(waiters[waiter])); holder-- {
+	for waiter, waiterIndexes := range slices.Backward(waiters) {
+		for ; holder >= 0 && (time.Duration(waiter-holder)*deathInterval <= maxLag || len(candidates) < len(waiterIndexes)); holder-- {
 			candidates = append(candidates, holders[holder]...)
 		}
-		for _, index := range waiters[waiter] {
+		for _, index := range waiterIndexes {
 			drawn, last := random.IntN(len(candidates)), len(candidates)-1
 			selected[index] = m.locks[candidates[drawn]]
 			candidates[drawn], candidates = candidates[last], candidates[:last]

@@ -20,13 +20,15 @@ func (m slowStateMachine) Apply(index uint64, data []byte) {
 	m.now = m.now.Add(slowApplyTime)
 }
 
+func (slowStateMachine) MayApplyEarly(uint64) bool { return true }
+
 func TestFlushAppliesShortCostlyEntriesInSlices(t *testing.T) {
 	const entryCount = 30
 	for _, isLeaderSlow := range []bool{false, true} {
 		g, leader, followers := startGroup(t)
 		slow := followers[0]
 		if isLeaderSlow {
-			slow, leader.appliesEarly = leader, true
+			slow, leader.member.options.EarlyApply = leader, slowStateMachine{leader}
 		}
 		slow.member.options.StateMachine = slowStateMachine{slow}
 		for range entryCount {
