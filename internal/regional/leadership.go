@@ -117,7 +117,8 @@ func (r *Replica) tickLeadership(now clock.Instant) {
 	r.state.PushThrottledChanges(&r.context)
 	r.outbox.flush(peerpb.Lane_LANE_DATA)
 	r.outbox.confirmEarlyReplies()
-	for _, command := range appendFirstReclaim(timeouts, r.reclaimMeter.getMaxBudget()) {
+	reclaimBudget := min(getReclaimBudget(leader.commitLatency, initialReclaimInterval), r.reclaimMeter.getMaxBudget())
+	for _, command := range appendFirstReclaim(timeouts, reclaimBudget) {
 		r.queueCommand(command)
 	}
 

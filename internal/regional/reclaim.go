@@ -19,6 +19,10 @@ const (
 	// urgentReclaimInterval is the time per record while waiters are affected. It
 	// hands on 100,000 locks in 125 ms if a commit takes at most 5 ms.
 	urgentReclaimInterval = 1250 * time.Nanosecond
+	// initialReclaimInterval replaces it for initialReclaimPeriod. The expiries of one tick in a wave are done by then,
+	// in entries that hardly delay other requests.
+	initialReclaimInterval = 5 * time.Microsecond
+	initialReclaimPeriod   = 20 * time.Millisecond
 )
 
 // reclaimMeter measures how many records this replica reclaims in maxReclaimDuration.
@@ -48,19 +52,26 @@ func (r *Replica) recordReclaimTime() {
 
 // reclaimPacer sizes reclaim commands by elapsed time. With a fixed size, the rate
 // of regrants would fall as the commit latency rises. The zero value is idle.
-type reclaimPacer struct{ proposedAt clock.Instant }
+type reclaimPacer struct{ urgentSince, proposedAt clock.Instant }
 
 func (p *reclaimPacer) takeBudget(now clock.Instant, isUrgent bool) uint32 {
 	previous := p.proposedAt
-	p.proposedAt = now
-	if previous == 0 || !isUrgent {
+	if p.proposedAt = now; previous == 0 || !isUrgent {
+		p.urgentSince = now
 		return minReclaimBudget
 	}
-	return uint32(min(max(now.Sub(previous)/urgentReclaimInterval, minReclaimBudget), maxReclaimBudget))
+	if now.Sub(p.urgentSince) < initialReclaimPeriod {
+		return getReclaimBudget(now.Sub(previous), initialReclaimInterval)
+	}
+	return getReclaimBudget(now.Sub(previous), urgentReclaimInterval)
+}
+
+func getReclaimBudget(duration, interval time.Duration) uint32 {
+	return uint32(min(max(duration/interval, minReclaimBudget), maxReclaimBudget))
 }
 
 // appendFirstReclaim lets the entry that expires sessions also grant their locks. Otherwise that
-// takes another commit, and a third for more than minReclaimBudget records.
+// takes another commit. Its budget should follow the time of a commit, or a slow one is followed by several more.
 func appendFirstReclaim(timeouts []*statepb.Command, budget uint32) []*statepb.Command {
 	if !slices.ContainsFunc(timeouts, func(command *statepb.Command) bool { return command.GetExpire() != nil }) {
 		return timeouts

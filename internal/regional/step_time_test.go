@@ -62,3 +62,12 @@ func TestSlowSearchForTimeoutsLowersItsBudget(t *testing.T) {
 	require.Equal(t, 1, getNextBudgetShift(2, 0))
 	require.Equal(t, lockstate.MaxBudgetShift, getNextBudgetShift(2, time.Second))
 }
+
+func TestShortBacklogIsReclaimedInSmallEntries(t *testing.T) {
+	var pacer reclaimPacer
+	const commitLatency = 2 * time.Millisecond
+	for elapsed := time.Duration(0); elapsed < initialReclaimPeriod; elapsed += commitLatency {
+		require.EqualValues(t, minReclaimBudget, pacer.takeBudget(clock.Instant(time.Hour+elapsed), true))
+	}
+	require.EqualValues(t, commitLatency/urgentReclaimInterval, pacer.takeBudget(clock.Instant(time.Hour+initialReclaimPeriod), true))
+}

@@ -152,8 +152,9 @@ func (m *massExpiry) run(ctx context.Context, end time.Time) {
 func (m *massExpiry) killClient(clientIndex int, lockIndexes []int) (latest time.Time) {
 	sockets := &m.dying.sockets[clientIndex]
 	sockets.fault.Store(&socketFault{isUnresponsive: true})
-	for timeout := time.Now().Add(lastResponseTimeout); sockets.isAwaitingResponse() && time.Now().Before(timeout); {
-		time.Sleep(faultPollInterval)
+	for timeout, isAnswered := time.Now().Add(lastResponseTimeout), false; !isAnswered && time.Now().Before(timeout); {
+		time.Sleep(faultPollInterval) // A write may have passed its check for a fault just now.
+		isAnswered = !sockets.isAwaitingResponse() && m.hasCurrentDeadlines(sockets, lockIndexes)
 	}
 	lastRequestAt := sockets.getLastRequestTime()
 	if !m.DiesSilently {
@@ -172,6 +173,15 @@ func (m *massExpiry) killClient(clientIndex int, lockIndexes []int) (latest time
 	}
 	_ = m.dying.Clients[clientIndex].Close() // Ends the client's retries; nothing reaches the gateway.
 	return latest
+}
+
+// hasCurrentDeadlines reports whether the grants' deadlines follow the last request. A socket may have read the answer
+// to a PING while a renewal is unanswered. Closing it then would put the expected expiry one renewal interval too early.
+func (m *massExpiry) hasCurrentDeadlines(sockets *Sockets, lockIndexes []int) bool {
+	leastRemaining := m.SessionTTL - time.Since(sockets.getLastRequestTime()) - m.SessionTTL/10
+	return m.getExpiryTTL() < m.SessionTTL || !slices.ContainsFunc(lockIndexes[:min(len(lockIndexes), sessionsPerConnection)], func(index int) bool {
+		return m.grants[index].Remaining() < leastRemaining
+	})
 }
 
 // getExpiryTime cannot use a deadline in a fast namespace, because that follows the owner's lease and not the last renewal.

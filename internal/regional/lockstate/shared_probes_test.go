@@ -104,7 +104,7 @@ func TestProbesForManyHoldersAreSpreadOverTicks(t *testing.T) {
 	for f.resyncCount == 0 {
 		f.measureTicks(testTick)
 	}
-	require.Less(t, f.resyncCount, lockCount/3)
-	f.measureTicks(3 * testTick)
+	require.Less(t, f.resyncCount, lockCount/7)
+	f.measureTicks(7 * testTick)
 	require.Equal(t, lockCount, f.resyncCount)
 }

@@ -38,7 +38,7 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	t.deleteExpiredSubscriptions(budget)
 	t.refreshAge()
 	earliestCheckTime := clock.Never
-	due := timeouts{probeBudget: budget, minProbeBudget: budget / 2, suspensionBudget: budget}
+	due := timeouts{probeBudget: budget, minProbeBudget: budget * 3 / 4, suspensionBudget: budget}
 	checkCount := 0
 	for i, checkTime := range t.checkTimes {
 		if checkTime > context.Now || checkCount == tickBudget { // All sessions of a new leader are due together.
