@@ -36,7 +36,6 @@ The machine allowed few runs, so the changes were not measured one by one. The l
 | 1 to 5, and the leader killed in a stall | 1 | 5 | 158 | 174 |
 | **All** | 0 | 0 | 76 | 105 |
 | **All, and the leader killed in a stall** | 1 | 0 | 151 | 149 |
-@POLICIES@
 
 The third row shows that shorter steps alone were not enough: one preempted pass of 319 ms started the chain of elections.
 
@@ -44,7 +43,6 @@ The third row shows that shorter steps alone were not enough: one preempted pass
 |---|---|---|---|
 | Before, `mass-expiry` | 92 | 15.4; 20.5 | 487 |
 | All, `mass-expiry --policy fast` | 87 | 14.9; 27.7 | 348 |
-@WAVES@
 
 The lower RSS is from other changes. The wave raises it by 4%.
 
