@@ -30,7 +30,7 @@ No snapshot was in any profile, and a connection has no goroutine. So the regres
 | Change | Gain by itself |
 |---|---|
 | `ReleaseHandshakeState` frees a connection's certificates and handshake buffers | 35 MiB of the live heap, so 70 of the RSS. The heap has 318,000 objects instead of 488,000 |
-| The garbage is four times the scanned heap, within 30 to 100% of the live heap, and at least 48 MiB if that allows | 24 MiB in `hot-peak`, where GOGC becomes 80. About 135 MiB in `mass-expiry`, where it becomes 50 |
+| The garbage is four times the scanned heap, within 30 to 100% of the live heap, and at least 48 MiB if that allows | By the heap's goal, 24 MiB in `hot-peak`, where GOGC becomes 80, and 135 MiB in `mass-expiry`, where it becomes 50. With `GOGC=100`, one `hot-peak` on 8 CPUs had an RSS of 296 MiB |
 | The closed `net.TCPConn` and the exporter secret are freed, footprints have 15 spans, and a `PING` reuses its response | Not measured by itself. By the profile, about 1 KiB and ten objects for each connection, and a tenth of the allocated bytes |
 
 All three, on an idle machine with 32 cores, alternately:
@@ -63,7 +63,18 @@ The mean RSS is 0.72 of that before, and the worst run 0.75. The maximum was hig
 The leader's live heap was 338 MiB, and its RSS 700. Of that heap, the cohort's connections and all standbys made the connections 110 MiB, the tables had 140, and the leader's probes 44,
 which was 17 and the copies from growing that slice. No queue had a notable share. The standbys and the probes are new in 0.7.0; 0.6.0 was not profiled.
 
+On the idle machine, the greatest RSS was 833, 721 and 742 MiB before, and 636, 608 and 638 with `ReleaseHandshakeState` and other work on expiry, but the default GOGC. That is 1.04 to 1.09 times the RSS
+with the cohort alive. With the new headroom too, one run on 8 CPUs had 465 MiB, where the first had 700. Another, which the busy machine overloaded into three elections, had 642.
+
 The greatest RSS, relative to that before the event, was 1.22 in `catch-up`, 1.13 in `move` and 1.63 in `overload`. Those are single runs on 8 CPUs, with 18,000 operations/s, and `overload` at a scale of 0.3.
+
+## What remains: a restart
+
+With 2 million locks (`paths --run 'large table'`), the leader's peak RSS fell from 595 to 420 MiB, and that of a follower with an empty disk from 387 to 330.
+A follower that restarted with its own disk reached 908, 918, 880 and 475 MiB in four runs, and 536 in one run of the earlier code. So it can exceed twice the steady value.
+
+`storage.Open` keeps the snapshot's file (90 MiB) and every later entry in memory until they are applied. The entries were 455 MiB in a large run, and 77 in the small one.
+That code has not changed, and why the log's length varied was not traced. Reading the entries as they are applied would bound it.
 
 ## Small tables
 
