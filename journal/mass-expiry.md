@@ -22,7 +22,7 @@ can exclude. The price: a live waiter that stalls for 440 ms at that moment lose
 
 Under `fast`, the full wave reports 28,000 such grants and regrants of 9.7 s. Both follow from its cohort, whose holders and 150,000 dying waiters die at independent times within 10 s.
 A local session expires about 3.9 s after its death, so the waiter is still alive at its grant with a probability of (10 - 3.9)² / 200, which gives 27,900 grants. Such a lock reaches its
-live waiter up to 10 s late. That is a calculation; the scenario does not yet tell those grants from wrong ones.
+live waiter up to 10 s late. The scenario [has since been corrected](passes-in-a-mass-expiry.md#the-scenario-under-fast).
 
 ## Reclaim rate
 
@@ -95,7 +95,7 @@ Only the CPU times are evidence there: each run had stalls of over 150 ms, and t
 | Raft elections | 0 | 2, 2 | 0, 1, 0 |
 | Greatest replica RSS, MiB | 520 | 1,050, 1,000 | 723, 737, 819 |
 
-**Open.** One run in three still has an election, and misses both targets. Its log was not read. A run at half of the scale had a handover from a slow leader during its setup, with a round trip of 14 ms.
+**Then open**, and [continued later](passes-in-a-mass-expiry.md). One run in three still has an election, and misses both targets. Its log was not read. A run at half of the scale had a handover from a slow leader during its setup, with a round trip of 14 ms.
 The visits still took 1.7 s of the leader's 30 s in a full wave with a saturated generator, so they remain the first suspect.
 
 [False gaps](bugs/false-gaps-repeated-all-waiters.md) caused the repeated requests under `fast` and on the slow link.

@@ -36,6 +36,7 @@ The machine allowed few runs, so the changes were not measured one by one. The l
 | 1 to 5, and the leader killed in a stall | 1 | 5 | 158 | 174 |
 | **All** | 0 | 0 | 76 | 105 |
 | **All, and the leader killed in a stall** | 1 | 0 | 151 | 149 |
+| **All, with `any-peer`; with `majority`** | 0; 0 | 0; 0 | 74; 75 | 69; 58 |
 
 The third row shows that shorter steps alone were not enough: one preempted pass of 319 ms started the chain of elections.
 
@@ -43,8 +44,21 @@ The third row shows that shorter steps alone were not enough: one preempted pass
 |---|---|---|---|
 | Before, `mass-expiry` | 92 | 15.4; 20.5 | 487 |
 | All, `mass-expiry --policy fast` | 87 | 14.9; 27.7 | 348 |
+| All, `mass-expiry-silent` | 93 | 13.8; 36.9 | 324 |
+| All, `mass-expiry-large-holder` | 186 | **20.5; 9.2** | 156 |
+| All, `mass-expiry`, on 16 busy CPUs | 91 | **15.4; 8.7** | not recorded |
+| All, `mass-expiry-leader-kill`, on those; with `fast` | 119; 147 | 15.9; 16.4, with no limit | not recorded |
 
-The lower RSS is from other changes. The wave raises it by 4%.
+The lower RSS is from other changes. The wave raises it by 4 to 7%. The limit for the p99 follows a baseline of 5 s, which varies more than the p99 in the wave does.
+
+On 32 cores with changes 1 to 3, other traffic's p99 was 23.6, 19.5 and 24.6 ms, against limits of 19.5, 18.4 and 15.4. So the first 20 ms of a backlog are now reclaimed
+in entries of 512 records, unless commits are slow, and a tick probes the waiters of 2,048 locks. All rows of this table but the first two have that. It shows no clear gain there.
+
+## The regrant that is 2 s late
+
+The slowest regrant of a full wave was 2,027, 2,064 and 2,057 ms in three runs, in the last two with no election and with a p99 of 73 ms at most. That is the renewal interval plus the usual delay,
+whereas a lost event would give any value. So the owner probably had one renewal more than the dying client had counted. The benchmark closed that client's socket
+once it had read anything after its last write, and now waits until the grants' deadlines follow that write. **This is an inference:** one run that counted such clients had none.
 
 ## The scenario under `fast`
 
@@ -64,6 +78,7 @@ A first version took the last renewal from the socket with the most writes. That
 
 ## What remains
 
+- Other traffic's p99 is not reliably within twice its baseline. Quiet clients renew together, so 3,000 locks expire in one tick. Those take the leader 11 ms, or 3.8 µs each, on the busy machine.
 - A new leader with over 1 MiB of unacknowledged changes sends a whole copy. Remote grants then paused for 4 to 7 s.
 - A redirected client repeats all of its waiters at once. 53 such clients raised other traffic's p99 from 21 to 41 ms for a second.
 - The election in one full wave of three on 32 cores was never traced. The visits are its probable cause.

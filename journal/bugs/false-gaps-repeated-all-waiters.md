@@ -23,7 +23,7 @@ That doubled the turns which a slow waiter missed if it sent no such answer, so 
 | `fast` | 150,000 | 83,028 | 0 | 0 |
 | `fast` on the slow link, three runs | 100,000 | 112,627, 124,312, 155,374 | 2, 1, 1 | 20, 20, 14 |
 
-**Open.** In the two slow runs whose logs were read, the leader was replaced at the end of the second stall, and the local holders' validity ended before its successor renewed them.
+**[Fixed later](mass-expiry-after-a-stall-replaced-the-leader.md).** In the two slow runs whose logs were read, the leader was replaced at the end of the second stall, and the local holders' validity ended before its successor renewed them.
 In the run that measured it, the four CPUs had no idle time then, and the leader's role used 2.5 s of CPU in 18 s. The scenario is meant for 7 CPUs.
 A gateway's poll for gRPC and HTTP calls can still overtake an event, and then repeats the open calls of that session.
 
