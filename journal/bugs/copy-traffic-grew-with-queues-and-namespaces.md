@@ -4,8 +4,8 @@
 
 | Shown | Cause | Fix | Afterwards |
 |---|---|---|---|
-| 400 waiters with large values beside a million locks: other remote calls took 1.3 to 2.6 s | A lock was sent with its queue, and a whole copy replaced a chunk above 1 MiB | Each changed waiter is sent with its remote predecessor | At most 223 ms, on 6 CPUs |
-| 6,000 tries a second in 12,000 namespaces on the slow link: calls of 2 to 7 s between the stalls, and 2 to 4 elections | Each table had its own messages, and probed three replicas every 400 ms. Each flush visited every waiting table | One message for many chunks, a bound on probes, and a list of due tables | Calls of 0.35 to 0.8 s between the stalls, and no election, on 14 CPUs |
+| 400 waiters with large values beside a million locks: other remote calls took 1.3 to 2.6 s | A lock was sent with its queue, and a whole copy replaced a chunk above 1 MiB | Each changed waiter is sent with its remote predecessor | At most 223 ms, on 6 CPUs. On the slow link 2.2 s, where every call had failed |
+| 6,000 tries a second in 12,000 namespaces on the slow link: calls of 2 to 7 s between the stalls, and 2 to 4 elections | Each table had its own messages, and probed three replicas every 400 ms. Each flush visited every waiting table | One message for many chunks, a bound on probes, and a list of due tables | No election in 2 runs, on 14 CPUs. The slowest calls between the stalls took 0.35 to 0.85 s |
 | A takeover of 65,000 namespaces: nine elections, and every holder lost its lock 25 s after the kill | The next secondaries were assigned to all of them, and each new leader started all 65,000 whole copies at once | 64 whole copies start in a tick. Reports to the global leader are bounded | No holder lost in 2 runs, on 14 CPUs |
 
 The changes were measured together. The last row's first run preceded the smaller pages of new tables too, which had lowered a replica from 2.0 to 0.6 GiB by the later ones.
@@ -30,6 +30,9 @@ The scenarios `copy-of-a-long-queue` and `copies-of-many-namespaces` were expect
 On processes, with release 0.7.0 as the owner and then as the secondary, a takeover kept 3,000 holders in 300 namespaces and the order of 30 waiters.
 
 ## Costs and limits
+
+On the slow link, another remote client completed 37 and 38 cycles beside 12,000 namespaces, and 59 beside the same load in 10. A possible cause, which I have not verified: each chunk repeats its session
+and its header, which by estimate brings the stream to the transport's 2 MiB/s of datagram copies. Compressing each message was not tried.
 
 A stream beyond the first 64 recovers a lost chunk one round trip later, and the timeouts of more than 256 waiting tables are up to 160 ms late. First copies of 65,000 idle namespaces take 20 s.
 [A backlog above 1 MiB](../../docs/known-issues/new-leader-copies-only-its-backlog.md) is still replaced by a whole copy, and [a large takeover](../../docs/known-issues/view-of-a-large-takeover-fits-in-short-entries.md) is still one entry.
