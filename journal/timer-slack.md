@@ -42,6 +42,14 @@ So only one disk call for every four processors keeps its own. The others use `e
 On [separate machines](where-the-time-goes.md), both slacks and [the responses' lane](append-response-lane.md) alternated with the reference every 3 s, for 108 s of the hot region's load.
 The p50 went from 13.3 to 12.9 ms, with a standard error of 0.4, and the p99 stayed at 43 to 44. The leader used 0.99 cores instead of 1.06, and its threads waited for a CPU for 1.06 s per second instead of 1.33.
 
+| Saturated, on 16 reserved CPUs; one run each | One namespace: thousand acquires/s; cores | Three groups |
+|---|---|---|
+| Reference | 728; 4.3 | 723; 6.1 |
+| Both slacks and the lane, and every log write keeps its processor | 723; 4.2 | 709; 5.4 |
+| Those, and none keeps it | 722; 4.1 | 710; 5.9 |
+
+The kept rule is between the last two rows. The generator used 3.3 of its 4 cores with three groups, so that run may hide a loss at the servers.
+
 An idle cluster has 5,900 context switches a second instead of 7,000, with the same CPU time.
 
 The slack of the other threads by itself, in three runs at the full scale, switched every 964 ms:
