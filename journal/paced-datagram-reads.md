@@ -15,6 +15,7 @@ The variants alternated within each run, as for [the timer slack](timer-slack.md
 | Half of the peak | 0.60 | 0.63 | 1.02 | 1.16 | 0.98 |
 | The same, with the full interval from 16 requests | 0.29 | 0.31 | 1.08 | 1.08 | 0.94 |
 | The peak, always with the full interval; three runs | 0.15 | 0.66 to 0.82 | 1.06, 1.09, 1.01 | 1.02, 1.05, 0.88 | 0.97, 0.97, 0.94 |
+| The peak, as in the patch; three runs | 0.16 to 0.17 | 0.54 to 0.64 | 1.05, 1.07, 1.07 | 1.02, 1.07, 1.02 | 0.95, 0.93, 0.94 |
 | A closed loop of 146,000 operations/s, which lost 4.5% of them | 0.31 | 0.36 | 1.06 | 1.00 | 0.94 |
 | The hot region on separate machines | | | 1.02 | 0.92 | 0.98 |
 
@@ -26,7 +27,7 @@ It trades latency for CPU at about one to one, and a closed loop loses throughpu
 |---|---|
 | The router sends up to 16 replies itself | 4% less CPU at half of the peak in one run, with an unclear p99. [It was noise before](client-datagrams.md#what-failed) |
 | The leader always waits for its own sync | At the peak, a third fewer entries and 2 to 4% less CPU at the same latency. On separate machines that sync overlaps the network, and the wait was not measured there |
-| Actors read the clock without a system call | That call is 4% of the profile at half of the peak, in 25 places. In `mixed`, avoiding it saved no measurable CPU. Go offers no other access to the clock that counts suspended time |
+| Actors read the clock without a system call | That call is 4% of the profile at half of the peak, in 25 places. Avoiding it saved under 1% at the peak, and nothing in `mixed`. Go offers no other access to the clock that counts suspended time |
 
 ## What stands in the way
 

@@ -27,6 +27,15 @@ So only one disk call for every four processors keeps its own. The others use `e
 
 [A temporary build](patches/commit-path-variants.patch), on 819a1445, switched its variant every 241 ms in all processes. Each figure is the median over the cycles of a ratio to the reference.
 
+| `hot-peak` on an idle machine; three runs, the first with 144 s withheld | p50 | p99 | CPU of the hot region |
+|---|---|---|---|
+| [The responses' lane](append-response-lane.md) | 0.96, 0.98, 0.99 | 0.91, 1.02, 1.00 | 0.99, 1.00, 0.99 |
+| That, and 1 ms for the monitor thread | 0.93, 1.00, 0.97 | 0.91, 1.00, 1.01 | 0.97, 0.99, 0.98 |
+| **Those, and 1 ns for the others** | 0.94, 0.97, 0.97 | 0.89, 0.94, 0.98 | 0.98, 1.03, 1.00 |
+| Those, and no log write keeps its processor | 0.99, 1.06, 1.01 | 0.91, 1.03, 1.00 | 1.01, 1.05, 1.04 |
+
+The servers of all regions used 10.8 to 11.3 cores instead of 11.4 to 11.8. **The targets of 0.8 for the p99 and 0.75 for the CPU are [missed](paced-datagram-reads.md#what-stands-in-the-way).**
+
 | `hot-peak` at 0.04 of its scale, on busy CPUs; two runs | p50 | p99 | CPU of all servers |
 |---|---|---|---|
 | 1 ms for the monitor thread | 0.89; 0.95 | 0.95; 1.04 | 0.96; 0.96 |
@@ -42,13 +51,13 @@ So only one disk call for every four processors keeps its own. The others use `e
 On [separate machines](where-the-time-goes.md), both slacks and [the responses' lane](append-response-lane.md) alternated with the reference every 3 s, for 108 s of the hot region's load.
 The p50 went from 13.3 to 12.9 ms, with a standard error of 0.4, and the p99 stayed at 43 to 44. The leader used 0.99 cores instead of 1.06, and its threads waited for a CPU for 1.06 s per second instead of 1.33.
 
-| Saturated, on 16 reserved CPUs; one run each | One namespace: thousand acquires/s; cores | Three groups |
+| Saturated; whole runs, alternately | Before, with 144, 7 and 20 s withheld | Both slacks and the lane, with 5, 1 and 1 s |
 |---|---|---|
-| Reference | 728; 4.3 | 723; 6.1 |
-| Both slacks and the lane, and every log write keeps its processor | 723; 4.2 | 709; 5.4 |
-| Those, and none keeps it | 722; 4.1 | 710; 5.9 |
+| One namespace, thousand operations/s | 1,318; 1,638; 1,685 | 1,712; 1,697; 1,714 |
+| Three groups | 2,683; 3,165; 3,134 | 3,265; 3,326; 3,375 |
+| Their slowest request, ms | 107, 117, 122 | 188, 161, 77 |
 
-The kept rule is between the last two rows. The generator used 3.3 of its 4 cores with three groups, so that run may hide a loss at the servers.
+The quieter host may explain that gain. With variants within one run, on 16 CPUs, the rates were 1 to 2% lower than the reference's.
 
 An idle cluster has 5,900 context switches a second instead of 7,000, with the same CPU time.
 
