@@ -59,6 +59,9 @@ At a quarter of the peak, one run each, **the slowest acquire of a freeze and of
 
 | Slowest acquire, ms | Before | After |
 |---|---|---|
+| `leader-kill` | 156, 107, 111 | 74, 78, 86 |
+| `follower-kill` | not run | 82, 90, 102 |
+| `follower-freeze` | not run | 172, 164, 164 |
 | `leader-freeze` | 311, 311, 311 | 328, 311, 311 |
 | `planned-restart` | 49, 35, 41 | 78, 35, 39 |
 

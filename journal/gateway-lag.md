@@ -35,7 +35,7 @@ At most a fifth of the gateways lag at once. Among ten or more, the leader's mac
 **The gain is not confirmed on separate machines.** In the one later series, no hot gateway lacked more than 0.3 cores, and the one that lacked 0.27 was emptied. A run of 70 s had eight ejections in all regions, against six before.
 One gateway of five was ejected three times in it, and took clients for 4 and 11 s in between. The doubling hold-down only makes that rarer.
 
-`slow-gateway` has three gateways, so it does not use this rule. One run at a quarter of the peak on shared CPUs had a p99 of 13.3 ms afterwards, against a limit of 13.05.
+`slow-gateway` has three gateways, so it does not use this rule. One run at a quarter of the peak on shared CPUs had a p99 of 13.3 ms afterwards, against a limit of 13.05. `slow-leader` had 9.2 against 15.4.
 
 With five gateways a window has only 16 samples: a share of 25% takes 4.6 s at the median and 13 at worst, and 15% is mostly missed. With fewer than five, only the rule for slow gateways applies, which is unchanged.
 More probes would help, and cost packets on every healthy gateway.
