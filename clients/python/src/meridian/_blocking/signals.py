@@ -3,7 +3,6 @@
 import inspect
 import signal
 import sys
-import threading
 import traceback
 from functools import partial
 from types import CodeType, FrameType
@@ -13,9 +12,8 @@ def is_in_signal_handler() -> bool:
     """Returns whether a caller is a registered handler, or has the arguments of one.
 
     Either test alone would miss common handlers: some reset their signal first, and some rebind their arguments.
+    The current thread proves nothing, because under gevent and eventlet a handler runs in any greenlet.
     """
-    if threading.current_thread() is not threading.main_thread():
-        return False
     handlers = {_find_code(signal.getsignal(number)) for number in signal.valid_signals()}
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
     return any(frame.f_code in handlers or _has_handler_arguments(frame) for frame in frames)
