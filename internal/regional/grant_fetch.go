@@ -42,7 +42,9 @@ type grantFetch struct {
 	// source is the zero value unless a replica has answered the last probe, and may have more.
 	source           replicaAddress
 	startedAt, dueAt clock.Instant
-	// hasProgress is set if source has sent blocks since the last check.
+	// firstOpenToken is that of the next GrantFetch to source.
+	firstOpenToken int64
+	// hasProgress is set if source has sent records since the last check.
 	hasProgress bool
 	// firstProbeAt is the time of the first probe since the fetch last had a source, or 0.
 	firstProbeAt clock.Instant
@@ -72,7 +74,7 @@ func (f *grantFetches) startFetch(started lockstate.StartedRecording, now clock.
 	if isNew || fetch.probeInterval > fetchGracePeriod {
 		fetch.startedAt, fetch.dueAt = now, now
 	}
-	fetch.settings, fetch.probeInterval = started.Settings, minProbeInterval
+	fetch.settings, fetch.probeInterval, fetch.firstOpenToken = started.Settings, minProbeInterval, 1 // A write may have been lost.
 }
 
 // extendFetch makes a fetch cover lastRevision. It delays no read, and may be repeated without effect.
@@ -97,7 +99,7 @@ func (f *grantFetches) delaysReads(id grantlog.HistoryID, now clock.Instant) boo
 // restartFetches follows the loss of the archive.
 func (f *grantFetches) restartFetches(now clock.Instant) {
 	for _, fetch := range f.ring {
-		fetch.startedAt, fetch.dueAt, fetch.firstProbeAt = now, now.Add(minProbeInterval), 0
+		fetch.startedAt, fetch.dueAt, fetch.firstProbeAt, fetch.firstOpenToken = now, now.Add(minProbeInterval), 0, 1
 	}
 }
 
@@ -191,7 +193,9 @@ func (r *Replica) sendToReplica(recipient replicaAddress, envelope *peerpb.Envel
 
 func (r *Replica) sendFetch(fetch *grantFetch, recipient replicaAddress, isProbe bool) {
 	id := fetch.history
-	request := &peerpb.GrantFetch{Namespace: id.Namespace, StartIndex: id.StartIndex, HistoryId: id.RandomID, Ranges: fetch.missing, IsProbe: isProbe}
+	request := &peerpb.GrantFetch{
+		Namespace: id.Namespace, StartIndex: id.StartIndex, HistoryId: id.RandomID, Ranges: fetch.missing, IsProbe: isProbe, FirstOpenToken: fetch.firstOpenToken,
+	}
 	r.sendToReplica(recipient, &peerpb.Envelope{Lane: peerpb.Lane_LANE_BULK, Body: &peerpb.Envelope_GrantFetch{GrantFetch: request}})
 }
 
@@ -216,13 +220,16 @@ func (r *Replica) receiveGrantFetchReply(envelope *peerpb.Envelope, reply *peerp
 	switch {
 	case fetch == nil || fetch.settings == nil:
 	case reply.IsProbe && fetch.source == replicaAddress{}:
-		fetch.source, fetch.dueAt, fetch.firstProbeAt = sender, now.Add(fetchTimeout), 0
+		fetch.source, fetch.dueAt, fetch.firstProbeAt, fetch.firstOpenToken = sender, now.Add(fetchTimeout), 0, 1
 		r.sendFetch(fetch, sender, false)
 	case !reply.IsProbe && fetch.source == sender:
+		if fetch.firstOpenToken = cmp.Or(reply.NextOpenToken, fetch.firstOpenToken); len(reply.OpenRecords) > 0 {
+			g.queueWrite(grantlog.Write{Namespace: fetch.history.Namespace, Settings: fetch.settings, Block: &peerpb.GrantBlock{}, HeldRecords: reply.OpenRecords}, now)
+		}
 		for _, block := range reply.Blocks {
 			g.queueWrite(grantlog.Write{Namespace: fetch.history.Namespace, Settings: fetch.settings, Block: block, IsFetched: true}, now)
 		}
-		fetch.hasProgress, fetch.dueAt, fetch.probeInterval = len(reply.Blocks) > 0, now, minProbeInterval
+		fetch.hasProgress, fetch.dueAt, fetch.probeInterval = len(reply.Blocks) > 0 || reply.NextOpenToken != 0, now, minProbeInterval
 		r.advanceGrantHistory(now)
 	}
 }

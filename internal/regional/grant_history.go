@@ -269,16 +269,24 @@ func (r *Replica) finishArchiveJob(job *archiveJob, err error) {
 	for i := range job.spills.lostWrites {
 		g.fetchLostWrite(&job.spills.lostWrites[i], context.Now)
 	}
-	if errors.Is(err, grantlog.ErrCorrupt) {
-		r.state.RestartGrantScans()
-		g.fetches.restartFetches(context.Now)
-	}
+	isReplaced := errors.Is(err, grantlog.ErrCorrupt)
 	for i, read := range job.reads {
-		if job.pages[i] == nil {
+		switch {
+		case job.pages[i] == nil:
 			read.Reject(context, meridianv1.Status_STATUS_UNAVAILABLE, "the archive of the history cannot be read; the leader's log has the cause")
-		} else {
+		case isReplaced: // Guard READS_AWAIT_RESCAN.
+			g.reads.reads = append(g.reads.reads, read)
+		default:
 			read.Answer(context, job.pages[i])
 		}
+	}
+	if isReplaced {
+		r.state.RestartGrantScans()
+		g.fetches.restartFetches(context.Now)
+		for _, read := range g.reads.reads { // The new file lacks the held grants, and only a new read waits for their scan.
+			read.Reject(context, meridianv1.Status_STATUS_RETRY, "the archive of the history has been replaced")
+		}
+		g.reads.reads = nil
 	}
 	for i, envelope := range job.peerFetches {
 		if answer := &job.answers[i]; envelope.GetGrantOffer() == nil {

@@ -301,8 +301,10 @@ type StoredHistory struct {
 	TrimMaxSize uint64 `protobuf:"varint,8,opt,name=trim_max_size,json=trimMaxSize,proto3" json:"trim_max_size,omitempty"`
 	// The present limits would keep the latest of the deleted records, so they count as missing.
 	IsTrimmedRangeMissing bool `protobuf:"varint,9,opt,name=is_trimmed_range_missing,json=isTrimmedRangeMissing,proto3" json:"is_trimmed_range_missing,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Damage may have destroyed the only record of a grant that starts in one gap, and ends in another.
+	HasLostSpans  bool `protobuf:"varint,10,opt,name=has_lost_spans,json=hasLostSpans,proto3" json:"has_lost_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredHistory) Reset() {
@@ -384,6 +386,13 @@ func (x *StoredHistory) GetIsTrimmedRangeMissing() bool {
 	return false
 }
 
+func (x *StoredHistory) GetHasLostSpans() bool {
+	if x != nil {
+		return x.HasLostSpans
+	}
+	return false
+}
+
 // GrantFetch asks a replica for the latest records that it has in ranges.
 type GrantFetch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -395,9 +404,11 @@ type GrantFetch struct {
 	// Asks for a reply without blocks, from a replica that has any.
 	IsProbe bool `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	// HistorySettings.id.
-	HistoryId     uint64 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryId uint64 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The sender has the recipient's open_records with lower tokens. It is 0 from release 0.7.0, which gets none.
+	FirstOpenToken int64 `protobuf:"varint,6,opt,name=first_open_token,json=firstOpenToken,proto3" json:"first_open_token,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GrantFetch) Reset() {
@@ -465,13 +476,25 @@ func (x *GrantFetch) GetHistoryId() uint64 {
 	return 0
 }
 
+func (x *GrantFetch) GetFirstOpenToken() int64 {
+	if x != nil {
+		return x.FirstOpenToken
+	}
+	return 0
+}
+
 type GrantFetchReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	StartIndex    uint64                 `protobuf:"varint,2,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
-	Blocks        []*GrantBlock          `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	IsProbe       bool                   `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	HistoryId     uint64                 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Namespace  string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	StartIndex uint64                 `protobuf:"varint,2,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	Blocks     []*GrantBlock          `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	IsProbe    bool                   `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	HistoryId  uint64                 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The grants without a stored end, as written by grantlog.AppendRecord with the zero Base. All of them precede a block
+	// that a gap follows, because that gap may have their ends, and an earlier one their starts.
+	OpenRecords []byte `protobuf:"bytes,6,opt,name=open_records,json=openRecords,proto3" json:"open_records,omitempty"`
+	// The next GrantFetch.first_open_token, or 0 if that stays.
+	NextOpenToken int64 `protobuf:"varint,7,opt,name=next_open_token,json=nextOpenToken,proto3" json:"next_open_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +560,20 @@ func (x *GrantFetchReply) GetIsProbe() bool {
 func (x *GrantFetchReply) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *GrantFetchReply) GetOpenRecords() []byte {
+	if x != nil {
+		return x.OpenRecords
+	}
+	return nil
+}
+
+func (x *GrantFetchReply) GetNextOpenToken() int64 {
+	if x != nil {
+		return x.NextOpenToken
 	}
 	return 0
 }
@@ -804,7 +841,7 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"open_count\x18\x05 \x01(\x04R\topenCount\x12\x1e\n" +
 	"\vlast_end_us\x18\x06 \x01(\x03R\tlastEndUs\x12$\n" +
 	"\x0efirst_event_us\x18\a \x01(\x03R\ffirstEventUs\x12\"\n" +
-	"\rlast_event_us\x18\b \x01(\x03R\vlastEventUs\"\xcb\x02\n" +
+	"\rlast_event_us\x18\b \x01(\x03R\vlastEventUs\"\xf1\x02\n" +
 	"\rStoredHistory\x128\n" +
 	"\bsettings\x18\x01 \x01(\v2\x1c.meridian.v1.HistorySettingsR\bsettings\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12)\n" +
@@ -813,7 +850,9 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"\n" +
 	"trim_cause\x18\x05 \x01(\x0e2\x15.meridian.v1.GapCauseR\ttrimCause\x12\"\n" +
 	"\rtrim_max_size\x18\b \x01(\x04R\vtrimMaxSize\x127\n" +
-	"\x18is_trimmed_range_missing\x18\t \x01(\bR\x15isTrimmedRangeMissingJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xbb\x01\n" +
+	"\x18is_trimmed_range_missing\x18\t \x01(\bR\x15isTrimmedRangeMissing\x12$\n" +
+	"\x0ehas_lost_spans\x18\n" +
+	" \x01(\bR\fhasLostSpansJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xe5\x01\n" +
 	"\n" +
 	"GrantFetch\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
@@ -822,7 +861,8 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\v2\x1c.meridian.peer.RevisionRangeR\x06ranges\x12\x19\n" +
 	"\bis_probe\x18\x04 \x01(\bR\aisProbe\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x05 \x01(\x06R\thistoryId\"\xbd\x01\n" +
+	"history_id\x18\x05 \x01(\x06R\thistoryId\x12(\n" +
+	"\x10first_open_token\x18\x06 \x01(\x03R\x0efirstOpenToken\"\x88\x02\n" +
 	"\x0fGrantFetchReply\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +
@@ -830,7 +870,9 @@ const file_internal_protocol_peerpb_grants_proto_rawDesc = "" +
 	"\x06blocks\x18\x03 \x03(\v2\x19.meridian.peer.GrantBlockR\x06blocks\x12\x19\n" +
 	"\bis_probe\x18\x04 \x01(\bR\aisProbe\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x05 \x01(\x06R\thistoryId\"2\n" +
+	"history_id\x18\x05 \x01(\x06R\thistoryId\x12!\n" +
+	"\fopen_records\x18\x06 \x01(\fR\vopenRecords\x12&\n" +
+	"\x0fnext_open_token\x18\a \x01(\x03R\rnextOpenToken\"2\n" +
 	"\x0eWallClockProbe\x12 \n" +
 	"\fwall_time_us\x18\x01 \x01(\x03R\n" +
 	"wallTimeUs\">\n" +

@@ -103,6 +103,7 @@ func (m *StoredHistory) CloneVT() *StoredHistory {
 	r.TrimCause = m.TrimCause
 	r.TrimMaxSize = m.TrimMaxSize
 	r.IsTrimmedRangeMissing = m.IsTrimmedRangeMissing
+	r.HasLostSpans = m.HasLostSpans
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.HistorySettings }); ok {
 			r.Settings = vtpb.CloneVT()
@@ -130,6 +131,7 @@ func (m *GrantFetch) CloneVT() *GrantFetch {
 	r.StartIndex = m.StartIndex
 	r.IsProbe = m.IsProbe
 	r.HistoryId = m.HistoryId
+	r.FirstOpenToken = m.FirstOpenToken
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*RevisionRange, len(rhs))
 		for k, v := range rhs {
@@ -157,12 +159,18 @@ func (m *GrantFetchReply) CloneVT() *GrantFetchReply {
 	r.StartIndex = m.StartIndex
 	r.IsProbe = m.IsProbe
 	r.HistoryId = m.HistoryId
+	r.NextOpenToken = m.NextOpenToken
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*GrantBlock, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Blocks = tmpContainer
+	}
+	if rhs := m.OpenRecords; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OpenRecords = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -390,6 +398,9 @@ func (this *StoredHistory) EqualVT(that *StoredHistory) bool {
 	if this.IsTrimmedRangeMissing != that.IsTrimmedRangeMissing {
 		return false
 	}
+	if this.HasLostSpans != that.HasLostSpans {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -435,6 +446,9 @@ func (this *GrantFetch) EqualVT(that *GrantFetch) bool {
 	if this.HistoryId != that.HistoryId {
 		return false
 	}
+	if this.FirstOpenToken != that.FirstOpenToken {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -478,6 +492,12 @@ func (this *GrantFetchReply) EqualVT(that *GrantFetchReply) bool {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
+		return false
+	}
+	if string(this.OpenRecords) != string(that.OpenRecords) {
+		return false
+	}
+	if this.NextOpenToken != that.NextOpenToken {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -824,6 +844,16 @@ func (m *StoredHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostSpans {
+		i--
+		if m.HasLostSpans {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsTrimmedRangeMissing {
 		i--
 		if m.IsTrimmedRangeMissing {
@@ -914,6 +944,11 @@ func (m *GrantFetch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstOpenToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstOpenToken))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HistoryId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
@@ -986,6 +1021,18 @@ func (m *GrantFetchReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextOpenToken != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextOpenToken))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.OpenRecords) > 0 {
+		i -= len(m.OpenRecords)
+		copy(dAtA[i:], m.OpenRecords)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OpenRecords)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.HistoryId != 0 {
 		i -= 8
@@ -1351,6 +1398,9 @@ func (m *StoredHistory) SizeVT() (n int) {
 	if m.IsTrimmedRangeMissing {
 		n += 2
 	}
+	if m.HasLostSpans {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1380,6 +1430,9 @@ func (m *GrantFetch) SizeVT() (n int) {
 	if m.HistoryId != 0 {
 		n += 9
 	}
+	if m.FirstOpenToken != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstOpenToken))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1408,6 +1461,13 @@ func (m *GrantFetchReply) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 9
+	}
+	l = len(m.OpenRecords)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NextOpenToken != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextOpenToken))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2204,6 +2264,26 @@ func (m *StoredHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTrimmedRangeMissing = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostSpans", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostSpans = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2370,6 +2450,25 @@ func (m *GrantFetch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstOpenToken", wireType)
+			}
+			m.FirstOpenToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstOpenToken |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2536,6 +2635,59 @@ func (m *GrantFetchReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenRecords", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OpenRecords = append(m.OpenRecords[:0], dAtA[iNdEx:postIndex]...)
+			if m.OpenRecords == nil {
+				m.OpenRecords = []byte{}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextOpenToken", wireType)
+			}
+			m.NextOpenToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextOpenToken |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3710,6 +3862,26 @@ func (m *StoredHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsTrimmedRangeMissing = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostSpans", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostSpans = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3880,6 +4052,25 @@ func (m *GrantFetch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstOpenToken", wireType)
+			}
+			m.FirstOpenToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstOpenToken |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4050,6 +4241,56 @@ func (m *GrantFetchReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenRecords", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OpenRecords = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextOpenToken", wireType)
+			}
+			m.NextOpenToken = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextOpenToken |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

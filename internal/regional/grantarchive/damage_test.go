@@ -113,7 +113,7 @@ func TestArchiveIsUsableAfterAFailure(t *testing.T) {
 	content[2*testPageSize+100] ^= 1
 	archive := newTestArchive(t)
 	require.NoError(t, os.WriteFile(archive.path, content, 0o600))
-	require.ErrorIs(t, archive.Write(m.buildWrites(random), getTime(0)), grantlog.ErrCorrupt)
+	require.ErrorIs(t, archive.Write([]grantlog.Write{m.buildWrite(0, 200)}, getTime(0)), grantlog.ErrCorrupt)
 	require.NoError(t, archive.Write([]grantlog.Write{m.buildWrite(0, 500)}, getTime(0)))
 
 	// A full disk deletes nothing.

@@ -70,6 +70,11 @@ func (a *Archive) AnswerFetch(fetch *peerpb.GrantFetch) (*peerpb.GrantFetchReply
 		if segments = h.selectSegments(fetch.Ranges); fetch.IsProbe {
 			return
 		}
+		if last := h.findLastBeforeGap(segments, fetch.Ranges); fetch.FirstOpenToken > 0 && fetch.FirstOpenToken <= last { // Guard FETCH_OPEN_GRANTS.
+			if reply.OpenRecords, reply.NextOpenToken = h.encodeOpenGrants(fetch.FirstOpenToken, last); reply.NextOpenToken <= last || len(reply.OpenRecords) >= fullReplySize {
+				return
+			}
+		}
 		for _, segment := range slices.Backward(segments) {
 			block := encodeBlock(segment, h.listRecords(segment))
 			block.Records = s2.Encode(nil, block.Records)

@@ -48,7 +48,10 @@ func (m *historyImporter) selectHistory(name []byte) {
 // importHistory reports whether it has reached the end of source.
 func (m *historyImporter) importHistory(s *store, id grantlog.HistoryID, header *peerpb.StoredHistory, source importSource) bool {
 	h := createHistory(s, id, header.Settings)
-	defer h.putHeader()
+	defer func() {
+		h.HasLostSpans = h.HasLostSpans || header.HasLostSpans // source may set it.
+		h.putHeader()
+	}()
 	m.undoTrim(h, id, header)
 	if first := h.findNextSegment(0); h.TrimmedRevision == 0 && (first == nil || first.Block.After >= header.TrimmedRevision) {
 		h.TrimmedRevision, h.TrimmedAtUs, h.TrimCause = header.TrimmedRevision, header.TrimmedAtUs, header.TrimCause

@@ -78,7 +78,7 @@ func (m *legacyImporter) importBuckets(s *store) (isFinished bool) {
 		m.selectHistory(bucket.key)
 		id, header := m.readHeader(bucket)
 		m.isDamaged = m.isDamaged || header == nil
-		return header == nil || m.importHistory(s, id, header, m.openBucket(bucket.value))
+		return header == nil || m.importHistory(s, id, header, m.openBucket(bucket.value, header))
 	})
 }
 
@@ -99,12 +99,13 @@ func (m *legacyImporter) readHeader(bucket boltElement) (id grantlog.HistoryID, 
 	return id, header
 }
 
-func (m *legacyImporter) openBucket(bucket []byte) importSource {
+func (m *legacyImporter) openBucket(bucket []byte, header *peerpb.StoredHistory) importSource {
 	return func(firstKey []byte, visit func(key, value []byte) bool) {
 		m.visitBucket(bucket, firstKey, func(element boltElement) bool {
 			value, isValid := verifyChecksum(0, element.key, element.value)
 			m.isDamaged = m.isDamaged || !isValid
 			return !isValid || visit(element.key, value)
 		})
+		header.HasLostSpans = header.HasLostSpans || m.isDamaged && firstKey[0] == spanKind
 	}
 }

@@ -140,8 +140,14 @@ func (r *pageReader) addRecord(record *meridianv1.HistoryRecord) bool {
 	return true
 }
 
+// mayHideGrant reports whether a grant that started in missing may have lasted until the query's period, and have no record.
+func (r *pageReader) mayHideGrant(missing *gap) bool {
+	return missing.endedAt >= r.since ||
+		r.HasLostSpans && !r.isFollowing && r.findLastGap(missing.after+1).endedAt >= r.since // Guard LOST_SPANS_REPORTED.
+}
+
 func (r *pageReader) listGap(missing *gap) bool {
-	if !r.cursor.IsInGap && missing.startedAt <= r.until && missing.endedAt >= r.since &&
+	if !r.cursor.IsInGap && missing.startedAt <= r.until && r.mayHideGrant(missing) &&
 		!r.addRecord(&meridianv1.HistoryRecord{GrantedAtUs: missing.startedAt, EndedAtUs: missing.endedAt, GapCause: missing.cause}) {
 		return false
 	}

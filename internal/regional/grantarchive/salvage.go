@@ -84,7 +84,7 @@ func (m *historyImporter) importFile(destination, source *store) bool {
 		id := decodeHistoryID(found.key)
 		damaged := loadHistory(source, id, found.number)
 		if source.skipDamage() { // Maintain restores the settings.
-			damaged.StoredHistory = &peerpb.StoredHistory{}
+			damaged.StoredHistory = &peerpb.StoredHistory{HasLostSpans: true}
 		}
 		return !m.importHistory(destination, id, damaged.StoredHistory, damaged.visitIntactEntries)
 	})
@@ -106,13 +106,16 @@ func (h *history) visitIntactEntries(firstKey []byte, visit func(key, value []by
 	for firstKey != nil {
 		entries := h.listEntries(h.number, firstKey, 1)
 		if h.skipDamage() && firstKey[0] != partKind {
+			h.HasLostSpans = h.HasLostSpans || firstKey[0] == spanKind
 			firstKey = h.findReadableKey(firstKey)
 			continue
 		}
 		if len(entries) == 0 {
 			return
 		}
-		if value, isValid := verifyChecksum(h.checksumSeed, entries[0].key, entries[0].value); isValid && !visit(entries[0].key, value) {
+		if value, isValid := verifyChecksum(h.checksumSeed, entries[0].key, entries[0].value); !isValid {
+			h.HasLostSpans = h.HasLostSpans || firstKey[0] == spanKind
+		} else if !visit(entries[0].key, value) {
 			return
 		}
 		firstKey = slices.Concat(entries[0].key, []byte{0})

@@ -3,6 +3,7 @@ package grantarchive
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -26,7 +27,7 @@ func (a *Archive) Write(writes []grantlog.Write, now int64) error {
 		return nil
 	}
 	isDiskLow := a.isDiskLow(a.path)
-	return a.runTransaction(func(s *store) {
+	insertWrites := func(s *store) {
 		for i := range writes {
 			write := &writes[i]
 			h := createHistory(s, write.GetHistoryID(), write.Settings)
@@ -37,7 +38,12 @@ func (a *Archive) Write(writes []grantlog.Write, now int64) error {
 			}
 			h.putHeader()
 		}
-	})
+	}
+	err := a.runTransaction(insertWrites)
+	if errors.Is(err, grantlog.ErrCorrupt) { // The new file takes them, because no other replica may have them. Guard WRITE_OUTLASTS_DAMAGE.
+		err = errors.Join(err, a.runTransaction(insertWrites))
+	}
+	return err
 }
 
 func (b *segmentBuilder) insertWrite(h *history, write *grantlog.Write, now int64) {

@@ -101,7 +101,7 @@ type Write struct {
 	Block *peerpb.GrantBlock
 	// IsFetched is set if Block is from a GrantFetchReply.
 	IsFetched bool
-	// HeldRecords describes grants from before the replica began to record, relative to the zero Base.
+	// HeldRecords describes grants whose starts the archive may lack, without their ends, relative to the zero Base.
 	HeldRecords []byte
 	// Spill is nil unless the records of a final write must first be taken from the disk.
 	Spill *Spill
