@@ -33,7 +33,7 @@ func TestFetchSendsTheGrantsThatAreHeldBeforeAGap(t *testing.T) {
 	const count = 600
 	m, source, recipient := newLongGrantModel(count, 10<<10), newTestArchive(t), newTestArchive(t)
 	require.NoError(t, source.Write([]grantlog.Write{m.buildWrite(0, count/2)}, getTime(0)))
-	trimHistory(t, source, 1)
+	trimHistory(t, source)
 	m.grants[0].SetEnd(&grantlog.Record{EndRevision: count, EndedAt: getTime(count), EndCause: released})
 	m.grants[count/2].SetEnd(&m.grants[0])
 	require.NoError(t, source.Write([]grantlog.Write{m.buildWrite(count/2, count-1), m.buildWrite(count-1, count), m.buildWrite(count, count+10)}, getTime(0)))
@@ -71,7 +71,7 @@ func TestLostSpansAreReportedAsAGap(t *testing.T) {
 	m, archive := newLongGrantModel(count, 100), newTestArchive(t)
 	m.grants[count/2].Label = []byte("on the damaged page")
 	require.NoError(t, archive.Write([]grantlog.Write{m.buildWrite(0, count)}, getTime(0)))
-	trimHistory(t, archive, 1)
+	trimHistory(t, archive)
 	require.NoError(t, archive.Write([]grantlog.Write{m.buildWrite(count, count+10)}, getTime(0)))
 	require.Len(t, listRecordsAt(t, archive, count+5, count+20), count)
 

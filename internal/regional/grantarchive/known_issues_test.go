@@ -49,7 +49,7 @@ func TestPausedConversionLeavesNoGapAfterOlderRecords(t *testing.T) {
 	longer := newModel(rand.New(rand.NewPCG(1, 2)), 8000)
 	middle := (m.revision + longer.revision) / 2
 	require.NoError(t, archive.Write([]grantlog.Write{longer.buildWrite(m.revision, middle), longer.buildWrite(middle, longer.revision)}, getTime(0)))
-	require.Greater(t, trimHistory(t, archive, 1), m.revision)
+	require.Greater(t, trimHistory(t, archive), m.revision)
 	require.NoError(t, finishImport(archive))
 	missing, err := archive.ListMissing(testHistory, longer.revision)
 	require.NoError(t, err)

@@ -9,11 +9,11 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
-// trimHistory deletes as a write on a low disk does, with a smaller maxSize than minGrownSize.
-func trimHistory(t *testing.T, archive *Archive, maxSize uint64) (trimmedRevision int64) {
+// trimHistory deletes as a write on a low disk does, with a smaller limit than minGrownSize.
+func trimHistory(t *testing.T, archive *Archive) (trimmedRevision int64) {
 	require.NoError(t, archive.runTransaction(func(s *store) {
 		h := createHistory(s, testHistory, nil)
-		require.NotZero(t, h.trimSegments(0, maxSize))
+		require.NotZero(t, h.trimSegments(0, 1))
 		h.putHeader()
 		trimmedRevision = h.TrimmedRevision
 	}))
@@ -31,7 +31,7 @@ func TestLowDiskDeletesNothingOfAnUnconvertedFile(t *testing.T) {
 			require.True(t, result.HasMoreWork)
 		}
 		require.NoError(t, archive.Write([]grantlog.Write{m.buildWrite(3000, 3500), m.buildWrite(3500, m.revision)}, getTime(0)))
-		trimmedRevision := trimHistory(t, archive, 1)
+		trimmedRevision := trimHistory(t, archive)
 
 		result, err := archive.Maintain(nil)
 		require.NoError(t, err)
