@@ -34,8 +34,8 @@ The machine allowed few runs, so the changes were not measured one by one. The l
 | 1 to 3 | 0, 5 | 0, 16 | 74; 546 | 277; 638 |
 | 1 to 5 | 6 | 20 | 841 | 1,331 |
 | 1 to 5, and the leader killed in a stall | 1 | 5 | 158 | 174 |
-| **All** | 0 | 0 | 76 | 105 |
-| **All, and the leader killed in a stall** | 1 | 0 | 151 | 149 |
+| **All** | 0, 0, 0 | 0, 0, 0 | 76; 74; 74 | 105 in the traced run |
+| **All, and the leader killed in a stall** | 1, 1 | 0, 0 | 151; 144 | 149 in the traced run |
 | **All, with `any-peer`; with `majority`** | 0; 0 | 0; 0 | 74; 75 | 69; 58 |
 
 The third row shows that shorter steps alone were not enough: one preempted pass of 319 ms started the chain of elections.
