@@ -8,7 +8,7 @@
 2. The leader reported overload to every gateway, although only remote writes waited. A local gateway whose answers were late for any other reason then shrank its window to 16 KiB.
    At a latency of 300 ms that carries about 750 requests per second, so its backlog grew until it was shed. This was found by reading. It fits that run, whose local load was far below half of the capacity.
 
-**Fix.** While remote writes wait, a local byte adds an eighth of a byte to their credit. The report to local gateways counts only local writes.
+**Fix.** While remote writes wait, a local byte adds an eighth of a byte to their credit. That lasts for 1 s after a long wait: an overloading region shrinks its window, and a first version failed in a seed whose remote queue ran empty. The report to local gateways counts only local writes.
 
 **Tests.** The simulator's `busy-owner-in-remote-overload`, which was an expected failure, and `TestRemoteQueueShrinksNoLocalWindow`. `region-return` now checks for failures.
 
