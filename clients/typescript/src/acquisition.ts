@@ -38,7 +38,7 @@ export class Acquisition implements Dependent, Waiter {
   }
 
   start(): void {
-    const throttle = this.#namespaceSession.channel.throttles.get(this.options.names.namespace);
+    const { throttle } = this.#namespaceSession;
     if (!throttle || throttle.until <= readClock()) this.transmit();
     else if (this.options.waitForAvailability) this.#call.scheduleRetry(throttle.until - readClock());
     else this.#abandon(throttle.cause, false);
@@ -111,10 +111,8 @@ export class Acquisition implements Dependent, Waiter {
         if (areSessionsLost) this.#wasQueued = false;
         // Unlike UNAVAILABLE, this rejection means that the last transmission has no effect.
         const isRejected = error.code === "RESOURCE_EXHAUSTED";
-        if (isRejected && error.retryAfterMs > 0) {
-          const throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };
-          this.#namespaceSession.channel.throttles.set(this.options.names.namespace, throttle);
-        }
+        if (isRejected)
+          this.#namespaceSession.throttle = { until: readClock() + addJitter(error.retryAfterMs), cause: error };
         if (!waitForAvailability && !this.#wasQueued) this.#abandon(error, this.#call.sendCount > (isRejected ? 1 : 0));
       },
     };

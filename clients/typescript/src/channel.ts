@@ -33,8 +33,6 @@ export class Channel extends EventEmitter<{ connect: []; event: [Response] }> {
   readonly calls = new Set<{ transmit(): void; handleDisconnect(): void; cancel(error: MeridianError): void }>();
   /** Those of them that Event.AVAILABLE resumes, by namespace. */
   readonly suspendedCalls = new Map<string, Set<{ transmit(): void }>>();
-  /** Until that instant, new acquisitions in that namespace get that rejection locally, and so delay no renewal. */
-  readonly throttles = new Map<string, { until: number; cause: MeridianError }>();
   /** Names this process while the connection is to a host agent. */
   processName: RequestFields["process"];
   readonly telemetry = new Telemetry();

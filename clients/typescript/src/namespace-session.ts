@@ -60,6 +60,8 @@ export class NamespaceSession {
   endCause: MeridianError | undefined;
   /** Whether it ended with a grant, or with a command other than a waiting acquisition. */
   hasLostLocks = false;
+  /** Until this instant, new acquisitions get this rejection locally, so that they do not delay renewals. */
+  throttle: { until: number; cause: MeridianError } | undefined;
   readonly dependents = new Set<Dependent>();
   /** One for each grant that the session's close has ended. It resolves when that grant is released. */
   readonly closeDelays: Promise<void>[] = [];
@@ -85,7 +87,7 @@ export class NamespaceSession {
   #timer: NodeJS.Timeout | undefined;
 
   constructor(
-    readonly channel: Channel,
+    private readonly channel: Channel,
     readonly options: NamespaceSessionOptions,
   ) {
     this.#scheduleMaintenance();

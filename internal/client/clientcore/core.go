@@ -70,8 +70,6 @@ type Core struct {
 	delayed callHeap
 	// suspended has those of them that EVENT_AVAILABLE resumes, by namespace.
 	suspended map[string]*callList
-	// throttles are by namespace.
-	throttles map[string]throttle
 	// waiters has the unfinished acquisitions that may be queued, by acquire ID.
 	waiters map[uint64]*Acquisition
 	// gapRepairs has one element for each namespace session that is repeating its waiters. None is due before gapRepairAt.
@@ -105,7 +103,6 @@ func New(now clock.Instant, random *rand.Rand) *Core {
 		lastRequestID:         HandshakeID,
 		callsByID:             map[uint64]*call{},
 		suspended:             map[string]*callList{},
-		throttles:             map[string]throttle{},
 		waiters:               map[uint64]*Acquisition{},
 		watches:               watchMonitor{calls: callList{linkIndex: namespaceSessionLink}},
 		namespaceSessionsByID: map[uint64]*namespaceSession{},

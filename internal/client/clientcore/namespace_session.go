@@ -45,6 +45,7 @@ type namespaceSession struct {
 	// retryingCleanup is the one cleanup that retries while the others are parked.
 	retryingCleanup     *Acquisition
 	hasRejectedCleanups bool
+	throttle            throttle
 	// closure is set once the session is closed.
 	closure *closure
 	isEnded bool

@@ -91,16 +91,6 @@ vectors:
       - *acquire
       - {result: {error: RESOURCE_EXHAUSTED}}
       - *quiet
-  - name: After RESOURCE_EXHAUSTED it rejects those of its other sessions too
-    prefix: sent
-    steps:
-      - {call: {operation: createSession, durationMs: 3600000, text: worker}, as: other}
-      - *succeeds
-      - {respond: {status: STATUS_RESOURCE_EXHAUSTED, retry_after_ms: 60000}}
-      - {result: {error: RESOURCE_EXHAUSTED}, of: lock}
-      - {call: {operation: acquire, target: other, paths: ["${ns}/b"]}}
-      - {result: {error: RESOURCE_EXHAUSTED}}
-      - *quiet
   - name: An abandoned acquisition is canceled until that is answered
     prefix: queued
     steps:

@@ -48,7 +48,7 @@ class Acquisition(Command):
     async def run(self) -> Grant:
         """Returns the grant. If the task is canceled, the locks are freed, even if they had just been granted."""
         self._join_namespace_session()
-        throttle = self.channel.throttles.get(self._names.namespace)
+        throttle = self.namespace_session.throttle
         if not throttle or (delay := throttle[0] - read_clock()) <= 0:
             self.transmit()
         elif self._wait_for_availability:
@@ -116,8 +116,7 @@ class Acquisition(Command):
         uncertain_count = self.send_count
         if isinstance(error, ResourceExhaustedError):
             uncertain_count -= 1  # The last transmission has no effect.
-            if error.retry_after:
-                self.channel.throttles[self._names.namespace] = (read_clock() + add_jitter(error.retry_after), error)
+            self.namespace_session.throttle = (read_clock() + add_jitter(error.retry_after), error)
         if not self._wait_for_availability and not self._was_queued:
             self._abandon(error, needs_cancel=uncertain_count > 0)
 

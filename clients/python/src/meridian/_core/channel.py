@@ -44,8 +44,6 @@ class Channel:
         """An ordered set of the calls to send again on each new connection."""
         self.suspended_calls: dict[str, dict[UnfinishedCall, None]] = {}
         """Those of them that EVENT_AVAILABLE resumes, by namespace."""
-        self.throttles: dict[str, tuple[float, MeridianError]] = {}
-        """Until that instant, new acquisitions in that namespace get that error locally, and so delay no renewal."""
         self.listeners: list[ChannelListener] = []
         self.process_name: wire.ProcessName | None = None
         """Names this process while the connection is to a host agent."""

@@ -95,6 +95,8 @@ class NamespaceSession:
         self.end_cause: MeridianError | None = None
         self.has_lost_locks = False
         """Whether it ended with a grant, or with a command other than a waiting acquisition."""
+        self.throttle: tuple[float, MeridianError] | None = None
+        """Until that instant, new acquisitions get that error locally, so that they do not delay renewals."""
         self.dependents: dict[Dependent, None] = {}
         self.close_delays: list[asyncio.Future[None]] = []
         """One for each grant that the session's close has ended. It completes when that grant is released."""

@@ -48,14 +48,13 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     request.setAcquireId(channel.allocateId()).setWait(wait).setValue(value);
     request.setMinHoldMs(minHoldMs);
     joinNamespaceSession();
-    Channel.Throttle throttle = channel.throttles.get(names.namespace());
-    long throttleMs = throttle == null ? 0 : throttle.until() - BootClock.now();
+    long throttleMs = namespaceSession.throttledUntil - BootClock.now();
     if (throttleMs <= 0) {
       transmit();
     } else if (waitForAvailability) {
       scheduleRetry(throttleMs);
     } else {
-      abandon(throttle.cause(), false);
+      abandon(namespaceSession.throttleCause, false);
     }
     return outcome;
   }
@@ -122,10 +121,9 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
     int uncertainCount = sendCount;
     if (error.getCode() == Code.RESOURCE_EXHAUSTED) {
       uncertainCount--; // The last transmission has no effect.
-      if (!error.getRetryAfter().isZero()) {
-        long until = BootClock.now() + Scheduler.addJitter(error.getRetryAfter().toMillis());
-        channel.throttles.put(names.namespace(), new Channel.Throttle(until, error));
-      }
+      namespaceSession.throttledUntil =
+          BootClock.now() + Scheduler.addJitter(error.getRetryAfter().toMillis());
+      namespaceSession.throttleCause = error;
     }
     if (!waitForAvailability && !wasQueued) {
       abandon(error, uncertainCount > 0);

@@ -39,12 +39,6 @@ public final class Channel {
 
   private record Transmission(ResponseHandler handler, long sentAt) {}
 
-  /** Before until, new acquisitions get cause locally, so that they do not delay renewals. */
-  record Throttle(long until, MeridianException cause) {}
-
-  /** The latest throttle of each namespace, for all sessions. */
-  final Map<String, Throttle> throttles = new HashMap<>();
-
   /** The unfinished calls, which are sent again on each new connection. */
   final Set<Call> calls = new LinkedHashSet<>();
 

@@ -77,6 +77,14 @@ final class NamespaceSession {
   /** The CLOSE_SESSION that waits for them, or null. */
   Cleanup waitingClose;
 
+  /**
+   * Until this instant, new acquisitions get throttleCause locally, so that they do not delay
+   * renewals.
+   */
+  long throttledUntil;
+
+  MeridianException throttleCause;
+
   /** Whether it ended with a grant, or with a command other than a waiting acquisition. */
   boolean hasLostLocks;
 
