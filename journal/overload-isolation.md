@@ -17,7 +17,7 @@ An entry had the bulk writes of one normal latency, and the window those of thre
 
 The first two are the probable cause of the rejections with four identities. That is from reading and from a model; the run on 16 groups was not repeated.
 
-An entry now has four times the leader's measured overhead per entry, and the window six of those, or three median latencies. A probe is abandoned if other writes prolong it.
+An entry now has four times the leader's measured overhead per entry, and the window three of those, or three median latencies. A probe is abandoned if other writes prolong it.
 In the model of `TestFloodUsesMostOfTheLeadersTimeWhateverItsOverheadAndJitter`, commit delays are log-normal, with a p99 of ten times the median. The leader applies for this share of its time:
 
 | Overhead; median commit, ms | Entries by overhead alone | And the median latency |
@@ -72,14 +72,16 @@ On eight CPUs at a tenth of the scale, which the generators share with the serve
 | And the longer pause | 97 | 10.8; 49 | 68; 734 |
 | And eight times the overhead | 91 | 10.8; 43 | 41; 787 |
 
-`noisy-neighbor` on the same eight CPUs, in two alternating pairs. **Its p99s are mostly worse.** The flood's throughput was not recorded, so that may be the CPU that a faster flood takes, or the larger window. No request failed.
+**All other figures here are for a window of six entries.** That made `noisy-neighbor` mostly worse on the same eight CPUs, in two alternating pairs. The kept window of three ran twice afterwards. No request failed in the pairs.
 
-| Flood | Neighbor's p99 before | After |
-|---|---|---|
-| Acquires | 33, 18 | 41, 25 |
-| Large values | 15, 7 | 17, 17 |
-| Stale releases | 29, 19 | 43, 37 |
-| New sessions | 39, 29 | 35, 24 |
+| Flood | Neighbor's p99 before | With six entries | With three |
+|---|---|---|---|
+| Acquires | 33, 18 | 41, 25 | 14, 24 |
+| Large values | 15, 7 | 17, 17 | 11, 10 |
+| Stale releases | 29, 19 | 43, 37 | 25, 33 |
+| New sessions | 39, 29 | 35, 24 | 35, 28 |
+
+With three, the model's row for an overhead of 1 ms falls from 73 to 62%, and its test's bound is 60%. The goodput of `overload` was not measured with three.
 
 ## Dominant identities
 

@@ -7,9 +7,9 @@ const (
 	maxLogWindow = 2 << 20
 	// minBulkRate, in bytes per second, takes under 2% of a leader's time, so it cannot be the cause of a high latency.
 	minBulkRate = 2 << 20
-	// The window holds minWindowEntryCount entries of the length that an overheadMeter gives, so a late commit does not
-	// leave the leader idle. A larger window has longer entries once it would need more than a Pacer lets be uncommitted.
-	minWindowEntryCount, maxWindowEntryCount = 6, 2 * maxPipelineDepth
+	// The window holds minWindowEntryCount entries of the length that an overheadMeter gives, so that the leader applies one
+	// while the next commits. A larger window has longer entries once it would need more than a Pacer lets be uncommitted.
+	minWindowEntryCount, maxWindowEntryCount = 3, 2 * maxPipelineDepth
 	// The minimal window is spread over probeWindowEntryCount entries.
 	probeWindowEntryCount = 3
 	// The window also holds what the leader applies in windowLatencyFactor times an entry's normal latency.

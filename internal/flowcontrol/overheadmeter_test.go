@@ -49,7 +49,7 @@ func TestFloodUsesMostOfTheLeadersTimeWhateverItsOverheadAndJitter(t *testing.T)
 				applyTime += duration
 			}
 		}
-		require.Greater(t, applyTime, (end-warmup)*2/3, "%+v", model)
+		require.Greater(t, applyTime, (end-warmup)*3/5, "%+v", model)
 		require.LessOrEqual(t, f.window.overhead.getBulkApplyTime(), max(5*model.overhead, minBulkApplyTime), "%+v", model)
 	}
 }

@@ -309,7 +309,7 @@ func TestLatencyThatBulkWritesDoNotCauseLeavesTheWindow(t *testing.T) {
 		}
 		expectedSize := int(windowLatencyFactor * time.Millisecond / timePerByte)
 		require.InEpsilon(t, expectedSize, f.window.getFullSize(), 0.15)
-		require.Greater(t, appliedSize/entryCount, expectedSize/minWindowEntryCount*2/3)
+		require.Greater(t, appliedSize/entryCount, int(minBulkApplyTime/timePerByte)*2/3)
 	}
 }
 
