@@ -213,6 +213,7 @@ func (l *AuditLog) appendLines(lines []auditLine) error {
 	}
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false) // An escape has six times the size that chargeRecord has counted.
 	for _, line := range lines {
 		if err := encoder.Encode(line); err != nil {
 			return err

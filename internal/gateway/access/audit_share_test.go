@@ -45,3 +45,14 @@ func TestOneIdentityCannotFillTheAuditLog(t *testing.T) {
 		require.NoError(t, syncRecords("tenant"))
 	})
 }
+
+func TestAuditLineHasTheSizeThatItsShareIsCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, name := filepath.Join(t.TempDir(), AuditFileName), strings.Repeat("<&>", 100)
+		log, _ := openTestLog(t, path)
+		require.NoError(t, log.SyncRecord(t.Context(), AuditRecord{Event: AuditRequested, Identity: "tenant", Request: &meridianv1.Request{Name: name}}))
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Less(t, len(content), auditLineOverhead+len(name))
+	})
+}
