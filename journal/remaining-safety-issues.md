@@ -7,8 +7,8 @@ A model-run review went through the open issues that can give two holders, a wro
 | Issue | What was tried, or why nothing was |
 |---|---|
 | Java's thousands of `onEnd` stages | A prototype pool started its threads ahead. 7,000 blocking stages then began in 0.74 to 0.94 s instead of 1.9 to 3.3 s (three runs each, at a load of 50), but the idle threads took 200 MiB. The client cannot tell whether a stage will block, so a program with harmless stages would get them too, and could reach its thread limit. That only triples the count that is on time. Starting them when a renewal is late gains about 1 s, and loads the process when it must renew |
-| A paused conversion's gap | Not built. New records need space that only the old file has, and that must stay whole for a rollback. After the upgrade has finished, punching holes behind the copy could free it. The copy would then run inside the log's reserve, where a wrong estimate fills the disk and stops the replica |
-| A rollback's gap | Not built. Release 0.7.0 reads only bbolt, so a manual upgrade would have to write both files, with the library whose memory map [stopped servers](../docs/design/grant-history.md#the-archive) |
+| A paused conversion's gap | [Fixed for the time after the upgrade has finished](bugs/paused-conversion-deleted-new-records.md). Before that, new records need space that only the old file has, and that must stay whole for a rollback |
+| A rollback's gap | Not built. Release 0.7.0 reads only bbolt, so a manual upgrade would have to write both files, with the library whose memory map [stopped servers](../docs/design/grant-history.md#the-archive). Writing it only at a stop avoids that, but gigabytes of records would outlast the marker, and each restart would count as a reboot |
 | A store that loses its marks | Not built. The fence would have to ask the cluster, and has no client |
 | Clones, and restores without records | They equal a power failure, as [the design](../docs/design/recovery-safety.md#limits) shows |
 | Locks lost after reboots | [Reclaiming](bugs/locks-dropped-after-reboots.md) is unsafe for a silent replica, and not built for pods |

@@ -29,6 +29,8 @@ func init() {
 		{"LOST_SPANS_REPORTED", "regional/grantarchive/query.go", "r.HasLostSpans && ", "false && "},
 		{"WRITE_OUTLASTS_DAMAGE", "regional/grantarchive/write.go", "errors.Join(err, a.runTransaction(insertWrites))", "errors.Join(err)"},
 		{"READS_AWAIT_RESCAN", "regional/grant_history.go", "case isReplaced:", "case false:"},
+		{"IN_PLACE_AFTER_UPGRADE", "regional/grantarchive/legacy_in_place.go", "!a.legacy.isUpgradeFinished || punchHole(file, fileSize, 1) != nil", "false"},
+		{"IN_PLACE_FREE_SPACE", "regional/grantarchive/legacy_in_place.go", "return freeSize >= a.legacy.minFreeSize", "return true"},
 		{"LEGACY_PAGE_CHECKS", "regional/grantarchive/bolt_reader.go", " || depth > maxBoltDepth", ""},
 		{"LEGACY_WHOLE_SEGMENTS", "regional/grantarchive/import.go", "; partCount != segment.PartCount {", "; false {"},
 		{"LEGACY_OUTLASTS_LOW_DISK", "regional/grantarchive/import.go", "if m.isDiskLow || ", "if true || "},

@@ -26,15 +26,16 @@ type Archive struct {
 	spills   spillFiles
 	// salvagePosition is in the damaged file with the highest number.
 	salvagePosition importPosition
-	// maxImportCost and isDiskLow are replaced by tests.
+	// maxImportCost, isDiskLow and getFreeSize are replaced by tests.
 	maxImportCost uint64
 	isDiskLow     func(path string) bool
+	getFreeSize   func(path string) uint64
 }
 
 // New does not access the disk. The names of the files start with pathPrefix.
 func New(pathPrefix string) *Archive {
 	return &Archive{
-		path: pathPrefix + ".sqlite", legacy: legacyImport{path: pathPrefix + ".db"}, maxImportCost: maxImportCost, isDiskLow: isDiskLow,
+		path: pathPrefix + ".sqlite", legacy: legacyImport{path: pathPrefix + ".db"}, maxImportCost: maxImportCost, isDiskLow: isDiskLow, getFreeSize: getFreeSize,
 		spills: spillFiles{directory: pathPrefix + ".waiting", byHistory: map[grantlog.HistoryID]*spillQueue{}},
 	}
 }

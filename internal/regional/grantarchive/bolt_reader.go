@@ -32,6 +32,8 @@ type boltReader struct {
 	// isDamaged is set once anything was skipped. ioErr is the last failure to read.
 	isDamaged bool
 	ioErr     error
+	// finishLeaf, if set, gets each leaf that visitBucket has passed. firstKey is nil for the root of a bucket.
+	finishLeaf func(page, firstKey []byte)
 }
 
 // boltElement has the ID of a child page as its value if it is from a branch.
@@ -158,6 +160,9 @@ func (r *boltReader) visitBucket(bucket, startKey []byte, visit func(boltElement
 					return false
 				}
 			}
+		}
+		if !isBranch && r.finishLeaf != nil {
+			r.finishLeaf(page, firstKey)
 		}
 		return true
 	}

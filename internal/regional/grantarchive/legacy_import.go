@@ -1,6 +1,6 @@
 package grantarchive
 
-// A file of format 1 has a bucket for each history. It is never changed, so release 0.7.0 can still use it after a rollback.
+// A file of format 1 has a bucket for each history. It is not changed before the upgrade has finished, so release 0.7.0 can use it after a rollback.
 // Each process imports it.
 
 import (
@@ -24,20 +24,28 @@ type legacyImport struct {
 	isFinished bool
 	// isRemovable is set if the file exists, and every read of it has succeeded.
 	isRemovable, hasReadFailed bool
+	// isInPlace is set while the copy continues on an almost full disk, which must keep minFreeSize (legacy_in_place.go).
+	isUpgradeFinished, isInPlace bool
+	minFreeSize                  uint64
 }
 
 // legacyImporter performs one transaction of the copy.
 type legacyImporter struct {
 	historyImporter
 	boltReader
+	copied []copiedParts
 }
 
-// continueImport copies the next part of the file of format 1. It pauses on a disk that is almost full.
+// continueImport copies the next part of the file of format 1. On a disk that is almost full, it converts in place or pauses.
 func (a *Archive) continueImport() (result grantlog.Maintenance, err error) {
-	if a.legacy.isFinished {
+	if a.legacy.isInPlace = false; a.legacy.isFinished {
 		return result, nil
 	}
-	file, err := os.Open(a.legacy.path)
+	flags := os.O_RDONLY
+	if a.legacy.isUpgradeFinished {
+		flags = os.O_RDWR
+	}
+	file, err := os.OpenFile(a.legacy.path, flags, 0)
 	if a.legacy.isFinished = errors.Is(err, fs.ErrNotExist); a.legacy.isFinished {
 		return result, nil
 	} else if err != nil {
@@ -48,9 +56,12 @@ func (a *Archive) continueImport() (result grantlog.Maintenance, err error) {
 	if err != nil {
 		return result, err
 	}
-	importer := &legacyImporter{a.newImporter(a.legacy.importPosition), boltReader{file: file, fileSize: uint64(info.Size())}}
+	importer := &legacyImporter{historyImporter: a.newImporter(a.legacy.importPosition), boltReader: boltReader{file: file, fileSize: uint64(info.Size())}}
 	if info.Size() > minGrownSize && importer.isDiskLow {
-		return result, fmt.Errorf("the disk has less than 2 GiB free, so the conversion of %s is paused", a.legacy.path)
+		if a.legacy.isInPlace = a.canConvertInPlace(file, info.Size()); !a.legacy.isInPlace {
+			return result, fmt.Errorf("the disk has less than 2 GiB free, so the conversion of %s is paused", a.legacy.path)
+		}
+		importer.isDiskLow = false // No write deletes meanwhile, so undoTrim applies.
 	}
 	var isFinished bool
 	if err := a.runTransaction(func(s *store) { isFinished = importer.importBuckets(s) }); err != nil {
@@ -61,6 +72,9 @@ func (a *Archive) continueImport() (result grantlog.Maintenance, err error) {
 	a.legacy.isRemovable = isFinished && !a.legacy.hasReadFailed
 	if importer.isDamaged || importer.hasSkipped || importer.ioErr != nil {
 		err = errors.Join(fmt.Errorf("skipped the damaged parts of %s", a.legacy.path), importer.ioErr)
+	}
+	if a.legacy.isInPlace && !a.legacy.hasReadFailed {
+		err = errors.Join(err, importer.freeCopiedPages(file))
 	}
 	return grantlog.Maintenance{HasMoreWork: !isFinished, Incomplete: importer.incomplete}, err
 }
@@ -77,8 +91,17 @@ func (m *legacyImporter) importBuckets(s *store) (isFinished bool) {
 	return m.visitBucket(m.readRootBucket(), m.historyName, func(bucket boltElement) bool {
 		m.selectHistory(bucket.key)
 		id, header := m.readHeader(bucket)
-		m.isDamaged = m.isDamaged || header == nil
-		return header == nil || m.importHistory(s, id, header, m.openBucket(bucket.value, header))
+		if header == nil {
+			m.isDamaged = true
+			return true
+		}
+		parts := copiedParts{bucket: bucket.value, firstKey: getFirstPartKey(m.nextKey), endKey: []byte{partKind + 1}}
+		isComplete := m.importHistory(s, id, header, m.openBucket(bucket.value, header))
+		if !isComplete {
+			parts.endKey = getFirstPartKey(m.nextKey)
+		}
+		m.copied = append(m.copied, parts)
+		return isComplete
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 	"path/filepath"
 	"syscall"
 
@@ -21,13 +22,20 @@ const (
 	maxTrimmedSize = 64 << 20
 )
 
-func isDiskLow(path string) bool {
+// getFreeSize returns the highest size if the volume of path reports none.
+func getFreeSize(path string) uint64 {
 	var volume syscall.Statfs_t
-	return syscall.Statfs(filepath.Dir(path), &volume) == nil && volume.Bavail*uint64(volume.Bsize) < minFreeSize
+	if syscall.Statfs(filepath.Dir(path), &volume) != nil {
+		return math.MaxUint64
+	}
+	return volume.Bavail * uint64(volume.Bsize)
 }
+
+func isDiskLow(path string) bool { return getFreeSize(path) < minFreeSize }
 
 // Maintain implements grantlog.Archive.
 func (a *Archive) Maintain(limits *grantlog.Limits) (result grantlog.Maintenance, err error) {
+	a.legacy.isUpgradeFinished = a.legacy.isUpgradeFinished || limits != nil && limits.IsUpgradeFinished
 	salvaged, salvageErr := a.continueSalvage()
 	result, err = a.continueImport()
 	result.HasMoreWork, result.Incomplete = result.HasMoreWork || salvaged.HasMoreWork, append(result.Incomplete, salvaged.Incomplete...)

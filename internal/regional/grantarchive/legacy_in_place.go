@@ -1,0 +1,51 @@
+package grantarchive
+
+// Once no rollback needs the file of format 1, a conversion on an almost full disk frees the pages that it has copied.
+// A pause would instead make the new file delete new records, and keep the older ones.
+
+import (
+	"bytes"
+	"cmp"
+	"os"
+	"slices"
+)
+
+// minInPlaceFreeSize is the free space below which such a conversion never runs.
+const minInPlaceFreeSize = 256 << 20
+
+// copiedParts is a range of keys in bucket whose segments a transaction has copied.
+type copiedParts struct{ bucket, firstKey, endKey []byte }
+
+// canConvertInPlace measures the free space, because a file system with snapshots keeps the blocks of a hole.
+// The conversion may use a quarter of what was free at its start.
+func (a *Archive) canConvertInPlace(file *os.File, fileSize int64) bool {
+	if !a.legacy.isUpgradeFinished || punchHole(file, fileSize, 1) != nil { // Guard IN_PLACE_AFTER_UPGRADE.
+		return false
+	}
+	freeSize := a.getFreeSize(a.path)
+	a.legacy.minFreeSize = cmp.Or(a.legacy.minFreeSize, max(freeSize/4*3, minInPlaceFreeSize))
+	return freeSize >= a.legacy.minFreeSize // Guard IN_PLACE_FREE_SPACE.
+}
+
+// getFirstPartKey returns the key that precedes the parts of the segments from nextKey on.
+func getFirstPartKey(nextKey []byte) []byte {
+	if nextKey[0] != segmentKind {
+		return []byte{partKind}
+	}
+	return slices.Concat([]byte{partKind}, nextKey[1:])
+}
+
+// freeCopiedPages must follow the commit of the copy. It keeps each page that has any other key.
+func (m *legacyImporter) freeCopiedPages(file *os.File) (err error) {
+	reader := m.boltReader // It passes the holes of an earlier process, which are no damage.
+	reader.finishLeaf = func(page, firstKey []byte) {
+		if id := boltOrder.Uint64(page); id != 0 && bytes.HasPrefix(firstKey, []byte{partKind}) { // An inline page has no ID.
+			pageCount := (uint64(len(page)) + reader.pageSize - 1) / reader.pageSize
+			err = cmp.Or(err, punchHole(file, int64(id*reader.pageSize), int64(pageCount*reader.pageSize)))
+		}
+	}
+	for _, parts := range m.copied {
+		reader.visitBucket(parts.bucket, parts.firstKey, func(element boltElement) bool { return bytes.Compare(element.key, parts.endKey) < 0 })
+	}
+	return err
+}
