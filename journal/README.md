@@ -9,6 +9,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [One thread per role, with all I/O outside](actors.md)
 - [A rejected admin call must stay rejected](admin-tickets.md)
 - [Coalescing at the host agent](agent-coalescing.md)
+- [Append responses on the data lane](append-response-lane.md)
 - [A leader that reads its mailbox during a flood](apply-slices.md)
 - [The asyncio elector separates a term's work from its cleanup](asyncio-terms.md)
 - [Election sets with bad instances](bad-electors.md)
@@ -41,6 +42,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Expected failures that match their cause](expected-failures-by-cause.md)
 - [Expiry across leader changes](expiry-across-terms.md)
 - [The slowest acquire after a server fails](failover-time.md)
+- [The waits of a failover](failover-waits.md)
 - [The fast policy](fast-policy.md)
 - [Fences for shared locks and permits](fences-for-modes.md)
 - [The fencing quorum](fencing-quorum.md)
@@ -51,6 +53,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [One flow controller](flow-control.md)
 - [Fixtures of released formats](format-fixtures.md)
 - [Nodes store and forward every revocation, and only a local file undoes one](forwarded-revocations.md)
+- [Emptying a gateway that stalls](gateway-lag.md)
 - [State per batch in the gateway's router](gateway-router.md)
 - [Client sockets at the gateway](gateway-sockets.md)
 - [Recovering the global log without the operator's memory](global-log-recovery.md)
@@ -101,10 +104,13 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [One mutual exclusion checker, and one benchmark harness](one-checker-and-harness.md)
 - [`status` reports a blocked recovery once](one-entry-for-a-blocked-recovery.md)
 - [The paths other than acquire and release](other-paths.md)
+- [Throughput and isolation in an overloaded group](overload-isolation.md)
 - [Overload: refuse in the client](overload.md)
 - [Why overloaded benchmarks lost grants](overloaded-benchmarks.md)
+- [Reading datagrams when a batch is due: built and rejected](paced-datagram-reads.md)
 - [Moves that do not disturb their neighbors](paced-moves.md)
 - [Reading datagrams once for each batch, and what limits the sparse path](paced-reads.md)
+- [The leader's passes in a mass expiry](passes-in-a-mass-expiry.md)
 - [Liveness and relaying on peer links](peer-link-liveness.md)
 - [The write path between nodes](peer-write-path.md)
 - [The CPU of a pipelined operation](pipelined-throughput.md)
@@ -122,6 +128,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The independent check of 0.7.0](release-check-0-7-0.md)
 - [Releases and local clients under remote overload](releases-in-overload.md)
 - [Release numbers](releases.md)
+- [The wrong answers and security faults that remain](remaining-safety-issues.md)
 - [The cost of renewals and of many namespaces](renewal-cost.md)
 - [Renewals in an overloaded group](renewals-in-overload.md)
 - [A replaced store gives way, and an earlier log stops nobody](replaced-stores.md)
@@ -136,6 +143,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Copying remote sessions to a secondary](secondary-copy.md)
 - [The segment log](segment-log.md)
 - [Runs on separate machines](separate-machines.md)
+- [A server's memory](server-memory.md)
 - [Fencing HTTP and gRPC services](service-fence.md)
 - [Sessions attach to a namespace, and request IDs only rise](sessions-per-namespace.md)
 - [Several groups per server, and placement by load](several-groups-per-server.md)
@@ -157,6 +165,8 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [One meaning each for "fence" and "history"](terms-of-recovery.md)
 - [Test tiers, and suites in lanes](test-lanes.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)
+- [Where the time goes after the safety fixes](time-after-the-safety-fixes.md)
+- [The timer slack of Go's threads](timer-slack.md)
 - [An independent check of the trust set and the wait for revocations](trust-set-check.md)
 - [One trust set, and no request before a peer's revocation list](trust-set.md)
 - [Policies in a cluster that grows](two-regions.md)

@@ -17,6 +17,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [SIGHUP ended the host agent](agent-exited-on-sighup.md)
 - [One process's listings cost its neighbor behind the agent its locks](agent-neighbor-delayed-renewals.md)
 - [Behind the agent, a busy watcher lost its own locks](agent-queued-every-watch-state.md)
+- [A task from a callback of the event loop outlived its term](asyncio-callback-tasks-outlived-their-term.md)
 - [An asyncio task could outlive its term](asyncio-tasks-outlived-their-term.md)
 - [`attest stopped` failed while a witness ran 0.5.0](attestation-beside-an-old-witness.md)
 - [A rejected attestation advised a useless repetition](attestation-during-an-upgrade.md)
@@ -43,14 +44,17 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The command of `meridian lock` worked under the next grant](command-kill-depends-on-nothing.md)
 - [An oversized compressed request got a retryable error](compressed-request-limit.md)
 - [A frozen namespace did not renew HTTP sessions from 0.6.0](converted-http-sessions-lost-in-a-move.md)
+- [The traffic to a secondary grew with queues and namespaces](copy-traffic-grew-with-queues-and-namespaces.md)
 - [Corrupt snapshots in transfers](corrupt-snapshot-transfers.md)
 - [A leader change hid a crashed election set](crashed-set-forgotten.md)
 - [The elections of crashed instances counted toward a set's limits](crashed-set-rejects-new-instances.md)
 - [Creating and deleting namespaces moved the tokens ahead of the wall clock](creations-outran-the-token-clock.md)
 - [Revoking a cross-signed copy of a root also revoked that root](cross-signed-root.md)
 - [A cut-off gateway kept its clients until they lost their locks](cut-off-gateway-kept-its-clients.md)
+- [The write that found a damaged page was dropped](damage-dropped-the-write-in-progress.md)
 - [`init` accepted a damaged or foreign backup](damaged-backup.md)
 - [A damaged store of another member](damaged-foreign-store.md)
+- [One damaged page deleted all histories of a replica](damaged-page-deleted-a-history-file.md)
 - [A cut link while the best relays are down](dead-relay-candidates.md)
 - [Dead and abandoned waiters blocked locks](dead-waiters-block-locks.md)
 - [Delay spikes reorder live waiters](delay-spikes-reorder-waiters.md)
@@ -63,9 +67,11 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)
 - [One duplicate hardware ID gave two holders](duplicate-hardware-id.md)
 - [The answer to an earlier request finished the standby probe](earlier-answer-finished-the-probe.md)
+- [A history from release 0.7.0 accepted another cluster's cursor](earlier-history-accepted-a-foreign-cursor.md)
 - [ABANDON_SESSION could shorten a holder's time to stop](early-abandonment.md)
 - [A leader applied an entry without its data](early-apply-of-no-data.md)
 - [Membership commands succeeded too early](early-membership-success.md)
+- [`meridian elect` won each term and gave it up, if its stop timeout exceeded the lease](elect-accepted-a-stop-timeout-above-the-lease.md)
 - [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
 - [Every member sent its list of elections to each slow new leader](election-list-uploads.md)
 - [After a namespace move, a live election set had "no members"](election-move-rejected-after-a-namespace-move.md)
@@ -88,6 +94,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The Go fence failed for a role without PL/pgSQL](fence-needed-plpgsql.md)
 - [A role with no right on the fence stopped all fenced writes](fence-stopped-by-another-role.md)
 - [The fences failed on ordinary PostgreSQL set-ups](fences-on-ordinary-postgres-setups.md)
+- [A flood on many ordinary connections delayed every identity](flood-on-ordinary-connections.md)
 - [A flood of sessions displaced other identities' tombstones](floods-displaced-tombstones.md)
 - [Floods outside flow control ended other identities' locks](floods-outside-flow-control.md)
 - [A forced release denied its own effect](forced-release-denied-its-effect.md)
@@ -96,6 +103,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A history accepted the cursor of another](foreign-history-cursor.md)
 - [A recovery forgot an unlisted node](forgotten-unlisted-nodes.md)
 - [A takeover's gap started at the last grant](gap-started-at-the-last-grant.md)
+- [One lost event made a session repeat all of its waiters at once](gaps-repeated-all-waiters-at-once.md)
 - [Gateways follow a replaced replica](gateways-follow-a-replaced-replica.md)
 - [A global recovery ignored the recorded machines](global-recovery-ignored-recorded-machines.md)
 - [A close kept the hold of a Go grant that was never returned](go-close-kept-an-undelivered-hold.md)
@@ -158,6 +166,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Locks are dropped after reboots, although every running disk has them](locks-dropped-after-reboots.md)
 - [Locks passed on before their work had stopped](locks-passed-on-before-the-work-stopped.md)
 - [The log fence could not check one record against two locks](log-fence-with-two-locks.md)
+- [The log window left a shared group's leader idle](log-window-idled-the-leader.md)
 - [Long queues stalled a group](long-queues-stalled-a-group.md)
 - [Tests that excused too much](loosened-tests.md)
 - [`meridian lock` reported a command that it had not started as terminated](loss-before-the-command.md)
@@ -166,6 +175,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Many election sets stalled a group](many-election-sets-stalled-a-group.md)
 - [Undoing a migration gave two holders](marker-expiry.md)
 - [Undoing a migration from 0.5.0 gave two holders](markers-without-expiry.md)
+- [A mass expiry on a slow link replaced the leader, and ended live holders](mass-expiry-after-a-stall-replaced-the-leader.md)
 - [Thousands of campaign threads learned of a loss after their successors had started](mass-loss-of-campaign-threads.md)
 - [`member remove` returned while the node still voted](member-removal-returned-early.md)
 - [A job that died of SIGINT ran twice despite `--min-hold`](min-hold-after-sigint.md)
@@ -186,10 +196,13 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Nested `meridian lock` commands lost Ctrl-C, and stopped in a pipeline](nested-lock-lost-the-terminal.md)
 - [A new election set that crashes with its group's leader is never reported](new-election-set-crashes-with-the-leader.md)
 - [A new era confirmed expiries while the old one still acknowledged](new-era-confirmed-expiries.md)
+- [A new leader checked every session in one tick](new-leader-checked-every-session-in-one-tick.md)
 - [node replace acted before it checked its right](node-replace-acted-without-its-right.md)
 - [A node that had missed a restore blocked its group](nodes-that-missed-a-restore.md)
 - [Old voters returned beside a restored cluster](old-voters-after-restore.md)
 - [One entry activated every copy](one-entry-activated-every-copy.md)
+- [One entry could change any number of records](one-entry-changed-unbounded-records.md)
+- [One identity could fill the audit log, and block every operator](one-identity-filled-the-audit-log.md)
 - [One expired gateway behind a load balancer ended electors](one-rejected-gateway-ended-waits.md)
 - [One sender could take all of a shared limit](one-sender-took-a-shared-limit.md)
 - [A one-way cut of the owner ended remote `fast` holders](one-way-cut-ended-remote-fast-holders.md)
@@ -201,8 +214,10 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A pager after `meridian lock` stops the job](pager-stops-the-lock-holder.md)
 - [A surviving leader delayed a recovery](partial-power-failure.md)
 - [A reload that was applied, but logged as ignored](partly-failed-reload.md)
+- [A paused conversion deleted new records, and kept older ones](paused-conversion-deleted-new-records.md)
 - [A paused conversion lost a history](paused-conversion-lost-a-history.md)
 - [A paused node still served requests](paused-nodes-served-requests.md)
+- [A PING replaced the directory position of a test vector](ping-replaced-the-position-of-a-vector.md)
 - [A group of release 0.6.0 resumed with an empty table, and a pinned source lost its holders](pinned-source-and-unupgraded-resumption.md)
 - [An HTTP/1.1 client that had exited kept its locks](pipelined-wait-after-exit.md)
 - [A restore waited twice if its backup awaited the placeholder group](placeholder-in-a-backup.md)
@@ -227,9 +242,13 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A KeyboardInterrupt dropped an update of a blocking Python watch](python-interrupted-watch-read.md)
 - [The cleanup and the workers of a lost asyncio campaign outlive its term](python-lost-campaign-workers.md)
 - [Python reported a mass loss after the successor of a `fast` takeover](python-mass-loss-in-a-fast-takeover.md)
+- [Under gevent and eventlet, a signal handler's close freed a greenlet's lock](python-signal-close-in-a-greenlet.md)
+- [A signal handler's close freed the lock of work without a `with` block](python-signal-close-without-a-block.md)
 - [The blocking Python client hung in signal handlers and forked children](python-signal-handler-deadlock.md)
 - [Python campaigns outlived their terms](python-stop-notices.md)
+- [Reports of a wrong queue order on a busy machine](queue-order-on-a-busy-machine.md)
 - [A duration that was raised soon after it was lowered](raised-duration.md)
+- [A read beside the discovery of damage listed neither the holder nor a gap](read-beside-damage-omitted-the-holder.md)
 - [A new process group outlived a killed watchdog](reaper-of-the-watchdog.md)
 - [The reboot of a move's destination gave two holders](rebooted-move-destination.md)
 - [A rebuilt group blocked another takeover, and `status` hid that](rebuilt-group-blocks-takeover.md)
@@ -268,10 +287,12 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A restore lowered tokens that `--token-floor` had put ahead of the clock](restore-below-the-token-floor.md)
 - [A restore that omits members of the backup](restore-with-omitted-members.md)
 - [A restored drain left a namespace without an owner](restored-drain-left-no-owner.md)
+- [A repetition could report an applied move of an election as rejected](retry-hid-an-applied-election-move.md)
 - [One gateway pause turned release on exit off for good](return-to-the-agent.md)
 - [A replica that missed a restore still blocks its group if another was destroyed](returned-replica-beside-a-destroyed-one.md)
 - [A replica of 0.5.0 that missed a restore blocks its group](returned-replica-of-the-previous-release.md)
 - [A voter that missed a restore stops the only replica of its group](returned-voter-with-the-only-replica.md)
+- [A returning region made the new owner reject its own clients](returning-region-displaced-local-clients.md)
 - [A returning witness acknowledged an epoch that its successor had confirmed](returning-witness-acknowledged-a-confirmed-epoch.md)
 - [A revert repeated the tokens above an operator's floor](revert-above-a-token-floor.md)
 - [A revocation forgot its successor at a leader change](revocation-forgot-its-successor.md)
@@ -318,10 +339,12 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A leader change makes a revocation take over one TTL](slow-revocation-after-a-leader-change.md)
 - [New seeds exceeded the simulator's liveness timeout](slow-seeds-of-the-simulator.md)
 - [Three small defects of the clients and of gRPC](small-client-defects.md)
+- [Small namespaces took twice the documented memory](small-namespaces-took-whole-pages.md)
 - [A move after a clock setback gets a small token range](small-range-after-a-clock-setback.md)
 - [A snapshot was saved while the log was being read](snapshot-saved-during-a-log-read.md)
 - [A sole replica returned beside its clone](sole-replica-returned-beside-its-clone.md)
 - [A voter that led a log of its own took the cluster's groups](sole-voter-returns-after-a-restore.md)
+- [A machine that lacked CPU was given a group to lead](spread-chose-a-machine-that-lacked-cpu.md)
 - [The SQL fences trusted restored and promoted tables](sql-fences-trusted-restored-and-promoted-tables.md)
 - [Overlapping stale readers starved a writer in PostgreSQL](stale-readers-starved-a-postgres-writer.md)
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
@@ -329,6 +352,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)
 - [Stalled large frames made a healthy client lose its locks](stalled-large-frames.md)
 - [Groups that cannot commit](stalled-majority.md)
+- [A stalled secondary left a gap in its history](stalled-secondary-dropped-its-history.md)
 - [The activation of a standby could panic the Go client](standby-activation-had-two-writers.md)
 - [Fault runs on two cores lost locks](starved-link-emulator.md)
 - [A slow leader discarded the confirmations of its renewals](starved-read-rounds.md)
@@ -339,11 +363,13 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The status page listed other locks' holders, missed a leader, and hid a lookup](status-page-searches-and-order.md)
 - [`TestStatusPage` failed now and then](status-page-test-races.md)
 - [Status queries ended another identity's locks](status-queries-stall-a-group.md)
+- [One burst kept a steady connection bulk](steady-connection-stayed-bulk.md)
 - [A stopped HTTP holder blocked its successor](stopped-http-holder-blocked-its-successor.md)
 - [Replica stores from another founding](stores-of-other-foundings.md)
 - [`ResignTo` on a grant of several locks kept them](successor-of-several-locks.md)
 - [Deleting a node's table acted as an unchecked attestation](table-deletion-as-attestation.md)
 - [Documented steps caused a takeover, or left moved sessions unexpiring](takeover-before-the-first-renewal.md)
+- [After a takeover, the history omitted a long grant without a gap](takeover-hid-a-long-grant.md)
 - [A takeover revived a session that was reported as expired](takeover-revived-an-expired-session.md)
 - [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
 - [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)

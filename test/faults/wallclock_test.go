@@ -45,7 +45,7 @@ var wallTimeUsers = []string{
 	"internal/global/leader.go", "internal/global/statemachine.go", "internal/global/status.go", "internal/global/token_wait.go", "internal/global/voter.go", "internal/global/wallclock.go",
 	"internal/global/delegation/recovery_wait.go", "internal/global/delegation/state.go", "internal/global/delegation/token_wait.go", "internal/global/delegation/tokens.go",
 	"internal/global/first_start.go", "internal/global/delegation/token_offset.go",
-	"internal/regional/grant_history.go", "internal/regional/grant_retention.go", "internal/regional/lockstate/grant_reads.go", "internal/regional/lockstate/grant_recorder.go",
+	"internal/regional/grant_history.go", "internal/regional/grant_retention.go", "internal/regional/grant_spills.go", "internal/regional/lockstate/grant_reads.go", "internal/regional/lockstate/grant_recorder.go",
 }
 
 var (
