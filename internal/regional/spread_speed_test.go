@@ -13,7 +13,7 @@ import (
 
 // runSpreadToFollower reports whether the only member that leads no group becomes the leader. That member
 // answers probes promptly, and needs slowdown times as long as the others to apply the same entries.
-func runSpreadToFollower(t *testing.T, slowdown time.Duration) (hasLed bool) {
+func runSpreadToFollower(t *testing.T, slowdown float64) (hasLed bool) {
 	g := startOutdatedGroup(t)
 	leader := g.replicas["a"].member.Leader()
 	followers := slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == leader })
@@ -32,7 +32,7 @@ func runSpreadToFollower(t *testing.T, slowdown time.Duration) (hasLed bool) {
 		for _, node := range g.config.Nodes {
 			replica, applyTime := g.replicas[node.Name], 2*time.Millisecond
 			if node.Name == candidate {
-				applyTime *= slowdown
+				applyTime = time.Duration(float64(applyTime) * slowdown)
 			}
 			replica.placement.speed.recordApply(minMeteredSize, applyTime)
 			replica.spread.recordClaim("north", leader, g.now)

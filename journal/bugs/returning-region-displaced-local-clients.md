@@ -12,4 +12,6 @@
 
 **Tests.** The simulator's `busy-owner-in-remote-overload`, which was an expected failure, and `TestRemoteQueueShrinksNoLocalWindow`. `region-return` now checks for failures.
 
+**What remains.** Local requests are [still slower](../../docs/known-issues/returning-region-delays-no-local-client.md). In the simulator, the slowest cycle rises from 10 or 20 ms to between 60 and 90.
+
 **Cost.** While the owner's own clients saturate it, other regions get a ninth of the log instead of half.

@@ -65,3 +65,7 @@ func TestGlobalRecoveryEndsWithWrongWallClocks(t *testing.T) {
 func TestOverloadDelaysNoOtherIdentity(t *testing.T) {
 	expectSimulatedFailure(t, simulation.NeighborInOrdinaryOverload, "the slowest cycle rises .* with 0 elections; logged: $")
 }
+
+func TestReturningRegionDelaysNoLocalClient(t *testing.T) {
+	expectSimulatedFailure(t, simulation.LocalLatencyAtRemoteOverloadOnset, "the slowest local cycle rises .* with 0 elections; logged: $")
+}
