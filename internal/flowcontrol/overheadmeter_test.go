@@ -17,11 +17,14 @@ func TestFloodUsesMostOfTheLeadersTimeWhateverItsOverheadAndJitter(t *testing.T)
 		entry                   LoggedEntry
 		proposedAt, committedAt time.Duration
 	}
-	for _, model := range []struct{ overhead, medianCommitDelay time.Duration }{
-		{100 * time.Microsecond, 200 * time.Microsecond},
-		{500 * time.Microsecond, time.Millisecond},
-		{time.Millisecond, 4 * time.Millisecond},
-		{100 * time.Microsecond, 4 * time.Millisecond},
+	for _, model := range []struct {
+		overhead, medianCommitDelay time.Duration
+		minApplyShare               float64
+	}{
+		{100 * time.Microsecond, 200 * time.Microsecond, 0.7},
+		{500 * time.Microsecond, time.Millisecond, 0.7},
+		{time.Millisecond, 4 * time.Millisecond, 0.6},
+		{100 * time.Microsecond, 4 * time.Millisecond, 2.0 / 3},
 	} {
 		var (
 			proposals                       []proposal
@@ -49,7 +52,7 @@ func TestFloodUsesMostOfTheLeadersTimeWhateverItsOverheadAndJitter(t *testing.T)
 				applyTime += duration
 			}
 		}
-		require.Greater(t, applyTime, (end-warmup)*3/5, "%+v", model)
+		require.Greater(t, applyTime.Seconds(), model.minApplyShare*(end-warmup).Seconds(), "%+v", model)
 		require.LessOrEqual(t, f.window.overhead.getBulkApplyTime(), max(5*model.overhead, minBulkApplyTime), "%+v", model)
 	}
 }
