@@ -47,7 +47,7 @@ func (c *connection) startWrite() {
 		return
 	}
 	items, isLast := c.stream.TakeOutput(c.items)
-	frames := protocol.AppendItemFrames(c.frames, items)
+	frames := protocol.AppendItemFrames(c.frames, items, protocol.MaxFrameSize)
 	if c.items, c.frames = items, frames[:0]; cap(items) > maxRetainedBufferSize {
 		c.items, c.frames = nil, nil
 	}

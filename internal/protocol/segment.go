@@ -78,11 +78,11 @@ func CutItems(items []byte, maxSize int) (first, rest []byte, err error) {
 	}
 }
 
-// AppendItemFrames appends well-formed items as the fewest frames that MaxFrameSize allows.
-func AppendItemFrames(frames, items []byte) []byte {
+// AppendItemFrames appends well-formed items as the fewest frames of at most maxSize bytes. A larger item has a frame of its own.
+func AppendItemFrames(frames, items []byte, maxSize int) []byte {
 	for len(items) > 0 {
 		var payload []byte
-		payload, items, _ = CutItems(items, MaxFrameSize)
+		payload, items, _ = CutItems(items, maxSize)
 		frames = AppendFrame(frames, payload)
 	}
 	return frames

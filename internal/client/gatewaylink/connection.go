@@ -16,6 +16,9 @@ import (
 const (
 	// maxRetainedBufferSize bounds each write buffer that is kept after a burst.
 	maxRetainedBufferSize = 256 << 10
+	// A gateway answers no request of an incomplete frame, so a frame that takes longer than
+	// pingDelay to send would look like a frozen gateway. This size takes 13 ms at 10 Mbit/s.
+	maxRequestFrameSize = 16 << 10
 	// After delayedAcknowledgementTimeout without a write, Linux may have gone back
 	// to acknowledging each response in a packet of its own.
 	delayedAcknowledgementTimeout = 40 * time.Millisecond
@@ -44,8 +47,9 @@ type connection struct {
 	direct *netio.Conn
 	stream net.Conn
 	frames *protocol.FrameReader
-	// footprints is constant once the reader runs.
-	footprints netio.Footprints
+	// handlePartialFrame and footprints are set just before the reader starts.
+	handlePartialFrame func()
+	footprints         netio.Footprints
 
 	// Link.mutex guards the fields below.
 	hasReader, hasWriter, hasFailed bool
@@ -93,6 +97,7 @@ func (l *Link) adoptConnection(next *connection) {
 func (l *Link) startReader(c *connection) {
 	if !c.hasReader {
 		c.hasReader = true
+		c.handlePartialFrame = func() { l.handlePartialFrame(c) }
 		l.recordFootprints(c)
 		go l.readResponses(c)
 	}
@@ -137,6 +142,26 @@ func (l *Link) readResponses(connection *connection) {
 			isOpen = l.handleStandbyInput(connection, items, err)
 		}
 		l.mutex.Unlock()
+	}
+}
+
+// observedStream is the source of a connection's frames. It reports each read that has ended inside a frame.
+type observedStream struct{ connection *connection }
+
+func (s observedStream) Read(data []byte) (int, error) {
+	c := s.connection
+	if _, unreadSize := c.frames.GetBufferSizes(); unreadSize > 0 && c.handlePartialFrame != nil {
+		c.handlePartialFrame()
+	}
+	return c.stream.Read(data)
+}
+
+// handlePartialFrame keeps a large frame on a slow link from looking like a frozen gateway.
+func (l *Link) handlePartialFrame(connection *connection) {
+	l.mutex.Lock()
+	defer l.endUpdate()
+	if l.connection == connection && connection.liveness.recordPartialFrame(max(clock.Now(), l.core.Now())) {
+		l.core.SendPing()
 	}
 }
 
@@ -254,7 +279,7 @@ func (c *connection) prepareStreamWrite(output output, now clock.Instant) []byte
 	if c.direct != nil && !c.address.isLocal() && now.Sub(c.writtenAt) >= delayedAcknowledgementTimeout {
 		c.direct.DelayAcknowledgements()
 	}
-	frames := protocol.AppendItemFrames(output.encoded, output.items)
+	frames := protocol.AppendItemFrames(output.encoded, output.items, maxRequestFrameSize)
 	c.frameBuffer, c.writtenAt = frames, now
 	if cap(output.items) > maxRetainedBufferSize {
 		c.itemBuffer, c.frameBuffer = nil, nil

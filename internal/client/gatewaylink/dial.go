@@ -103,7 +103,7 @@ func (d *dialer) dialAddress(ctx context.Context, address gatewayAddress, inacti
 		}
 		connection.stream = tls.Client(connection.stream, tlsConfig)
 	}
-	connection.frames = protocol.NewFrameReader(connection.stream, protocol.MaxFrameSize)
+	connection.frames = protocol.NewFrameReader(observedStream{connection}, protocol.MaxFrameSize)
 
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
 	err = connection.performHandshake(d.requiredCapability, d.allowsDatagrams(socket))
