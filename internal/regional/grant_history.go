@@ -215,11 +215,15 @@ func (r *Replica) startArchiveJob(now clock.Instant) {
 		return
 	}
 	fetchCount := min(len(g.peerFetches), maxQueriesPerJob)
-	job := &archiveJob{writes: g.writes, limits: g.limits, reads: reads, checks: checks, peerFetches: g.peerFetches[:fetchCount:fetchCount]}
+	job := &archiveJob{writes: g.writes, reads: reads, checks: checks, peerFetches: g.peerFetches[:fetchCount:fetchCount]}
+	// Later blocks are stored ahead of the spills. If a limit deleted those, the archive would skip the spills, with their held grants.
+	if len(g.spills.finalWrites) == 0 { // Guard SPILLS_PRECEDE_LIMITS.
+		job.limits, g.limits = g.limits, nil
+	}
 	if job.spills = g.spills.takeJob(r.state.HasSpilledGrants()); g.isListingDue {
 		job.offers, job.directory, g.isListingDue = g.offers, r.directory.Current(), false
 	}
-	g.writes, g.queuedSize, g.limits, g.peerFetches, g.isJobRunning, g.jobStartedAt = nil, 0, nil, g.peerFetches[fetchCount:], true, now
+	g.writes, g.queuedSize, g.peerFetches, g.isJobRunning, g.jobStartedAt = nil, 0, g.peerFetches[fetchCount:], true, now
 	wallTime := g.estimateWallTime(now)
 	r.environment.RunInBackground(func() error { return job.run(g.archive, wallTime) }, func(err error) { r.finishArchiveJob(job, err) })
 }
@@ -267,7 +271,7 @@ func (r *Replica) finishArchiveJob(job *archiveJob, err error) {
 		g.fetchLostWrite(&job.writes[i], context.Now)
 	}
 	for i := range job.spills.lostWrites {
-		g.fetchLostWrite(&job.spills.lostWrites[i], context.Now)
+		r.repairLostSpill(&job.spills.lostWrites[i], context)
 	}
 	isReplaced := errors.Is(err, grantlog.ErrCorrupt)
 	for i, read := range job.reads {

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"slices"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
+	"github.com/cinderholt/meridian/internal/regional/lockstate"
 )
 
 // maxSpillSizePerJob is the size at which a job takes no further spilled block.
@@ -91,4 +93,19 @@ func (job *spillJob) run(archive grantlog.Archive, wallTime int64) error {
 		job.lostWrites = job.finalWrites
 	}
 	return errors.Join(firstErr, err)
+}
+
+// repairLostSpill records the held grants again. Every replica deletes the same range beyond the size limit,
+// so a fetch may not find their starts, and a query for a later period lists no gap.
+func (r *Replica) repairLostSpill(write *grantlog.Write, context *lockstate.Context) {
+	g, id := &r.grants, write.GetHistoryID()
+	g.fetchLostWrite(write, context.Now)
+	r.state.RestartGrantScan(id) // Guard LOST_SPILL_RESCANS.
+	g.reads.reads = slices.DeleteFunc(g.reads.reads, func(read *lockstate.HistoryRead) bool {
+		precedesScan := read.Query.History == id // Only a new read waits for the scan.
+		if precedesScan {
+			read.Reject(context, meridianv1.Status_STATUS_RETRY, "the history is recording its held grants again")
+		}
+		return precedesScan
+	})
 }

@@ -36,7 +36,9 @@ type Archive struct {
 func New(pathPrefix string) *Archive {
 	return &Archive{
 		path: pathPrefix + ".sqlite", legacy: legacyImport{path: pathPrefix + ".db"}, maxImportCost: maxImportCost, isDiskLow: isDiskLow, getFreeSize: getFreeSize,
-		spills: spillFiles{directory: pathPrefix + ".waiting", byHistory: map[grantlog.HistoryID]*spillQueue{}},
+		spills: spillFiles{
+			directory: pathPrefix + ".waiting", byHistory: map[grantlog.HistoryID]*spillQueue{}, withHeldRecords: map[*grantlog.Spill]spillFile{},
+		},
 	}
 }
 

@@ -23,6 +23,8 @@ type spillFiles struct {
 	directory  string
 	lastNumber int
 	byHistory  map[grantlog.HistoryID]*spillQueue
+	// withHeldRecords is in no queue, because no size limit applies to the records of held grants.
+	withHeldRecords map[*grantlog.Spill]spillFile
 }
 
 // spillQueue has the files of one history, oldest first.
@@ -57,16 +59,21 @@ func (a *Archive) PutSpill(write *grantlog.Write) error {
 	if err := errors.Join(os.MkdirAll(spills.directory, 0o700), os.WriteFile(path, content, 0o600)); err != nil {
 		return err
 	}
+	file := spillFile{write.Spill, path, len(write.Block.Records), uint64(len(content)), crc32.Checksum(content, checksumTable)}
+	if len(write.HeldRecords) > 0 { // Guard SPILLS_KEEP_HELD_RECORDS.
+		spills.withHeldRecords[write.Spill] = file
+		return nil
+	}
 	queue := spills.byHistory[id]
 	if queue == nil {
 		queue = &spillQueue{}
 		spills.byHistory[id] = queue
 	}
-	maxSize, size := protocol.GetHistorySize(write.Settings), uint64(len(content))
+	maxSize, size := protocol.GetHistorySize(write.Settings), file.size
 	if a.isDiskLow(a.path) {
 		maxSize = min(maxSize, max(queue.size-min(size, queue.size), minGrownSize))
 	}
-	queue.files = append(queue.files, spillFile{write.Spill, path, len(write.Block.Records), size, crc32.Checksum(content, checksumTable)})
+	queue.files = append(queue.files, file)
 	for queue.size += size; queue.size-queue.files[0].size >= maxSize; {
 		queue.removeOldestFile()
 	}
@@ -81,11 +88,17 @@ func (a *Archive) TakeSpill(write *grantlog.Write) error {
 	for queue != nil && len(queue.files) > 0 && queue.files[0].spill.Sequence < write.Spill.Sequence {
 		queue.removeOldestFile()
 	}
-	if queue == nil || len(queue.files) == 0 || queue.files[0].spill != write.Spill {
+	file, hasHeldRecords := a.spills.withHeldRecords[write.Spill]
+	switch {
+	case hasHeldRecords:
+		delete(a.spills.withHeldRecords, write.Spill)
+		defer func() { _ = os.Remove(file.path) }()
+	case queue != nil && len(queue.files) > 0 && queue.files[0].spill == write.Spill:
+		file = queue.files[0]
+		defer queue.removeOldestFile()
+	default:
 		return fmt.Errorf("the records of namespace %s up to revision %d were not kept while they waited for its secondary", write.Namespace, write.Block.Last)
 	}
-	defer queue.removeOldestFile()
-	file := queue.files[0]
 	content, err := os.ReadFile(file.path)
 	if err != nil {
 		return err
@@ -107,5 +120,6 @@ func (a *Archive) DeleteSpills() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	clear(a.spills.byHistory)
+	clear(a.spills.withHeldRecords)
 	return os.RemoveAll(a.spills.directory)
 }

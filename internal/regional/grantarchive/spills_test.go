@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,13 +16,17 @@ import (
 
 const spillSize = 1 << 20
 
-// putSpills returns count writes, each with spillSize bytes that cannot be compressed.
-func putSpills(t *testing.T, archive *Archive, settings *meridianv1.HistorySettings, count int) (writes []grantlog.Write) {
+// putSpills returns count writes, each with spillSize bytes that cannot be compressed. Those at heldIndexes have held records.
+func putSpills(t *testing.T, archive *Archive, settings *meridianv1.HistorySettings, count int, heldIndexes ...int) (writes []grantlog.Write) {
 	for index := range count {
 		data := make([]byte, spillSize)
 		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(data)
+		recordsSize := spillSize
+		if slices.Contains(heldIndexes, index) {
+			recordsSize = index + 1
+		}
 		writes = append(writes, grantlog.Write{
-			Namespace: "books", Settings: settings, Block: &peerpb.GrantBlock{Last: int64(index), Records: data[:index+1]}, HeldRecords: data[index+1:],
+			Namespace: "books", Settings: settings, Block: &peerpb.GrantBlock{Last: int64(index), Records: data[:recordsSize]}, HeldRecords: data[recordsSize:],
 			Spill: &grantlog.Spill{Sequence: uint64(index), Size: spillSize},
 		})
 		require.NoError(t, archive.PutSpill(&writes[index]))
@@ -56,6 +61,20 @@ func TestSpillsKeepTheNewestRecordsWithinTheLimits(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, files)
 	}
+}
+
+func TestSpillsKeepHeldRecordsBeyondTheLimit(t *testing.T) {
+	archive := New(filepath.Join(t.TempDir(), "history"))
+	var keptIndexes []int
+	for index, write := range putSpills(t, archive, &meridianv1.HistorySettings{MaxSize: 2 * spillSize}, 10, 0, 3, 4, 9) {
+		if takeSpill(t, archive, write) == nil {
+			keptIndexes = append(keptIndexes, index)
+		}
+	}
+	require.Equal(t, []int{0, 3, 4, 7, 8, 9}, keptIndexes)
+	files, err := os.ReadDir(archive.spills.directory)
+	require.NoError(t, err)
+	require.Empty(t, files)
 }
 
 func TestDamagedOrDiscardedSpillAffectsNoOther(t *testing.T) {

@@ -115,6 +115,8 @@ type Spill struct {
 	// Sequence rises with each spill of a replica. Size is that of the records.
 	Sequence uint64
 	Size     int
+	// HasHeldRecords is set if those include Write.HeldRecords.
+	HasHeldRecords bool
 }
 
 // CopyBlockHeader returns block without its records.

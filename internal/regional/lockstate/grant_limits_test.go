@@ -118,3 +118,19 @@ func TestWaitingBlocksLeaveTheMemory(t *testing.T) {
 		require.False(t, f.state.HasSpilledGrants())
 	}
 }
+
+func TestReadWaitsForSpilledHeldGrants(t *testing.T) {
+	owner := newCopyFixture(t)
+	f := newHistoryFixture(t, owner.fixture)
+	owner.send(fromRemote, buildAcquire(1, false, "a"))
+	owner.namespace.History = newHistorySettings()
+	f.apply(owner.buildView("owner", owner.namespace))
+	f.getTable().recorder.open.heldRecords = make([]byte, maxUnspilledGrantSize+1)
+	f.state.TickGrantRecorders(f.context)
+	require.Len(t, f.state.TakeGrantWork(f.context, f.context.Index).Spills, 1)
+
+	owner.send(fromLocal, &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_LIST, List: &meridianv1.ListQuery{Kind: meridianv1.ListKind_LIST_KIND_HISTORY}})
+	require.Empty(t, f.state.TakeGrantWork(f.context, f.context.Index).Reads)
+	owner.synchronize()
+	require.Len(t, f.state.TakeGrantWork(f.context, f.context.Index).Reads, 1)
+}

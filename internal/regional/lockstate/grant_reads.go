@@ -103,7 +103,9 @@ func (r *grantRecorder) takeReadyReads(context *Context, ready []*HistoryRead) [
 	return ready
 }
 
-func hasHeldRecords(pending pendingBlock) bool { return len(pending.heldRecords) > 0 }
+func hasHeldRecords(pending pendingBlock) bool {
+	return len(pending.heldRecords) > 0 || pending.spill != nil && pending.spill.HasHeldRecords // Guard READS_AWAIT_SPILLED_SCAN.
+}
 
 // IsOverdue reports whether the gateway will soon give the request up.
 func (read *HistoryRead) IsOverdue(now clock.Instant) bool { return now.Sub(read.ArrivedAt) > maxDelay }

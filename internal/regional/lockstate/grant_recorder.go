@@ -329,11 +329,22 @@ func (r *grantRecorder) scanHeldGrants(budget int) int {
 func (s *State) RestartGrantScans() {
 	for _, table := range s.tables {
 		if r := table.recorder; r != nil {
-			r.firstRevision, r.nextSlot, r.isScanning = r.finalRevision, 0, true
+			r.restartScan()
 			s.grants.startedRecordings = append(s.grants.startedRecordings, StartedRecording{table.Namespace.Name, r.settings, r.finalRevision})
-			r.markBusy()
 		}
 	}
+}
+
+// RestartGrantScan follows the loss of a final block of the history id.
+func (s *State) RestartGrantScan(id grantlog.HistoryID) {
+	if table := s.tablesByName[id.Namespace]; table != nil && table.recorder != nil && grantlog.NewHistoryID(id.Namespace, table.recorder.settings) == id {
+		table.recorder.restartScan()
+	}
+}
+
+func (r *grantRecorder) restartScan() {
+	r.firstRevision, r.nextSlot, r.isScanning = r.finalRevision, 0, true
+	r.markBusy()
 }
 
 func (r *grantRecorder) isBlockDue(now clock.Instant) bool {
