@@ -34,6 +34,8 @@ func init() {
 		{"WRITE_OUTLASTS_DAMAGE", "regional/grantarchive/write.go", "errors.Join(err, a.runTransaction(insertWrites))", "errors.Join(err)"},
 		{"READS_AWAIT_RESCAN", "regional/grant_history.go", "case isReplaced:", "case false:"},
 		{"IN_PLACE_AFTER_UPGRADE", "regional/grantarchive/legacy_in_place.go", "!a.legacy.isUpgradeFinished || punchHole(file, fileSize, 1) != nil", "false"},
+		{"IN_PLACE_AFTER_RESTART", "regional/grantarchive/legacy_import.go", "if len(m.incomplete) > restartCount {", "if false && restartCount > 0 {"},
+		{"LOW_DISK_KEEPS_SIZE", "regional/grantarchive/write.go", "h.TrimMaxSize, minGrownSize", "minGrownSize"},
 		{"IN_PLACE_FREE_SPACE", "regional/grantarchive/legacy_in_place.go", "return freeSize >= a.legacy.minFreeSize", "return true"},
 		{"LEGACY_PAGE_CHECKS", "regional/grantarchive/bolt_reader.go", " || depth > maxBoltDepth", ""},
 		{"LEGACY_WHOLE_SEGMENTS", "regional/grantarchive/import.go", "; partCount != segment.PartCount {", "; false {"},

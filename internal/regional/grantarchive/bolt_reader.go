@@ -32,8 +32,8 @@ type boltReader struct {
 	// isDamaged is set once anything was skipped. ioErr is the last failure to read.
 	isDamaged bool
 	ioErr     error
-	// finishLeaf, if set, gets each leaf that visitBucket has passed. firstKey is nil for the root of a bucket.
-	finishLeaf func(page, firstKey []byte)
+	// finishLeaf, if set, gets each leaf that visitBucket has passed. The keys are nil at the edges of a bucket.
+	finishLeaf func(page, firstKey, endKey []byte)
 }
 
 // boltElement has the ID of a child page as its value if it is from a branch.
@@ -137,6 +137,7 @@ func decodePage(page, firstKey, endKey []byte) (elements []boltElement, isBranch
 }
 
 // visitBucket calls visit for the elements from startKey on, until that returns false. It then returns false too.
+// Unless startKey is nil, it reads no page whose keys all have a higher first byte, because that may be a hole.
 func (r *boltReader) visitBucket(bucket, startKey []byte, visit func(boltElement) bool) bool {
 	var visitPage func(page, firstKey, endKey []byte, depth int) bool
 	visitPage = func(page, firstKey, endKey []byte, depth int) bool {
@@ -155,6 +156,8 @@ func (r *boltReader) visitBucket(bucket, startKey []byte, visit func(boltElement
 				if bytes.Compare(element.key, startKey) >= 0 && !visit(element) {
 					return false
 				}
+			case startKey != nil && element.key[0] > startKey[0]:
+				return true
 			case nextKey == nil || bytes.Compare(nextKey, startKey) > 0:
 				if !visitPage(r.readPage(boltOrder.Uint64(element.value)), element.key, nextKey, depth+1) {
 					return false
@@ -162,7 +165,7 @@ func (r *boltReader) visitBucket(bucket, startKey []byte, visit func(boltElement
 			}
 		}
 		if !isBranch && r.finishLeaf != nil {
-			r.finishLeaf(page, firstKey)
+			r.finishLeaf(page, firstKey, endKey)
 		}
 		return true
 	}

@@ -96,9 +96,13 @@ func (m *legacyImporter) importBuckets(s *store) (isFinished bool) {
 			return true
 		}
 		parts := copiedParts{bucket: bucket.value, firstKey: getFirstPartKey(m.nextKey), endKey: []byte{partKind + 1}}
+		restartCount := len(m.incomplete)
 		isComplete := m.importHistory(s, id, header, m.openBucket(bucket.value, header))
 		if !isComplete {
 			parts.endKey = getFirstPartKey(m.nextKey)
+		}
+		if len(m.incomplete) > restartCount { // The archive no longer has the segments before the previous position. Guard IN_PLACE_AFTER_RESTART.
+			parts.firstKey = []byte{partKind}
 		}
 		m.copied = append(m.copied, parts)
 		return isComplete
@@ -124,11 +128,14 @@ func (m *legacyImporter) readHeader(bucket boltElement) (id grantlog.HistoryID, 
 
 func (m *legacyImporter) openBucket(bucket []byte, header *peerpb.StoredHistory) importSource {
 	return func(firstKey []byte, visit func(key, value []byte) bool) {
+		wasDamaged := m.isDamaged
+		m.isDamaged = false
 		m.visitBucket(bucket, firstKey, func(element boltElement) bool {
 			value, isValid := verifyChecksum(0, element.key, element.value)
 			m.isDamaged = m.isDamaged || !isValid
 			return !isValid || visit(element.key, value)
 		})
 		header.HasLostSpans = header.HasLostSpans || m.isDamaged && firstKey[0] == spanKind
+		m.isDamaged = m.isDamaged || wasDamaged
 	}
 }

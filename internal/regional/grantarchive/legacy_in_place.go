@@ -35,12 +35,12 @@ func getFirstPartKey(nextKey []byte) []byte {
 	return slices.Concat([]byte{partKind}, nextKey[1:])
 }
 
-// freeCopiedPages must follow the commit of the copy. It keeps each page that has any other key.
+// freeCopiedPages must follow the commit of the copy. It keeps each page that has any other key, or that a search for spans reads.
 func (m *legacyImporter) freeCopiedPages(file *os.File) (err error) {
 	reader := m.boltReader // It passes the holes of an earlier process, which are no damage.
-	reader.finishLeaf = func(page, firstKey []byte) {
-		if id := boltOrder.Uint64(page); id != 0 && bytes.HasPrefix(firstKey, []byte{partKind}) { // An inline page has no ID.
-			pageCount := (uint64(len(page)) + reader.pageSize - 1) / reader.pageSize
+	reader.finishLeaf = func(page, firstKey, endKey []byte) {
+		if bytes.HasPrefix(firstKey, []byte{partKind}) && bytes.HasPrefix(endKey, []byte{partKind}) {
+			id, pageCount := boltOrder.Uint64(page), (uint64(len(page))+reader.pageSize-1)/reader.pageSize
 			err = cmp.Or(err, punchHole(file, int64(id*reader.pageSize), int64(pageCount*reader.pageSize)))
 		}
 	}

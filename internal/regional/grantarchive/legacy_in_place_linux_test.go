@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,14 +13,19 @@ import (
 	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
-func countZeroPages(t *testing.T, path string) (count int) {
+// countPartLeaves returns the number of intact leaves that a hole may replace.
+func countPartLeaves(t *testing.T, path string) (count int) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	for page := range slices.Chunk(content, testPageSize) {
-		if bytes.Equal(page, make([]byte, testPageSize)) {
+	reader := &boltReader{file: bytes.NewReader(content), fileSize: uint64(len(content))}
+	reader.finishLeaf = func(_, firstKey, endKey []byte) {
+		if len(firstKey) > 0 && len(endKey) > 0 && firstKey[0] == partKind && endKey[0] == partKind {
 			count++
 		}
 	}
+	reader.visitBucket(reader.readRootBucket(), nil, func(bucket boltElement) bool {
+		return reader.visitBucket(bucket.value, nil, func(boltElement) bool { return true })
+	})
 	return count
 }
 
@@ -42,7 +46,7 @@ func TestFinishedUpgradeConvertsInPlace(t *testing.T) {
 		archive, freeSize := newLegacyArchive(t, content), uint64(1<<30)
 		archive.maxImportCost, archive.isDiskLow, archive.getFreeSize = 40*importedKeyCost, func(string) bool { return true }, func(string) uint64 { return freeSize }
 		require.NoError(t, os.Truncate(archive.legacy.path, minGrownSize+testPageSize))
-		initialCount := countZeroPages(t, archive.legacy.path)
+		require.NotZero(t, countPartLeaves(t, archive.legacy.path))
 		limits.IsUpgradeFinished = false
 		_, err := archive.Maintain(limits)
 		require.ErrorContains(t, err, "is paused", "a rollback needs the file")
@@ -67,7 +71,7 @@ func TestFinishedUpgradeConvertsInPlace(t *testing.T) {
 		}
 		require.Greater(t, step, restartStep)
 		m.requireComplete(t, rand.New(rand.NewPCG(1, 1)), archive)
-		require.Greater(t, countZeroPages(t, archive.legacy.path), initialCount+10)
+		require.Zero(t, countPartLeaves(t, archive.legacy.path))
 	}
 }
 

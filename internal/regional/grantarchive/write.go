@@ -34,7 +34,8 @@ func (a *Archive) Write(writes []grantlog.Write, now int64) error {
 			previousSize := h.Size
 			a.builder.insertWrite(h, write, now)
 			if h.insertHeldRecords(write.HeldRecords); isDiskLow {
-				h.trimSegments(0, max(previousSize, minGrownSize))
+				// A deletion frees a whole segment, which later writes may fill. Guard LOW_DISK_KEEPS_SIZE.
+				h.trimSegments(0, max(previousSize, h.TrimMaxSize, minGrownSize))
 			}
 			h.putHeader()
 		}
