@@ -43,6 +43,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A command that sends SIGINT to its own process group interrupts the calling script](command-interrupts-its-calling-script.md)
 - [The command of `meridian lock` worked under the next grant](command-kill-depends-on-nothing.md)
 - [An oversized compressed request got a retryable error](compressed-request-limit.md)
+- [A conversion in place freed pages that it read again](conversion-freed-a-needed-page.md)
 - [A frozen namespace did not renew HTTP sessions from 0.6.0](converted-http-sessions-lost-in-a-move.md)
 - [The traffic to a secondary grew with queues and namespaces](copy-traffic-grew-with-queues-and-namespaces.md)
 - [Corrupt snapshots in transfers](corrupt-snapshot-transfers.md)
@@ -243,6 +244,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The cleanup and the workers of a lost asyncio campaign outlive its term](python-lost-campaign-workers.md)
 - [Python reported a mass loss after the successor of a `fast` takeover](python-mass-loss-in-a-fast-takeover.md)
 - [Under gevent and eventlet, a signal handler's close freed a greenlet's lock](python-signal-close-in-a-greenlet.md)
+- [Under gevent and eventlet, a signal handler's close failed in an idle process](python-signal-close-in-an-idle-process.md)
 - [A signal handler's close freed the lock of work without a `with` block](python-signal-close-without-a-block.md)
 - [The blocking Python client hung in signal handlers and forked children](python-signal-handler-deadlock.md)
 - [Python campaigns outlived their terms](python-stop-notices.md)
@@ -341,6 +343,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Three small defects of the clients and of gRPC](small-client-defects.md)
 - [Small namespaces took twice the documented memory](small-namespaces-took-whole-pages.md)
 - [A move after a clock setback gets a small token range](small-range-after-a-clock-setback.md)
+- [On a low disk, each small write deleted a whole segment](small-writes-emptied-a-history.md)
 - [A snapshot was saved while the log was being read](snapshot-saved-during-a-log-read.md)
 - [A sole replica returned beside its clone](sole-replica-returned-beside-its-clone.md)
 - [A voter that led a log of its own took the cluster's groups](sole-voter-returns-after-a-restore.md)

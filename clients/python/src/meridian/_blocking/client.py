@@ -258,7 +258,7 @@ class Client:
         try:
             with contextlib.suppress(ClosedError):
                 abandon_interrupted_grants(self._thread, self._client._list_sessions)
-                self._thread.run_coroutine(self._client.close)
+                self._thread.run_closing_step(self._client.close)
         finally:
             self._thread.stop()
 

@@ -118,4 +118,4 @@ class Elector:
 
     def close(self) -> None:
         """Hands each election to its successor, and returns once every callback has."""
-        self._thread.run_coroutine(self._elector.close)
+        self._thread.run_closing_step(self._elector.close)

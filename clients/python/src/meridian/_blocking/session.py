@@ -120,13 +120,13 @@ def abandon_interrupted_grants(thread: LoopThread, list_sessions: Callable[[], I
     default_thread_id = thread_id if is_in_signal_handler() else None
     thread_ids = {grant._grant: entering_id for grant, entering_id in _entered_grants.copy().items()}
 
-    def abandon_sessions() -> None:
+    async def abandon_sessions() -> None:
         for session in list(list_sessions()):
             if any(thread_ids.get(grant, default_thread_id) == thread_id for grant in session.list_grants()):
                 session.abandon_grants()
 
     if default_thread_id or thread_id in thread_ids.values():
-        thread.run_function(abandon_sessions)
+        thread.run_closing_step(abandon_sessions)
 
 
 class Session:
@@ -201,7 +201,7 @@ class Session:
         """
         with contextlib.suppress(ClosedError):
             abandon_interrupted_grants(self._thread, lambda: [self._session])
-            self._thread.run_coroutine(self._session.close)
+            self._thread.run_closing_step(self._session.close)
 
     def _abandon_grants(self) -> None:
         with contextlib.suppress(ClosedError):

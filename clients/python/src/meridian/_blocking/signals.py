@@ -19,6 +19,21 @@ def is_in_signal_handler() -> bool:
     return any(frame.f_code in handlers or _has_handler_arguments(frame) for frame in frames)
 
 
+def is_in_green_hub() -> bool:
+    """Returns whether the caller runs in the scheduler of gevent or eventlet, which must not wait."""
+    greenlet = sys.modules.get("greenlet")
+    if not greenlet:
+        return False
+    current, gevent_hub, eventlet_hubs = (
+        greenlet.getcurrent(),
+        sys.modules.get("gevent.hub"),
+        sys.modules.get("eventlet.hubs"),
+    )
+    if gevent_hub and isinstance(current, gevent_hub.Hub):
+        return True
+    return bool(eventlet_hubs and current is eventlet_hubs.get_hub().greenlet)
+
+
 def _find_code(handler: object) -> CodeType | None:
     while isinstance(handler, partial):
         handler = handler.func
