@@ -59,6 +59,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A cut link while the best relays are down](dead-relay-candidates.md)
 - [Dead and abandoned waiters blocked locks](dead-waiters-block-locks.md)
 - [Delay spikes reorder live waiters](delay-spikes-reorder-waiters.md)
+- [After a stalled secondary, the history omitted a held grant without a gap](deleted-spill-hid-a-held-grant.md)
 - [Store files that are deleted under a running node](deleted-store-files.md)
 - [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
 - [`init --destroyed` accepted a node that was running](destroyed-nodes-were-not-contacted.md)
@@ -153,6 +154,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Java leaders were told of a loss late, or never](java-stop-notices.md)
 - [A replica that never caught up](lagging-replicas.md)
 - [A large drift bound terminated commands without any fault](large-drift-ended-commands.md)
+- [The Go client took a large frame on a slow link for a frozen gateway](large-frames-looked-like-a-frozen-gateway.md)
 - [Idle connections excluded every client when exactly one descriptor was free](last-free-descriptor.md)
 - [A pipelined flood gets its rejections late](late-rejections-of-pipelined-floods.md)
 - [A replacement that had yielded did not lead again](late-stop-of-a-restored-replica.md)
@@ -283,6 +285,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A long-lived gRPC or HTTP session exhausted its gateways' request IDs](request-id-blocks.md)
 - [The time reserved for loss notices followed the longest validity](reserved-time-followed-the-longest-validity.md)
 - [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
+- [A restart during a conversion in place deleted the oldest records](restart-deleted-converted-records.md)
 - [A restarted acquisition prolonged lost locks on a 0.5.0 group](restart-renewed-ended-session.md)
 - [A released `Acquire` took its lock again through a delayed copy](restarted-acquire-acted-later.md)
 - [`status` advises a restore after a mistaken `init --replica-only`](restore-advice-after-a-mistaken-init.md)

@@ -36,6 +36,7 @@ func init() {
 		{"IN_PLACE_AFTER_UPGRADE", "regional/grantarchive/legacy_in_place.go", "!a.legacy.isUpgradeFinished || punchHole(file, fileSize, 1) != nil", "false"},
 		{"IN_PLACE_AFTER_RESTART", "regional/grantarchive/legacy_import.go", "if len(m.incomplete) > restartCount {", "if false && restartCount > 0 {"},
 		{"LOW_DISK_KEEPS_SIZE", "regional/grantarchive/write.go", "h.TrimMaxSize, minGrownSize", "minGrownSize"},
+		{"IN_PLACE_AWAITS_LIMITS", "regional/grantarchive/legacy_import.go", "!a.legacy.hasLimits && a.hasConversionSpace()", "false"},
 		{"IN_PLACE_FREE_SPACE", "regional/grantarchive/legacy_in_place.go", "return freeSize >= a.legacy.minFreeSize", "return true"},
 		{"LEGACY_PAGE_CHECKS", "regional/grantarchive/bolt_reader.go", " || depth > maxBoltDepth", ""},
 		{"LEGACY_WHOLE_SEGMENTS", "regional/grantarchive/import.go", "; partCount != segment.PartCount {", "; false {"},

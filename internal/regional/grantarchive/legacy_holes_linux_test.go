@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
 // newUpgradedArchive returns an archive whose conversion is in place while *isDiskLow is set.
@@ -52,4 +54,28 @@ func TestHolesAreNoDamageAfterARestart(t *testing.T) {
 		require.NoError(t, archive.viewHistory(testHistory, func(h *history) { require.False(t, h.HasLostSpans, fixtureName) }))
 		require.NoError(t, err, fixtureName)
 	}
+}
+
+// A new process learns only from its first limits that the upgrade has finished.
+func TestWriteBeforeTheFirstLimitsDeletesNoConvertedRecord(t *testing.T) {
+	isDiskLow := true
+	m, archive := newLegacyModel(), newUpgradedArchive(t, "whole", &isDiskLow)
+	require.NoError(t, finishImport(archive))
+	archive.legacy = legacyImport{path: archive.legacy.path}
+	writeLargeGrant := func() {
+		label := make([]byte, minGrownSize)
+		_, err := rand.NewChaCha8([32]byte{}).Read(label)
+		require.NoError(t, err)
+		m.revision++
+		m.grants = []grantlog.Record{{Token: m.revision, Name: []byte("a"), Label: label, HasStart: true}}
+		require.NoError(t, archive.Write([]grantlog.Write{m.buildWrite(m.revision-1, m.revision)}, getTime(0)))
+	}
+	require.ErrorContains(t, finishImport(archive), "is paused")
+	writeLargeGrant()
+	require.NoError(t, archive.viewHistory(testHistory, func(h *history) { require.Zero(t, h.TrimmedRevision) }))
+
+	archive.getFreeSize = func(string) uint64 { return 1 << 29 }
+	require.ErrorContains(t, finishImport(archive), "is paused")
+	writeLargeGrant()
+	require.NoError(t, archive.viewHistory(testHistory, func(h *history) { require.NotZero(t, h.TrimmedRevision, "the log keeps its space") }))
 }

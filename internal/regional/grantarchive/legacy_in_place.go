@@ -8,6 +8,8 @@ import (
 	"cmp"
 	"os"
 	"slices"
+
+	"github.com/cinderholt/meridian/internal/regional/grantlog"
 )
 
 // minInPlaceFreeSize is the free space below which such a conversion never runs.
@@ -16,12 +18,26 @@ const minInPlaceFreeSize = 256 << 20
 // copiedParts is a range of keys in bucket whose segments a transaction has copied.
 type copiedParts struct{ bucket, firstKey, endKey []byte }
 
-// canConvertInPlace measures the free space, because a file system with snapshots keeps the blocks of a hole.
-// The conversion may use a quarter of what was free at its start.
+// recordLimits accepts nil.
+func (l *legacyImport) recordLimits(limits *grantlog.Limits) {
+	if limits == nil {
+		return
+	}
+	if l.hasLimits, l.isUpgradeFinished = true, l.isUpgradeFinished || limits.IsUpgradeFinished; !l.isUpgradeFinished {
+		l.minFreeSize = 0 // The conversion in place has not started.
+	}
+}
+
 func (a *Archive) canConvertInPlace(file *os.File, fileSize int64) bool {
 	if !a.legacy.isUpgradeFinished || punchHole(file, fileSize, 1) != nil { // Guard IN_PLACE_AFTER_UPGRADE.
 		return false
 	}
+	return a.hasConversionSpace()
+}
+
+// hasConversionSpace measures the free space, because a file system with snapshots keeps the blocks of a hole.
+// The conversion may use a quarter of what was free at its start.
+func (a *Archive) hasConversionSpace() bool {
 	freeSize := a.getFreeSize(a.path)
 	a.legacy.minFreeSize = cmp.Or(a.legacy.minFreeSize, max(freeSize/4*3, minInPlaceFreeSize))
 	return freeSize >= a.legacy.minFreeSize // Guard IN_PLACE_FREE_SPACE.

@@ -35,7 +35,7 @@ func isDiskLow(path string) bool { return getFreeSize(path) < minFreeSize }
 
 // Maintain implements grantlog.Archive.
 func (a *Archive) Maintain(limits *grantlog.Limits) (result grantlog.Maintenance, err error) {
-	a.legacy.isUpgradeFinished = a.legacy.isUpgradeFinished || limits != nil && limits.IsUpgradeFinished
+	a.legacy.recordLimits(limits)
 	salvaged, salvageErr := a.continueSalvage()
 	result, err = a.continueImport()
 	result.HasMoreWork, result.Incomplete = result.HasMoreWork || salvaged.HasMoreWork, append(result.Incomplete, salvaged.Incomplete...)

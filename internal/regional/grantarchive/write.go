@@ -26,7 +26,7 @@ func (a *Archive) Write(writes []grantlog.Write, now int64) error {
 	if len(writes) == 0 {
 		return nil
 	}
-	isDiskLow := a.isDiskLow(a.path) && !a.legacy.isInPlace
+	isDiskLow := a.isDiskLow(a.path) && !a.legacy.isInPlace && !a.legacy.isAwaitingLimits
 	insertWrites := func(s *store) {
 		for i := range writes {
 			write := &writes[i]
