@@ -96,6 +96,21 @@ func (b *batchBacklog) popRuns(minSize int) (runs []Run, size int) {
 	return runs, size
 }
 
+// popRemoteRuns is popRuns for the batches that have IsRemote. Beside local ones, it takes no turn from any flow.
+func (b *batchBacklog) popRemoteRuns(minSize int) (runs []Run, size int) {
+	if b.size == b.remoteSize || minSize <= 0 {
+		return b.popRuns(minSize)
+	}
+	runs = b.removeRuns(func(run *Run) bool {
+		isSelected := run.source.IsRemote && size < minSize
+		if isSelected {
+			size += run.Cost
+		}
+		return isSelected
+	})
+	return runs, size
+}
+
 // sortRunsByBatch lets joinRuns make one part of each batch. It keeps each connection's order, which is that of its batches.
 func sortRunsByBatch(runs []Run) {
 	slices.SortStableFunc(runs, func(first, second Run) int {

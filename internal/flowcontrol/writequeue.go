@@ -32,7 +32,7 @@ type WriteQueue struct {
 	localUntil clock.Instant
 	// congestedUntil is overloadTimeout after the last write that waited for maxCommitDelay.
 	congestedUntil clock.Instant
-	// remoteCredit is the bytes of remote writes that may bypass the window. Local writes that do not wait add to it.
+	// remoteCredit is the bytes of remote writes that may bypass the window. Local writes add to it as they are logged.
 	remoteCredit int
 	window       logWindow
 }
@@ -102,7 +102,7 @@ func (q *WriteQueue) removeEarlierRuns(batch *peerpb.Batch) []Run {
 // one would not keep it busier, and would only be in front of the sparse writes that arrive meanwhile.
 func (q *WriteQueue) LogWaitingWrites(freeEntrySize int, isApplyBehind bool, now clock.Instant, logPart func(*peerpb.Batch)) {
 	if q.backlog.remoteCount > 0 {
-		runs, size := q.backlog.popRuns(q.remoteCredit)
+		runs, size := q.backlog.popRemoteRuns(q.remoteCredit)
 		q.remoteCredit, freeEntrySize = q.remoteCredit-size, freeEntrySize-size
 		q.logRuns(runs, false, now, logPart)
 	}
@@ -113,7 +113,19 @@ func (q *WriteQueue) LogWaitingWrites(freeEntrySize int, isApplyBehind bool, now
 		freeEntrySize = min(freeEntrySize, q.window.getFreeSize())
 	}
 	runs, _ := q.backlog.popRuns(freeEntrySize)
+	if q.backlog.remoteCount > 0 { // Each remote gateway has only one turn among all local connections of its identity.
+		q.remoteCredit += sumLocalCosts(runs) / remoteCreditDivisor
+	}
 	q.logRuns(runs, true, now, logPart)
+}
+
+func sumLocalCosts(runs []Run) (cost int) {
+	for index := range runs {
+		if !runs[index].source.IsRemote {
+			cost += runs[index].Cost
+		}
+	}
+	return cost
 }
 
 func (q *WriteQueue) logRuns(runs []Run, usesWindow bool, now clock.Instant, logPart func(*peerpb.Batch)) {
