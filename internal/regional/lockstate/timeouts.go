@@ -127,13 +127,34 @@ func (t *Table) probeWaiters(holder lockstore.SessionSlot, now clock.Instant, du
 			}
 			owner := t.Waiters.Get(index).Session
 			known := t.liveness.get(owner)
-			known.earliestStaleTime = now.Add(probeLeadTime + staleTimeout)
-			t.rules.probeWaiter(index, t.Sessions.Get(owner).IsStale || now.Sub(known.heardAt) >= staleTimeout)
+			isSilent := t.Sessions.Get(owner).IsStale || now.Sub(known.heardAt) >= staleTimeout
+			known.postponeStaleTime(now, isSilent)
+			t.rules.probeWaiter(index, isSilent)
 		}
 		if due.probeBudget--; due.probeBudget < -maxProbeOverrun {
 			return // The other waiters get offers, which take one round trip longer.
 		}
 	}
+}
+
+// postponeStaleTime lets a waiting session be granted directly when a holder expires. A probe follows if it isSilent.
+// It must answer that before the next postponement, or a wave of expiries would keep a dead session from becoming stale.
+func (p *sessionLiveness) postponeStaleTime(now clock.Instant, isSilent bool) {
+	if !p.hasUnansweredProbe() {
+		p.postponedAt, p.wasProbed = now, isSilent
+	}
+}
+
+func (p *sessionLiveness) hasUnansweredProbe() bool { return p.wasProbed && p.heardAt < p.postponedAt }
+
+func (p *sessionLiveness) getStaleTime() clock.Instant {
+	if p.hasUnansweredProbe() {
+		return p.postponedAt.Add(staleTimeout)
+	}
+	if p.postponedAt == 0 {
+		return p.heardAt.Add(staleTimeout)
+	}
+	return max(p.heardAt, p.postponedAt.Add(probeLeadTime)).Add(staleTimeout)
 }
 
 // checkBecameStale reports whether a waiting session must be logged as stale.
@@ -143,5 +164,5 @@ func (t *Table) checkBecameStale(index lockstore.SessionSlot, now clock.Instant)
 		return false
 	}
 	t.scheduleCheck(index, t.roundDownToScan(now.Add(scanInterval)))
-	return now >= max(known.heardAt.Add(staleTimeout), known.earliestStaleTime)
+	return now >= known.getStaleTime()
 }

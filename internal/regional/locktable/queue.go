@@ -134,7 +134,10 @@ func (t *Table) insertInOrder(index lockstore.WaiterSlot) {
 	}
 	successor := t.FindLaterWaiter(record.Lock, revision)
 	if successor != 0 && t.Waiters.Get(successor).State == lockstore.StateOffered {
+		previousCount, _ := t.GetOffers(record.Lock)
 		t.withdrawOffers(successor)
+		offerCount, _ := t.GetOffers(record.Lock)
+		t.work.addCommand(previousCount - offerCount)
 	}
 	t.insertBefore(index, successor)
 }

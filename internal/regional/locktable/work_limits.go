@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxEntryWork is the number of further changes that the commands of one entry may cause, as when a release admits
-	// readers or passes dead waiters, or a session closes. A command with up to maxUnchargedWork of them counts as none.
+	// readers or passes dead waiters, a waiter withdraws offers, or a session closes. A command with up to maxUnchargedWork of them counts as none.
 	maxEntryWork     = 1 << 14
 	maxUnchargedWork = 8
 	// maxWithdrawnWaiters is low, because a client can repeat a withdrawal and the offers that follow it.
@@ -31,14 +31,21 @@ func (w *EntryWork) addCommand(changeCount int) {
 }
 
 // displacesManyOffers reports whether a position by revision in the queues of a would withdraw more than
-// maxWithdrawnWaiters offers, including those that withdrawOffers reaches through other locks.
+// maxWithdrawnWaiters offers, including those that withdrawOffers reaches through other locks. Offers of permits do not
+// count while they fit in the entry's work: a busy semaphore always has many, so a returning waiter would starve.
 func (t *Table) displacesManyOffers(a Acquisition, revision protocol.Token) bool {
 	if *t.version < boundedWithdrawalVersion {
 		return false
 	}
 	var pending []lockstore.WaiterSlot
+	remainingWork := t.work.getCommandLimit()
 	for _, index := range a {
-		if lockIndex := t.Waiters.Get(index).Lock; t.FindOffer(lockIndex) != 0 {
+		lockIndex := t.Waiters.Get(index).Lock
+		switch offerCount, last := t.GetOffers(lockIndex); {
+		case offerCount == 0:
+		case t.Waiters.Get(last).Mode.GetPermitCount() != 0 && offerCount <= remainingWork:
+			remainingWork -= offerCount
+		default:
 			pending = append(pending, t.FindLaterWaiter(lockIndex, revision))
 		}
 	}
