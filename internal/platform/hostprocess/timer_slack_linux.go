@@ -5,6 +5,7 @@ package hostprocess
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
@@ -15,8 +16,9 @@ const (
 	monitorTimerSlack = time.Millisecond
 	// An idle thread sleeps for 3 µs before it steals a goroutine, and Go wakes no other thread meanwhile.
 	workerTimerSlack = time.Nanosecond
-	// restartVariable marks the program that SlowMonitorThread has started.
+	// restartVariable marks the program that SlowMonitorThread has started. It has the process's earlier name, which may be empty.
 	restartVariable = "_MERIDIAN_TIMER_SLACK"
+	processNamePath = "/proc/self/comm"
 )
 
 // SlowMonitorThread executes this program again in the same process, because only privileged processes can set
@@ -24,8 +26,11 @@ const (
 // The caller must be an init function, since only the main thread has the parent's death signal.
 func SlowMonitorThread() {
 	defer ResetTimerSlack()
-	if path, err := os.Executable(); err == nil && os.Getenv(restartVariable) == "" && setTimerSlack(monitorTimerSlack) {
-		_ = syscall.Exec(path, os.Args, append(os.Environ(), restartVariable+"=1")) //nolint:gosec // It is this program.
+	if name, isRestarted := os.LookupEnv(restartVariable); isRestarted {
+		_ = os.WriteFile(processNamePath, []byte(name), 0) // The restart has named the process after the target of a symbolic link.
+	} else if path, err := os.Executable(); err == nil && setTimerSlack(monitorTimerSlack) {
+		name, _ := os.ReadFile(processNamePath)
+		_ = syscall.Exec(path, os.Args, append(os.Environ(), restartVariable+"="+strings.TrimSpace(string(name)))) //nolint:gosec // It is this program.
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -25,6 +26,8 @@ func init() {
 	printTimerSlack()
 	SlowMonitorThread()
 	printTimerSlack()
+	name, _ := os.ReadFile("/proc/self/comm")
+	_, _ = os.Stderr.Write(name)
 	os.Exit(0)
 }
 
@@ -34,4 +37,14 @@ func TestProgramRestartsOnceWithTheMonitorThreadsSlack(t *testing.T) {
 	require.NoError(t, err)
 	expected := []string{fmt.Sprint(child.Process.Pid, monitorTimerSlack.Nanoseconds()), fmt.Sprint(child.Process.Pid, workerTimerSlack.Nanoseconds())}
 	require.Equal(t, expected, strings.Split(strings.TrimSpace(string(output)), "\n")[1:])
+}
+
+func TestRestartKeepsTheProcessNameOfASymbolicLink(t *testing.T) {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	link := filepath.Join(t.TempDir(), "linked-name")
+	require.NoError(t, os.Symlink(executable, link))
+	output, err := exec.CommandContext(t.Context(), link, childArgument).CombinedOutput()
+	require.NoError(t, err)
+	require.Contains(t, string(output), "\nlinked-name\n")
 }
