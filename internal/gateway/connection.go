@@ -46,6 +46,8 @@ type connection struct {
 	stopStallMonitor context.CancelFunc
 	// lastRequestAt is the time since Gateway.startedAt, in nanoseconds.
 	lastRequestAt atomic.Int64
+	// progressEventDueAt is such a time too, or 0 between frames. input guards it.
+	progressEventDueAt time.Duration
 	// nextInTask belongs to the writer of the output queue.
 	nextInTask *connection
 	// stopWatchingPeer is nil without TLS.
@@ -154,8 +156,12 @@ func (c *connection) readFrames(requests *requestBuffer, now time.Time) (resumed
 				if errors.Is(err, protocol.ErrFrameTooLarge) {
 					violation = err
 				}
-				return nil, errors.Is(err, netio.ErrWouldBlock), violation
+				if isOpen = errors.Is(err, netio.ErrWouldBlock); isOpen {
+					c.reportFrameProgress(now)
+				}
+				return nil, isOpen, violation
 			}
+			c.progressEventDueAt = 0
 			if c.unreadItems, err = c.receiveFrame(frame); err != nil {
 				return nil, false, err
 			}

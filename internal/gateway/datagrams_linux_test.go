@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,7 +76,7 @@ func (c *datagramClient) decodeResponses(items []byte, err error) []*meridianv1.
 	require.NoError(c.t, err)
 	var frame meridianv1.ResponseFrame
 	require.NoError(c.t, frame.UnmarshalVT(items))
-	return frame.Responses
+	return slices.DeleteFunc(frame.Responses, isProgressEvent)
 }
 
 func (c *datagramClient) readStream() (responses []*meridianv1.Response) {

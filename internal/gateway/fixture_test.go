@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -169,11 +170,14 @@ func (c *testClient) sendCopies(request *meridianv1.Request, count int) {
 	c.writeBytes(protocol.AppendFrame(nil, items))
 }
 
+func isProgressEvent(response *meridianv1.Response) bool { return response.SizeVT() == 0 }
+
 func (c *testClient) receiveResponse() *meridianv1.Response {
 	for len(c.received.Responses) == 0 {
 		frame, err := c.reader.ReadFrame()
 		require.NoError(c.t, err)
 		require.NoError(c.t, c.received.UnmarshalVT(frame))
+		c.received.Responses = slices.DeleteFunc(c.received.Responses, isProgressEvent)
 	}
 	response := c.received.Responses[0]
 	c.received.Responses = c.received.Responses[1:]

@@ -1,4 +1,4 @@
-# The Go client took a large frame on a slow link for a frozen gateway
+# A large frame on a slow link looked like a frozen gateway
 
 An independent model-run test of the [input budget](stalled-large-frames.md) put a limit of 10 Mbit/s between a Go client and its gateway. The client lost its locks in two ways.
 The first was also run with 0.7.0, with the same result.
@@ -18,4 +18,11 @@ and the 3 s limit for pushed input applies only once a frame without an answer h
 
 **Cost.** Output above 16 KiB is scanned once for the ends of its items, and a read that ends inside a frame takes the client's mutex. Neither was timed.
 
-**Not covered.** One request that takes over 150 ms to send, such as a long election list, still looks like a frozen gateway, in every client. That was not run.
+## One large request
+
+An elector's list is one request of up to 768 KiB, which no client can divide. With 10,000 elections on the same link, a Go client opened 60 connections in 15 s, led nothing, and lost a held lock.
+
+A gateway now sends an empty event every 50 ms while a frame arrives slowly. All clients count that as input and otherwise ignore it. The first term then started after 0.8 s, and after 2.9 s with 16,000 elections at 2.6 Mbit/s.
+It also repairs the first row above for a Go client of 0.7.0. `TestSlowFrameGetsEmptyEventsWhileItArrives` fails without it, and a conformance vector sends such an event to each client.
+
+An event is no answer, so a request that takes over 3 s to send still causes a failover.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/tls"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,10 +45,14 @@ func (w wireConnection) sendRequest(request *meridianv1.Request) *meridianv1.Res
 func (w wireConnection) sendFrame(frame []byte) *meridianv1.Response {
 	_, err := w.socket.Write(frame)
 	require.NoError(w.t, err)
-	payload, err := w.frames.ReadFrame()
-	require.NoError(w.t, err)
 	var reply meridianv1.ResponseFrame
-	require.NoError(w.t, reply.UnmarshalVT(payload))
+	for len(reply.Responses) == 0 {
+		payload, err := w.frames.ReadFrame()
+		require.NoError(w.t, err)
+		require.NoError(w.t, reply.UnmarshalVT(payload))
+		// The gateway sends empty events while a frame arrives slowly.
+		reply.Responses = slices.DeleteFunc(reply.Responses, func(response *meridianv1.Response) bool { return response.SizeVT() == 0 })
+	}
 	require.Len(w.t, reply.Responses, 1)
 	return reply.Responses[0]
 }

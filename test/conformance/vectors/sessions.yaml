@@ -30,6 +30,12 @@ vectors:
       - &repeated {request: {operation: OPERATION_ACQUIRE, session_id: "${first.session_id}", acquire_id: "${first.acquire_id}"}}
       - *grant
       - *granted
+  - name: An empty event is ignored
+    prefix: sent
+    steps:
+      - {event: {event: EVENT_UNSPECIFIED}}
+      - *grant
+      - *granted
   - name: The response to a superseded transmission is ignored
     prefix: sent
     steps:
