@@ -33,7 +33,7 @@ Traces of one request in 64 came from [separate machines](where-the-time-goes.md
 
 **Among five voters, a rejection starts no campaign.** The first candidate can still win there, and a second one would split the votes, which costs a whole timeout.
 
-**The answer to a copy has no validity.** Renewing the session would let a delayed duplicate prolong it, and would need every replica to record that. A grant under the client's existing deadline is what an event gives too.
+**The answer to a copy renews its session.** The first version gave no validity, and so [delivered grants that were about to end](bugs/repeated-acquire-delivered-an-ending-grant.md).
 Caching responses would also cover a refused try, at a cost in replicated state for each session.
 
 No timeout was shortened.

@@ -40,7 +40,7 @@ func (r *currentRules) admitCommand(c *call) (index lockstore.SessionSlot, isNew
 		OpensHandle:           request.Operation == meridianv1.Operation_OPERATION_OPEN_SESSION,
 	}, c.view)
 	if failure != nil {
-		if failure.LastRequestID == 0 || !r.answerWithExistingGrant(c) {
+		if failure.LastRequestID == 0 || c.version < answeredCopyVersion || !r.answerWithExistingGrant(c) {
 			c.setRejection(failure)
 		}
 	} else if request.Incarnation == 0 {
@@ -50,19 +50,24 @@ func (r *currentRules) admitCommand(c *call) (index lockstore.SessionSlot, isNew
 }
 
 // answerWithExistingGrant takes a copy of a request that its live session has passed. If that is an ACQUIRE whose response
-// was lost with a leader, the client then needs no second pass through the successor's backlog. The response has no validity,
-// so the grant lasts until the deadline that the client has, like one from an event. The copy changes no state.
+// was lost with a leader, the client then needs no second pass through the successor's backlog. The copy renews
+// the session like any command, because a client needs the validity to detect a late grant. It changes no replicated state.
 func (r *currentRules) answerWithExistingGrant(c *call) (isAnswered bool) {
 	request := c.request
 	if request.Operation != meridianv1.Operation_OPERATION_ACQUIRE || request.SingleUse || request.Incarnation == 0 || len(request.AdditionalNames) > 0 {
 		return false
 	}
 	key := lockstore.WaiterKey{Session: r.records.FindSession(request.SessionId), Lock: r.records.FindLock(request.Name), AcquireID: c.getAcquireID()}
-	if key.Lock == 0 || r.records.FindGrant(key) == 0 {
+	grantIndex := r.records.FindGrant(key)
+	if grantIndex == 0 || r.records.Locks.Get(grantIndex).Mode != c.getMode() {
 		return false
 	}
-	grant := r.records.Locks.Get(r.records.FindGrant(key))
+	grant := r.records.Locks.Get(grantIndex)
 	c.response.Token, c.response.Slot = int64(grant.Token), uint32(grant.Slot)
+	c.response.ValidityMs = r.table.getCommandValidity(key.Session, c)
+	if !r.table.renewLiveness(key.Session, c) {
+		c.rejectExpiring()
+	}
 	return true
 }
 

@@ -16,20 +16,56 @@ func (f *fixture) buildConfirmedAcquire(sessionID uint64) *meridianv1.Request {
 	return request
 }
 
-func TestCopyOfAGrantedAcquireGetsItsTokenAndRenewsNothing(t *testing.T) {
+// Without the validity, a client would accept a grant that has almost none left.
+func TestCopyOfAGrantedAcquireGetsItsTokenAndAValidity(t *testing.T) {
 	for _, isShared := range []bool{false, true} {
 		f := newFixture(t)
 		acquire := f.buildConfirmedAcquire(1)
 		acquire.Shared = isShared
-		token, grantedAt := f.write(acquire).Token, f.context.Now
+		original := f.write(acquire)
+		require.Positive(t, original.ValidityMs)
 		f.acquire(1, "b")
 		f.context.Now = f.context.Now.Add(testTick)
 		response := f.write(acquire)
-		require.True(t, proto.Equal(&meridianv1.Response{Id: acquire.Id, Token: token}, response), "%v", response)
-		table := f.state.tablesByName[testNamespace]
-		require.Equal(t, grantedAt, table.liveness.get(table.FindSession(1)).renewedAt)
+		require.True(t, proto.Equal(original, response), "%v", response)
+		table := f.getTable()
+		known := table.liveness.get(table.FindSession(1))
+		require.Equal(t, f.context.Now, known.renewedAt)
+		require.Equal(t, f.context.Now, known.recordedAt)
 		require.Equal(t, f.lastRequestID, table.Sessions.Get(table.FindSession(1)).LastRequestID)
+
+		f.setLease(1000)
+		require.EqualValues(t, 1000, f.write(acquire).ValidityMs)
 	}
+}
+
+func TestCopyOfAnAcquireIsRejectedOnceTheExpiryIsProposed(t *testing.T) {
+	f := newFixture(t)
+	acquire := f.buildConfirmedAcquire(1)
+	require.Positive(t, f.write(acquire).Token)
+	f.context.Now = f.context.Now.Add(2 * testTTL)
+	require.NotEmpty(t, f.state.ListTimeoutCommands(f.context))
+	response := f.write(acquire)
+	require.Equal(t, statusRetry, response.Status)
+	require.Zero(t, response.ValidityMs)
+}
+
+func TestCopyOfAnAcquireInAnotherModeIsRejected(t *testing.T) {
+	f := newFixture(t)
+	acquire := f.buildConfirmedAcquire(1)
+	acquire.Shared = true
+	require.Positive(t, f.write(acquire).Token)
+	acquire.Shared = false
+	require.Equal(t, statusRetry, f.write(acquire).Status)
+}
+
+// A replica of release 0.7.0 would not record the renewal.
+func TestCopyOfAnAcquireIsRejectedBeforeTheFormatUpgrade(t *testing.T) {
+	f := newFixture(t)
+	f.setVersion(CurrentRulesVersion)
+	acquire := f.buildConfirmedAcquire(1)
+	require.Positive(t, f.write(acquire).Token)
+	require.Equal(t, statusRetry, f.write(acquire).Status)
 }
 
 func TestCopyOfAnAcquireWithoutItsOwnGrantIsRejected(t *testing.T) {
@@ -49,8 +85,8 @@ func TestCopyOfAnAcquireWithoutItsOwnGrantIsRejected(t *testing.T) {
 	requireRetries()
 }
 
-// These callers take a deadline, or their incarnation, only from the response.
-func TestCopyOfAnAcquireThatNeedsAValidityIsRejected(t *testing.T) {
+// A gateway takes a single-use call's next request ID from the rejection, and an unconfirmed client needs its incarnation.
+func TestCopyOfASingleUseOrUnconfirmedAcquireIsRejected(t *testing.T) {
 	f := newFixture(t)
 	singleUse := f.buildConfirmedAcquire(1)
 	singleUse.SingleUse = true

@@ -17,6 +17,8 @@ const (
 	LatestVersion = 7
 	// missedRecoveryVersion is the first version in which a new history restarts State.globalLogTime.
 	missedRecoveryVersion = 7
+	// answeredCopyVersion is the first version whose replicas record the copy of a granted ACQUIRE as a renewal.
+	answeredCopyVersion = 7
 	// CurrentRulesVersion is the first version that package locktable applies.
 	CurrentRulesVersion = 6
 	// FastPolicyVersion is the first version whose replicas know POLICY_FAST.
