@@ -33,7 +33,9 @@ type Table struct {
 	voterRecords []clock.Instant
 	// Invariant: nextScanTime <= every element of checkTimes.
 	nextScanTime clock.Instant
-	watchers     *watchers
+	// scanStart is the session at which the last scan reached its limit, or 0.
+	scanStart int
+	watchers  *watchers
 	// lastIncarnation is that of the latest feed.
 	lastIncarnation uint64
 	tombstoneAges   tombstoneAges

@@ -37,18 +37,8 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 	t.publishDueVacancies(context)
 	t.deleteExpiredSubscriptions(budget)
 	t.refreshAge()
-	earliestCheckTime := clock.Never
 	due := timeouts{probeBudget: budget, minProbeBudget: budget * 3 / 4, suspensionBudget: budget}
-	checkCount := 0
-	for i, checkTime := range t.checkTimes {
-		if checkTime > context.Now || checkCount == tickBudget { // All sessions of a new leader are due together.
-			earliestCheckTime = min(earliestCheckTime, checkTime)
-		} else {
-			t.checkSession(lockstore.SessionSlot(i), context, &due)
-			checkCount++
-		}
-	}
-	if t.scheduleScan(earliestCheckTime); t.current != nil {
+	if t.scheduleScan(t.checkDueSessions(context, &due)); t.current != nil {
 		t.current.checkDueWaiters(budget, &due)
 	}
 	if len(due.stale) > 0 {
@@ -82,6 +72,29 @@ func (t *Table) appendTimeoutCommands(commands []*statepb.Command, context *Cont
 		commands = t.current.appendRetentionCommand(t.current.appendValidityCommand(commands), budget)
 	}
 	return t.appendTrimCommand(commands, context.Now)
+}
+
+// checkDueSessions checks at most tickBudget sessions, because all those of a new leader are due together. The next call
+// continues behind them, or sessions that are due at each tick would postpone the expiry of the others.
+func (t *Table) checkDueSessions(context *Context, due *timeouts) (nextScanTime clock.Instant) {
+	start, checkCount := min(t.scanStart, len(t.checkTimes)), 0
+	t.scanStart, nextScanTime = 0, clock.Never
+	for _, part := range [...]struct{ start, end int }{{start, len(t.checkTimes)}, {0, start}} {
+		for offset, checkTime := range t.checkTimes[part.start:part.end] {
+			index := part.start + offset
+			switch {
+			case checkTime > context.Now:
+				nextScanTime = min(nextScanTime, checkTime)
+			case checkCount == tickBudget:
+				t.scanStart = index
+				return 0
+			default:
+				t.checkSession(lockstore.SessionSlot(index), context, due)
+				checkCount++
+			}
+		}
+	}
+	return nextScanTime
 }
 
 func (t *Table) checkSession(index lockstore.SessionSlot, context *Context, due *timeouts) {
