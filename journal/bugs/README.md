@@ -27,6 +27,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The simulator's balance check rejected an operator's moves](balance-check-and-moved-elections.md)
 - [A `fast` move that could not start its copy ended the secondary](blocked-fast-move-ended-the-secondary.md)
 - [Log readers that stall or exit](blocked-service-logs.md)
+- [A bounded scan could postpone expiries indefinitely](bounded-scan-postponed-expiries.md)
 - [Calls to a frozen namespace never returned](calls-to-a-frozen-namespace.md)
 - [Calls hung while a restored group lacked their table](calls-to-a-missing-table.md)
 - [A cancellation that omitted locks left them held](cancel-with-one-name.md)
@@ -65,6 +66,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`init --destroyed` accepted a node that was running](destroyed-nodes-were-not-contacted.md)
 - [A direct write could go unsynced](direct-writes-without-a-sync.md)
 - [A distant HTTP waiter with calls at two gateways is skipped](distant-waiter-at-two-gateways.md)
+- [A dominant identity starved its own clients in other regions](dominant-identity-starved-its-remote-clients.md)
 - [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
 - [A recovery never ends after a downgrade of every voter (open)](downgrade-during-a-recovery.md)
 - [One duplicate hardware ID gave two holders](duplicate-hardware-id.md)
@@ -83,6 +85,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A closed or expired session took its lock again](ended-sessions-revive.md)
 - [Copies on machines with the original's hardware ID give two holders](equal-hardware-ids.md)
 - [A session that was reported as expired was alive again](expired-session-revives.md)
+- [A wave of expiries let a dead waiter get locks](expiry-wave-granted-to-a-dead-waiter.md)
 - [A failed acquisition left its minimum hold](failed-acquisition-left-its-hold.md)
 - [A client stayed on a cut-off gateway after two failed redirects](failed-redirects-were-repeated-too-late.md)
 - [A stopping gateway failed calls whose writes were applied later](failed-write-applied-after-a-shutdown.md)
@@ -154,7 +157,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Java leaders were told of a loss late, or never](java-stop-notices.md)
 - [A replica that never caught up](lagging-replicas.md)
 - [A large drift bound terminated commands without any fault](large-drift-ended-commands.md)
-- [The Go client took a large frame on a slow link for a frozen gateway](large-frames-looked-like-a-frozen-gateway.md)
+- [A large frame on a slow link looked like a frozen gateway](large-frames-looked-like-a-frozen-gateway.md)
 - [Idle connections excluded every client when exactly one descriptor was free](last-free-descriptor.md)
 - [A pipelined flood gets its rejections late](late-rejections-of-pipelined-floods.md)
 - [A replacement that had yielded did not lead again](late-stop-of-a-restored-replica.md)
@@ -275,6 +278,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Removing a group, or replacing machines, lost most of a history](removal-lost-histories.md)
 - [A renewal reported an uncommitted count of notifications](renewal-reported-an-uncommitted-count.md)
 - [Remote holders did not outlast four fifths of their TTL](renewals-left-no-time-for-round-trips.md)
+- [The answer to a repeated acquire delivered a grant that was about to end](repeated-acquire-delivered-an-ending-grant.md)
 - [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
 - [`node replace` waited forever for a node whose name had a certificate](replacement-with-a-used-name.md)
 - [A restart deleted a history by its former retention](replayed-history-retention.md)
@@ -286,6 +290,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The time reserved for loss notices followed the longest validity](reserved-time-followed-the-longest-validity.md)
 - [A gateway restart canceled a live multi-lock waiter](restart-cancels-multi-lock-waiter.md)
 - [A restart during a conversion in place deleted the oldest records](restart-deleted-converted-records.md)
+- [A server that was started through a symbolic link changed its process name](restart-renamed-the-server-process.md)
 - [A restarted acquisition prolonged lost locks on a 0.5.0 group](restart-renewed-ended-session.md)
 - [A released `Acquire` took its lock again through a delayed copy](restarted-acquire-acted-later.md)
 - [`status` advises a restore after a mistaken `init --replica-only`](restore-advice-after-a-mistaken-init.md)
@@ -298,6 +303,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A replica of 0.5.0 that missed a restore blocks its group](returned-replica-of-the-previous-release.md)
 - [A voter that missed a restore stops the only replica of its group](returned-voter-with-the-only-replica.md)
 - [A returning region made the new owner reject its own clients](returning-region-displaced-local-clients.md)
+- [A returning waiter starved at a busy semaphore](returning-waiter-starved-at-a-semaphore.md)
 - [A returning witness acknowledged an epoch that its successor had confirmed](returning-witness-acknowledged-a-confirmed-epoch.md)
 - [A revert repeated the tokens above an operator's floor](revert-above-a-token-floor.md)
 - [A revocation forgot its successor at a leader change](revocation-forgot-its-successor.md)
