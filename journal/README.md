@@ -110,6 +110,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Reading datagrams when a batch is due: built and rejected](paced-datagram-reads.md)
 - [Moves that do not disturb their neighbors](paced-moves.md)
 - [Reading datagrams once for each batch, and what limits the sparse path](paced-reads.md)
+- [Packets in an overloaded region](packets-in-overload.md)
 - [The leader's passes in a mass expiry](passes-in-a-mass-expiry.md)
 - [Liveness and relaying on peer links](peer-link-liveness.md)
 - [The write path between nodes](peer-write-path.md)
