@@ -61,6 +61,16 @@ def test_close_in_a_signal_handler_of_an_idle_process(
     assert client.get(path).held
 
 
+@pytest.mark.parametrize("is_in_hub", [False, True])
+@pytest.mark.parametrize("library", PATCHES)
+def test_close_in_a_signal_handler_keeps_the_lock_of_a_waiting_block(
+    server: Any, client: meridian.Client, path: str, library: str, is_in_hub: bool
+) -> None:
+    scheduler = HUB_SCHEDULERS[library] if is_in_hub else CLIENT_SCHEDULER
+    assert run_program(server, path, library, f"grant.__enter__(); {scheduler}", "session.close()") == "None"
+    assert client.get(path).held
+
+
 @pytest.mark.xfail(raises=BlockedHandlerError, strict=True)
 def test_release_in_a_signal_handler_of_an_idle_process(server: Any, path: str) -> None:
     error_name = run_program(server, path, "gevent", CLIENT_SCHEDULER, "grant.release()")

@@ -10,7 +10,7 @@ from typing import Self
 from meridian import aio
 from meridian._blocking.latch import Latch
 from meridian._blocking.loop_thread import LoopThread
-from meridian._blocking.signals import is_in_signal_handler
+from meridian._blocking.signals import is_in_green_thread, is_in_signal_handler
 from meridian.errors import ClosedError, MeridianError
 
 _entered_grants: dict["Grant", int] = {}
@@ -114,11 +114,14 @@ def abandon_interrupted_grants(thread: LoopThread, list_sessions: Callable[[], I
     """Leaves to expire each listed session that has a grant under which the calling thread may be working.
 
     That work cannot use the stop timeout, and resumes after the close. It is the grant's block or, in a signal handler,
-    any work under a grant that is not in the block of another thread.
+    any work under a grant that is not in the block of another thread. The blocks of all green threads count,
+    because a handler runs in whichever of them is running, or in the hub.
     """
     thread_id = threading.get_ident()
     default_thread_id = thread_id if is_in_signal_handler() else None
     thread_ids = {grant._grant: entering_id for grant, entering_id in _entered_grants.copy().items()}
+    if default_thread_id and is_in_green_thread():
+        thread_ids.clear()
 
     async def abandon_sessions() -> None:
         for session in list(list_sessions()):

@@ -3,6 +3,7 @@
 import inspect
 import signal
 import sys
+import threading
 import traceback
 from functools import partial
 from types import CodeType, FrameType
@@ -17,6 +18,12 @@ def is_in_signal_handler() -> bool:
     handlers = {_find_code(signal.getsignal(number)) for number in signal.valid_signals()}
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
     return any(frame.f_code in handlers or _has_handler_arguments(frame) for frame in frames)
+
+
+def is_in_green_thread() -> bool:
+    """Returns whether gevent or eventlet has replaced threads, whose IDs are then those of greenlets."""
+    greenlet = sys.modules.get("greenlet")
+    return bool(greenlet and threading.get_ident() == id(greenlet.getcurrent()))
 
 
 def is_in_green_hub() -> bool:
