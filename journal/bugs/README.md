@@ -248,6 +248,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A KeyboardInterrupt dropped an update of a blocking Python watch](python-interrupted-watch-read.md)
 - [The cleanup and the workers of a lost asyncio campaign outlive its term](python-lost-campaign-workers.md)
 - [Python reported a mass loss after the successor of a `fast` takeover](python-mass-loss-in-a-fast-takeover.md)
+- [Under gevent and eventlet, a signal handler's close freed the lock of a waiting block](python-signal-close-freed-a-waiting-block.md)
 - [Under gevent and eventlet, a signal handler's close freed a greenlet's lock](python-signal-close-in-a-greenlet.md)
 - [Under gevent and eventlet, a signal handler's close failed in an idle process](python-signal-close-in-an-idle-process.md)
 - [A signal handler's close freed the lock of work without a `with` block](python-signal-close-without-a-block.md)
@@ -347,6 +348,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Elections on slow disks](slow-disk-elections.md)
 - [Slow links without datagram copies](slow-links-without-copies.md)
 - [A configured voter that had not joined blocked a global recovery](slow-non-member-blocked-a-recovery.md)
+- [The Go client stayed on a gateway whose link was slow](slow-response-frame-prevented-a-failover.md)
 - [A leader change makes a revocation take over one TTL](slow-revocation-after-a-leader-change.md)
 - [New seeds exceeded the simulator's liveness timeout](slow-seeds-of-the-simulator.md)
 - [Three small defects of the clients and of gRPC](small-client-defects.md)

@@ -14,7 +14,7 @@ It also counted only a complete response frame as input. Each new connection rep
 The other three clients already sent small frames, and counted every byte.
 
 **Fix.** A request frame has at most 16 KiB, unless one request is larger. So a burst no longer reaches the gateway's input budget either. A read that ends inside a frame counts as input,
-and the 3 s limit for pushed input applies only once a frame without an answer has arrived. `TestBurstOnASlowUplinkCausesNoFailover` and `TestOnlyAStalledResponseFrameCausesAFailover` fail without those changes.
+[for up to 3 s](slow-response-frame-prevented-a-failover.md). `TestBurstOnASlowUplinkCausesNoFailover` and `TestResponseFrameCausesAFailoverOnceItStalls` fail without those changes.
 
 **Cost.** Output above 16 KiB is scanned once for the ends of its items, and a read that ends inside a frame takes the client's mutex. Neither was timed.
 
@@ -25,4 +25,4 @@ An elector's list is one request of up to 768 KiB, which no client can divide. W
 A gateway now sends an empty event every 50 ms while a frame arrives slowly. All clients count that as input and otherwise ignore it. The first term then started after 0.8 s, and after 2.9 s with 16,000 elections at 2.6 Mbit/s.
 It also repairs the first row above for a Go client of 0.7.0. `TestSlowFrameGetsEmptyEventsWhileItArrives` fails without it, and a conformance vector sends such an event to each client.
 
-An event is no answer, so a request that takes over 3 s to send still causes a failover.
+An event is no answer, so a request that takes over 3 s to send [still causes a failover](../../docs/known-issues/slow-request-causes-no-failover.md).

@@ -7,7 +7,7 @@ func init() {
 		{"standby-probe", "client/gatewaylink/connection.go", " && !l.core.HasPendingProbe()", ""},
 		{"small-request-frames", "client/gatewaylink/connection.go", "output.items, maxRequestFrameSize", "output.items, protocol.MaxFrameSize"},
 		{"partial-frame-is-input", "client/gatewaylink/dial.go", "observedStream{connection}", "connection.stream"},
-		{"partial-frame-is-no-answer", "client/gatewaylink/liveness.go", " && !l.hasPushedFrame", ""},
+		{"partial-frame-is-no-answer", "client/gatewaylink/liveness.go", "l.recordInput(now, true)", "l.recordReceive(now, true, true)"},
 		{"standby-requests", "gateway/client.go", "if r.isStandby {", "if false {"},
 		{"standby-waiters", "gateway/standby.go", "c.gateway.inbox.disconnect(previous)", ""},
 	}...)

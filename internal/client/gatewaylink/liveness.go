@@ -47,8 +47,6 @@ type liveness struct {
 	// unansweredSince is the time of the first request after the last answer, or 0. hasPingedForAnswer is reset with it.
 	unansweredSince    clock.Instant
 	hasPingedForAnswer bool
-	// hasPushedFrame is set by a frame without an answer, while one is due.
-	hasPushedFrame bool
 	// pingedAt is when the state last became livenessPinging.
 	pingedAt clock.Instant
 	// busyPingTimeout is the least timeout until busyUntil.
@@ -72,15 +70,11 @@ func (l *liveness) recordReceive(now clock.Instant, hasAnswer, isResponseExpecte
 	if hasAnswer {
 		l.unansweredSince, l.hasPingedForAnswer = 0, false
 	}
-	l.hasPushedFrame = l.unansweredSince != 0
 	return l.recordInput(now, isResponseExpected)
 }
 
-// recordPartialFrame takes a part of a frame. That may have the answer, however long a slow link needs for it.
+// recordPartialFrame takes a part of a frame. That is no answer, because renewals wait behind the frame, and another gateway's link may be faster.
 func (l *liveness) recordPartialFrame(now clock.Instant) (needsPing bool) {
-	if l.unansweredSince != 0 && !l.hasPushedFrame {
-		l.unansweredSince = now
-	}
 	return l.recordInput(now, true)
 }
 

@@ -4,13 +4,12 @@ import (
 	"context"
 	"net"
 	"slices"
-	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
@@ -55,25 +54,44 @@ func TestBurstOnASlowUplinkCausesNoFailover(t *testing.T) {
 	})
 }
 
-// The frame takes longer than answerTimeout, and the gateway answers no PING meanwhile.
-func TestOnlyAStalledResponseFrameCausesAFailover(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		const packetSize, packetCount = 1000, 500
-		l := f.connectWithStandby()
-		f.setState(0, gatewayFrozen)
-		updateLink(l, func() {
-			l.core.SendPing()
-			l.Flush()
-		})
-		frame := protocol.AppendFrame(nil, protocol.AppendItem(nil, &meridianv1.Response{Message: strings.Repeat("a", packetSize*packetCount)}))
-		for packet := range slices.Chunk(frame[:len(frame)-1], packetSize) {
-			_, err := f.sockets[0][0].Write(packet)
-			require.NoError(t, err)
+// startResponseFrame sends a PING, for which gateway 0 starts a frame that never ends. It answers no PING meanwhile.
+// continueFrame sends one further byte every 10 ms for duration, or until the link closes the socket.
+func (f *fixture) startResponseFrame(l *Link) (continueFrame func(duration time.Duration)) {
+	f.setState(0, gatewayFrozen)
+	updateLink(l, func() {
+		l.core.SendPing()
+		l.Flush()
+	})
+	socket := f.sockets[0][0]
+	_, err := socket.Write(protocol.AppendFrame(nil, make([]byte, 1000))[:protocol.FrameHeaderSize])
+	require.NoError(f.t, err)
+	return func(duration time.Duration) {
+		for range duration / (10 * time.Millisecond) {
+			if _, err := socket.Write([]byte{0}); err != nil {
+				return
+			}
+			synctest.Wait()
 			advanceLink(l, 10*time.Millisecond)
-			f.requireGateways(l, "0 1")
 		}
+	}
+}
+
+func TestResponseFrameCausesAFailoverOnceItStalls(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		l := f.connectWithStandby()
+		f.startResponseFrame(l)(answerTimeout - pingDelay)
+		f.requireGateways(l, "0 1")
 		advanceLink(l, pingDelay)
 		advanceLink(l, standbyPingTimeout)
+		f.requireGateways(l, "1 -1")
+	})
+}
+
+// The responses to renewals are behind the frame, and the link to the standby is fast.
+func TestSlowResponseFrameCausesAFailoverAfterTheAnswerTimeout(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		l := f.connectWithStandby()
+		f.startResponseFrame(l)(answerTimeout + 2*pingDelay)
 		f.requireGateways(l, "1 -1")
 	})
 }
