@@ -56,6 +56,18 @@ func TestRepeatedForcedReleaseOfAHolderSucceedsAndKeepsItsHold(t *testing.T) {
 	require.Equal(t, token, f.getLock("job").RetainedToken)
 }
 
+// With the current revision, the response would claim that the successor's lock is free at that revision.
+func TestRepeatedForcedReleaseOfAnEndedGrantHasNoRevision(t *testing.T) {
+	f := newFixture(t)
+	token := f.acquire(1, "job").Token
+	require.Positive(t, f.write(buildForcedRelease(100, token)).State.Revision)
+	f.apply(f.advanceClock(2 * testTTL)...)
+	require.Positive(t, f.acquire(2, "job").Token)
+	state := f.write(buildForcedRelease(100, token)).State
+	require.Equal(t, token, state.Token)
+	require.Zero(t, state.Revision)
+}
+
 func TestRevokedGrantOutsideTheIndexOutlastsItsValidity(t *testing.T) {
 	f, token := newRevokedFixture(t, LatestVersion)
 	f.getTable().revokedGrants = nil

@@ -31,7 +31,7 @@ func (t *Table) answerRepeatedRelease(c *call) bool {
 	if c.version < forcedReleaseTombstoneVersion || t.FindHeldLock(c.request.Name, c.getToken()) != 0 {
 		return false
 	}
-	state := &meridianv1.LockState{Name: c.request.Name, Region: c.Region, Revision: int64(t.Revision)}
+	state := &meridianv1.LockState{Name: c.request.Name, Region: c.Region} // It has no Revision, because the lock may have another holder.
 	switch {
 	case t.Tombstones.ContainsKey(getForcedReleaseKey(c, true)):
 		state.Token = c.request.Token
