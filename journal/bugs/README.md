@@ -280,6 +280,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A renewal reported an uncommitted count of notifications](renewal-reported-an-uncommitted-count.md)
 - [Remote holders did not outlast four fifths of their TTL](renewals-left-no-time-for-round-trips.md)
 - [The answer to a repeated acquire delivered a grant that was about to end](repeated-acquire-delivered-an-ending-grant.md)
+- [A repeated forced release reported a held lock as free](repeated-forced-release-reported-a-free-lock.md)
 - [Restoring two returned replicas does not end their wait](repeated-restore-needs-an-attestation.md)
 - [`node replace` waited forever for a node whose name had a certificate](replacement-with-a-used-name.md)
 - [A restart deleted a history by its former retention](replayed-history-retention.md)
