@@ -46,8 +46,9 @@ type connection struct {
 	stopStallMonitor context.CancelFunc
 	// lastRequestAt is the time since Gateway.startedAt, in nanoseconds.
 	lastRequestAt atomic.Int64
-	// progressEventDueAt is such a time too, or 0 between frames. input guards it.
-	progressEventDueAt time.Duration
+	// progressEventDueAt is such a time too, or 0 between frames. input guards it and progressIntervalCount.
+	progressEventDueAt    time.Duration
+	progressIntervalCount int
 	// nextInTask belongs to the writer of the output queue.
 	nextInTask *connection
 	// stopWatchingPeer is nil without TLS.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -39,3 +40,29 @@ func TestSlowFrameGetsEmptyEventsWhileItArrives(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, time.Since(startedAt), (eventCount-1)*progressEventInterval)
 }
+
+// The frame would take 20 s. A stalled test can only lower the number of events.
+func TestFrameThatCannotArriveInTimeGetsNoFurtherEvents(t *testing.T) {
+	t.Parallel()
+	const slowByteCount = protocol.FrameHeaderSize + 2*minProgressEventCount
+	c := startFixture(t, time.Hour).connect("worker")
+	var items []byte
+	for len(items) < 400 {
+		items = protocol.AppendItem(items, &meridianv1.Request{Id: 1, Operation: meridianv1.Operation_OPERATION_PING})
+	}
+	request := protocol.AppendFrame(nil, items)
+	for index := range slowByteCount {
+		c.writeBytes(request[index : index+1])
+		time.Sleep(progressEventInterval)
+	}
+	c.writeBytes(request[slowByteCount:])
+	var received meridianv1.ResponseFrame
+	for !slices.ContainsFunc(received.Responses, hasRequestID) {
+		payload, err := c.reader.ReadFrame()
+		require.NoError(t, err)
+		require.NoError(t, received.UnmarshalVT(payload))
+	}
+	require.LessOrEqual(t, slices.IndexFunc(received.Responses, hasRequestID), minProgressEventCount)
+}
+
+func hasRequestID(response *meridianv1.Response) bool { return response.Id != 0 }

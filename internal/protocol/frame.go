@@ -135,6 +135,14 @@ func (r *FrameReader) SetMaxSize(maxSize int) { r.maxSize = maxSize }
 // GetBufferSizes returns the size of the buffer, and that of the received bytes which were not yet returned.
 func (r *FrameReader) GetBufferSizes() (size, unreadSize int) { return len(r.buffer), r.end - r.start }
 
+// GetNextFrameSize returns the payload size that the next frame declares, or 0 until its header has been received.
+func (r *FrameReader) GetNextFrameSize() int {
+	if r.end-r.start < FrameHeaderSize {
+		return 0
+	}
+	return int(binary.BigEndian.Uint32(r.buffer[r.start:]))
+}
+
 // ReadFrame returns the next payload, which is valid until the next call. It
 // returns io.EOF only between frames. It may be called again after a timeout.
 func (r *FrameReader) ReadFrame() ([]byte, error) {

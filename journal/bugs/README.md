@@ -80,6 +80,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Every member sent its list of elections to each slow new leader](election-list-uploads.md)
 - [After a namespace move, a live election set had "no members"](election-move-rejected-after-a-namespace-move.md)
 - [Dead or abandoned work kept its election](elections-held-by-dead-work.md)
+- [Empty events kept a client on a slow uplink until its lock expired](empty-events-delayed-a-failover.md)
 - [Races in the end-to-end tests](end-to-end-test-races.md)
 - [One ended session made a call's other renewals wait for the disks](ended-session-blocked-other-renewals.md)
 - [A closed or expired session took its lock again](ended-sessions-revive.md)

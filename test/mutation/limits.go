@@ -10,6 +10,7 @@ func init() {
 		{"limit-large-frames", "gateway/connection.go", "c.stream, access.InputAllowance)", "c.stream, protocol.MaxFrameSize)"},
 		{"limit-frame-buffers", "gateway/access/frame_buffers.go", "f.size > MaxInputSize", "false"},
 		{"slow-frame-gets-events", "gateway/connection.go", "c.reportFrameProgress(now)", ""},
+		{"progress-events-end", "gateway/frame_progress.go", "!isTooSlow && ", "(isTooSlow || true) && "},
 		{"limit-large-frames-of-holders", "gateway/largeframes.go", "c.identity.Rights().CanHoldLocks()", "false"},
 		{"limit-ticket-scans", "consensus/replication/tickets.go", "now.Add(ticketScanInterval)", "now"},
 		{"limit-samples", "observability/metrics/sharing.go", "endedAt.Add(MinSampleInterval)", "endedAt"},
