@@ -167,6 +167,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Test tiers, and suites in lanes](test-lanes.md)
 - [A test that forbids elections, on a busy machine](tests-on-busy-machines.md)
 - [Where the time goes after the safety fixes](time-after-the-safety-fixes.md)
+- [Where the time goes after the speed changes](time-after-the-speed-changes.md)
 - [The timer slack of Go's threads](timer-slack.md)
 - [An independent check of the trust set and the wait for revocations](trust-set-check.md)
 - [One trust set, and no request before a peer's revocation list](trust-set.md)
