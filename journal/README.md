@@ -48,6 +48,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [The fencing quorum](fencing-quorum.md)
 - [Figures before 0.7.0](figures-before-0-7-0.md)
 - [The figures before they became one table](figures-before-one-table.md)
+- [The figures of 0.7.0](figures-of-0-7-0.md)
 - [`init --first-cluster` omits the wait, and looks for an earlier cluster](first-cluster.md)
 - [The fleet against 578a659, on an otherwise idle cluster](fleet-series.md)
 - [One flow controller](flow-control.md)
@@ -154,6 +155,7 @@ describes the code of its time, in the vocabulary of its time, and a later entry
 - [Bugs that the simulator found](simulator-findings.md)
 - [The simulator and its mutation run](simulator.md)
 - [Where a sparse acquire's time goes](sparse-path.md)
+- [The speed changes against 0.7.0 and the baseline](speed-against-0-7-0.md)
 - [Revocations that commit late](stale-revocations.md)
 - [A standard CRL for gRPC and HTTP callers](standard-crl.md)
 - [Standby connections](standby-connections.md)

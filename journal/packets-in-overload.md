@@ -22,23 +22,24 @@ Thousands of completed operations/s, of 1,100 offered:
 | Build | Runs | Kept |
 |---|---|---|
 | Unchanged | 555, 533, 553, 542, 507 | |
-| **A Go client spaces its writes while local answers are slow** | 750, 716, 762 | Yes |
+| **A Go client spaces its writes while local answers are slow** | 750, 716, 762 | No: 60bd56b41, reverted |
 | Its prototype, which spaced all writes from 24 ms, renewals included | 813 | No |
 | Replicas have no `client_address` | 793 | A workaround |
 | Replicas redirect all clients once the leader is overloaded | 534, 621 | No. The throughput rose only after several seconds |
 | Replicating counts as a tenth of the region's load, so clients leave earlier | 535, 517 | No |
 | Followers apply in slices of 2 ms | 519 | No |
 
-The kept build alternated with the last two unchanged runs. The p99 of the added releases fell from 4.7 and 4.9 s to between 1.0 and 2.0 s. No run lost a lock.
+That build alternated with the last two unchanged runs. The p99 of the added releases fell from 4.7 and 4.9 s to between 1.0 and 2.0 s. No run lost a lock.
 At 550,000 offered, both builds completed all, with a p50 of 36 ms before and 38 after, and a p99 of 125 and 94.
 
-## Cost
+## Why it was reverted
 
-A request can wait up to 16 ms at the client, but only while the average latency is six times that wait. A session whose namespace has moved to another region still counts as local.
+A request can wait up to 16 ms at the client, but only while the average latency is six times that wait. But a session whose namespace had moved to another region still counted as local.
+An independent model-run test showed that, while such a session stays busy, the client's local acquires take 8 to 9 ms at the median instead of 1. A move is more common than six times the peak, so the change was undone.
+It can return once a client knows its owner's region, or for a limited time after its last fast round trip.
 
 ## What remains
 
-- **At 3,000,000 offered, about 440,000 complete**, against 330,000 before, in one run each. That is still less than at 550,000. It was not profiled.
-- The Java, Python and TypeScript clients do not space their writes.
+- **Even with that change, at 3,000,000 offered, about 440,000 complete**, against 330,000 before, in one run each. That is still less than at 550,000. It was not profiled.
 - There is no expected failure, because it would need a model of a machine's cost per packet.
-- The scenario `overload` was not run with this change.
+- In the scenario `overload`, its goodput was 61, 55 and 55%, against 66, 59 and 53% in 0.7.0.

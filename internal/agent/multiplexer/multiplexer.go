@@ -14,7 +14,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -187,9 +186,6 @@ func (m *Multiplexer) TakeOutput(spare []byte) (items []byte) {
 
 // CountAwaitedResponses covers only closes. A client that awaits a response sends its own PING.
 func (m *Multiplexer) CountAwaitedResponses() int { return len(m.closer.unanswered) }
-
-// GetWriteInterval implements gatewaylink.Core. It returns 0, because an agent's requests wait for WriteInterval in its clients' sockets.
-func (*Multiplexer) GetWriteInterval() time.Duration { return 0 }
 
 // HasReceivedAnswer reports whether the last Receive had the response to a later request of some stream.
 func (m *Multiplexer) HasReceivedAnswer() bool { return m.hasReceivedAnswer }

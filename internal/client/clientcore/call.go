@@ -201,7 +201,6 @@ func (c *Core) handleCallResponse(call *call, response *meridianv1.Response) {
 			c.retryCall(call, max(retryAfter, minRetryDelay))
 		}
 	default:
-		c.recordLatency(call)
 		call.operation.handleResponse(response)
 	}
 }

@@ -49,9 +49,6 @@ type Core struct {
 	lastAcquireID uint64
 	output        []byte
 	completions   []Completion
-	// hasUrgentOutput is set while output has a renewal or a PING.
-	hasUrgentOutput bool
-	latency         localLatency
 	// request, attach and response are scratch space for encoding and decoding.
 	attach   meridianv1.Attach
 	request  meridianv1.Request
@@ -249,7 +246,7 @@ func (c *Core) HasOutput() bool { return len(c.output) > 0 }
 // one frame. The core takes ownership of spare, which may be nil, as its next buffer.
 func (c *Core) TakeOutput(spare []byte) []byte {
 	output := c.output
-	c.output, c.hasUrgentOutput = spare[:0], false
+	c.output = spare[:0]
 	return output
 }
 
@@ -281,9 +278,6 @@ func (c *Core) sendRequest(request *meridianv1.Request) uint64 {
 	request.Id = c.lastRequestID
 	if c.disconnectCause == nil {
 		c.output = protocol.AppendItem(c.output, request)
-		if request.Operation == meridianv1.Operation_OPERATION_RENEW || request.Operation == meridianv1.Operation_OPERATION_PING {
-			c.hasUrgentOutput = true
-		}
 	}
 	return request.Id
 }

@@ -42,17 +42,3 @@ func TestDelayedAcquireGetsNoSecondGrant(t *testing.T) {
 	failure := knownissuetest.Check(next.Operation == operationCancel && isSameSession, "the next request is %s (same session: %t)", next.Operation, isSameSession)
 	knownissuetest.ExpectFailure(t, failure, `OPERATION_ACQUIRE \(same session: false\)`)
 }
-
-func TestMovedNamespaceDelaysNoLocalCall(t *testing.T) {
-	const remoteRoundTrip = 200 * time.Millisecond
-	h := newBusyHarness(t)
-	for range 3 {
-		h.runCalls(remoteRoundTrip, time.Second)
-		local := h.startAcquisition(&Acquisition{Namespace: "billing", Name: "a"})
-		h.advanceTime(time.Millisecond)
-		h.answerRequest(local.request, statusOK)
-	}
-	interval := h.core.GetWriteInterval()
-	failure := knownissuetest.Check(interval == 0, "the write interval is %s", interval)
-	knownissuetest.ExpectFailure(t, failure, "the write interval is 16ms")
-}

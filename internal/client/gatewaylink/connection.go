@@ -53,8 +53,6 @@ type connection struct {
 
 	// Link.mutex guards the fields below.
 	hasReader, hasWriter, hasFailed bool
-	// isDelayingOutput is set while the writer goroutine waits for the end of the core's write interval.
-	isDelayingOutput bool
 	// pingWritten is the latest result of startPing, or nil.
 	pingWritten <-chan struct{}
 	// activation is nil unless it awaits the answer to a standby's activation.
@@ -211,7 +209,7 @@ func (l *Link) startWrite(connection *connection) {
 		}
 	}
 	connection.liveness.recordSend(now)
-	if l.core.HasOutput() && (!connection.isDelayingOutput || l.core.GetWriteInterval() == 0) {
+	if l.core.HasOutput() {
 		connection.outputReady.Signal()
 	}
 }
@@ -220,18 +218,14 @@ func (l *Link) startWrite(connection *connection) {
 func (l *Link) writeRequests(connection *connection) {
 	l.mutex.Lock()
 	defer l.endUpdate()
-	var writtenAt time.Time
 	for l.connection == connection {
 		if !l.core.HasOutput() {
 			connection.outputReady.Wait()
 			continue
 		}
-		if l.delayOutput(connection, writtenAt) {
-			continue
-		}
 		output, now := l.takeOutput(connection), l.core.Now()
 		connection.liveness.recordSend(now)
-		connection.isWriting, writtenAt = true, time.Now()
+		connection.isWriting = true
 		hasDeepPipeline := l.core.CountAwaitedResponses() >= deepPipelineLength
 		l.mutex.Unlock()
 
@@ -252,29 +246,6 @@ func (l *Link) writeRequests(connection *connection) {
 		}
 	}
 	connection.hasWriter = false
-}
-
-// delayOutput waits until the core's write interval after writtenAt has passed, or has become 0. It reports
-// whether it has waited, and thereby released the mutex.
-func (l *Link) delayOutput(c *connection, writtenAt time.Time) bool {
-	interval := l.core.GetWriteInterval()
-	if interval == 0 {
-		return false
-	}
-	delay := time.Until(writtenAt.Add(interval))
-	if delay <= 0 {
-		return false
-	}
-	timer := time.AfterFunc(delay, func() {
-		l.mutex.Lock() // The signal must follow the start of Wait.
-		defer l.mutex.Unlock()
-		c.outputReady.Signal()
-	})
-	defer timer.Stop()
-	c.isDelayingOutput = true
-	c.outputReady.Wait()
-	c.isDelayingOutput = false
-	return true
 }
 
 // output is one write. It is valid until the next one.

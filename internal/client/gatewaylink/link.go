@@ -23,7 +23,6 @@ type Core interface {
 	HasOutput() bool
 	TakeOutput(spare []byte) []byte
 	CountAwaitedResponses() int
-	GetWriteInterval() time.Duration
 	HasReceivedAnswer() bool
 	SendPing()
 	SendProbe()
