@@ -37,4 +37,8 @@ The four clients were timed at 343e5d658 against 0.7.0, but the host withheld so
 
 ## The rejections in a rolling upgrade
 
-One upgrade on separate machines had 550,989 rejections in 37 s, until its leader was killed. One with 343e5d658 had none. The run was not repeated.
+One upgrade on separate machines had 550,989 rejections in 37 s, until its leader was killed. One with 343e5d658 had none. The run was not repeated, so a regression is not excluded.
+
+The logs point at that leader's machine. A planned handover chose it at second 20.5, and the latency rose from second 24, about when the format was raised. It was normal 2 s after the kill.
+The machine retransmitted 8,600 TCP segments a second over the whole run, against at most 2,100 on the region's other servers. Its gateway judged it slower than the others four times, but its replica never handed the leadership over.
+The next step is to repeat the run with a chosen leader, and to give a leader packet loss and a limited bandwidth.
