@@ -59,6 +59,9 @@ were initialized grant nothing until every group has reported to them and all ea
 				}
 			}
 			if restore.isFirstCluster && cfg.FindNode(flags.node) != nil { // Initialize rejects an unknown node.
+				if err := checkGroupSizes(cfg); err != nil {
+					return fmt.Errorf("invalid configuration: %w", err)
+				}
 				if err := server.CheckFirstCluster(command.Context(), cfg, flags.node); err != nil {
 					return fmt.Errorf(`nothing was initialized: %w
 To join a running cluster, start this node without init. To replace a cluster, omit --first-cluster on every node`, err)

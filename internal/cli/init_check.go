@@ -49,3 +49,24 @@ func listOmittedMembers(cfg *config.Config, saved *meridianv1.Directory) (nodes 
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
 }
+
+// checkGroupSizes rejects what one mistyped group leaves: a group of one replica beside a larger group of its region.
+func checkGroupSizes(cfg *config.Config) error {
+	for _, node := range cfg.Nodes {
+		for _, group := range node.ListGroups() {
+			if len(cfg.ListReplicas(group)) > 1 {
+				continue
+			}
+			for _, other := range cfg.Nodes {
+				index := slices.IndexFunc(other.ListGroups(), func(name string) bool { return len(cfg.ListReplicas(name)) > 1 })
+				if other.Region == node.Region && index >= 0 {
+					larger := other.ListGroups()[index]
+					return fmt.Errorf(`group %q has only the replica %s, and group %q of the same region has %d, so one failure would stop a group
+Correct the group of node %s. If that is intended, add group %q to the running cluster with "meridian group add"`,
+						group, node.Name, larger, len(cfg.ListReplicas(larger)), node.Name, group)
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -12,6 +12,7 @@ import (
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/cli/backup"
+	"github.com/cinderholt/meridian/internal/config"
 )
 
 // initFixture is the only node, east-1, of a cluster called exchange. It is a voter and a replica.
@@ -133,4 +134,25 @@ func TestRejectedInitFormatsNoStore(t *testing.T) {
 
 func TestInitOfAnUnknownNodeGivesNoAdviceOnClusters(t *testing.T) {
 	require.NotContains(t, newInitFixture(t, 0).runInit(exitFailure, "--first-cluster", "--node=mistyped"), "--first-cluster")
+}
+
+func TestMistypedGroupIsRejected(t *testing.T) {
+	runInit := func(expectedCode int, groups ...string) string {
+		f, text := initFixture{t, t.TempDir()}, "cluster = 'exchange'\n[tls]\ndirectory = 'certs'\n"
+		for index, group := range groups {
+			text += fmt.Sprintf("[[node]]\nname = 'east-%d'\nregion = 'east'\ngroup = %q\nvoter = true\npeer_address = '127.0.0.1:%[1]d'\n"+
+				"data_directory = 'data'\nclient_address = ':7401'\n", index+1, group)
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(f.directory, "meridian.toml"), []byte(text), 0o600))
+		return f.runInit(expectedCode, "--first-cluster")
+	}
+	require.Contains(t, runInit(exitFailure, "east", "east", "esat"), `group "esat" has only the replica east-3`)
+	require.Contains(t, runInit(exitFailure, "esat", "east", "east", "east", "east"), `group "esat" has only the replica east-1`)
+}
+
+func TestGroupsOfEqualSizesAndOtherRegionsAreAccepted(t *testing.T) {
+	require.NoError(t, checkGroupSizes(&config.Config{Nodes: []config.Node{
+		{Name: "a", Region: "east", Group: "east"}, {Name: "b", Region: "east", Group: "east"},
+		{Name: "c", Region: "west", Group: "west-1"}, {Name: "d", Region: "west", Group: "west-2"},
+	}}))
 }

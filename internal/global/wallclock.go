@@ -92,7 +92,21 @@ func (l *leader) recordWallClock(from string, reply *peerpb.WallClockReply) {
 // majority of the voters has one. A missing reading counts as an early one, so a minority
 // of fast clocks cannot put a range ahead of the tokens of a later restore. The readings omit forward steps.
 func (l *leader) getWallClock() int64 {
-	readings := l.listWallClocks(func(reply *peerpb.WallClockReply) int64 { return reply.UnixNanoseconds - reply.ForwardStepNanoseconds })
+	return l.getMedianWallClock(func(reply *peerpb.WallClockReply) int64 { return reply.UnixNanoseconds - reply.ForwardStepNanoseconds })
+}
+
+// getDisplaySeconds estimates the median that the voters' wall clocks show now, or returns 0.
+func (l *leader) getDisplaySeconds() int64 {
+	return l.getMedianWallClock(func(reply *peerpb.WallClockReply) int64 {
+		if reply.Challenge == nil { // The leader's own reading.
+			return reply.UnixNanoseconds
+		}
+		return reply.UnixNanoseconds + int64(l.environment.Now().Sub(clock.Instant(reply.Challenge.SentAt)))
+	}) / int64(time.Second)
+}
+
+func (l *leader) getMedianWallClock(getReading func(*peerpb.WallClockReply) int64) int64 {
+	readings := l.listWallClocks(getReading)
 	if readings == nil {
 		return 0
 	}

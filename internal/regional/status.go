@@ -87,6 +87,9 @@ func (r *Replica) getStatusPage(page *meridianv1.NamespacePage) *meridianv1.Node
 	for _, table := range tables {
 		described := table.GetStatus(context)
 		described.SurrenderedMs = clock.ToMilliseconds(r.getOwnershipReleaseAge(table, context.Now))
+		if r.leadership != nil {
+			described.LostHoldAgeMs = table.GetLostHoldAgeMilliseconds(context)
+		}
 		for _, set := range electionSets[described.Name] {
 			described.ElectionSets = append(described.ElectionSets, set.CloneVT())
 		}

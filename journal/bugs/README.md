@@ -133,6 +133,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Hung preparations left small sets without a leader](hung-preparations-in-small-sets.md)
 - [Hung preparations left elections without a leader](hung-preparations.md)
 - [A gateway whose router hung kept its clients](hung-router-kept-its-clients.md)
+- [A broken audit log was reported only at the next action](idle-audit-log-reported-no-failure.md)
 - [An idle prefix watch reported neither a change nor `stale`](idle-prefix-watch-not-stale.md)
 - [An ignored SIGINT cancelled `--min-hold`](ignored-interrupt-cancelled-min-hold.md)
 - [Ctrl-C killed a command whose caller ignored SIGINT](ignored-interrupt-killed-the-command.md)
@@ -148,6 +149,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Invalid arguments left requests that were repeated indefinitely](invalid-names-leak-cancellations.md)
 - [Invented handles delay another session's first renewal on a connection](invented-handles-delay-a-renewal.md)
 - [An isolated owner gave its elections to instances of a lower rank](isolated-owner-ignored-ranks.md)
+- [A cut-off region called other regions' takeovers blocked](isolated-region-called-takeovers-blocked.md)
 - [A blocked log kept a Java election held](java-blocked-log.md)
 - [A Java driver exited without a report](java-driver-exited-without-a-report.md)
 - [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
@@ -165,6 +167,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Watches named former leaders as current](late-watches-not-stale.md)
 - [A global election restarted the wait after an attestation](leader-change-after-an-attestation.md)
 - [A leader had no limit on watches](leader-had-no-limit-on-watches.md)
+- [The status page named no leaderless election](leaderless-elections-had-no-names.md)
 - [`group add` fired `MeridianLeaseRunningOut`](lease-alert-after-group-add.md)
 - [Where Meridian promises less than its requirements](limits-of-the-promises.md)
 - [A list change discarded the Go elector's standbys](list-change-discards-standbys.md)
@@ -190,6 +193,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [One node that was initialized by mistake stopped every healthy voter](misinitialized-voter.md)
 - [`status` and the page misled in six ordinary situations](misleading-lock-diagnoses.md)
 - [A group that missed a global recovery ignored lost minimum holds](missed-recovery-lost-a-minimum-hold.md)
+- [A mistyped group left a region without fault tolerance](mistyped-group-passed-init.md)
 - [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
 - [The move of a pending table did not start](move-of-a-pending-table-never-started.md)
 - [A move timed out just after a recovery](move-timeout-after-a-recovery.md)
@@ -374,6 +378,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A slow leader discarded the confirmations of its renewals](starved-read-rounds.md)
 - [`status` and the alerts missed outages](status-and-alerts-miss-outages.md)
 - [Status hid a restore with fewer voters](status-hid-a-restore-with-fewer-voters.md)
+- [`status` misexplained the wait for a minimum hold after a takeover](status-misexplained-a-lost-minimum-hold.md)
 - [`status` missed a cut that has no relay](status-misses-cut.md)
 - [Status and alerts omitted a leaderless election set](status-omits-election-sets.md)
 - [The status page listed other locks' holders, missed a leader, and hid a lookup](status-page-searches-and-order.md)
@@ -387,6 +392,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Documented steps caused a takeover, or left moved sessions unexpiring](takeover-before-the-first-renewal.md)
 - [After a takeover, the history omitted a long grant without a gap](takeover-hid-a-long-grant.md)
 - [A takeover revived a session that was reported as expired](takeover-revived-an-expired-session.md)
+- [A takeover's displayed time was up to 4 s early](takeover-time-was-early.md)
 - [`--timeout` exited with 69 while connecting](timeout-while-connecting.md)
 - [Tokens ahead of the wall clock](tokens-ahead-of-the-clock.md)
 - [Two checks had become weaker, and a fault run could miss its extension](two-checks-made-strict-again.md)

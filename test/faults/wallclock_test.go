@@ -35,8 +35,6 @@ var permittedUses = strings.NewReplacer(
 	"s.grants.wallTime = header.WallTimeUs\n", "",
 	"header.WallTimeUs = s.grants.wallTime\n", "",
 	"case *peerpb.Envelope_WallClockProbe:\n\t\tr.receiveWallClockProbe(envelope, body.WallClockProbe)", "default:",
-	"TimeSeconds: t.wallClock /", "",
-	"record.TimeSeconds = namespace.Group, t.wallClock/", "",
 )
 
 // wallTimeUsers may also name a reading that one of the permittedUses has taken.

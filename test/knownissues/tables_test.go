@@ -13,7 +13,3 @@ func TestNewNamespaceGrantsAMinimumHoldAfterManyDeletions(t *testing.T) {
 func TestCrashedElectionSetIsReportedAfterATakeover(t *testing.T) {
 	expectSimulatedFailure(t, simulation.CrashedSetAfterTakeover, "lists 0 election sets; logged")
 }
-
-func TestStatusExplainsAMinimumHoldAfterATakeover(t *testing.T) {
-	expectSimulatedFailure(t, simulation.DiagnosisOfDeferredWaiter, "its first waiter acquires several locks together")
-}

@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cinderholt/meridian/internal/client/clientcore"
@@ -16,11 +15,10 @@ import (
 var (
 	MinimumHoldAfterManyDeletions = Scenario{"minimum-hold-after-many-deletions", runMinimumHoldAfterManyDeletions}
 	CrashedSetAfterTakeover       = Scenario{"crashed-set-after-takeover", runCrashedSetAfterTakeover}
-	DiagnosisOfDeferredWaiter     = Scenario{"diagnosis-of-deferred-waiter", runDiagnosisOfDeferredWaiter}
 )
 
 func init() {
-	KnownIssues = append(KnownIssues, MinimumHoldAfterManyDeletions, CrashedSetAfterTakeover, DiagnosisOfDeferredWaiter)
+	KnownIssues = append(KnownIssues, MinimumHoldAfterManyDeletions, CrashedSetAfterTakeover)
 }
 
 // requestWithMinimumHold asks for scriptLock in region b, with a minimum hold of 1 h.
@@ -79,17 +77,4 @@ func runCrashedSetAfterTakeover(s *simulation) {
 	s.runFor(s.getRecoveryTime())
 	report := s.buildStatusReport()
 	s.finishKnownIssue(slices.ContainsFunc(report.Warnings, isLeaderless), "status has no warning, and lists %d election sets", len(report.ElectionSets))
-}
-
-// runDiagnosisOfDeferredWaiter requests one lock with a minimum hold just after a takeover.
-//
-// Expected: the diagnosis of that lock names the minimum hold.
-func runDiagnosisOfDeferredWaiter(s *simulation) {
-	s.configureScript(1, 1, 1)
-	s.startScript()
-	s.takeOverAndHeal()
-	s.expectWaiting(s.requestWithMinimumHold(scriptNamespace, true))
-	state := s.getLockState(scriptNamespace)
-	diagnosis := s.buildStatusReport().DiagnoseLock(clusterstatus.LockObservation{Namespace: scriptNamespace, State: state})
-	s.recordKnownIssue(strings.Contains(diagnosis.Reason, "minimum hold"), "the diagnosis is %q", diagnosis.Reason)
 }

@@ -2563,8 +2563,11 @@ type NamespaceStatus struct {
 	ElectionSets []*ElectionSetStatus `protobuf:"bytes,90,rep,name=election_sets,json=electionSets,proto3" json:"election_sets,omitempty"`
 	// Set only by the group's leader: the age of the oldest change that the secondary has not acknowledged.
 	SecondaryLagMs uint32 `protobuf:"varint,210,opt,name=secondary_lag_ms,json=secondaryLagMs,proto3" json:"secondary_lag_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set only by the group's leader, while a takeover or recovery may have lost minimum holds that still last: the
+	// time since then, at least 1. An acquisition with a longer minimum hold waits for the difference.
+	LostHoldAgeMs uint32 `protobuf:"varint,241,opt,name=lost_hold_age_ms,json=lostHoldAgeMs,proto3" json:"lost_hold_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NamespaceStatus) Reset() {
@@ -2663,6 +2666,13 @@ func (x *NamespaceStatus) GetElectionSets() []*ElectionSetStatus {
 func (x *NamespaceStatus) GetSecondaryLagMs() uint32 {
 	if x != nil {
 		return x.SecondaryLagMs
+	}
+	return 0
+}
+
+func (x *NamespaceStatus) GetLostHoldAgeMs() uint32 {
+	if x != nil {
+		return x.LostHoldAgeMs
 	}
 	return 0
 }
@@ -2969,7 +2979,7 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12+\n" +
 	"\x06policy\x18\x02 \x01(\x0e2\x13.meridian.v1.PolicyR\x06policy\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12!\n" +
-	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"\x83\x03\n" +
+	"\fremaining_ms\x18\x04 \x01(\rR\vremainingMs\"\xad\x03\n" +
 	"\x0fNamespaceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2981,7 +2991,8 @@ const file_api_meridian_v1_admin_proto_rawDesc = "" +
 	"\x0esurrendered_ms\x18\x14 \x01(\rR\rsurrenderedMs\x12.\n" +
 	"\x13requests_per_second\x18n \x01(\rR\x11requestsPerSecond\x12C\n" +
 	"\relection_sets\x18Z \x03(\v2\x1e.meridian.v1.ElectionSetStatusR\felectionSets\x12)\n" +
-	"\x10secondary_lag_ms\x18\xd2\x01 \x01(\rR\x0esecondaryLagMs\"\x8c\x02\n" +
+	"\x10secondary_lag_ms\x18\xd2\x01 \x01(\rR\x0esecondaryLagMs\x12(\n" +
+	"\x10lost_hold_age_ms\x18\xf1\x01 \x01(\rR\rlostHoldAgeMs\"\x8c\x02\n" +
 	"\vRouteStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +

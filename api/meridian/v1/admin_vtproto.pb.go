@@ -915,6 +915,7 @@ func (m *NamespaceStatus) CloneVT() *NamespaceStatus {
 	r.SurrenderedMs = m.SurrenderedMs
 	r.RequestsPerSecond = m.RequestsPerSecond
 	r.SecondaryLagMs = m.SecondaryLagMs
+	r.LostHoldAgeMs = m.LostHoldAgeMs
 	if rhs := m.ElectionSets; rhs != nil {
 		tmpContainer := make([]*ElectionSetStatus, len(rhs))
 		for k, v := range rhs {
@@ -2507,6 +2508,9 @@ func (this *NamespaceStatus) EqualVT(that *NamespaceStatus) bool {
 		return false
 	}
 	if this.SecondaryLagMs != that.SecondaryLagMs {
+		return false
+	}
+	if this.LostHoldAgeMs != that.LostHoldAgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5047,6 +5051,13 @@ func (m *NamespaceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostHoldAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostHoldAgeMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.SecondaryLagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SecondaryLagMs))
 		i--
@@ -6299,6 +6310,9 @@ func (m *NamespaceStatus) SizeVT() (n int) {
 	}
 	if m.SecondaryLagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SecondaryLagMs))
+	}
+	if m.LostHoldAgeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostHoldAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12312,6 +12326,25 @@ func (m *NamespaceStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SecondaryLagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostHoldAgeMs", wireType)
+			}
+			m.LostHoldAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostHoldAgeMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18781,6 +18814,25 @@ func (m *NamespaceStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SecondaryLagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostHoldAgeMs", wireType)
+			}
+			m.LostHoldAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostHoldAgeMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -502,9 +502,9 @@ type ElectionSetStatus struct {
 	LeaderChangeTotal uint64 `protobuf:"varint,7,opt,name=leader_change_total,json=leaderChangeTotal,proto3" json:"leader_change_total,omitempty"`
 	// Counts failed preparations and terms, and members that ended without leaving.
 	FailureTotal uint64 `protobuf:"varint,8,opt,name=failure_total,json=failureTotal,proto3" json:"failure_total,omitempty"`
-	// Only OPERATION_GET_ELECTION_SET sets the following fields.
+	// Only OPERATION_GET_ELECTION_SET sets this field.
 	Members []*ElectionSetMember `protobuf:"bytes,9,rep,name=members,proto3" json:"members,omitempty"`
-	// At most 100.
+	// At most 100 from OPERATION_GET_ELECTION_SET. A node's status has at most 5, and 512 bytes.
 	LeaderlessElections []string `protobuf:"bytes,10,rep,name=leaderless_elections,json=leaderlessElections,proto3" json:"leaderless_elections,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

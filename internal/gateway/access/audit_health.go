@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -45,7 +48,7 @@ func (l *AuditLog) waitForLine() (line auditLine, isOpen bool) {
 			return line, isOpen
 		case <-time.After(auditCheckInterval):
 		}
-		err := checkFreeSpace(l.path)
+		err := cmp.Or(checkFreeSpace(l.path), checkWritable(l.path))
 		if err == nil && l.lastErr != nil { // Only this goroutine writes lastErr.
 			if err = l.appendLines(nil); err == nil {
 				err = probeVolume(l.path)
@@ -62,7 +65,7 @@ func (l *AuditLog) waitForLine() (line auditLine, isOpen bool) {
 // offset, because a line would stay in the log although its sync has failed.
 func probeVolume(path string) error {
 	info, err := os.Stat(path)
-	if err = cmp.Or(err, checkFreeSpace(path)); err != nil {
+	if err = cmp.Or(err, checkFreeSpace(path), checkGrowable(path)); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path+probeSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
@@ -71,6 +74,19 @@ func probeVolume(path string) error {
 	}
 	_, err = file.WriteAt([]byte{'\n'}, info.Size())
 	return errors.Join(err, file.Sync(), file.Close(), os.Remove(file.Name()))
+}
+
+// checkWritable finds a read-only volume, missing permissions and the process's limit on file sizes, without a write.
+func checkWritable(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) { // The next write creates a rotated file again.
+		return os.NewSyscallError("access "+filepath.Dir(path), unix.Access(filepath.Dir(path), unix.W_OK))
+	}
+	var limit unix.Rlimit
+	if err == nil && unix.Getrlimit(unix.RLIMIT_FSIZE, &limit) == nil && uint64(info.Size())+auditLineOverhead > limit.Cur {
+		err = unix.EFBIG
+	}
+	return os.NewSyscallError("access "+path, cmp.Or(err, unix.Access(path, unix.W_OK)))
 }
 
 // checkFreeSpace keeps the file at path from filling its volume, which would stop the node's replicas.

@@ -1,6 +1,7 @@
 package delegation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -28,9 +29,15 @@ func DecodeState(data []byte) (*State, error) {
 	return state, nil
 }
 
+// displayTimeVersion is the first format version with Command.display_seconds.
+const displayTimeVersion = 6
+
 // EncodeCommand returns the log entry for command, in the format version of s.
 func (s *State) EncodeCommand(command *Command) ([]byte, error) {
 	logged := &Command{Version: s.Version, WallClock: command.WallClock, Action: command.Action}
+	if s.Version >= displayTimeVersion {
+		logged.DisplaySeconds = command.DisplaySeconds
+	}
 	logged.MayLackLongNamespaces = (command.GetFinishRestore() != nil || command.GetUpgrade() != 0) && s.mayLackLongNamespaces()
 	return logged.MarshalVT()
 }
@@ -110,6 +117,8 @@ type transition struct {
 	steps         []*Command
 	// wallClock is the command's, in Unix nanoseconds, or 0.
 	wallClock int64
+	// displaySeconds is the Unix time of the command's proposal, or 0.
+	displaySeconds int64
 	// clockToken is the command's wall clock as a token, or 0.
 	clockToken protocol.Token
 	// tokenSupply is measured when the command first needs it.
@@ -124,6 +133,7 @@ func (s *State) Apply(index uint64, command *Command) Result {
 		return Result{State: s, Rejection: rejection}
 	}
 	t := transition{index: protocol.DirectoryIndex(index), wallClock: command.WallClock, clockToken: s.getClockToken(command.WallClock)}
+	t.displaySeconds = cmp.Or(command.DisplaySeconds, command.WallClock/int64(time.Second))
 	t.copyState(s, command)
 	if rejection := t.applyCommand(command); rejection != nil {
 		return Result{State: s, Rejection: rejection}

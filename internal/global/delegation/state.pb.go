@@ -273,6 +273,8 @@ type Command struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The median of a majority's wall clocks in Unix nanoseconds, or 0. From version 2.
 	WallClock int64 `protobuf:"varint,15,opt,name=wall_clock,json=wallClock,proto3" json:"wall_clock,omitempty"`
+	// The Unix time of the proposal, or 0. It is only displayed. wall_clock is seconds older, and omits forward steps.
+	DisplaySeconds int64 `protobuf:"varint,241,opt,name=display_seconds,json=displaySeconds,proto3" json:"display_seconds,omitempty"`
 	// With finish_restore below version 5: sets State.may_lack_long_namespaces. With upgrade: the proposer's value of it.
 	MayLackLongNamespaces bool `protobuf:"varint,200,opt,name=may_lack_long_namespaces,json=mayLackLongNamespaces,proto3" json:"may_lack_long_namespaces,omitempty"`
 	// Types that are valid to be assigned to Action:
@@ -350,6 +352,13 @@ func (x *Command) GetVersion() uint32 {
 func (x *Command) GetWallClock() int64 {
 	if x != nil {
 		return x.WallClock
+	}
+	return 0
+}
+
+func (x *Command) GetDisplaySeconds() int64 {
+	if x != nil {
+		return x.DisplaySeconds
 	}
 	return 0
 }
@@ -1830,11 +1839,12 @@ const file_internal_global_delegation_state_proto_rawDesc = "" +
 	"\x12token_clock_offset\x18\xf0\x01 \x01(\x03R\x10tokenClockOffset\"_\n" +
 	"\x12UnlistedNodeRecord\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.meridian.peer.UnlistedNodeR\x04node\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\bR\acovered\"\xd8\x0f\n" +
+	"\acovered\x18\x02 \x01(\bR\acovered\"\x82\x10\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
-	"wall_clock\x18\x0f \x01(\x03R\twallClock\x128\n" +
+	"wall_clock\x18\x0f \x01(\x03R\twallClock\x12(\n" +
+	"\x0fdisplay_seconds\x18\xf1\x01 \x01(\x03R\x0edisplaySeconds\x128\n" +
 	"\x18may_lack_long_namespaces\x18\xc8\x01 \x01(\bR\x15mayLackLongNamespaces\x129\n" +
 	"\x05admin\x18\x02 \x01(\v2!.meridian.delegation.AdminCommandH\x00R\x05admin\x129\n" +
 	"\x06revoke\x18\x03 \x01(\v2\x1f.meridian.delegation.LeaseEpochH\x00R\x06revoke\x12<\n" +

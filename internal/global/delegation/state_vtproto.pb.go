@@ -129,6 +129,7 @@ func (m *Command) CloneVT() *Command {
 	r := new(Command)
 	r.Version = m.Version
 	r.WallClock = m.WallClock
+	r.DisplaySeconds = m.DisplaySeconds
 	r.MayLackLongNamespaces = m.MayLackLongNamespaces
 	if m.Action != nil {
 		r.Action = m.Action.(interface{ CloneVT() isCommand_Action }).CloneVT()
@@ -1056,6 +1057,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.MayLackLongNamespaces != that.MayLackLongNamespaces {
+		return false
+	}
+	if this.DisplaySeconds != that.DisplaySeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2698,6 +2702,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.DisplaySeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisplaySeconds))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.MayLackLongNamespaces {
 		i--
@@ -4592,6 +4603,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.MayLackLongNamespaces {
 		n += 3
+	}
+	if m.DisplaySeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisplaySeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7223,6 +7237,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Action = &Command_ReopenLease{ReopenLease: v}
 			}
 			iNdEx = postIndex
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisplaySeconds", wireType)
+			}
+			m.DisplaySeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisplaySeconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11211,6 +11244,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Action = &Command_ReopenLease{ReopenLease: v}
 			}
 			iNdEx = postIndex
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisplaySeconds", wireType)
+			}
+			m.DisplaySeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisplaySeconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

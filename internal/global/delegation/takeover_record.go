@@ -3,8 +3,6 @@ package delegation
 // What operators are told about a takeover and its failback. No decision reads it.
 
 import (
-	"time"
-
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/config"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -16,14 +14,14 @@ const takeoverRecordVersion = 5
 // startTakeoverRecord precedes the loss of the owner of namespace.
 func (t *transition) startTakeoverRecord(namespace *meridianv1.Namespace) {
 	if t.Version >= takeoverRecordVersion && namespace.Group != "" {
-		namespace.LastTakeover = &meridianv1.TakeoverRecord{SourceGroup: namespace.Group, TimeSeconds: t.wallClock / int64(time.Second)}
+		namespace.LastTakeover = &meridianv1.TakeoverRecord{SourceGroup: namespace.Group, TimeSeconds: t.displaySeconds}
 	}
 }
 
 // completeTakeoverRecord follows an assignment. It does nothing unless a takeover has left namespace without an owner.
 func (t *transition) completeTakeoverRecord(namespace *meridianv1.Namespace) {
 	if record := namespace.LastTakeover; record != nil && record.DestinationGroup == "" {
-		record.DestinationGroup, record.TimeSeconds = namespace.Group, t.wallClock/int64(time.Second)
+		record.DestinationGroup, record.TimeSeconds = namespace.Group, t.displaySeconds
 		record.KeptRemoteSessions = namespace.ActivatedSecondaryId != 0
 	}
 }

@@ -167,3 +167,10 @@ func TestGlobalRecoveryAdvisesKeepingTheRecordedMembersUnlessTheyAreStopped(t *t
 		require.Contains(t, warning.Action, expected)
 	}
 }
+
+func TestIsolatedRegionCallsNoTakeoverBlocked(t *testing.T) {
+	report := newFakeCluster().buildReport(t, "b", "c", "d", "e")
+	require.Equal(t, "takeover unknown from here", report.Namespaces[1].Takeover.Describe())
+	require.Contains(t, report.Summary, "region a seems cut off")
+	require.NotContains(t, newFakeCluster().buildReport(t, "b").Summary, "cut off")
+}

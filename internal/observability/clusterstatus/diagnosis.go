@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
@@ -72,9 +73,12 @@ func (r *Report) explainLock(observed LockObservation) (code, reason string) {
 		return "retained", fmt.Sprintf("the grant with token %d has ended, but its minimum hold keeps the lock from being granted for %s",
 			state.RetainedToken, clock.FromMilliseconds(state.RetainedMs))
 	case !state.GetHeld() && state.GetWaiterCount() == 0:
-		return explainUnusedLock(observed)
+		code, reason = explainUnusedLock(observed)
+		return code, reason + r.explainLostHolds(observed.Namespace)
+	case !state.GetHeld() && len(observed.Waiters) > 0 && !slices.ContainsFunc(observed.Waiters, func(waiter *meridianv1.WaiterState) bool { return !waiter.Suspended }):
+		return "waiters_suspended", "the lock is free, but each of its waiters is passed over until it can take its turn" + r.explainLostHolds(observed.Namespace)
 	case !state.GetHeld():
-		return "reserved", "the lock is free, but its first waiter acquires several locks together and waits for another of them"
+		return "reserved", "the lock is free, but its first waiter acquires several locks together and waits for another of them" + r.explainLostHolds(observed.Namespace)
 	case holder == nil:
 		return "holder_ended", "the holder's session has ended, and its locks are being released"
 	case holder.Revoked:
@@ -85,6 +89,16 @@ func (r *Report) explainLock(observed LockObservation) (code, reason string) {
 	default:
 		return r.explainRenewingHolder(observed)
 	}
+}
+
+// explainLostHolds returns a further clause, or "".
+func (r *Report) explainLostHolds(name string) string {
+	index := slices.IndexFunc(r.Namespaces, func(namespace Namespace) bool { return namespace.Name == name })
+	if index < 0 || r.Namespaces[index].LostHoldAgeMs == 0 {
+		return ""
+	}
+	age := clock.FromMilliseconds(r.Namespaces[index].LostHoldAgeMs).Truncate(time.Second)
+	return fmt.Sprintf("; a takeover or recovery may have lost minimum holds, so a request whose minimum hold exceeds %s waits for the difference", age)
 }
 
 func explainUnusedLock(observed LockObservation) (code, reason string) {

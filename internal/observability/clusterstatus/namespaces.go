@@ -36,7 +36,7 @@ func (b *builder) addElectionSets(table *meridianv1.NamespaceStatus) {
 		b.report.ElectionSets = append(b.report.ElectionSets, ElectionSet{
 			Namespace: table.Name, Name: set.Name, MemberCount: set.MemberCount, FailingMemberCount: set.FailingMemberCount,
 			ElectionCount: set.ElectionCount, LeaderlessCount: set.LeaderlessCount, PendingHandoverCount: set.PendingHandoverCount,
-			UnresponsiveLeaderCount: set.UnresponsiveLeaderCount,
+			UnresponsiveLeaderCount: set.UnresponsiveLeaderCount, LeaderlessElections: set.LeaderlessElections,
 		})
 	}
 }
@@ -59,6 +59,7 @@ func (b *builder) describeNamespace(namespace *meridianv1.Namespace, table *meri
 		MaxTTLMs:          clock.ToMilliseconds(directory.GetMaxTTL(b.directory, namespace)),
 		ResidualValidity:  b.describeResidualValidity(namespace),
 		TakenOverAt:       getTakeoverTime(namespace),
+		LostHoldAgeMs:     table.GetLostHoldAgeMs(),
 		Secondary:         b.describeSecondary(namespace, table),
 		OwnerLoss:         b.predictOwnerLoss(namespace),
 	}

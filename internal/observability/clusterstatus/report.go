@@ -170,6 +170,8 @@ type Namespace struct {
 	Takeover *Takeover `json:"takeover,omitempty"`
 	// TakenOverAt is the time of the last takeover, if that is known.
 	TakenOverAt time.Time `json:"taken_over_at,omitzero"`
+	// LostHoldAgeMs is set while a takeover or recovery, that long ago, may have lost minimum holds that still last.
+	LostHoldAgeMs uint32 `json:"lost_hold_age_ms,omitempty"`
 	// MaxTTLMs is the longest TTL of a new session.
 	MaxTTLMs uint32 `json:"max_ttl_ms"`
 	// HistoryRetentionMs and HistoryMaxSize are set while the namespace records its grants.
@@ -191,6 +193,8 @@ type ElectionSet struct {
 	ElectionCount        uint32 `json:"election_count"`
 	LeaderlessCount      uint32 `json:"leaderless_count"`
 	PendingHandoverCount uint32 `json:"pending_handover_count"`
+	// LeaderlessElections names the first few.
+	LeaderlessElections []string `json:"leaderless_elections,omitempty"`
 	// UnresponsiveLeaderCount counts the elections whose lock is held, but not by a member that polls.
 	UnresponsiveLeaderCount uint32 `json:"unresponsive_leader_count"`
 }

@@ -233,6 +233,7 @@ func TestDiagnoseLockSelectsReason(t *testing.T) {
 	held := &meridianv1.LockState{Held: true}
 	for expectedCode, observed := range map[string]LockObservation{
 		"free":                {State: &meridianv1.LockState{}},
+		"waiters_suspended":   {State: &meridianv1.LockState{WaiterCount: 1}, Waiters: []*meridianv1.WaiterState{{Suspended: true}}},
 		"reserved":            {State: &meridianv1.LockState{WaiterCount: 1}},
 		"retained":            {State: &meridianv1.LockState{WaiterCount: 1, RetainedToken: 7}},
 		"holder_ended":        {State: held},

@@ -38,6 +38,9 @@ func (b *builder) addHealth() {
 func (b *builder) addSummary() {
 	report := b.report
 	var clauses []string
+	if report.IsIsolated() {
+		clauses = append(clauses, "region "+report.GatewayRegion+" seems cut off")
+	}
 	for _, fault := range []struct{ code, label string }{
 		{"region_unreachable", "unreachable region"}, {"no_leader", "leaderless group"}, {"node_unreachable", "unreachable node"},
 	} {
@@ -68,4 +71,9 @@ func (b *builder) countNamespaces(matches func(Namespace) bool) (count int) {
 		}
 	}
 	return count
+}
+
+// IsIsolated reports whether the cluster has other regions, and none of them has answered.
+func (r *Report) IsIsolated() bool {
+	return len(r.Regions) > 1 && !slices.ContainsFunc(r.Regions, func(region Region) bool { return region.Reachable && region.Name != r.GatewayRegion })
 }

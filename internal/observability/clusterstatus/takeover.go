@@ -47,6 +47,8 @@ type Takeover struct {
 // Describe returns a phrase for a table cell.
 func (t *Takeover) Describe() string {
 	switch {
+	case t.Blocker == BlockerNoGlobalMajority: // The other side of a split may serve the namespace.
+		return "takeover unknown from here"
 	case t.Blocker != "":
 		return "takeover blocked"
 	case t.AwaitsGlobalElection && t.RemainingMs == 0:

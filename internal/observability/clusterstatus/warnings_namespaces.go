@@ -51,8 +51,12 @@ func (b *builder) checkNamespace(namespace Namespace) {
 			"spread its locks over several namespaces, which several groups can then serve")
 	}
 	if takeover := namespace.Takeover; takeover != nil && takeover.Blocker != "" && len(b.report.Groups) > 1 {
+		scope := ""
+		if takeover.Blocker == BlockerNoGlobalMajority {
+			scope = " by a region that this gateway reaches"
+		}
 		b.addWarning(SeverityCritical, "takeover_blocked", lease+"/"+string(takeover.Blocker),
-			fmt.Sprintf("%s namespaces of group %s, such as %s, cannot be taken over, because %s", namespace.Policy, namespace.Group, namespace.Name, takeover.describeBlocker()),
+			fmt.Sprintf("%s namespaces of group %s, such as %s, cannot be taken over%s, because %s", namespace.Policy, namespace.Group, namespace.Name, scope, takeover.describeBlocker()),
 			blockerTexts[takeover.Blocker].action)
 	}
 }

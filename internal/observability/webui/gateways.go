@@ -16,10 +16,22 @@ type gatewayLink struct {
 	region    string
 }
 
+// ListRemoteGateways returns the links to other regions.
+func (v *view) ListRemoteGateways() []gatewayLink {
+	return slices.DeleteFunc(slices.Clone(v.OtherGateways), func(gateway gatewayLink) bool { return gateway.region == v.GatewayRegion })
+}
+
 // listOtherGateways returns gateways that have answered for report: first those of its region, then one of each other region.
+// For an isolated region, those of other regions need not have answered, because the browser may still reach them.
 func listOtherGateways(configuration *config.Config, report *clusterstatus.Report, nodeDomain string, q query) []gatewayLink {
 	var local, remote []gatewayLink
-	for _, name := range report.ReachableGateways {
+	names := report.ReachableGateways
+	if report.IsIsolated() {
+		names = configuration.SelectNodes(func(node *config.Node) bool {
+			return node.IsGateway() && node.Region != report.GatewayRegion || slices.Contains(report.ReachableGateways, node.Name)
+		})
+	}
+	for _, name := range names {
 		node := configuration.FindNode(name)
 		if node == nil || node.HTTPAddress == "" || name == report.Gateway {
 			continue

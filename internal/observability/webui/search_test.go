@@ -58,3 +58,10 @@ func TestLookupAndWarningsPrecedeFinishedTakeovers(t *testing.T) {
 	}))
 	require.Regexp(t, `(?s)<section id="lock".*<section id="warnings".*<section id="takeovers"`, page.String())
 }
+
+func TestPageNamesLeaderlessElections(t *testing.T) {
+	var page strings.Builder
+	set := clusterstatus.ElectionSet{Namespace: "orders", Name: "books", LeaderlessCount: 3, LeaderlessElections: []string{"S01", "<S02>"}}
+	require.NoError(t, pageTemplate.Execute(&page, &view{Report: &clusterstatus.Report{}, Sets: []setRow{{ElectionSet: set}}}))
+	require.Regexp(t, `3 leaderless.*S01.*&lt;S02&gt;.*and others`, page.String())
+}

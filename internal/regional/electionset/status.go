@@ -14,6 +14,8 @@ import (
 const (
 	maxListedSets       = 256
 	maxListedLeaderless = 100
+	// maxSummarizedLeaderless names of each set are in a summary, if they fit in protocol.MaxNameLength.
+	maxSummarizedLeaderless = 5
 )
 
 // unresponsiveLeaderDelay exceeds responseTimeout, so that one late poll raises no warning.
@@ -173,6 +175,13 @@ func (s *set) buildSummary() *meridianv1.ElectionSetStatus {
 		PendingHandoverCount: s.pendingHandoverCount, LeaderChangeTotal: s.leaderChangeTotal, FailureTotal: s.failureTotal,
 		UnresponsiveLeaderCount: s.unresponsiveLeaderCount,
 	}
+	size := 0
+	for _, name := range s.leaderlessNames[:min(len(s.leaderlessNames), maxSummarizedLeaderless)] {
+		if size += len(name); size <= protocol.MaxNameLength {
+			status.LeaderlessElections = append(status.LeaderlessElections, name)
+		}
+	}
+	slices.Sort(status.LeaderlessElections)
 	for _, m := range s.members {
 		if !m.hasEnded {
 			status.MemberCount++

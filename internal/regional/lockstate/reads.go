@@ -1,8 +1,11 @@
 package lockstate
 
 import (
+	"time"
+
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/platform/clock"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/internal/regional/lockstore"
 )
 
@@ -69,4 +72,16 @@ func (t *Table) GetStatus(context *Context) *meridianv1.NamespaceStatus {
 
 		SecondaryLagMs: clock.ToMilliseconds(t.getSecondaryLag(context.Now)),
 	}
+}
+
+// GetLostHoldAgeMilliseconds returns NamespaceStatus.lost_hold_age_ms on a leader.
+func (t *Table) GetLostHoldAgeMilliseconds(context *Context) uint32 {
+	if t.current == nil || !t.HasPredecessor {
+		return 0
+	}
+	age := max(t.shared.clock.getLeaderTime(context)-t.startTime, t.Age, time.Millisecond)
+	if age >= protocol.MaxMinHold {
+		return 0
+	}
+	return clock.ToMilliseconds(age)
 }

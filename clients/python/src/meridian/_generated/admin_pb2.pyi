@@ -430,7 +430,7 @@ class LeaseStatus(_message.Message):
     def __init__(self, group: _Optional[str] = ..., policy: _Optional[_Union[_directory_pb2.Policy, str]] = ..., epoch: _Optional[int] = ..., remaining_ms: _Optional[int] = ...) -> None: ...
 
 class NamespaceStatus(_message.Message):
-    __slots__ = ("name", "epoch", "serving", "session_count", "lock_count", "waiter_count", "surrendered_ms", "requests_per_second", "election_sets", "secondary_lag_ms")
+    __slots__ = ("name", "epoch", "serving", "session_count", "lock_count", "waiter_count", "surrendered_ms", "requests_per_second", "election_sets", "secondary_lag_ms", "lost_hold_age_ms")
     NAME_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SERVING_FIELD_NUMBER: _ClassVar[int]
@@ -441,6 +441,7 @@ class NamespaceStatus(_message.Message):
     REQUESTS_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
     ELECTION_SETS_FIELD_NUMBER: _ClassVar[int]
     SECONDARY_LAG_MS_FIELD_NUMBER: _ClassVar[int]
+    LOST_HOLD_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     name: str
     epoch: int
     serving: bool
@@ -451,7 +452,8 @@ class NamespaceStatus(_message.Message):
     requests_per_second: int
     election_sets: _containers.RepeatedCompositeFieldContainer[_election_pb2.ElectionSetStatus]
     secondary_lag_ms: int
-    def __init__(self, name: _Optional[str] = ..., epoch: _Optional[int] = ..., serving: bool = ..., session_count: _Optional[int] = ..., lock_count: _Optional[int] = ..., waiter_count: _Optional[int] = ..., surrendered_ms: _Optional[int] = ..., requests_per_second: _Optional[int] = ..., election_sets: _Optional[_Iterable[_Union[_election_pb2.ElectionSetStatus, _Mapping]]] = ..., secondary_lag_ms: _Optional[int] = ...) -> None: ...
+    lost_hold_age_ms: int
+    def __init__(self, name: _Optional[str] = ..., epoch: _Optional[int] = ..., serving: bool = ..., session_count: _Optional[int] = ..., lock_count: _Optional[int] = ..., waiter_count: _Optional[int] = ..., surrendered_ms: _Optional[int] = ..., requests_per_second: _Optional[int] = ..., election_sets: _Optional[_Iterable[_Union[_election_pb2.ElectionSetStatus, _Mapping]]] = ..., secondary_lag_ms: _Optional[int] = ..., lost_hold_age_ms: _Optional[int] = ...) -> None: ...
 
 class RouteStatus(_message.Message):
     __slots__ = ("group", "region", "leader", "reachable", "round_trip_us", "relay", "median_round_trip_us", "base_round_trip_us")

@@ -307,14 +307,14 @@ export type ElectionSetStatus = Message<"meridian.v1.ElectionSetStatus"> & {
   failureTotal: bigint;
 
   /**
-   * Only OPERATION_GET_ELECTION_SET sets the following fields.
+   * Only OPERATION_GET_ELECTION_SET sets this field.
    *
    * @generated from field: repeated meridian.v1.ElectionSetMember members = 9;
    */
   members: ElectionSetMember[];
 
   /**
-   * At most 100.
+   * At most 100 from OPERATION_GET_ELECTION_SET. A node's status has at most 5, and 512 bytes.
    *
    * @generated from field: repeated string leaderless_elections = 10;
    */

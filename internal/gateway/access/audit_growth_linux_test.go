@@ -1,5 +1,3 @@
-//go:build linux
-
 package access
 
 import (
@@ -13,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 func TestAuditLogReportsItsFailureBeforeAnAction(t *testing.T) {
@@ -29,8 +26,6 @@ func TestAuditLogReportsItsFailureBeforeAnAction(t *testing.T) {
 	require.NoError(t, err)
 	defer auditLog.Close()
 
-	initialFailure := auditLog.GetFailure()
+	require.ErrorIs(t, auditLog.GetFailure(), unix.EPERM)
 	require.ErrorIs(t, auditLog.SyncRecord(t.Context(), AuditRecord{Event: AuditRequested, Request: &meridianv1.Request{}}), unix.EPERM)
-	failure := knownissuetest.Check(initialFailure != nil, "only an action reveals the failure: %v", auditLog.GetFailure())
-	knownissuetest.ExpectFailure(t, failure, unix.EPERM.Error())
 }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package access
+
+func checkGrowable(string) error { return nil }
