@@ -39,7 +39,7 @@ func (c *Client) GetElectionSet(ctx context.Context, path string, options ...Cal
 // and move.Successor leads if that is set. It needs the admin right. The move continues if ctx ends first.
 func (c *Client) MoveElection(ctx context.Context, path string, token int64, move *ElectionMove, options ...CallOption) error {
 	namespace, name, err := splitPath(path)
-	isAccepted := false
+	isAccepted, hasTermEnded, firstToken := false, false, token
 	for interval := minMoveInterval; err == nil; interval = min(2*interval, maxMoveInterval) {
 		request := &meridianv1.Request{Operation: meridianv1.Operation_OPERATION_MOVE_ELECTION, Namespace: namespace, Name: name, Token: token, ElectionMove: move}
 		_, err = c.runQuery(ctx, request, options)
@@ -47,6 +47,7 @@ func (c *Client) MoveElection(ctx context.Context, path string, token int64, mov
 			if move.GetSuccessor() == "" {
 				return nil
 			}
+			hasTermEnded = true
 			var leader *LockState
 			switch leader, err = c.Get(ctx, protocol.JoinElectionName(path, move.Election), options...); {
 			case !leader.GetHeld():
@@ -69,6 +70,9 @@ func (c *Client) MoveElection(ctx context.Context, path string, token int64, mov
 		}
 	}
 	if isAccepted && (errors.Is(err, ErrFailedPrecondition) || errors.Is(err, ErrPermissionDenied)) {
+		if hasTermEnded {
+			return fmt.Errorf("%w: the term under token %d has ended, but %q was not seen to lead: %s", ErrNotHeld, firstToken, move.Successor, err.Error())
+		}
 		return fmt.Errorf("%w: the move was accepted and may still end the term, but its repetition failed: %s", ErrUnavailable, err.Error())
 	}
 	return err
