@@ -75,6 +75,7 @@ var scenarios = map[string]func(*fixture){
 	"GatewayReportsStaleWatch":         checkGatewayReportsStaleWatch,
 	"PushedStatesConfirmNoWatch":       checkPushedStatesConfirmNoWatch,
 	"PushedStatesDelayNoFailover":      checkPushedStatesDelayNoFailover,
+	"SlowResponseFrameCausesAFailover": checkSlowResponseFrameCausesAFailover,
 	"CutOffWatchesAreStale":            checkCutOffWatchesAreStale,
 	"FailoverKeepsLocks":               checkFailoverKeepsLocks,
 	"StalledSocketIsReplaced":          checkStalledSocketIsReplaced,

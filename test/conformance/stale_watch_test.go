@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
+	"github.com/cinderholt/meridian/internal/protocol"
 	"github.com/cinderholt/meridian/test/conformance/command"
 )
 
@@ -90,4 +91,20 @@ func checkPushedStatesDelayNoFailover(f *fixture) {
 
 	gateway.stalledSocket.Store(request.socket)
 	f.sendQuery(command.Get, f.path).requireSuccess()
+}
+
+// The frame's bytes keep arriving, but it would take hours, and the responses to renewals would wait behind it.
+func checkSlowResponseFrameCausesAFailover(f *fixture) {
+	gateway := f.startInterceptor()
+	request := gateway.interceptNextRequest(meridianv1.Operation_OPERATION_GET)
+	read := f.sendQuery(command.Get, f.path)
+	request.waitForArrival()
+	gateway.stalledSocket.Store(request.socket)
+	go func() {
+		_, err := request.socket.Write(protocol.AppendFrame(nil, make([]byte, protocol.MaxFrameSize/2))[:protocol.FrameHeaderSize])
+		for ; err == nil; time.Sleep(10 * time.Millisecond) {
+			_, err = request.socket.Write([]byte{0})
+		}
+	}()
+	read.requireSuccess()
 }

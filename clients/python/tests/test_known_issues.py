@@ -1,6 +1,5 @@
 """The expected failures of docs/known-issues."""
 
-import asyncio
 from unittest.mock import Mock
 
 import pytest
@@ -8,7 +7,6 @@ import pytest
 from meridian._clock import read_clock
 from meridian._core import reserved_time
 from meridian._core.namespace_session import NamespaceSession, SessionSettings
-from meridian._link import liveness
 
 
 class ExcessiveReserveError(AssertionError):
@@ -28,20 +26,3 @@ def test_reserved_time_follows_a_very_short_lease(monkeypatch: pytest.MonkeyPatc
     if assumed_lease == reserved_time.FAST_LEASE:
         raise ExcessiveReserveError
     assert assumed_lease <= lease
-
-
-class MissingFailoverError(AssertionError):
-    """The connection is not suspect, although it has completed no response for the default TTL."""
-
-
-@pytest.mark.xfail(raises=MissingFailoverError, strict=True)
-def test_slow_response_frame_causes_a_failover(monkeypatch: pytest.MonkeyPatch) -> None:
-    loop = Mock(time=lambda: 1.0)
-    monkeypatch.setattr(asyncio, "get_running_loop", lambda: loop)
-    monitor = liveness.LivenessMonitor(Mock(has_ready_standby=lambda: True))
-    monitor.record_request()
-    for _ in range(round(10 / liveness.TICK)):
-        monitor.record_input()
-        loop.call_later.call_args.args[1]()
-    if not monitor.is_suspect:
-        raise MissingFailoverError

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from meridian._link.liveness import LivenessMonitor
+from meridian._link.liveness import TICK, LivenessMonitor
 
 
 @pytest.mark.parametrize(
@@ -31,4 +31,15 @@ def test_timeout_depends_on_the_standby_and_the_slowest_answer(monkeypatch, has_
     run_ticks(expected - 1)
     assert not monitor.is_suspect
     run_ticks(1)
+    assert monitor.is_suspect
+
+
+def test_slow_response_frame_causes_a_failover(monkeypatch: pytest.MonkeyPatch) -> None:
+    loop = Mock(time=lambda: 1.0)
+    monkeypatch.setattr(asyncio, "get_running_loop", lambda: loop)
+    monitor = LivenessMonitor(Mock(has_ready_standby=lambda: True))
+    monitor.record_request()
+    for _ in range(round(10 / TICK)):
+        monitor.record_input()
+        loop.call_later.call_args.args[1]()
     assert monitor.is_suspect

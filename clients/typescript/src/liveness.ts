@@ -29,7 +29,7 @@ export class LivenessMonitor {
   #unresponsiveTicks = 0;
   #ticksSinceRequest = 0;
   #maxAnsweredId = 0n;
-  /** Counts from the first other response after the last answer. It is -1 until then. */
+  /** Counts from the first input after the last answer. It is -1 until then. */
   #pushedTicks = -1;
   #timeoutTicks = MIN_TIMEOUT_TICKS;
   #busyUntil = 0;
@@ -61,13 +61,18 @@ export class LivenessMonitor {
     }
     const wasInputIgnored = this.#pushedTicks >= ANSWER_TIMEOUT_TICKS;
     this.#pushedTicks = -1;
-    if (wasInputIgnored) this.recordInput();
+    if (wasInputIgnored) this.#acceptInput();
     if (!isPong) this.#maxAnsweredId = id;
     this.#unansweredCount = isPong ? 0 : Math.max(0, this.#unansweredCount - 1);
   }
 
+  /** A part of a frame is no answer: renewals wait behind that frame, and another gateway may be faster. */
   recordInput(): void {
-    if (this.#pushedTicks >= ANSWER_TIMEOUT_TICKS) return;
+    this.#pushedTicks = Math.max(this.#pushedTicks, 0);
+    if (this.#pushedTicks < ANSWER_TIMEOUT_TICKS) this.#acceptInput();
+  }
+
+  #acceptInput(): void {
     const doubledDelayTicks = Math.min(2 * (this.#unresponsiveTicks - PING_TICKS + 1), MAX_TIMEOUT_TICKS);
     if (doubledDelayTicks > MIN_TIMEOUT_TICKS && (doubledDelayTicks >= this.#timeoutTicks || !this.#isBusy())) {
       this.#timeoutTicks = doubledDelayTicks;

@@ -38,7 +38,7 @@ class LivenessMonitor:
         self._unresponsive_ticks = self._ticks_since_request = 0
         self._max_answered_id = 0
         self._pushed_ticks = -1
-        """Counts from the first other response after the last answer. It is -1 until then."""
+        """Counts from the first input after the last answer. It is -1 until then."""
         self._is_idle = True
         self._timer: asyncio.TimerHandle
         self._timeout_ticks = MIN_TIMEOUT_TICKS
@@ -61,7 +61,7 @@ class LivenessMonitor:
             return
         was_input_ignored, self._pushed_ticks = self._pushed_ticks >= ANSWER_TIMEOUT_TICKS, -1
         if was_input_ignored:
-            self.record_input()
+            self._accept_input()
         if is_pong:
             self.unanswered_count = 0
         else:
@@ -70,8 +70,12 @@ class LivenessMonitor:
                 self.unanswered_count -= 1
 
     def record_input(self) -> None:
-        if self._pushed_ticks >= ANSWER_TIMEOUT_TICKS:
-            return
+        """A part of a frame is no answer: renewals wait behind that frame, and another gateway may be faster."""
+        self._pushed_ticks = max(self._pushed_ticks, 0)
+        if self._pushed_ticks < ANSWER_TIMEOUT_TICKS:
+            self._accept_input()
+
+    def _accept_input(self) -> None:
         timeout_ticks = min(2 * (self._unresponsive_ticks - PING_TICKS + 1), MAX_TIMEOUT_TICKS)
         if timeout_ticks > MIN_TIMEOUT_TICKS and (timeout_ticks >= self._timeout_ticks or not self._is_busy()):
             self._timeout_ticks, self._busy_until = timeout_ticks, self._loop.time() + BUSY_DURATION

@@ -55,7 +55,7 @@ final class LivenessMonitor {
   /** Estimates the responses due. */
   private int unansweredCount;
 
-  /** Counts from the first other response after the last answer. It is -1 until then. */
+  /** Counts from the first input after the last answer. It is -1 until then. */
   private int pushedTicks = -1;
 
   private long maxAnsweredId;
@@ -99,16 +99,21 @@ final class LivenessMonitor {
     boolean wasInputIgnored = pushedTicks >= ANSWER_TIMEOUT_TICKS;
     pushedTicks = -1;
     if (wasInputIgnored) {
-      recordInput();
+      acceptInput();
     }
     maxAnsweredId = Math.max(maxAnsweredId, id);
     unansweredCount = isPong ? 0 : Math.max(0, unansweredCount - 1);
   }
 
+  /** A part of a frame is no answer: renewals wait behind it, and another gateway may be faster. */
   void recordInput() {
-    if (pushedTicks >= ANSWER_TIMEOUT_TICKS) {
-      return;
+    pushedTicks = Math.max(pushedTicks, 0);
+    if (pushedTicks < ANSWER_TIMEOUT_TICKS) {
+      acceptInput();
     }
+  }
+
+  private void acceptInput() {
     int doubledDelayTicks = Math.min(2 * (unresponsiveTicks - PING_TICKS + 1), MAX_TIMEOUT_TICKS);
     if (doubledDelayTicks > MIN_TIMEOUT_TICKS
         && (doubledDelayTicks >= timeoutTicks || BootClock.now() >= busyUntil)) {
