@@ -27,6 +27,10 @@ export class CertificateRejectedError extends Error {}
 export class Dialer {
   readonly #resolver: AddressResolver;
   #socketWrapper: SocketWrapper | undefined;
+  /** Loads run one at a time, so that a stalled file system occupies few threads. */
+  #lastLoad: Promise<unknown> = Promise.resolve();
+  /** The load that has not started yet. */
+  #nextLoad: Promise<SocketWrapper> | undefined;
   /** Counts from the first rejection since the last connection. */
   #failedPassCount = 0;
 
@@ -36,7 +40,7 @@ export class Dialer {
 
   /** Makes one pass over the addresses. */
   async dialAnyAddress(signal: AbortSignal, options: PassOptions): Promise<Connection> {
-    const pass = this.#createPass(options);
+    const pass = await this.#createPass(options, signal);
     const connection = await pass.run(signal);
     if (connection) {
       this.#failedPassCount = 0;
@@ -62,8 +66,8 @@ export class Dialer {
   }
 
   /** Makes one pass over the other addresses. Its failure says nothing about the client's certificate. */
-  dialStandby(signal: AbortSignal, excludedAddress: GatewayAddress | undefined): Promise<Connection | undefined> {
-    return this.#createPass({ excludedAddress }).run(signal);
+  async dialStandby(signal: AbortSignal, excludedAddress: GatewayAddress | undefined): Promise<Connection | undefined> {
+    return (await this.#createPass({ excludedAddress }, signal)).run(signal);
   }
 
   /**
@@ -71,8 +75,11 @@ export class Dialer {
    * has been revoked since then.
    */
   async activateStandby(standby: Connection, signal: AbortSignal): Promise<boolean> {
+    const wrapper = await waitUnlessAborted(this.#reloadSocketWrapper(), signal);
+    if (!wrapper) return false;
+    if (!standby.isClosed && wrapper.checkPeer(standby.socket)) standby.close();
+    if (standby.isClosed) return false;
     standby.sendActivation();
-    if (this.#reloadSocketWrapper().checkPeer(standby.socket)) standby.close();
     const finished = new AbortController();
     const finish = () => finished.abort();
     let hasPong = false as boolean;
@@ -84,28 +91,45 @@ export class Dialer {
     await sleep(INITIAL_INACTIVITY_TIMEOUT_MS, undefined, { signal: finished.signal }).catch(() => undefined);
     signal.removeEventListener("abort", finish);
     standby.removeAllListeners();
-    return hasPong && !standby.isClosed && !standby.isDegraded;
+    return hasPong && !(standby.isClosed as boolean) && !standby.isDegraded;
   }
 
   /** It reads the TLS files only if it makes an attempt at a gateway, unless they have never been valid. */
-  #createPass(options: PassOptions): Pass {
-    let wrapper = this.#socketWrapper ? undefined : this.#reloadSocketWrapper();
-    const dial = (address: GatewayAddress, timeoutMs: number, signal: AbortSignal) =>
-      retryFullBacklog(timeoutMs, () =>
-        dialAddress(address, () => (wrapper ??= this.#reloadSocketWrapper()), timeoutMs, signal),
-      );
+  async #createPass(options: PassOptions, passSignal: AbortSignal): Promise<Pass> {
+    let load = this.#socketWrapper ? undefined : this.#reloadSocketWrapper();
+    if (load) await waitUnlessAborted(load, passSignal);
+    const dial = async (address: GatewayAddress, timeoutMs: number, signal: AbortSignal) => {
+      const wrapper = "path" in address ? undefined : await (load ??= this.#reloadSocketWrapper());
+      signal.throwIfAborted();
+      return retryFullBacklog(timeoutMs, () => dialAddress(address, wrapper, timeoutMs, signal));
+    };
     return new Pass(this.#resolver, dial, options);
   }
 
   /** While the TLS files are partly written or do not match, the previous ones stay in use. */
-  #reloadSocketWrapper(): SocketWrapper {
-    try {
-      this.#socketWrapper = loadSocketWrapper(this.config.tls);
-    } catch (error) {
-      if (!this.#socketWrapper) throw error;
-    }
-    return this.#socketWrapper;
+  #reloadSocketWrapper(): Promise<SocketWrapper> {
+    this.#nextLoad ??= this.#lastLoad.then(async () => {
+      this.#nextLoad = undefined;
+      try {
+        this.#socketWrapper = await loadSocketWrapper(this.config.tls);
+      } catch (error) {
+        if (!this.#socketWrapper) throw error;
+      }
+      return this.#socketWrapper;
+    });
+    this.#lastLoad = this.#nextLoad.catch(() => undefined);
+    return this.#nextLoad;
   }
+}
+
+/** Resolves to undefined once signal is aborted. */
+function waitUnlessAborted<Value>(promise: Promise<Value>, signal: AbortSignal): Promise<Value | undefined> {
+  return new Promise((resolve, reject) => {
+    const handleAbort = () => resolve(undefined);
+    if (signal.aborted) handleAbort();
+    signal.addEventListener("abort", handleAbort);
+    void promise.then(resolve, reject).finally(() => signal.removeEventListener("abort", handleAbort));
+  });
 }
 
 /** Connecting to a Unix socket fails at once while its listener's backlog is full. */
@@ -127,13 +151,13 @@ async function retryFullBacklog(timeoutMs: number, dial: () => Promise<Connectio
  */
 function dialAddress(
   address: GatewayAddress,
-  getWrapper: () => SocketWrapper,
+  wrapper: SocketWrapper | undefined,
   inactivityTimeoutMs: number,
   signal: AbortSignal,
 ): Promise<Connection> {
   const isLocal = "path" in address;
   const socket = isLocal ? net.connect({ path: address.path }) : net.connect({ ...address, noDelay: true });
-  const connection = new Connection(isLocal ? socket : getWrapper().wrapSocket(socket, address.host), address);
+  const connection = new Connection(!isLocal && wrapper ? wrapper.wrapSocket(socket, address.host) : socket, address);
   return new Promise((resolve, reject) => {
     function finishAttempt(error?: Error): void {
       clearTimeout(inactivityTimer);

@@ -1,6 +1,6 @@
 import { createHash, X509Certificate } from "node:crypto";
-import { readFileSync, statSync } from "node:fs";
 import type { DetailedPeerCertificate } from "node:tls";
+import { readTextFile } from "./files.js";
 
 const VERSION_TAG = 0xa0;
 export const CERTIFICATE_BLOCK = /^-----BEGIN CERTIFICATE-----\s[\sA-Za-z0-9+/=]+-----END/gm;
@@ -15,10 +15,13 @@ const revocationsByFile = new Map<string, Revocations>();
  * Reads a revocation list, which need not exist: a hexadecimal serial number on each line, and comments after "#". It
  * adds every valid line to the map that earlier calls returned, even if it throws for another.
  */
-export function readRevocations(file: string): Revocations {
+export async function readRevocations(file: string): Promise<Revocations> {
   const revocations = revocationsByFile.get(file) ?? new Map<string, string>();
   revocationsByFile.set(file, revocations);
-  const text = statSync(file, { throwIfNoEntry: false }) ? readFileSync(file, "utf8") : "";
+  const text = await readTextFile(file).catch((error: unknown) => {
+    if (["ENOENT", "ENOTDIR"].includes((error as NodeJS.ErrnoException).code ?? "")) return "";
+    throw error;
+  });
   let invalidLineNumber: number | undefined;
   for (const [index, line] of text.replaceAll(":", "").split("\n").entries()) {
     const issuerHashes = /#.*? issuer-hash=(.*)/.exec(line)?.slice(1) ?? [];

@@ -1,9 +1,9 @@
 import { createPrivateKey, X509Certificate } from "node:crypto";
-import { readFileSync } from "node:fs";
 import type { Socket } from "node:net";
 import path from "node:path";
 import tls from "node:tls";
 import type { TlsFiles } from "./config.js";
+import { readTextFile } from "./files.js";
 import { CERTIFICATE_BLOCK, checkChain, listTrustedAuthorities, readRevocations } from "./revocations.js";
 
 const NODE_ORGANIZATIONAL_UNIT = "meridian-node";
@@ -21,18 +21,17 @@ class CertificateError extends Error {
   readonly code = "CERT_REJECTED";
 }
 
-/**
- * Reads files, and returns what adds TLS to a socket. The reads are synchronous, because the application may
- * have filled the thread pool.
- */
-export function loadSocketWrapper(files: TlsFiles | undefined): SocketWrapper {
+/** Reads files, and returns what adds TLS to a socket. */
+export async function loadSocketWrapper(files: TlsFiles | undefined): Promise<SocketWrapper> {
   if (!files) return { wrapSocket: (socket) => socket, checkPeer: () => undefined };
-  const revocations = readRevocations(path.resolve(path.dirname(files.caFile), "revoked.txt"));
-  const [caText, cert, key] = [
+  const reads = [
+    readRevocations(path.resolve(path.dirname(files.caFile), "revoked.txt")),
     readCertificates(files.caFile),
     readCertificates(files.certFile),
-    readFileSync(files.keyFile),
-  ];
+    readTextFile(files.keyFile),
+  ] as const;
+  await Promise.allSettled(reads); // The revocations apply even if another read fails, and the errors keep their order.
+  const [revocations, caText, cert, key] = await Promise.all(reads);
   if (!new X509Certificate(cert).checkPrivateKey(createPrivateKey(key)))
     throw new Error(`${files.keyFile} is not the key of ${files.certFile}`);
   const authorities = (caText.match(CERTIFICATE_BLOCK) ?? []).map(
@@ -61,8 +60,8 @@ export function loadSocketWrapper(files: TlsFiles | undefined): SocketWrapper {
 }
 
 /** Rejects an empty, truncated or damaged file, which Node would accept. */
-function readCertificates(file: string): string {
-  const text = readFileSync(file, "utf8").replaceAll("\uFEFF", "");
+async function readCertificates(file: string): Promise<string> {
+  const text = (await readTextFile(file)).replaceAll("\uFEFF", "");
   const hasDamagedBlock = text.replace(CERTIFICATE_BLOCK, "").includes("\n-----END CERTIFICATE-----");
   if (hasDamagedBlock || text.lastIndexOf("-----END") <= text.lastIndexOf("-----BEGIN"))
     throw new Error(`${file} must contain complete PEM certificates`);

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
 import { closeSync, mkdtempSync, openSync, rmSync } from "node:fs";
 import { open } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -21,4 +22,22 @@ await test("TLS files are read while the thread pool is full", { timeout: 20_000
   });
   const tls = { caFile: missing, certFile: missing, keyFile: missing };
   await assert.rejects(Client.connect({ endpoints: [`unix:${missing}`], tls }), /open .*missing\.pem/);
+});
+
+await test("stalledFileBlocksNoEventLoop", { timeout: 60_000 }, async (context) => {
+  const directory = mkdtempSync(path.join(tmpdir(), "meridian-"));
+  const fifo = path.join(directory, "ca.pem");
+  execFileSync("mkfifo", [fifo]);
+  // The stall starts when the client opens the file. It ends with the writer's input, or with the status 124.
+  const script = `exec 3>"$0"; rm "$0"; echo; timeout 10 cat`;
+  const writer = spawn("sh", ["-c", script, fifo]);
+  context.after(() => {
+    writer.kill();
+    rmSync(directory, { recursive: true });
+  });
+  const exit = once(writer, "exit");
+  writer.stdout.once("data", () => writer.stdin.end());
+  const tls = { caFile: fifo, certFile: fifo, keyFile: fifo };
+  await assert.rejects(Client.connect({ endpoints: [`unix:${fifo}.socket`], tls }), /ca\.pem/);
+  assert.deepEqual(await exit, [0, null], "the event loop is blocked for the whole stall");
 });
