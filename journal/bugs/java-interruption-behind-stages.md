@@ -5,7 +5,7 @@ An independent model-run test of the clients cut off a process that was limited 
 The [move of interruptions out of the mutex](java-stop-notices.md) had put them in the queue that completes futures, and no further worker could start.
 
 Interruptions now have their own pool. One of its workers stays for as long as a client is open, which costs one thread for each JVM.
-At the thread limit, an interruption that waits for a `FileChannel` still delays later ones: `slowReadsDelayNoOtherInterruptionAtThreadLimit` is the expected failure.
+At the thread limit, an interruption that waits for a `FileChannel` still delayed later ones, until [a later fix](java-interruptions-behind-slow-reads.md).
 
 Test: `blockedStagesDelayNoInterruptionAtThreadLimit`.
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.github.cinderholt.meridian.MeridianException.Code;
+import io.github.cinderholt.meridian.internal.core.EndStages;
 import io.github.cinderholt.meridian.testing.TestServer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -202,6 +203,27 @@ class ClientTest extends ServerFixture {
             return session.acquire(path + "-later").getRemaining().toMillis() > 9000;
           }
         });
+  }
+
+  @Test
+  void endStageThatCannotStartInTimeIsRejected() throws Exception {
+    CompletableFuture<Void> notice = new CompletableFuture<>();
+    try (Session session = client.createSession()) {
+      final Grant counted = session.acquire(path + "-counted");
+      final Grant released = session.acquire(path + "-released");
+      final Grant grant = session.acquire(path);
+      counted.onEnd();
+      released.release();
+      IntStream.range(0, 11_000).forEach(index -> EndStages.countNotice(notice));
+      assertFails(Code.RESOURCE_EXHAUSTED, grant::onEnd);
+      assertTrue(grant.isValid());
+      assertFalse(counted.onEnd().isDone());
+      assertEquals(Code.NOT_HELD, released.onEnd().get().getCode());
+      notice.complete(null);
+      assertFalse(grant.onEnd().isDone());
+    } finally {
+      notice.complete(null);
+    }
   }
 
   @Test

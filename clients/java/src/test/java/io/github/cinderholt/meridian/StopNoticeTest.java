@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
@@ -90,10 +89,6 @@ class StopNoticeTest extends ServerFixture {
     }
   }
 
-  /**
-   * The stop cause must be on time. The interruption is expected to fail:
-   * docs/known-issues/slow-reads-delay-no-other-interruption-at-thread-limit.md.
-   */
   @Test
   void slowReadsDelayNoOtherInterruptionAtThreadLimit() throws Exception {
     // There are more reads than idle workers.
@@ -126,14 +121,10 @@ class StopNoticeTest extends ServerFixture {
       waitUntil(() -> leaders.stream().allMatch(campaign -> campaign.getStopCause().isPresent()));
       waiting.setElections(List.of());
       waitUntil(() -> waitingLeader.getStopCause().isPresent());
-      assertThrows(
-          TimeoutException.class,
-          () -> interrupted.get(3, TimeUnit.SECONDS),
-          "unexpected pass: require the interruption, and delete its page in docs/known-issues");
+      interrupted.get(3, TimeUnit.SECONDS);
     } finally {
       channels.forEach(channel -> channel.unblocked.complete(null));
     }
-    interrupted.get(20, TimeUnit.SECONDS);
   }
 
   @Test

@@ -5,7 +5,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -15,13 +14,7 @@ import java.util.function.Consumer;
  */
 final class CallbackPool {
   /** Completes the application's futures, and so runs their dependent stages. */
-  static final CallbackPool COMPLETIONS = new CallbackPool("callback", 0);
-
-  /**
-   * Interrupts campaigns, which must not wait for a stage even at the thread limit. An interruption
-   * rarely blocks, and among thousands of threads each further start would slow the others.
-   */
-  static final CallbackPool INTERRUPTIONS = new CallbackPool("interrupter", 10);
+  static final CallbackPool COMPLETIONS = new CallbackPool("callback");
 
   private static final long IDLE_TIMEOUT_MS = 60_000;
 
@@ -43,13 +36,8 @@ final class CallbackPool {
 
   private final AtomicBoolean isWorkerReserved = new AtomicBoolean();
 
-  private final AtomicInteger finishedCount = new AtomicInteger();
-  private final long stallTimeoutMs;
-
-  /** A new worker joins a burst only once no task has finished for {@code stallTimeoutMs}. */
-  private CallbackPool(String threadName, long stallTimeoutMs) {
+  private CallbackPool(String threadName) {
     this.threadName = threadName;
-    this.stallTimeoutMs = stallTimeoutMs;
   }
 
   static void addClient() {
@@ -59,7 +47,6 @@ final class CallbackPool {
   static void removeClient() {
     if (CLIENT_COUNT.decrementAndGet() == 0) {
       COMPLETIONS.endIdleWorkers();
-      INTERRUPTIONS.endIdleWorkers();
     }
   }
 
@@ -92,22 +79,12 @@ final class CallbackPool {
     }
   }
 
-  private void awaitStall() {
-    int previousCount = finishedCount.get() - 1;
-    while (stallTimeoutMs > 0 && !tasks.isEmpty() && previousCount != finishedCount.get()) {
-      previousCount = finishedCount.get();
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(stallTimeoutMs));
-    }
-  }
-
   private void runTasks() {
-    awaitStall();
     for (Runnable task = takeTask(); task != null; task = takeTask()) {
       // Two starts for each task let the number of threads that are starting grow in a burst.
       startWorker(1);
       startWorker(Math.min(tasks.size(), MAX_STARTING_WORKERS));
       task.run();
-      finishedCount.incrementAndGet();
       Thread.interrupted(); // The task may have set the status.
       idleCount.incrementAndGet();
     }

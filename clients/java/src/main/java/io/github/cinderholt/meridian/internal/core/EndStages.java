@@ -1,5 +1,7 @@
 package io.github.cinderholt.meridian.internal.core;
 
+import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.MeridianException.Code;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -7,13 +9,16 @@ import java.util.concurrent.atomic.AtomicLong;
  * Reserves time for the {@code onEnd} stages of a process that has thousands. All grants can be
  * lost together, each stage that blocks needs a new thread, and the JVM starts one at a time.
  */
-final class EndStages {
+public final class EndStages {
   private static final double THREAD_START_MS = 0.4;
 
   /** The next grant follows a deadline by 0.22 of the validity. Stages may use this part of it. */
   private static final double UNRESERVED_FRACTION = 0.08;
 
   private static final double MAX_RESERVED_FRACTION = 0.3;
+
+  /** All stages together may take this part of the lease. It leaves 0.1 before the next grant. */
+  private static final double MAX_START_FRACTION = MAX_RESERVED_FRACTION + 0.12;
 
   /** A response must leave this part of the validity, which covers two renewal intervals. */
   private static final double MIN_REMAINING_FRACTION = 2.0 / Renewer.RENEWALS_PER_TTL;
@@ -24,11 +29,40 @@ final class EndStages {
   private static final AtomicLong PENDING_COUNT = new AtomicLong();
 
   private long longestValidityMs;
+  private volatile long leaseMs;
+  private volatile long admittedLeaseMs;
 
   /** Counts {@code notice} until it completes, and returns a future with its result. */
-  static <T> CompletableFuture<T> countNotice(CompletableFuture<T> notice) {
+  public static <T> CompletableFuture<T> countNotice(CompletableFuture<T> notice) {
     PENDING_COUNT.incrementAndGet();
     return notice.whenComplete((value, error) -> PENDING_COUNT.decrementAndGet());
+  }
+
+  /** Throws unless the stage of a further future could start before the next grant. */
+  void admitFuture() {
+    if (PENDING_COUNT.get() >= getMaxCount()) {
+      throw new MeridianException(Code.RESOURCE_EXHAUSTED, describeLimit());
+    }
+    admittedLeaseMs = Math.max(admittedLeaseMs, leaseMs);
+  }
+
+  /**
+   * Returns whether the validity of the last {@link #getReservedMs} is too short for futures that a
+   * longer one has admitted. It must then extend no deadline.
+   */
+  boolean isLeaseTooShort() {
+    return leaseMs < admittedLeaseMs && PENDING_COUNT.get() > getMaxCount();
+  }
+
+  String describeLimit() {
+    String format =
+        "the process has %d pending onEnd futures, and a validity of %d ms leaves time to start"
+            + " the stages of only %d before the next grant; use addEndListener";
+    return format.formatted(PENDING_COUNT.get(), leaseMs, getMaxCount());
+  }
+
+  private long getMaxCount() {
+    return (long) (leaseMs * MAX_START_FRACTION / THREAD_START_MS);
   }
 
   /**
@@ -39,7 +73,7 @@ final class EndStages {
    */
   long getReservedMs(long validityMs, long roundTripMs) {
     longestValidityMs = Math.max(longestValidityMs, validityMs);
-    long leaseMs = Math.max(validityMs, Math.min(longestValidityMs, FAST_LEASE_MS));
+    leaseMs = Math.max(validityMs, Math.min(longestValidityMs, FAST_LEASE_MS));
     double neededMs = PENDING_COUNT.get() * THREAD_START_MS - leaseMs * UNRESERVED_FRACTION;
     double spareMs = leaseMs * (1 - MIN_REMAINING_FRACTION) - roundTripMs;
     double limitMs = Math.min(spareMs, leaseMs * MAX_RESERVED_FRACTION);

@@ -179,6 +179,9 @@ public final class HeldGrant implements Grant, NamespaceSession.Dependent {
 
   @Override
   public CompletableFuture<MeridianException> onEnd() {
+    if (!isNoticeCounted && isValid()) {
+      namespaceSession.endStages.admitFuture();
+    }
     CompletableFuture<MeridianException> notice = ended.toFuture();
     if (!isNoticeCounted) {
       isNoticeCounted = true;

@@ -101,7 +101,7 @@ final class NamespaceSession {
   /** {@link #endsAt} without the time that {@link EndStages} has reserved. */
   private long abandonAt;
 
-  private final EndStages endStages = new EndStages();
+  final EndStages endStages = new EndStages();
   private long renewAt = NEVER;
   private long extendedAt = BootClock.now();
   private long notificationCount;
@@ -156,7 +156,10 @@ final class NamespaceSession {
    */
   boolean checkDeadline() {
     if (getRemainingMs() == 0) {
-      expire("the session was not renewed before its deadline");
+      expire(
+          endStages.isLeaseTooShort()
+              ? "the session's validity has fallen: " + endStages.describeLimit()
+              : "the session was not renewed before its deadline");
     }
     return endCause == null;
   }
@@ -372,7 +375,9 @@ final class NamespaceSession {
     long validityMs = getValidityMs(response);
     long reservedMs = endStages.getReservedMs(validityMs, BootClock.now() - sentAt);
     abandonAt = Math.max(abandonAt, sentAt + validityMs - EXPIRY_MARGIN_MS);
-    endsAt = Math.max(endsAt, sentAt + validityMs - EXPIRY_MARGIN_MS - reservedMs);
+    if (!endStages.isLeaseTooShort()) {
+      endsAt = Math.max(endsAt, sentAt + validityMs - EXPIRY_MARGIN_MS - reservedMs);
+    }
   }
 
   /**

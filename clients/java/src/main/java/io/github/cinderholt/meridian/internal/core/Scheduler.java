@@ -91,11 +91,6 @@ public final class Scheduler {
     return timer;
   }
 
-  /** Runs {@code interruption}, which may block, on another thread. Needs no mutex. */
-  public static void startInterruption(Runnable interruption) {
-    CallbackPool.INTERRUPTIONS.execute(interruption);
-  }
-
   /** Returns what calls the application's listeners. Needs no mutex. */
   public Notifier getListeners() {
     return listeners;
@@ -140,7 +135,6 @@ public final class Scheduler {
   /** Replaces the threads of timers and callbacks if they have ended. Needs no mutex. */
   void restartThreads() {
     try {
-      CallbackPool.INTERRUPTIONS.reserveWorker();
       CallbackPool.COMPLETIONS.reserveWorker();
       timers.prestartCoreThread();
     } catch (OutOfMemoryError error) {

@@ -3,6 +3,7 @@ package io.github.cinderholt.meridian.internal.elector;
 import io.github.cinderholt.meridian.Campaign;
 import io.github.cinderholt.meridian.Lease;
 import io.github.cinderholt.meridian.MeridianException;
+import io.github.cinderholt.meridian.internal.core.Interrupters;
 import io.github.cinderholt.meridian.internal.core.Outcome;
 import io.github.cinderholt.meridian.internal.core.Scheduler;
 import io.github.cinderholt.meridian.internal.core.Watchdog;
@@ -55,12 +56,13 @@ final class ThreadCampaign extends RunningCampaign implements Campaign {
   ThreadCampaign(SetMember member, Scheduler scheduler, String election, Handler handler) {
     super(member, scheduler, election);
     leadership = new Outcome<>(scheduler);
+    thread = Scheduler.createThread("campaign-" + election, () -> runHandler(handler));
     finish =
         campaign -> {
           scheduler.runLocked(this::handleThreadEnd);
           LOST_CAMPAIGNS.remove(this);
+          Interrupters.releaseWorker(thread);
         };
-    thread = Scheduler.createThread("campaign-" + election, () -> runHandler(handler));
   }
 
   @Override
@@ -157,8 +159,7 @@ final class ThreadCampaign extends RunningCampaign implements Campaign {
     boolean needsInterruption = !isThreadAwaitingStop && !hasReturned();
     stopRequested.countDown();
     if (needsInterruption) {
-      // An interruption waits for the thread's current operation on a FileChannel.
-      Scheduler.startInterruption(this::deliverInterruption);
+      Interrupters.startInterruption(thread, this::deliverInterruption);
     }
   }
 
@@ -180,6 +181,7 @@ final class ThreadCampaign extends RunningCampaign implements Campaign {
   private void startThread() {
     try {
       if (isStartDecided.compareAndSet(false, true)) {
+        Interrupters.reserveWorker(thread);
         thread.start();
       }
     } catch (OutOfMemoryError error) { // The process has reached its limit of threads.

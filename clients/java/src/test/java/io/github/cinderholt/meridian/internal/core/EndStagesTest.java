@@ -1,15 +1,19 @@
 package io.github.cinderholt.meridian.internal.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.github.cinderholt.meridian.CallOptions;
+import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.SessionOptions;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import meridian.v1.Wire.Operation;
 import meridian.v1.Wire.Request;
@@ -48,18 +52,67 @@ class EndStagesTest {
     assertEquals(1050, stages.getReservedMs(1000, 0));
   }
 
-  /** Expected to fail: docs/known-issues/thousands-of-end-stages-precede-a-fast-takeover.md. */
   @Test
   void thousandsOfEndStagesPrecedeTheFastTakeover() {
-    final int stageCount = 7000;
     final double threadStartMs = 0.4;
     final long leaseMs = 3500;
-    addNotices(stageCount);
-    double availableMs = new EndStages().getReservedMs(leaseMs, 0) + 0.22 * leaseMs;
+    EndStages stages = new EndStages();
+    stages.getReservedMs(leaseMs, 0);
+    AtomicInteger stageCount = new AtomicInteger();
     assertThrows(
-        AssertionError.class,
-        () -> assertTrue(availableMs >= stageCount * threadStartMs),
-        "unexpected pass: make this an ordinary test, and delete its page in docs/known-issues");
+        MeridianException.class,
+        () -> {
+          for (; stageCount.get() < 7000; stageCount.incrementAndGet()) {
+            stages.admitFuture();
+            addNotices(1);
+          }
+        });
+    assertTrue(stageCount.get() >= 3500, stageCount + " stages are accepted");
+    double availableMs = stages.getReservedMs(leaseMs, 0) + 0.22 * leaseMs;
+    assertTrue(availableMs >= stageCount.get() * threadStartMs);
+  }
+
+  @Test
+  void onlyFuturesFromLongerLeaseMakeItTooShort() {
+    EndStages withFutures = new EndStages();
+    EndStages withoutFutures = new EndStages();
+    List<EndStages> sessions = List.of(withFutures, withoutFutures);
+    sessions.forEach(stages -> stages.getReservedMs(10_000, 0));
+    withFutures.admitFuture();
+    addNotices(3000);
+    sessions.forEach(stages -> stages.getReservedMs(1000, 0));
+    assertFalse(withFutures.isLeaseTooShort());
+    addNotices(4000);
+    assertTrue(withFutures.isLeaseTooShort());
+    assertFalse(withoutFutures.isLeaseTooShort());
+  }
+
+  @Test
+  @Timeout(60)
+  void shorterLeaseEndsGrantsWhoseStagesWouldBeLate() throws Exception {
+    ClientState client = new ClientState();
+    Channel channel = client.getChannel();
+    Scheduler scheduler = channel.getScheduler();
+    BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+    scheduler.runLocked(
+        () -> channel.setConnected(requests::add, null, Response.getDefaultInstance()));
+    Response.Builder response =
+        Response.newBuilder().setToken(5).setIncarnation(7).setValidityMs(4000);
+    ClientSession session = new ClientSession(client, SessionOptions.DEFAULT);
+    final var acquisition = session.acquireAsync(List.of("test/a"), CallOptions.DEFAULT);
+    response.setId(requests.take().getId());
+    scheduler.runLocked(() -> channel.handleResponse(response.build()));
+    CompletableFuture<MeridianException> end = acquisition.get().onEnd();
+    addNotices(4000);
+    response.setValidityMs(3500).addRenewals(1);
+    while (!end.isDone()) {
+      Request request = requests.poll(10, TimeUnit.MILLISECONDS);
+      if (request != null && request.getOperation() == Operation.OPERATION_RENEW) {
+        response.setId(request.getId());
+        scheduler.runLocked(() -> channel.handleResponse(response.build()));
+      }
+    }
+    assertTrue(end.get().getMessage().contains("addEndListener"), end.get().getMessage());
   }
 
   @Test

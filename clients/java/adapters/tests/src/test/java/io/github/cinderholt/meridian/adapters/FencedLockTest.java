@@ -225,6 +225,39 @@ class FencedLockTest extends ServerFixture {
   }
 
   @Test
+  void eachHoldingThreadHasAnInterrupterBeforeItsWorkStarts() throws Exception {
+    MeridianLocks locks = new MeridianLocks(session, NAMESPACE);
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    List<CompletableFuture<Void>> starts = new ArrayList<>();
+    try {
+      for (int index = 0; index < 20; index++) {
+        FencedLock lock = locks.get(name + index);
+        CompletableFuture<Void> started = new CompletableFuture<>();
+        starts.add(started);
+        startThread(
+            () -> {
+              lock.lock();
+              started.complete(null);
+              unblocked.join();
+              lock.unlock();
+              return null;
+            });
+      }
+      starts.forEach(CompletableFuture::join);
+      assertTrue(countInterrupters() >= starts.size());
+    } finally {
+      unblocked.complete(null);
+    }
+    waitUntil(() -> countInterrupters() < starts.size());
+  }
+
+  private static long countInterrupters() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().equals("meridian-interrupter"))
+        .count();
+  }
+
+  @Test
   void closeKeepsTheLockUntilTheUnlock() throws Exception {
     FencedLock lock = new MeridianLocks(session, NAMESPACE, Duration.ofSeconds(4)).get(name);
     lock.lock();

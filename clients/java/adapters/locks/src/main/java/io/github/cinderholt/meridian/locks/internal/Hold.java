@@ -5,7 +5,7 @@ import io.github.cinderholt.meridian.MeridianException;
 import io.github.cinderholt.meridian.MeridianException.Code;
 import io.github.cinderholt.meridian.fence.Claim;
 import io.github.cinderholt.meridian.internal.core.HeldGrant;
-import io.github.cinderholt.meridian.internal.core.Scheduler;
+import io.github.cinderholt.meridian.internal.core.Interrupters;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +47,14 @@ public final class Hold {
   }
 
   static Hold start(Grant grant, Duration stopTimeout) {
+    try {
+      Interrupters.reserveWorker(Thread.currentThread());
+    } catch (OutOfMemoryError error) {
+      grant.releaseAsync();
+      String format = "the grant of %s was released, because no interrupter thread can start: %s";
+      throw new MeridianException(
+          Code.RESOURCE_EXHAUSTED, format.formatted(grant.getPath(), error.getMessage()));
+    }
     Hold hold = new Hold(grant, stopTimeout);
     if (grant instanceof HeldGrant held) {
       held.setWorkCheck(() -> !hold.workEnd.isDone() && hold.owner.isAlive());
@@ -109,15 +117,14 @@ public final class Hold {
     if (Thread.currentThread() == thread) {
       deliverInterruption();
     } else {
-      // An interruption waits for the thread's current operation on a FileChannel.
-      Scheduler.startInterruption(this::deliverInterruption);
+      Interrupters.startInterruption(owner, this::deliverInterruption);
     }
   }
 
   /** Prevents any later interruption, and returns the cause of an earlier stop, or null. */
   public MeridianException detachThread() {
     synchronized (interruptionLock) {
-      thread = null;
+      clearThread();
     }
     synchronized (this) {
       if (nextCheck != null) {
@@ -172,8 +179,16 @@ public final class Hold {
     synchronized (interruptionLock) {
       if (thread != null) {
         thread.interrupt();
-        thread = null;
+        clearThread();
       }
+    }
+  }
+
+  /** The caller must hold interruptionLock. */
+  private void clearThread() {
+    if (thread != null) {
+      thread = null;
+      Interrupters.releaseWorker(owner);
     }
   }
 
