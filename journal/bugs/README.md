@@ -65,6 +65,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
 - [`init --destroyed` accepted a node that was running](destroyed-nodes-were-not-contacted.md)
 - [A direct write could go unsynced](direct-writes-without-a-sync.md)
+- [A task that `asyncio.Task` built outlived its term](directly-built-tasks-outlived-their-term.md)
 - [A distant HTTP waiter with calls at two gateways is skipped](distant-waiter-at-two-gateways.md)
 - [A dominant identity starved its own clients in other regions](dominant-identity-starved-its-remote-clients.md)
 - [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
@@ -150,10 +151,12 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Invented handles delay another session's first renewal on a connection](invented-handles-delay-a-renewal.md)
 - [An isolated owner gave its elections to instances of a lower rank](isolated-owner-ignored-ranks.md)
 - [A cut-off region called other regions' takeovers blocked](isolated-region-called-takeovers-blocked.md)
+- [Java accepted more `onEnd` stages than could start in time](java-accepted-too-many-end-stages.md)
 - [A blocked log kept a Java election held](java-blocked-log.md)
 - [A Java driver exited without a report](java-driver-exited-without-a-report.md)
 - [Timed-out Java acquisitions stayed queued](java-futures-not-withdrawn.md)
 - [Java's interruption of a lost campaign waited for the application's stages](java-interruption-behind-stages.md)
+- [At the thread limit, slow reads delayed Java's other interruptions](java-interruptions-behind-slow-reads.md)
 - [In an isolated region, Java's loss notices followed the next grant](java-lead-time-in-isolation.md)
 - [A Java client never reconnected after its thread limit](java-reconnect-at-thread-limit.md)
 - [A stack overflow in `isValid()` ended every grant of a Java client](java-stack-overflow.md)
@@ -197,6 +200,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Two rollback seeds that had stopped failing without a diagnosis](mixed-image-seeds.md)
 - [The move of a pending table did not start](move-of-a-pending-table-never-started.md)
 - [A move timed out just after a recovery](move-timeout-after-a-recovery.md)
+- [A move to a successor that failed at once had a misleading error](move-to-a-failed-successor.md)
 - [A move to a 0.5.0 group after a restore gave two holders](move-to-an-old-group-after-a-restore.md)
 - [A step back of the wall clocks stopped moves](moves-after-a-clock-setback.md)
 - [A multi-lock acquisition with a backoff starved on a slow link](multi-lock-retry-starves.md)
@@ -244,6 +248,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Pushed states kept a stalled watch current](pushed-input-kept-watches-current.md)
 - [Bursts of Python campaigns and terms blocked the renewals](python-bursts-block-renewals.md)
 - [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
+- [A close in a disguised Python signal handler freed the lock of the interrupted work](python-close-in-a-disguised-handler.md)
 - [The blocking Python `connect` hung at exit, and can leak its thread](python-connect-at-exit-or-interrupt.md)
 - [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
 - [The Python fence accepted a stale token under a name of type `bytes`](python-fence-bytes-name.md)
@@ -354,6 +359,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Elections on slow disks](slow-disk-elections.md)
 - [Slow links without datagram copies](slow-links-without-copies.md)
 - [A configured voter that had not joined blocked a global recovery](slow-non-member-blocked-a-recovery.md)
+- [The Java, Python and TypeScript clients stayed on a gateway whose link was slow](slow-response-frame-in-the-other-clients.md)
 - [The Go client stayed on a gateway whose link was slow](slow-response-frame-prevented-a-failover.md)
 - [A leader change makes a revocation take over one TTL](slow-revocation-after-a-leader-change.md)
 - [New seeds exceeded the simulator's liveness timeout](slow-seeds-of-the-simulator.md)
@@ -400,6 +406,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A rebuilt node and its old process gave two holders](two-processes-with-one-name.md)
 - [A TypeScript acquisition ignored its aborted signal](typescript-acquire-missed-an-abort.md)
 - [A TypeScript prefix watch reported a former leader as current](typescript-late-prefix-update.md)
+- [A stalled file system blocked a TypeScript client's event loop](typescript-read-files-on-the-event-loop.md)
 - [A reentrant close kept a TypeScript client's locks](typescript-reentrant-close.md)
 - [Connections without a certificate excluded clients](unauthenticated-client-connections.md)
 - [An identity without rights filled a node's memory and disk](unbounded-input.md)

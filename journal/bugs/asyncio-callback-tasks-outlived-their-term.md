@@ -10,5 +10,5 @@
 - **Cost.** This design was [rejected before](work-outlasted-the-stop-timeout.md), because a shared object's timer or reader takes the context of the task that last armed it. If that was a term, a task from that callback
   is canceled with the term, and logged. A task that the same call starts directly already was, and two workers are worse. Campaigns' own tasks no longer pass through the application's factory.
   When 20,000 terms ended within a second, the slowest took 1.4 and 2.9 s with the search (3.13), and 0.6 and 1.4 s without (3.11), on a busy machine.
-- **Not followed.** [Some tasks that bypass the factory](../../docs/known-issues/directly-built-task-ends-with-its-term.md), and callbacks between a replacement of the factory that does not call the previous one and the term's next step.
+- **Not followed.** [Some tasks that bypass the factory](directly-built-tasks-outlived-their-term.md), and callbacks between a replacement of the factory that does not call the previous one and the term's next step.
 - **Tests.** `test_callback_tasks.py`.

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import sys
+import threading
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
@@ -122,11 +122,6 @@ def test_connection_handler_ends_before_the_next_term(server: Any, path: str) ->
     asyncio.run(run_scenario())
 
 
-class SurvivingTaskError(AssertionError):
-    """A task still runs after the scope of its term has ended."""
-
-
-@pytest.mark.xfail(sys.version_info < (3, 12), reason="a known issue", raises=SurvivingTaskError, strict=True)
 def test_directly_built_task_ends_with_its_term() -> None:
     async def run_scenario() -> None:
         async def discard_one_cancellation() -> None:
@@ -146,7 +141,61 @@ def test_directly_built_task_ends_with_its_term() -> None:
             each.cancel()  # asyncio.run cancels only once.
         await asyncio.sleep(0)
         assert not is_unrelated_canceled
-        if not was_done:
+        assert was_done
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("is_detached", [False, True])
+def test_task_that_is_directly_built_after_its_term_takes_no_step(is_detached: bool) -> None:
+    async def run_scenario() -> None:
+        scope, loop = CancelScope(lambda: False, 3600), asyncio.get_running_loop()
+        trigger, steps = loop.create_future(), []
+        started: asyncio.Future[asyncio.Task[None]] = loop.create_future()
+        unrelated = asyncio.create_task(asyncio.Event().wait())
+
+        async def work() -> None:
+            steps.append(1)
+
+        async def add_callbacks() -> None:
+            trigger.add_done_callback(unrelated.set_name)
+            trigger.add_done_callback(lambda _: started.set_result(asyncio.Task(work())))
+
+        async def lead() -> None:
+            await (aio.create_detached_task(add_callbacks()) if is_detached else add_callbacks())
+
+        await scope.create_task(lead())
+        scope.cancel()
+        await scope.wait_for_tasks()
+        trigger.set_result(None)
+        await asyncio.wait([await started])
+        assert (bool(steps), unrelated.cancelling()) == (is_detached, 0)
+
+    asyncio.run(run_scenario())
+
+
+class SurvivingTaskError(AssertionError):
+    """A task still runs after the scope of its term has ended."""
+
+
+@pytest.mark.xfail(raises=SurvivingTaskError, strict=True)
+def test_task_from_a_plain_thread_ends_with_its_term() -> None:
+    async def run_scenario() -> None:
+        scope, loop = CancelScope(lambda: False, 0), asyncio.get_running_loop()
+        started: asyncio.Future[Any] = loop.create_future()
+
+        async def work() -> None:
+            started.set_result(asyncio.current_task())
+            await asyncio.Event().wait()
+
+        async def lead() -> None:
+            threading.Thread(target=asyncio.run_coroutine_threadsafe, args=(work(), loop)).start()
+
+        scope.create_task(lead())
+        task = await started
+        scope.cancel()
+        await scope.wait_for_tasks()
+        if not task.done():
             raise SurvivingTaskError
 
     asyncio.run(run_scenario())

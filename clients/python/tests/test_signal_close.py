@@ -1,5 +1,6 @@
 """A close in a signal handler frees no lock under which the interrupted step may be working."""
 
+import contextlib
 import signal
 import threading
 from collections.abc import Callable, Iterator
@@ -10,7 +11,7 @@ from typing import Any
 import pytest
 
 import meridian
-from tests.polling import TIMEOUT
+from tests.polling import TIMEOUT, wait_until
 
 Close = Callable[[], None]
 
@@ -68,11 +69,6 @@ def test_close_in_a_signal_handler_frees_the_lock_of_another_thread(client: meri
     assert not client.get(path).held
 
 
-class FreedLockError(AssertionError):
-    """The lock is free, although the step that a signal handler interrupted had not resumed."""
-
-
-@pytest.mark.xfail(raises=FreedLockError, strict=True)
 def test_close_in_an_unrecognized_handler_keeps_the_lock(client: meridian.Client, path: str) -> None:
     session = client.create_session(ttl=15)
     session.acquire(path)
@@ -84,5 +80,30 @@ def test_close_in_an_unrecognized_handler_keeps_the_lock(client: meridian.Client
 
     signal.signal(signal.SIGUSR1, handle_signal)
     signal.raise_signal(signal.SIGUSR1)
-    if not client.get(path).held:
-        raise FreedLockError
+    assert client.get(path).held
+
+
+def test_close_in_a_disguised_handler_of_a_blocked_call_keeps_the_lock(client: meridian.Client, path: str) -> None:
+    session = client.create_session(ttl=15)
+    session.acquire(path)
+
+    def handle_signal(*arguments: object) -> None:
+        del arguments
+        signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+        session.close()
+
+    signal.signal(signal.SIGUSR1, handle_signal)
+    threading.Timer(0.05, signal.pthread_kill, (threading.get_ident(), signal.SIGUSR1)).start()
+    wait_until(lambda: signal.getsignal(signal.SIGUSR1) == signal.SIG_IGN)
+    assert client.get(path).held
+
+
+def test_close_after_a_handler_has_raised_frees_the_lock(client: meridian.Client, path: str) -> None:
+    def handle_signal(*arguments: object) -> None:
+        raise InterruptedError
+
+    signal.signal(signal.SIGUSR1, handle_signal)
+    with contextlib.suppress(InterruptedError), client.create_session(ttl=15) as session:
+        session.acquire(path)
+        signal.raise_signal(signal.SIGUSR1)
+    assert not client.get(path).held

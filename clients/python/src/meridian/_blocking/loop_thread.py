@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 
 from meridian._blocking.latch import Latch, get_poll_interval
 from meridian._blocking.notifier import Notifier
-from meridian._blocking.signals import is_in_green_hub, is_in_signal_handler
+from meridian._blocking.signals import is_in_green_hub
 from meridian._fork import ForkDetector, create_fork_error
 from meridian._log import log_error
 from meridian.errors import ClosedError, FailedPreconditionError
@@ -107,7 +107,7 @@ class LoopThread:
         return self.run_coroutine(call_function)
 
     def run_closing_step(self, start: Callable[[], Awaitable[None]]) -> None:
-        """Awaits start() on the loop. A signal handler that blocks the loop or a hub only schedules it, in order."""
+        """Awaits start() on the loop. A caller that blocks the loop or a hub only schedules it, in order."""
 
         async def run_step() -> None:
             with contextlib.suppress(ClosedError):
@@ -117,12 +117,12 @@ class LoopThread:
             self._tasks.add(task := asyncio.create_task(run_step()))
             task.add_done_callback(self._tasks.remove)
 
-        if self._is_blocking_loop() and is_in_signal_handler():
+        if self.is_blocking_loop():
             self.schedule_callback(start_task)
         else:
             self.run_coroutine(start)
 
-    def _is_blocking_loop(self) -> bool:
+    def is_blocking_loop(self) -> bool:
         return threading.get_ident() == self._thread_id or is_in_green_hub()
 
     def sleep_if_starved(self) -> None:
@@ -139,7 +139,7 @@ class LoopThread:
             self.schedule_callback(self._stop_requested.set)
         self._is_stopped = True
         self._wake_loop()
-        if self._has_started and not self._is_blocking_loop():
+        if self._has_started and not self.is_blocking_loop():
             self._exited.wait(None, lambda: self._fork_detector.is_in_child)
 
     def _wait_for_item(self, items: "queue.SimpleQueue[Result | None]") -> Result:

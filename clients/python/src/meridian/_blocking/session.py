@@ -118,7 +118,13 @@ def abandon_interrupted_grants(thread: LoopThread, list_sessions: Callable[[], I
     because a handler runs in whichever of them is running, or in the hub.
     """
     thread_id = threading.get_ident()
-    default_thread_id = thread_id if is_in_signal_handler() else None
+
+    def has_grants() -> bool:
+        return any(session.list_grants() for session in list_sessions())
+
+    # Only a handler or a finalizer blocks the loop. The search for a handler is too slow for a close without grants.
+    is_interruption = thread.is_blocking_loop() or (thread.run_function(has_grants) and is_in_signal_handler())
+    default_thread_id = thread_id if is_interruption else None
     thread_ids = {grant._grant: entering_id for grant, entering_id in _entered_grants.copy().items()}
     if default_thread_id and is_in_green_thread():
         thread_ids.clear()

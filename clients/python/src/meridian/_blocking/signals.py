@@ -1,23 +1,30 @@
 """Detection of a running signal handler, for which Python has no call."""
 
+import gc
 import inspect
-import signal
 import sys
 import threading
 import traceback
-from functools import partial
-from types import CodeType, FrameType
+from types import FrameType
 
 
 def is_in_signal_handler() -> bool:
-    """Returns whether a caller is a registered handler, or has the arguments of one.
+    """Returns whether the interpreter has interrupted a caller, and passed that frame to a handler.
 
-    Either test alone would miss common handlers: some reset their signal first, and some rebind their arguments.
-    The current thread proves nothing, because under gevent and eventlet a handler runs in any greenlet.
+    A handler can replace itself and rebind its parameters, but CPython keeps the tuple (number, frame) until it
+    returns. The search for that tuple visits the whole heap. A handler runs on the main thread, or in any greenlet.
     """
-    handlers = {_find_code(signal.getsignal(number)) for number in signal.valid_signals()}
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-    return any(frame.f_code in handlers or _has_handler_arguments(frame) for frame in frames)
+    frames = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
+    if any(map(_has_caller_as_argument, frames)):
+        return True
+    if threading.get_ident() != threading.main_thread().ident and not is_in_green_thread():
+        return False
+    pairs = [each for each in gc.get_referrers(*frames) if type(each) is tuple and len(each) == 2]
+    # Only the interpreter refers to its tuple. A traceback can keep the copy of a handler that has raised an exception.
+    for pair in pairs:  # noqa: SIM110 (A generator would refer to pair.)
+        if type(pair[0]) is int and gc.get_referrers(pair) == [pairs]:
+            return True
+    return False
 
 
 def is_in_green_thread() -> bool:
@@ -41,22 +48,10 @@ def is_in_green_hub() -> bool:
     return bool(eventlet_hubs and current is eventlet_hubs.get_hub().greenlet)
 
 
-def _find_code(handler: object) -> CodeType | None:
-    while isinstance(handler, partial):
-        handler = handler.func
-    if callable(handler) and not inspect.isroutine(handler):
-        handler = handler.__call__
-    return getattr(handler, "__code__", None)
-
-
-def _has_handler_arguments(frame: FrameType) -> bool:
+def _has_caller_as_argument(frame: FrameType) -> bool:
     if not frame.f_back or (frame.f_code.co_argcount < 2 and not frame.f_code.co_flags & inspect.CO_VARARGS):
         return False
     names, variadic_name, _, values = inspect.getargvalues(frame)
-    positional_names = names[: frame.f_code.co_argcount]
-    if len(positional_names) >= 2 and positional_names[-1] not in values:  # The function has deleted its last argument.
-        number = values.get(positional_names[-2], signal.SIGINT)
-        return isinstance(number, int) and number in signal.valid_signals()
     variadic = values.get(variadic_name or "")
     arguments = [*map(values.get, names), *(variadic if isinstance(variadic, tuple) else ())]
     return any(argument is frame.f_back for argument in arguments)

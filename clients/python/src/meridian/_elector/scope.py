@@ -10,7 +10,7 @@ from typing import Any, Self, TypeVar
 
 from meridian._core.call import settle_future
 from meridian._core.session import STOP_TIMEOUT
-from meridian._elector.direct_tasks import find_direct_tasks
+from meridian._elector.direct_tasks import LateTaskGuard, find_direct_tasks
 from meridian._log import log_error
 from meridian._tasks import current_scope
 
@@ -33,7 +33,9 @@ class CancelScope:
     """
 
     def __init__(self, is_expired: Callable[[], bool], stop_timeout: float = STOP_TIMEOUT) -> None:
-        self._is_expired, self._is_canceled, self._has_ended = is_expired, False, False
+        self._is_expired, self._is_canceled = is_expired, False
+        self.is_ending = self.has_ended = False
+        """Whether wait_for_tasks has started, and has returned."""
         self.loop = asyncio.get_running_loop()
         self._members: set[asyncio.Task[Any]] = set()
         self._descendants: dict[asyncio.Task[Any], _GuardedCoroutine[Any]] = {}
@@ -77,12 +79,14 @@ class CancelScope:
 
     async def wait_for_tasks(self) -> None:
         """Follows cancel. A task that a callback starts after the return takes no step."""
+        self.is_ending = True
+        LateTaskGuard.install(self.loop)
         while True:
             while self._members or self._descendants:
                 await asyncio.wait([*self._members, *self._descendants])
             await self._cancel_direct_tasks(direct_tasks := await find_direct_tasks(self))
             if not (direct_tasks or self._members or self._descendants):
-                self._has_ended = True
+                self.has_ended = True
                 return
 
     async def _cancel_direct_tasks(self, tasks: list[asyncio.Task[Any]]) -> None:
@@ -126,7 +130,7 @@ class CancelScope:
         delattr(task, "cancel")  # The override is a reference cycle.
 
     def _schedule_adoption(self) -> None:
-        if self._has_ended:
+        if self.has_ended:
             self._cancel_descendants()
         elif self._is_canceled and self._descendants and not self._adoption:
             self._adoption = self.loop.call_at(self._adopts_at, self._cancel_descendants)
