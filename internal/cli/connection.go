@@ -40,6 +40,8 @@ type invocation struct {
 	*client.Client
 	args           []string
 	stdout, stderr io.Writer
+	// abandonsSessions leaves the client's locks to expire, because their work may not have stopped.
+	abandonsSessions bool
 }
 
 // bindClient gives command the connection flags and --timeout, and makes it
@@ -61,8 +63,13 @@ func bindClient(command *cobra.Command, defaultTimeout time.Duration, run func(c
 		if err != nil {
 			return err
 		}
-		defer connected.Close()
-		err = run(ctx, &invocation{connected, args, command.OutOrStdout(), command.ErrOrStderr()})
+		call := &invocation{Client: connected, args: args, stdout: command.OutOrStdout(), stderr: command.ErrOrStderr()}
+		defer func() {
+			if !call.abandonsSessions {
+				connected.Close()
+			}
+		}()
+		err = run(ctx, call)
 		if errors.Is(err, context.DeadlineExceeded) {
 			return fmt.Errorf("timed out after %s: %w", *timeout, err)
 		}

@@ -15,6 +15,8 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
+const printRetryInterval = 20 * time.Millisecond
+
 func newElectCommand() *cobra.Command {
 	var holder lockHolder
 	var successor string
@@ -60,6 +62,9 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 		}
 		return holder.holdLocks(ctx, call, func(grant *client.Grant) error {
 			err := leadElection(call, &holder, grant)
+			if call.abandonsSessions {
+				return err
+			}
 			holder.releaseLocks(call, func(ctx context.Context) error {
 				return resignLeadership(ctx, call, &client.Leadership{Grant: grant}, successor)
 			})
@@ -99,43 +104,59 @@ func leadElection(call *invocation, holder *lockHolder, grant *client.Grant) err
 	if hasReserve && grant.Remaining() <= reserve {
 		return errReserve
 	}
-	if _, err := fmt.Fprintln(timeoutWriter{os.Stdout}, grant.Token()); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-		return err
-	}
 	if len(holder.commandLine) > 0 {
+		if err := printTerm(grant); err != nil {
+			return err
+		}
 		return holder.runCommand(call, grant)
 	}
-	for {
-		var reserveReached <-chan time.Time
+	// A reader that has not got the term does no work under it.
+	for isPrinted := false; ; {
+		var reserveReached, printRetry <-chan time.Time
 		if hasReserve {
 			reserveReached = time.After(grant.Remaining() - reserve)
 		}
+		if !isPrinted {
+			if isPrinted = grant.Remaining() > max(reserve, 0) && !isStdoutFull(); !isPrinted {
+				printRetry = time.After(printRetryInterval)
+			} else if err := printTerm(grant); err != nil {
+				return err
+			}
+		}
 		select {
+		case <-printRetry:
 		case <-holder.signals:
-			if holder.stopTimeout > 0 {
-				stopReader(grant, holder.stopTimeout)
+			if holder.stopTimeout > 0 && isPrinted {
+				stopReader(call, grant, holder.stopTimeout)
 			}
 			return nil
 		case <-grant.Context().Done():
 			return fmt.Errorf("%s: %w", holder.formatPaths(), context.Cause(grant.Context()))
 		case <-reserveReached:
 			if remaining := grant.Remaining(); remaining > 0 && remaining <= reserve {
-				stopReader(grant, holder.stopTimeout)
+				stopReader(call, grant, holder.stopTimeout)
 				return errReserve
 			}
 		}
 	}
 }
 
-// stopReader ends the input of stdout's reader, and waits for stopTimeout or the end of grant.
-func stopReader(grant *client.Grant, stopTimeout time.Duration) {
-	// After 2>&1, stderr would keep the pipe open. If a close fails, the exit closes the file.
-	if stdout, err := os.Stdout.Stat(); err == nil && stdout.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
-		if stderr, err := os.Stderr.Stat(); err == nil && os.SameFile(stdout, stderr) {
-			_ = os.Stderr.Close()
-		}
+func printTerm(grant *client.Grant) error {
+	if _, err := fmt.Fprintln(timeoutWriter{os.Stdout}, grant.Token()); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
 	}
-	_ = os.Stdout.Close()
+	return nil
+}
+
+// stopReader ends the input of stdout's reader, and waits for stopTimeout or the end of grant.
+// If only the exit of this process can end that input, it abandons the session instead.
+func stopReader(call *invocation, grant *client.Grant, stopTimeout time.Duration) {
+	if !closeStdout() {
+		call.abandonsSessions = true
+		printDiagnostic(call.stderr, "the election stays held until the session expires, because another process may keep stdout open for its reader; "+
+			"start meridian elect with exec, or pass --stop-timeout 0 if no process works under the election")
+		return
+	}
 	select {
 	case <-time.After(stopTimeout):
 	case <-grant.Context().Done():

@@ -77,6 +77,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A leader applied an entry without its data](early-apply-of-no-data.md)
 - [Membership commands succeeded too early](early-membership-success.md)
 - [`meridian elect` won each term and gave it up, if its stop timeout exceeded the lease](elect-accepted-a-stop-timeout-above-the-lease.md)
+- [`meridian elect` resigned before its reader had seen the end of stdout](elect-resigned-before-the-end-of-stdout.md)
 - [`meridian elect` kept its election when its output was blocked or closed](elect-with-broken-output.md)
 - [Every member sent its list of elections to each slow new leader](election-list-uploads.md)
 - [After a namespace move, a live election set had "no members"](election-move-rejected-after-a-namespace-move.md)

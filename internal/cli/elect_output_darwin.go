@@ -1,0 +1,7 @@
+package cli
+
+// observeStdoutEnd cannot tell whether another process has the former stdout open.
+func observeStdoutEnd(_ bool, closeCopies func()) bool {
+	closeCopies()
+	return false
+}

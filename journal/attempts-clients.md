@@ -1,0 +1,46 @@
+# Open issues of the clients: what was tried
+
+## Three killed supervisors, and descendants of another user
+
+A fifth process that traces every descendant with `PTRACE_O_EXITKILL` was built into the supervisor, in about 60 lines. With it, `TestNewProcessGroupEndsWithAllOfItsSupervisors` passed all eight attempts. It was not kept:
+
+| Command | Without the tracer | With it |
+|---|---|---|
+| A setuid `id -u`, as user 2 | 0 | 2, with no error. `sudo`, `sendmail` and `crontab` depend on that |
+| A program built with AddressSanitizer | Runs | Fails at its exit |
+| `strace true` | Runs | EPERM |
+| `epoll_wait` while a child exits, with no SIGCHLD handler | Times out | Fails |
+| A nested supervisor | Runs | Cannot trace its command |
+| 2,000 process starts (two runs) | 1.9 and 2.0 s | 2.9 and 3.0 s |
+
+Six of the supervisor's tests failed too, among them those of job control. Some of those may be faults of the prototype. The first and fourth rows are not: they silently change what a correct command does, on every run.
+
+| Other mechanism | Why it was not built |
+|---|---|
+| A PID namespace | [Tried before](bugs/reaper-of-the-watchdog.md#still-open). The command cannot signal a daemon, and its PID files name other processes |
+| A cgroup | `cgroup.kill` needs a surviving process, so it only moves the problem to a fourth. It would reach another user's processes, but only in a delegated cgroup |
+| `PR_SET_NO_NEW_PRIVS` | It refuses `sudo`, and has the tracer's effect on every other setuid or setgid program |
+
+## A task from a plain thread
+
+The loop sees the same call from a thread that a term has used as from any other, and a pool's thread can be both in turn. Before Python 3.14, a new thread inherits no context either.
+Canceling every such task would end the application's other work. Wrapping `Thread.start` and each executor would cover some cases by changing the whole process, and the thread's own work would still continue. Not built.
+
+## A very short lease
+
+A client sees only validities. A lease of 1.5 s and a `fast` lease whose renewals take 2 s both give validities near 1.5 s that keep advancing. Reserving less time for the first would do so for the second, whose notices then come too late.
+The fix is the lease's duration in each response, which is a change of the protocol. Not built.
+
+## A call in a green thread's signal handler
+
+The handler runs on the stack of the hub or of the client's loop, so no response can be read until it returns. `release` could only return before it is durable, which its contract forbids.
+The fix is a client on a system thread of its own under gevent and eventlet. Not built.
+
+## Slow requests
+
+A frame that takes 5 s looks the same whether one link is slow or all are. Waiting for it [lost locks](bugs/empty-events-delayed-a-failover.md) in the first case, and switching repeats it in the second.
+The fix is a second connection for renewals, or requests that can be divided. Not built.
+
+## `lockAtLeastFor`, and ignored signals
+
+Both were reviewed again without a new idea. [No hold is both 14 minutes on a fast clock and under 15 on a right one](review-of-recovery-limits.md), and [Go's runtime hides the inherited dispositions](bugs/signals-that-miss-the-command.md).
