@@ -167,11 +167,14 @@ func (s *State) selectTable(namespace *meridianv1.Namespace, current *Table, now
 }
 
 // startHistory also restarts globalLogTime, because the lost entries may have included a recovery of the global log.
-func (s *State) startHistory(id uint64) {
-	if s.version >= missedRecoveryVersion && id != s.historyID {
+func (s *State) startHistory(id uint64, continuedID *uint64) {
+	if id == s.historyID {
+		return
+	}
+	if s.version >= missedRecoveryVersion {
 		s.globalLogTime = s.clock.time
 	}
-	s.historyID = id
+	s.historyID, s.continuedHistoryID = id, continuedID
 }
 
 // newEmptyStore returns the records of a table that starts empty. Only the first owner of a name has the epoch 1.

@@ -243,6 +243,7 @@ type Command struct {
 	//	*Command_TermEvent
 	//	*Command_SetLogId
 	//	*Command_StartHistory
+	//	*Command_ContinueHistory
 	//	*Command_OwnershipRelease
 	//	*Command_Unfreeze
 	//	*Command_ReportInactivity
@@ -391,6 +392,15 @@ func (x *Command) GetStartHistory() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_StartHistory); ok {
 			return x.StartHistory
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetContinueHistory() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ContinueHistory); ok {
+			return x.ContinueHistory
 		}
 	}
 	return 0
@@ -561,6 +571,11 @@ type Command_StartHistory struct {
 	StartHistory uint64 `protobuf:"fixed64,10,opt,name=start_history,json=startHistory,proto3,oneof"`
 }
 
+type Command_ContinueHistory struct {
+	// Like start_history, for a log that has every entry of its present history. From version 7.
+	ContinueHistory uint64 `protobuf:"fixed64,15,opt,name=continue_history,json=continueHistory,proto3,oneof"`
+}
+
 type Command_OwnershipRelease struct {
 	// The two ends of a freeze. From version 3.
 	OwnershipRelease *MoveStep `protobuf:"bytes,20,opt,name=ownership_release,json=ownershipRelease,proto3,oneof"`
@@ -642,6 +657,8 @@ func (*Command_TermEvent) isCommand_Kind() {}
 func (*Command_SetLogId) isCommand_Kind() {}
 
 func (*Command_StartHistory) isCommand_Kind() {}
+
+func (*Command_ContinueHistory) isCommand_Kind() {}
 
 func (*Command_OwnershipRelease) isCommand_Kind() {}
 
@@ -1667,9 +1684,11 @@ type Header struct {
 	// The time_ms at which the group first applied a directory with which view.log_id serves. From version 6.
 	GlobalLogTimeMs uint64 `protobuf:"varint,7,opt,name=global_log_time_ms,json=globalLogTimeMs,proto3" json:"global_log_time_ms,omitempty"`
 	// The last Entry.wall_time_us. From version 6.
-	WallTimeUs    int64 `protobuf:"varint,8,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallTimeUs int64 `protobuf:"varint,8,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"`
+	// The history before history_id, if the log has every entry of that one. From version 7.
+	ContinuedHistoryId *uint64 `protobuf:"fixed64,9,opt,name=continued_history_id,json=continuedHistoryId,proto3,oneof" json:"continued_history_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -1754,6 +1773,13 @@ func (x *Header) GetGlobalLogTimeMs() uint64 {
 func (x *Header) GetWallTimeUs() int64 {
 	if x != nil {
 		return x.WallTimeUs
+	}
+	return 0
+}
+
+func (x *Header) GetContinuedHistoryId() uint64 {
+	if x != nil && x.ContinuedHistoryId != nil {
+		return *x.ContinuedHistoryId
 	}
 	return 0
 }
@@ -2739,7 +2765,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\x12 \n" +
 	"\fwall_time_us\x18\x05 \x01(\x03R\n" +
 	"wallTimeUs\x12+\n" +
-	"\x11unleased_policies\x18\x06 \x01(\rR\x10unleasedPolicies\"\x88\v\n" +
+	"\x11unleased_policies\x18\x06 \x01(\rR\x10unleasedPolicies\"\xb5\v\n" +
 	"\aCommand\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x14.meridian.peer.BatchH\x00R\x05batch\x127\n" +
 	"\n" +
@@ -2757,7 +2783,8 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"set_log_id\x18\t \x01(\x06H\x00R\bsetLogId\x12%\n" +
 	"\rstart_history\x18\n" +
-	" \x01(\x06H\x00R\fstartHistory\x12K\n" +
+	" \x01(\x06H\x00R\fstartHistory\x12+\n" +
+	"\x10continue_history\x18\x0f \x01(\x06H\x00R\x0fcontinueHistory\x12K\n" +
 	"\x11ownership_release\x18\x14 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\x10ownershipRelease\x12:\n" +
 	"\bunfreeze\x18\x15 \x01(\v2\x1c.meridian.lockstate.MoveStepH\x00R\bunfreeze\x12-\n" +
 	"\x11report_inactivity\x18< \x01(\fH\x00R\x10reportInactivity\x12>\n" +
@@ -2851,7 +2878,7 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\vstart_index\x18\x03 \x01(\x04R\n" +
 	"startIndex\x123\n" +
 	"\x16inherited_until_age_ms\x18\x04 \x01(\x04R\x13inheritedUntilAgeMs\x12-\n" +
-	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\x9c\x02\n" +
+	"\x12inherited_revision\x18\x05 \x01(\x03R\x11inheritedRevision\"\xec\x02\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
 	"\x04view\x18\x02 \x01(\v2\x16.meridian.v1.DirectoryR\x04view\x12.\n" +
@@ -2862,7 +2889,9 @@ const file_internal_regional_lockstate_statepb_state_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x04R\x06timeMs\x12+\n" +
 	"\x12global_log_time_ms\x18\a \x01(\x04R\x0fglobalLogTimeMs\x12 \n" +
 	"\fwall_time_us\x18\b \x01(\x03R\n" +
-	"wallTimeUs\"\x97\x03\n" +
+	"wallTimeUs\x125\n" +
+	"\x14continued_history_id\x18\t \x01(\x06H\x00R\x12continuedHistoryId\x88\x01\x01B\x17\n" +
+	"\x15_continued_history_id\"\x97\x03\n" +
 	"\n" +
 	"TableStart\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12$\n" +
@@ -3104,6 +3133,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_TermEvent)(nil),
 		(*Command_SetLogId)(nil),
 		(*Command_StartHistory)(nil),
+		(*Command_ContinueHistory)(nil),
 		(*Command_OwnershipRelease)(nil),
 		(*Command_Unfreeze)(nil),
 		(*Command_ReportInactivity)(nil),
@@ -3117,6 +3147,7 @@ func file_internal_regional_lockstate_statepb_state_proto_init() {
 		(*Command_AcknowledgeCopies)(nil),
 		(*Command_CreateTables)(nil),
 	}
+	file_internal_regional_lockstate_statepb_state_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

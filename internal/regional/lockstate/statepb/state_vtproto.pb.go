@@ -193,6 +193,15 @@ func (m *Command_StartHistory) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_ContinueHistory) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_ContinueHistory)(nil)
+	}
+	r := new(Command_ContinueHistory)
+	r.ContinueHistory = m.ContinueHistory
+	return r
+}
+
 func (m *Command_OwnershipRelease) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_OwnershipRelease)(nil)
@@ -664,6 +673,10 @@ func (m *Header) CloneVT() *Header {
 		} else {
 			r.View = proto.Clone(rhs).(*v1.Directory)
 		}
+	}
+	if rhs := m.ContinuedHistoryId; rhs != nil {
+		tmpVal := *rhs
+		r.ContinuedHistoryId = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1331,6 +1344,23 @@ func (this *Command_SetValidityEnd) EqualVT(thatIface isCommand_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_ContinueHistory) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_ContinueHistory)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ContinueHistory != that.ContinueHistory {
+		return false
 	}
 	return true
 }
@@ -2083,6 +2113,9 @@ func (this *Header) EqualVT(that *Header) bool {
 		return false
 	}
 	if this.WallTimeUs != that.WallTimeUs {
+		return false
+	}
+	if p, q := this.ContinuedHistoryId, that.ContinuedHistoryId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2912,6 +2945,19 @@ func (m *Command_SetValidityEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0x72
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ContinueHistory) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ContinueHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContinueHistory))
+	i--
+	dAtA[i] = 0x79
 	return len(dAtA) - i, nil
 }
 func (m *Command_OwnershipRelease) MarshalToVT(dAtA []byte) (int, error) {
@@ -4123,6 +4169,12 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContinuedHistoryId != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.ContinuedHistoryId))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.WallTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTimeUs))
 		i--
@@ -5286,6 +5338,15 @@ func (m *Command_SetValidityEnd) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_ContinueHistory) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 9
+	return n
+}
 func (m *Command_OwnershipRelease) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5821,6 +5882,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.WallTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTimeUs))
+	}
+	if m.ContinuedHistoryId != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6894,6 +6958,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_SetValidityEnd{SetValidityEnd: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinueHistory", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Command_ContinueHistory{ContinueHistory: v}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnershipRelease", wireType)
@@ -9842,6 +9917,17 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedHistoryId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ContinuedHistoryId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12789,6 +12875,17 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_SetValidityEnd{SetValidityEnd: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinueHistory", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Command_ContinueHistory{ContinueHistory: v}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnershipRelease", wireType)
@@ -15788,6 +15885,17 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedHistoryId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ContinuedHistoryId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
