@@ -9,6 +9,7 @@ export acceptors_parameters='SECOND_SIZE FAULTS CHANGE'
 export restore_parameters='DIRECTORIES'
 export logs_parameters='RESTARTS'
 export recovery_parameters='FAULTS ELECTIONS ENTRIES MOVES'
+export continuation_parameters='FAULTS ELECTIONS ENTRIES MOVES EXPIRIES'
 export revocation_parameters='TTL'
 export history_parameters='FOUNDERS FAULTS HISTORIES CHANGES'
 export renewals_parameters='RENEWALS'
@@ -27,6 +28,7 @@ export queue_parameters='FAULTS'
 export modes_parameters='FAULTS'
 export holds_parameters='HOLD'
 export abandonment_parameters='TTL LEAST_TTL ALLOWANCE'
+export repetition_parameters='TTL'
 export closes_parameters='TTL'
 export early_parameters='SIZE LOSSES'
 export tokens_parameters='MAX_CLOCK'
@@ -229,6 +231,13 @@ abandonment ABANDONMENT_ENDS_VALIDATIONS  4 4 0
 abandonment ABANDONMENT_NEW_LEADER        4 4 0
 abandonment ABANDONMENT_ENDS_SESSION      4 4 0
 abandonment LATE_RENEWAL_NO_VALIDITY      3 3 2
+repetition 0                     3
+repetition COPY_SAME_ACQUISITION 2
+repetition COPY_SAME_MODE        2
+repetition COPY_LIVE_SESSION     2
+repetition COPY_RENEWS           2
+repetition COPY_RECORDED         2
+repetition COPY_NOT_EXPIRING     2
 closes 0             2
 closes CLOSE_WAITS   2
 closes HANDLE_PERIOD 2
@@ -309,6 +318,11 @@ acceptors REPLICA_CATCH_UP        1 1 0
 acceptors RESTART_PROMISE         1 1 0
 acceptors ACK_CURRENT_LOG         1 1 0
 acceptors ACCEPTORS_IN_TERMS      1 0 1
+continuation 0                      0 2 2 0 2
+continuation 0                      1 2 2 0 1
+continuation LAST_PROOF_MAJORITY    1 2 2 0 1
+continuation LAST_PROOF_POSITION    2 2 2 0 1
+continuation LAST_PROOF_OWN_LOG     2 3 2 0 1
 recovery 0                   2 2 2 1
 recovery 0                   3 2 2 0
 recovery ALL_REPLIES         1 2 2 0
@@ -362,6 +376,9 @@ delegation 0 2 1 5 0 1 0
 delegation 0 1 1 4 1 1 0
 acceptors 0 1 1 1
 acceptors 0 3 1 0
+continuation 0 2 2 2 1 1
+continuation LAST_PROOF_TERM 2 2 2 0 1
+continuation LAST_PROOF_INCARNATION 3 2 2 1 1
 recovery 0 4 2 2 0
 recovery 0 3 2 3 1
 recovery 0 3 3 3 0'
