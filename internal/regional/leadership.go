@@ -86,6 +86,7 @@ func (r *Replica) SetLeadership(isLeader bool) {
 	r.checkRecordScope(now)
 	r.leadership = &leadership{startedAt: now, version: r.state.Version(), voterAges: r.newVoterAges()}
 	r.leadership.view = viewState{queued: directory.GetPosition(r.state.View()), source: r.state.View()}
+	r.state.RecordReceipt(r.member.GetReceiptTime())
 	r.state.StartLeading(now)
 	r.leases.startLeading(now)
 	if r.state.LogID() == 0 {

@@ -131,6 +131,7 @@ type Member struct {
 	attestationCount     uint64
 
 	marker      markerFile
+	logEnd      logEnd
 	tokenMarker markerFile
 	writer      writerState
 	appends     appendBacklog
@@ -184,6 +185,7 @@ func (m *Member) Tick() {
 	m.performActions(m.recovery.Tick(m.describeLocal(), now))
 	m.sampleCommitLatency(now)
 	m.refreshMarker(now)
+	m.recordLogEnd(now)
 	m.refreshHardwareIDs(now)
 	if m.recovery.IsActive() {
 		isSoleVoter := m.recovery.IsSoleVoter(m.recoveryMembership)

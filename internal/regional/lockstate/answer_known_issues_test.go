@@ -25,7 +25,7 @@ func TestChangedRepetitionIsRejectedDuringAnUpgrade(t *testing.T) {
 	knownissuetest.ExpectFailure(t, failure, "answers STATUS_OK")
 }
 
-func TestRetryTimeHoldsAcrossALeaderChange(t *testing.T) {
+func TestRetryTimeHoldsAcrossARestart(t *testing.T) {
 	s := newScript(t, 0.1)
 	runCommands := func(input string) *meridianv1.Response {
 		s.runCommands(t, &datadriven.TestData{Cmd: "advance", CmdArgs: []datadriven.CmdArg{{Key: "0s"}}, Input: input})

@@ -50,6 +50,8 @@ type Context struct {
 	UncommittedSince clock.Instant
 	// IsCommitStalled is set once that entry has waited for so long that a further one would probably wait too.
 	IsCommitStalled bool
+	// StallStart and StallEnd are UncommittedSince and Now of the last context with IsCommitStalled.
+	StallStart, StallEnd clock.Instant
 	// LeaseMilliseconds is how long each lease runs from Now on a client's clock.
 	LeaseMilliseconds [PolicyCount]uint32
 	// NoLeaseStatus answers requests for a namespace whose lease does not run.

@@ -67,12 +67,15 @@ func TestWaiterThatIgnoresAProbeIsSkipped(t *testing.T) {
 	require.Empty(t, f.advanceClock(f.context.Drift.AddMargin(testTTL)-testTTL-probeLeadTime))
 	require.Equal(t, 2, f.resyncCount)
 
+	f.write(waiting.CloneVT())
+	require.Empty(t, f.advanceClock(400*time.Millisecond))
+	require.Equal(t, 3, f.resyncCount, "session 3 is probed again")
 	f.write(waiting)
-	f.apply(f.advanceClock(probeLeadTime)...)
+	f.apply(f.advanceClock(probeLeadTime - 400*time.Millisecond)...)
 	f.reclaim(10)
 	require.Len(t, f.events, 1)
 	require.EqualValues(t, 3, f.getLock("a").SessionId)
-	require.Equal(t, 3, f.resyncCount, "session 2 is told to queue again")
+	require.Equal(t, 4, f.resyncCount, "session 2 is told to queue again")
 }
 
 func TestExpiryHandsOnElectionsFirst(t *testing.T) {

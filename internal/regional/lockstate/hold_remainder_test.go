@@ -2,6 +2,7 @@ package lockstate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,19 @@ func TestRetryAtTheReportedEndOfAMinimumHoldSucceeds(t *testing.T) {
 			require.Equal(t, meridianv1.Status_STATUS_OK, runCommands("advance "+margin.String()+"\ntry s4 lock=job min-hold=1m").Status)
 		})
 	}
+}
+
+func TestRetryTimeOutlastsARevokedToken(t *testing.T) {
+	f := newFixture(t)
+	campaign := buildAcquire(1, true, "set/a")
+	campaign.MinHoldMs = 3000
+	token := f.write(campaign).Token
+	f.pollFor(time.Second)
+	require.NotZero(t, f.validateElection(token))
+	require.Equal(t, statusOK, f.revokeElection(token, ""))
+	f.write(buildRelease(1, token, "set/a"))
+	rejection := f.write(buildAcquire(2, false, "set/a"))
+	require.Equal(t, meridianv1.ErrorReason_ERROR_REASON_MINIMUM_HOLD, rejection.Reason)
+	f.measureTicks(clock.FromMilliseconds(rejection.RetryAfterMs))
+	require.Equal(t, statusOK, f.write(buildAcquire(3, false, "set/a")).Status)
 }

@@ -23,7 +23,7 @@ const clockEntryInterval = 2 * time.Second
 type logClock struct {
 	// time is that of the last entry. It is replicated.
 	time time.Duration
-	// appliedAt is when this replica applied that entry, or loaded it in a snapshot.
+	// appliedAt is when this replica applied that entry, loaded it in a snapshot, or is known to have had it.
 	appliedAt clock.Instant
 	// A leader counts from baseTime at baseAt, which are time and appliedAt at the start of its term.
 	// It would lose a commit's latency with each entry if it counted from appliedAt.
@@ -42,6 +42,11 @@ func (c *logClock) applyTime(milliseconds uint64, now clock.Instant) {
 // last of them could be ahead of a leader that had fallen behind. Guard CLOCK_FROM_LAST_ENTRY.
 func (c *logClock) startLeading(now clock.Instant) {
 	c.baseTime, c.baseAt, c.nextEntryTime = c.time, cmp.Or(c.appliedAt, now), 0
+}
+
+// RecordReceipt precedes StartLeading. The replica had every applied entry at receivedAt, so the election takes no time from the log's clock.
+func (s *State) RecordReceipt(receivedAt clock.Instant) {
+	s.clock.appliedAt = min(s.clock.appliedAt, receivedAt)
 }
 
 // StartLogClock is for a leader that proposes the upgrade entry. A converted table then gets no age from the time

@@ -43,6 +43,15 @@ type acquisitionProbe struct {
 	isSuspensionSent bool
 }
 
+// getDeadline restarts the timeout at the end of a stalled commit, until which the leader may have held the probe back.
+// A stall that starts after the first deadline does not count, so that frequent ones cannot keep a dead waiter.
+func (p *acquisitionProbe) getDeadline(context *Context) clock.Instant {
+	if context.StallEnd == 0 || context.StallStart > p.deadline {
+		return p.deadline
+	}
+	return max(p.deadline, context.StallEnd.Add(protocol.ProbeTimeout+p.roundTrip)) // Guard PROBE_OUTLASTS_STALL.
+}
+
 // probePages grows by at most one page at a time. A new leader would otherwise copy a slice of many megabytes repeatedly.
 type probePages [][]acquisitionProbe
 
@@ -250,8 +259,20 @@ func (r *currentRules) checkWaiters(sessionIndex lockstore.SessionSlot, due *tim
 			due.unresponsive = append(due.unresponsive, sessionIndex)
 		}
 	}
-	if int(record.WaiterCount) > int(record.SingleUseWaiterCount) && t.checkBecameStale(sessionIndex, now) {
+	switch {
+	case int(record.WaiterCount) <= int(record.SingleUseWaiterCount) || record.IsStale:
+	case t.checkBecameStale(sessionIndex, now):
 		due.stale = append(due.stale, sessionIndex)
+	case t.liveness.get(sessionIndex).needsRepeatedProbe(now):
+		r.probeSession(sessionIndex)
+	}
+}
+
+// probeSession asks for the ACQUIRE of one waiter, with no timeout.
+func (r *currentRules) probeSession(sessionIndex lockstore.SessionSlot) {
+	for index := range r.records.IterateSessionWaiters(sessionIndex) {
+		r.sendProbeEvent(index, 0)
+		return
 	}
 }
 
@@ -269,8 +290,8 @@ func (r *currentRules) checkWaiter(index lockstore.WaiterSlot, due *timeouts) {
 	case probe.deadline == 0 && r.records.IsBlocking(index):
 		r.probeBlockingWaiter(index, reprobeInterval)
 	case probe.deadline == 0:
-	case now < probe.deadline:
-		r.scheduleWaiterCheck(index, probe.deadline)
+	case now < probe.getDeadline(t.getContext()):
+		r.scheduleWaiterCheck(index, probe.getDeadline(t.getContext()))
 	default:
 		probe.deadline, probe.sessionRequestID = clock.Never, 0
 		due.silent = append(due.silent, &statepb.Acquisition{

@@ -46,10 +46,15 @@ func TestOneAnswerServesAllProbedWaitersOfASession(t *testing.T) {
 			break
 		}
 	}
-	f.measureTicks(probeLeadTime + testTick)
+	for end := f.context.Now.Add(probeLeadTime + testTick); f.context.Now < end; {
+		previousCount := f.resyncCount
+		if f.measureTicks(testTick); f.resyncCount > previousCount {
+			require.Equal(t, statusQueued, f.write(buildNumberedWaiter(0, "0")).Status)
+		}
+	}
 	f.reclaim(2 * waitersPerSession)
 	require.EqualValues(t, waitersPerSession, f.getTable().Sessions.Get(f.getTable().FindSession(1)).LockCount)
-	require.Equal(t, 1, f.resyncCount, "no waiter may need an offer")
+	require.Equal(t, 2, f.resyncCount, "the probe is repeated once, and no waiter may need an offer")
 }
 
 func TestUnansweredProbeSuspendsAllProbedWaitersOfASession(t *testing.T) {

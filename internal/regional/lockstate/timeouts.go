@@ -170,6 +170,9 @@ func (p *sessionLiveness) getStaleTime() clock.Instant {
 	return max(p.heardAt, p.postponedAt.Add(probeLeadTime)).Add(staleTimeout)
 }
 
+// maxSilence bounds every postponement. The session may be granted any lock for which it waits meanwhile.
+const maxSilence = 2 * staleTimeout
+
 // checkBecameStale reports whether a waiting session must be logged as stale.
 func (t *Table) checkBecameStale(index lockstore.SessionSlot, now clock.Instant) bool {
 	record, known := t.Sessions.Get(index), t.liveness.get(index)
@@ -177,5 +180,15 @@ func (t *Table) checkBecameStale(index lockstore.SessionSlot, now clock.Instant)
 		return false
 	}
 	t.scheduleCheck(index, t.roundDownToScan(now.Add(scanInterval)))
-	return now >= known.getStaleTime()
+	staleTime := known.getStaleTime()
+	if limit := known.heardAt.Add(maxSilence); t.current != nil && staleTime > limit {
+		staleTime = limit // Guard POSTPONEMENT_BOUNDED.
+		t.scheduleCheck(index, limit)
+	}
+	return now >= staleTime
+}
+
+// needsRepeatedProbe reports whether a session that is not stale must be heard again to outlast its postponement.
+func (p *sessionLiveness) needsRepeatedProbe(now clock.Instant) bool {
+	return now.Sub(p.heardAt) >= staleTimeout && !p.hasUnansweredProbe() && p.getStaleTime() > p.heardAt.Add(maxSilence)
 }

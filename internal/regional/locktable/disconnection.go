@@ -16,6 +16,14 @@ import (
 func (t *Table) Disconnect(sessionIndex lockstore.SessionSlot) {
 	t.Sessions.Edit(sessionIndex).IsDisconnected = true
 	t.countNotification(sessionIndex)
+	if *t.version >= boundedDisconnectionVersion {
+		// The charge is for all waiters, because only some replicas may have a list.
+		waiterCount := int(t.Sessions.Get(sessionIndex).WaiterCount)
+		if t.work.isUsedUp() && waiterCount > maxUnchargedWork { // Guard BOUNDED_DISCONNECTION.
+			return // The leader's timeouts suspend those that are offered, or block another.
+		}
+		defer t.work.addCommand(waiterCount)
+	}
 	for _, a := range t.takeDisconnectedAcquisitions(sessionIndex) {
 		switch first := t.Waiters.Get(a[0]); {
 		case first.IsSingleUse:

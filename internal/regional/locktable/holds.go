@@ -4,6 +4,7 @@ package locktable
 // (spec/holds.pml). An operator can end one early.
 
 import (
+	"cmp"
 	"time"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
@@ -39,6 +40,10 @@ func (t *Table) getBlockingHoldEnd(lockIndex lockstore.LockSlot, mode protocol.M
 		return 0
 	}
 	earliestAge, latestAge := t.GetHoldEnds(lockIndex)
+	// Only an exclusive grant is revoked. It stays retained while its token may be valid.
+	if terms := t.GetHold(lockIndex); terms.ValidityMilliseconds != 0 && latestAge > t.Age {
+		return max(latestAge, cmp.Or(terms.ValidityEndAge, t.Age+clock.FromMilliseconds(terms.ValidityMilliseconds)))
+	}
 	if _, grantedMode := t.CountGrants(lockIndex); grantedMode == mode {
 		return earliestAge
 	}

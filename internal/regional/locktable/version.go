@@ -18,6 +18,8 @@ const (
 	boundedCascadeVersion = 7
 	// boundedCloseVersion then also leaves the records of a closed session to Reclaim.
 	boundedCloseVersion = 7
+	// boundedDisconnectionVersion then also lets a DISCONNECT only mark its session.
+	boundedDisconnectionVersion = 7
 	// boundedWithdrawalVersion lets no returning or promoted waiter withdraw more than maxWithdrawnWaiters offers.
 	boundedWithdrawalVersion = 7
 )

@@ -2,15 +2,15 @@ package lockstate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
-	"github.com/cinderholt/meridian/internal/testutil/knownissuetest"
 )
 
 func TestAnsweredProbeGivesNoOtherLockToADeadWaiter(t *testing.T) {
-	const waiterSessionID, maxSilence = 1, 2 * staleTimeout
+	const waiterSessionID = 1
 	f := newFixture(t)
 	f.acquire(holderSessionID, "a")
 	expiring, waiter := buildAcquire(holderSessionID+1, false, "b"), buildAcquire(waiterSessionID, true, "b")
@@ -22,8 +22,7 @@ func TestAnsweredProbeGivesNoOtherLockToADeadWaiter(t *testing.T) {
 		f.measureTicks(testTick)
 	}
 	require.Equal(t, statusQueued, f.write(waiter).Status)
-	f.measureTicks(maxSilence + 5*testTick)
+	f.measureTicks(500*time.Millisecond + 5*testTick)
 	f.releaseHolder("a")
-	failure := knownissuetest.Check(!f.getLock("a").Held, "the lock is granted after a silence of over %s", maxSilence)
-	knownissuetest.ExpectFailure(t, failure, "granted after a silence")
+	require.False(t, f.getLock("a").Held)
 }
