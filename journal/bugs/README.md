@@ -17,6 +17,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [SIGHUP ended the host agent](agent-exited-on-sighup.md)
 - [One process's listings cost its neighbor behind the agent its locks](agent-neighbor-delayed-renewals.md)
 - [Behind the agent, a busy watcher lost its own locks](agent-queued-every-watch-state.md)
+- [A dead waiter got a lock 1.25 s after it was last heard](answered-probe-gave-another-lock.md)
 - [A task from a callback of the event loop outlived its term](asyncio-callback-tasks-outlived-their-term.md)
 - [An asyncio task could outlive its term](asyncio-tasks-outlived-their-term.md)
 - [`attest stopped` failed while a witness ran 0.5.0](attestation-beside-an-old-witness.md)
@@ -60,12 +61,14 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A cut link while the best relays are down](dead-relay-candidates.md)
 - [Dead and abandoned waiters blocked locks](dead-waiters-block-locks.md)
 - [Delay spikes reorder live waiters](delay-spikes-reorder-waiters.md)
+- [A waiter's delayed request got a grant after its session had ended](delayed-repetition-got-a-second-grant.md)
 - [After a stalled secondary, the history omitted a held grant without a gap](deleted-spill-hid-a-held-grant.md)
 - [Store files that are deleted under a running node](deleted-store-files.md)
 - [Wrong outcomes of `namespace delete`](deletion-outcomes.md)
 - [`init --destroyed` accepted a node that was running](destroyed-nodes-were-not-contacted.md)
 - [A direct write could go unsynced](direct-writes-without-a-sync.md)
 - [A task that `asyncio.Task` built outlived its term](directly-built-tasks-outlived-their-term.md)
+- [The disconnections of many sessions shared one step](disconnections-shared-one-step.md)
 - [A distant HTTP waiter with calls at two gateways is skipped](distant-waiter-at-two-gateways.md)
 - [A dominant identity starved its own clients in other regions](dominant-identity-starved-its-remote-clients.md)
 - [Node status named an unreadable namespace](dominant-namespace-disclosed.md)
@@ -182,10 +185,12 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The log fence could not check one record against two locks](log-fence-with-two-locks.md)
 - [The log window left a shared group's leader idle](log-window-idled-the-leader.md)
 - [Long queues stalled a group](long-queues-stalled-a-group.md)
+- [A waiter with a long TTL missed a free lock for a minute](long-waiter-missed-a-free-lock.md)
 - [Tests that excused too much](loosened-tests.md)
 - [`meridian lock` reported a command that it had not started as terminated](loss-before-the-command.md)
 - [A lock that was lost during `--min-hold` let its job run twice, silently](loss-during-min-hold.md)
 - [A lowered drift bound that did not apply](lowered-clock-drift.md)
+- [Clients searched for a lowered maximum TTL at each acquisition](lowered-maximum-ttl-was-searched.md)
 - [Many election sets stalled a group](many-election-sets-stalled-a-group.md)
 - [Undoing a migration gave two holders](marker-expiry.md)
 - [Undoing a migration from 0.5.0 gave two holders](markers-without-expiry.md)
@@ -209,6 +214,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [The MySQL fence could end before its transaction](mysql-fence-ended-before-its-transaction.md)
 - [The MySQL fence trusted a server that loses marks, and blocked valid readers](mysql-fence-lost-marks-and-blocked-readers.md)
 - [The MySQL fence trusted a restore in progress](mysql-fence-trusted-a-restore-in-progress.md)
+- [A holder near its owner did not outlast four fifths of its TTL](near-holder-renewed-too-late.md)
 - [Nested `meridian lock` commands lost Ctrl-C, and stopped in a pipeline](nested-lock-lost-the-terminal.md)
 - [A new election set that crashes with its group's leader is never reported](new-election-set-crashes-with-the-leader.md)
 - [A new era confirmed expiries while the old one still acknowledged](new-era-confirmed-expiries.md)
@@ -311,6 +317,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [A restore that omits members of the backup](restore-with-omitted-members.md)
 - [A restored drain left a namespace without an owner](restored-drain-left-no-owner.md)
 - [A repetition could report an applied move of an election as rejected](retry-hid-an-applied-election-move.md)
+- [A retry at the reported end of a minimum hold failed](retry-time-ended-too-early.md)
 - [One gateway pause turned release on exit off for good](return-to-the-agent.md)
 - [A replica that missed a restore still blocks its group if another was destroyed](returned-replica-beside-a-destroyed-one.md)
 - [A replica of 0.5.0 that missed a restore blocks its group](returned-replica-of-the-previous-release.md)
@@ -377,6 +384,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Stale writes committed despite the PostgreSQL fence](stale-writes-past-the-postgres-fence.md)
 - [A watch named a former holder while its group's disks stalled](stall-hides-release-from-watch.md)
 - [A gateway with a stalled disk never answered operator actions](stalled-audit-log.md)
+- [A stalled commit let a later waiter pass a live one](stalled-commit-suspended-a-live-waiter.md)
 - [Stalled large frames made a healthy client lose its locks](stalled-large-frames.md)
 - [Groups that cannot commit](stalled-majority.md)
 - [A stalled secondary left a gap in its history](stalled-secondary-dropped-its-history.md)
@@ -392,6 +400,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [`TestStatusPage` failed now and then](status-page-test-races.md)
 - [Status queries ended another identity's locks](status-queries-stall-a-group.md)
 - [One burst kept a steady connection bulk](steady-connection-stayed-bulk.md)
+- [A stop of the servers ended locks with a long TTL](stop-ended-long-holders.md)
 - [A stopped HTTP holder blocked its successor](stopped-http-holder-blocked-its-successor.md)
 - [Replica stores from another founding](stores-of-other-foundings.md)
 - [`ResignTo` on a grant of several locks kept them](successor-of-several-locks.md)

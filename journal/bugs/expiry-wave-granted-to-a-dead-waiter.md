@@ -13,4 +13,4 @@ Probes that a busy leader defers to later ticks have the same effect, because th
 
 **Cost.** A client whose round trip exceeds 250 ms may get an offer instead of a grant at an expiry.
 
-**[Remaining](../../docs/known-issues/answered-probe-gives-no-other-lock-to-a-dead-waiter.md).** A session that was heard less than 250 ms before a probe was due keeps that one postponement. With the interval of the scan, it can be granted any lock directly for up to 1.25 s after it was last heard. The mark is per session, so a direct grant at the expiry needs that.
+**[Fixed later](answered-probe-gave-another-lock.md).** A session that was heard less than 250 ms before a probe was due keeps that one postponement. With the interval of the scan, it can be granted any lock directly for up to 1.25 s after it was last heard. The mark is per session, so a direct grant at the expiry needs that.

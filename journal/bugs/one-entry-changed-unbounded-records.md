@@ -11,7 +11,7 @@ Queueing the writer behind the offers was not built: all queues must keep the or
 A `RETRY` is only a delayed `ACQUIRE`, which `spec/queue.pml` already has. A limit on the offers of a lock would let dead readers time out in many rounds.
 
 Costly commands are still not charged to their identity. None can now be repeated without as many new acquisitions, which are charged.
-The first disconnections of many sessions [can still share an entry](../../docs/known-issues/step-work-of-entry-that-disconnects-many-sessions.md): 40 with 400,000 waiters took 96 to 117 ms on a busy machine.
+The first disconnections of many sessions [could still share an entry](disconnections-shared-one-step.md): 40 with 400,000 waiters took 96 to 117 ms on a busy machine.
 
 **Measured, and left as it is.** The capture of a snapshot of 65,536 tables, which is the limit, takes 53 ms on a busy machine (`BenchmarkCaptureOfManyTables`).
 

@@ -1206,6 +1206,8 @@ type Response struct {
 	// waiter that the namespace had when the request arrived.
 	SessionsLost bool        `protobuf:"varint,18,opt,name=sessions_lost,json=sessionsLost,proto3" json:"sessions_lost,omitempty"`
 	Reason       ErrorReason `protobuf:"varint,19,opt,name=reason,proto3,enum=meridian.v1.ErrorReason" json:"reason,omitempty"`
+	// With ERROR_REASON_TTL_TOO_LONG: the longest TTL that the namespace accepts. Servers of 0.7.0 report 0.
+	MaxTtlMs uint32 `protobuf:"varint,23,opt,name=max_ttl_ms,json=maxTtlMs,proto3" json:"max_ttl_ms,omitempty"`
 	// For a permit, with OK to ACQUIRE or VALIDATE_TOKEN and in EVENT_GRANTED: from 0 to permits - 1.
 	// No two holders of a lock have the same slot.
 	Slot uint32 `protobuf:"varint,22,opt,name=slot,proto3" json:"slot,omitempty"`
@@ -1422,6 +1424,13 @@ func (x *Response) GetReason() ErrorReason {
 		return x.Reason
 	}
 	return ErrorReason_ERROR_REASON_UNSPECIFIED
+}
+
+func (x *Response) GetMaxTtlMs() uint32 {
+	if x != nil {
+		return x.MaxTtlMs
+	}
+	return 0
 }
 
 func (x *Response) GetSlot() uint32 {
@@ -2523,7 +2532,7 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x05label\x18\x03 \x01(\tR\x05label\x12'\n" +
 	"\x0fdirectory_index\x18\x04 \x01(\x04R\x0edirectoryIndex\x12(\n" +
 	"\x10directory_log_id\x18\x05 \x01(\x06R\x0edirectoryLogId\x12\x1a\n" +
-	"\bidentity\x18\x06 \x01(\tR\bidentity\"\xe5\v\n" +
+	"\bidentity\x18\x06 \x01(\tR\bidentity\"\x83\f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.meridian.v1.StatusR\x06status\x12\x14\n" +
@@ -2549,7 +2558,9 @@ const file_api_meridian_v1_wire_proto_rawDesc = "" +
 	"\x0flast_request_id\x18\x10 \x01(\x04R\rlastRequestId\x12\x1c\n" +
 	"\tredundant\x18\x11 \x01(\bR\tredundant\x12#\n" +
 	"\rsessions_lost\x18\x12 \x01(\bR\fsessionsLost\x120\n" +
-	"\x06reason\x18\x13 \x01(\x0e2\x18.meridian.v1.ErrorReasonR\x06reason\x12\x12\n" +
+	"\x06reason\x18\x13 \x01(\x0e2\x18.meridian.v1.ErrorReasonR\x06reason\x12\x1c\n" +
+	"\n" +
+	"max_ttl_ms\x18\x17 \x01(\rR\bmaxTtlMs\x12\x12\n" +
 	"\x04slot\x18\x16 \x01(\rR\x04slot\x12\x1c\n" +
 	"\tnamespace\x18\x1f \x01(\tR\tnamespace\x125\n" +
 	"\x16announces_availability\x18  \x01(\bR\x15announcesAvailability\x12'\n" +

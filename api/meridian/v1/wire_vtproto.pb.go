@@ -219,6 +219,7 @@ func (m *Response) CloneVT() *Response {
 	r.Redundant = m.Redundant
 	r.SessionsLost = m.SessionsLost
 	r.Reason = m.Reason
+	r.MaxTtlMs = m.MaxTtlMs
 	r.Slot = m.Slot
 	r.Namespace = m.Namespace
 	r.AnnouncesAvailability = m.AnnouncesAvailability
@@ -877,6 +878,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.Slot != that.Slot {
+		return false
+	}
+	if this.MaxTtlMs != that.MaxTtlMs {
 		return false
 	}
 	if len(this.Capabilities) != len(that.Capabilities) {
@@ -2197,6 +2201,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.MaxTtlMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxTtlMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Slot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
 		i--
@@ -3490,6 +3501,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.Slot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Slot))
+	}
+	if m.MaxTtlMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxTtlMs))
 	}
 	if len(m.Capabilities) > 0 {
 		for _, s := range m.Capabilities {
@@ -6046,6 +6060,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Slot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTtlMs", wireType)
+			}
+			m.MaxTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTtlMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10840,6 +10873,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Slot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxTtlMs", wireType)
+			}
+			m.MaxTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxTtlMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -30,6 +30,8 @@ export class Acquisition implements Dependent, Waiter {
   #endedSession: NamespaceSession | undefined;
   #call!: Call;
   #wasQueued = false;
+  /** The number of the call's last ACQUIRE that was answered with QUEUED. No earlier one can take effect. */
+  #queuedSendCount = 0;
   #firstExpiryAt: number | undefined;
   readonly #handleAbort = () => this.#abandon(this.options.signal?.reason, this.#call.sendCount > 0);
 
@@ -67,9 +69,9 @@ export class Acquisition implements Dependent, Waiter {
       this.#fail(new MeridianError("UNAVAILABLE", detail));
       return;
     }
-    const isQueued = this.#wasQueued && this.#namespaceSession.incarnation !== 0n;
-    if (this.#namespaceSession.isPastDeadline && this.#call.sendCount > 0 && !isQueued)
+    if (this.#namespaceSession.isPastDeadline && this.#call.sendCount > this.#queuedSendCount)
       this.#endedSession ??= this.#namespaceSession;
+    this.#queuedSendCount = 0;
     try {
       this.#bindNamespaceSession();
       this.#call.scheduleRetry();
@@ -142,7 +144,9 @@ export class Acquisition implements Dependent, Waiter {
       else this.acceptGrant(response);
     } else if (response.status === Status.QUEUED) {
       this.#wasQueued = true;
+      this.#queuedSendCount = this.#call.sendCount;
       this.#call.park();
+      this.#namespaceSession.recordWaiter();
     } else {
       // LOCKED covers all transmissions. Any other rejection covers only the last, and INVALID_ARGUMENT, which can come
       // from the owner, only the copy of it that a gateway happened to deliver.

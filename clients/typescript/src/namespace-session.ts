@@ -14,6 +14,10 @@ const RENEWALS_PER_TTL = 5;
 const MIN_REMOTE_ROUND_TRIP_MS = 50;
 /** Applies if no request was answered within that round trip, to leave time for round trips in an interruption. */
 const REMOTE_RENEWALS_PER_TTL = 8;
+/** What a nearer owner needs instead: two round trips, the least renewal interval and the margin of a deadline. */
+const LOCAL_RESUMPTION_TIME_MS = 200;
+/** Bounds the time until a waiter learns that it has missed an event. */
+const MAX_WAITING_RENEWAL_INTERVAL_MS = 2000;
 const ALIGNED_TIMES_PER_INTERVAL = 20;
 const MIN_RENEWAL_INTERVAL_MS = 50;
 /** Shared by the process, so that namespace sessions with one TTL renew in one request. */
@@ -46,7 +50,7 @@ export interface NamespaceSessionOptions {
   label: string;
   releaseOnExit?: boolean;
   onConfirmation?(): void;
-  onTtlRejection?(): void;
+  onTtlRejection?(maxTtlMs: number): void;
   onRenewalDue(): void;
   onEnd(): void;
 }
@@ -176,6 +180,12 @@ export class NamespaceSession {
     this.#scheduleMaintenance();
   }
 
+  /** Follows the answer QUEUED. */
+  recordWaiter(): void {
+    if (this.#renewAt > readClock() + MAX_WAITING_RENEWAL_INTERVAL_MS)
+      this.scheduleRenewal(MAX_WAITING_RENEWAL_INTERVAL_MS);
+  }
+
   /** Tells a host agent to close the namespace session once this process has exited, or no longer to if it has ended. */
   sendBinding(): void {
     const { namespace, ttlMs, releaseOnExit } = this.options;
@@ -230,7 +240,7 @@ export class NamespaceSession {
     const hasValidity = STATUSES_WITH_VALIDITY.includes(response.status);
     const isConfirmation = this.incarnation === 0n;
     if (isConfirmation) {
-      if (getErrorReason(response) === ErrorReason.TTL_TOO_LONG) this.options.onTtlRejection?.();
+      if (getErrorReason(response) === ErrorReason.TTL_TOO_LONG) this.options.onTtlRejection?.(response.maxTtlMs);
       if (!hasValidity) return;
       this.options.onConfirmation?.();
       this.incarnation = response.incarnation;
@@ -272,8 +282,12 @@ export class NamespaceSession {
    * process rounds the former up on the wall clock, so that many clients' renewals share one wake-up of a gateway.
    */
   #getRenewalDelay(now: number): number {
-    const isRemote = this.#minRoundTripMs >= MIN_REMOTE_ROUND_TRIP_MS;
-    const intervalMs = this.options.ttlMs / (isRemote ? REMOTE_RENEWALS_PER_TTL : RENEWALS_PER_TTL);
+    let intervalMs = this.options.ttlMs / REMOTE_RENEWALS_PER_TTL;
+    if (this.#minRoundTripMs < MIN_REMOTE_ROUND_TRIP_MS) {
+      const longestMs = this.options.ttlMs / RENEWALS_PER_TTL;
+      intervalMs = Math.max(intervalMs, longestMs - longestMs / ALIGNED_TIMES_PER_INTERVAL - LOCAL_RESUMPTION_TIME_MS);
+    }
+    if (this.waiters.size > 0) intervalMs = Math.min(intervalMs, MAX_WAITING_RENEWAL_INTERVAL_MS);
     let periodicMs = intervalMs - ((now + RENEWAL_PHASE * intervalMs) % intervalMs);
     if (now - NamespaceSession.#lastCommandOfProcessAt >= intervalMs) {
       const stepMs = intervalMs / ALIGNED_TIMES_PER_INTERVAL;

@@ -141,11 +141,12 @@ export class Session {
     });
   }
 
-  /** If mayReduceTtl, restarts the acquisitions with four fifths of the rejected TTL. */
-  #reduceTtl(rejected: NamespaceSession): void {
+  /** If mayReduceTtl, restarts the acquisitions with maxTtlMs. Release 0.7.0 reports 0. */
+  #reduceTtl(rejected: NamespaceSession, maxTtlMs: number): void {
     if (!this.#mayReduceTtl || rejected.options.ttlMs <= MIN_TTL_MS) return;
     const { ttlMs } = this.#options;
-    this.#options.ttlMs = Math.max(Math.floor((rejected.options.ttlMs * 4) / 5), MIN_TTL_MS);
+    const isReported = maxTtlMs > 0 && maxTtlMs < rejected.options.ttlMs;
+    this.#options.ttlMs = Math.max(isReported ? maxTtlMs : Math.floor((rejected.options.ttlMs * 4) / 5), MIN_TTL_MS);
     rejected.end(new MeridianError("LOCK_LOST", "the session's TTL was rejected"));
     this.#options.ttlMs = ttlMs;
   }
@@ -163,7 +164,7 @@ export class Session {
       ...this.#options,
       namespace,
       onConfirmation: () => (this.#mayReduceTtl = true),
-      onTtlRejection: () => this.#reduceTtl(namespaceSession),
+      onTtlRejection: (maxTtlMs) => this.#reduceTtl(namespaceSession, maxTtlMs),
       onRenewalDue: () => {
         if (!this.#closeCause) renewer.enqueueRenewal(namespaceSession);
       },

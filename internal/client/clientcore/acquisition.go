@@ -42,7 +42,9 @@ type Acquisition struct {
 
 	phase     phase
 	wasQueued bool
-	slot      uint16
+	// isLastRequestQueued is set if the latest ACQUIRE was answered with QUEUED, so that no other can take effect.
+	isLastRequestQueued bool
+	slot                uint16
 	// delaysClose is set from the close that has ended the grant until the first release.
 	delaysClose bool
 	call
@@ -141,6 +143,7 @@ func (a *Acquisition) buildRequest() *meridianv1.Request {
 		request.Operation, request.AcquireId = meridianv1.Operation_OPERATION_ACQUIRE, a.acquireID
 		request.Wait, request.Value, request.MinHoldMs = a.Wait, a.Value, a.MinHoldMs
 		request.Shared, request.Permits = a.Mode.IsShared(), a.Mode.GetPermitCount()
+		a.isLastRequestQueued = false
 	}
 	return request
 }
@@ -169,9 +172,10 @@ func (a *Acquisition) handleResponse(response *meridianv1.Response) {
 	case response.Status == meridianv1.Status_STATUS_OK:
 		a.acceptGrant(response)
 	case response.Status == meridianv1.Status_STATUS_QUEUED:
-		a.wasQueued = true
+		a.wasQueued, a.isLastRequestQueued = true, true
 		a.unschedule()
 		a.suspendTimeout()
+		a.core.scheduleRenewal(a.namespaceSession, a.core.now.Add(maxWaitingRenewalInterval))
 	default:
 		// LOCKED covers all transmissions. Any other rejection covers only the last, and
 		// one from the owner only the copy of it that a gateway happened to deliver.
@@ -214,8 +218,7 @@ func (a *Acquisition) handleNamespaceSessionEnd(cause error) {
 	switch a.phase {
 	case phaseAcquiring:
 		// The ended namespace session may hold the lock, or get it from a delayed transmission. A queued waiter is skipped.
-		isQueued := a.wasQueued && a.namespaceSession.isConfirmed()
-		if !isQueued && a.sendCount > 0 && errors.Is(cause, errDeadlinePassed) {
+		if !a.isLastRequestQueued && a.sendCount > 0 && errors.Is(cause, errDeadlinePassed) {
 			a.endedSession = cmp.Or(a.endedSession, a.namespaceSession)
 		}
 		a.namespaceSession.session.bindCall(&a.call, a.Namespace)

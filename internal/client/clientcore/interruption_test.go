@@ -4,8 +4,12 @@ import (
 	"testing"
 	"time"
 
+	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
+
+// localRenewalInterval is that of testTTL near its owner.
+const localRenewalInterval = 1700 * time.Millisecond
 
 func TestRemoteHolderHasTimeToResumeAfterAnInterruption(t *testing.T) {
 	const roundTrip = 350 * time.Millisecond
@@ -32,7 +36,7 @@ func TestSlowAnswersOfALocalOwnerCauseNoFurtherRenewals(t *testing.T) {
 		h.advanceTime(300 * time.Millisecond)
 		h.answerRenewal(renewal, testValidityMs, 1)
 	}
-	h.GreaterOrEqual(h.core.Now().Sub(startedAt), 2*testTTL)
+	h.GreaterOrEqual(h.core.Now().Sub(startedAt), 2*protocol.RenewalsPerTTL*localRenewalInterval)
 }
 
 func TestRejectedRenewalOfALongTTLIsRetriedSoon(t *testing.T) {
@@ -50,4 +54,37 @@ func TestRejectedRenewalOfALongTTLIsRetriedSoon(t *testing.T) {
 	h.answerRequest(renewal, statusUnavailable)
 	h.advanceTime(500 * time.Millisecond)
 	h.NotEmpty(h.renewals)
+}
+
+func TestNearHolderOutlastsFourFifthsOfItsTTL(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	h := newHarness(t)
+	grant := h.requestLock()
+	h.advanceTime(roundTrip)
+	h.answerRequest(grant.request, statusOK)
+	var maxShortfall time.Duration
+	for range 10 {
+		renewal := h.awaitRenewals()[0]
+		h.advanceTime(roundTrip)
+		maxShortfall = max(maxShortfall, testTTL*4/5+minRenewalInterval+roundTrip+2*expiryMargin-grant.Deadline().Sub(h.core.Now()))
+		h.answerRenewal(renewal, testValidityMs, 1)
+	}
+	h.Zero(maxShortfall)
+}
+
+// Only a later command of the ended namespace session makes the server reject the unanswered ACQUIRE.
+func TestDelayedAcquireGetsNoSecondGrant(t *testing.T) {
+	h := newHarness(t)
+	waiter := h.queueWaiter()
+	h.advanceTime(testTTL - time.Second)
+	offer := newGrantEvent(waiter.request, 1)
+	offer.Event, offer.Token = meridianv1.Event_EVENT_RESYNC, 0
+	h.deliverResponse(offer)
+	unanswered := h.expectRequest(operationAcquire)
+	h.advanceTime(time.Second)
+	requests := h.takeRequests()
+	h.Len(requests, 1)
+	next := requests[0]
+	h.Equal(operationCancel, next.Operation)
+	h.Equal(unanswered.SessionId, next.SessionId)
 }

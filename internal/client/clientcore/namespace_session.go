@@ -121,7 +121,7 @@ func (c *Core) updateNamespaceSession(call *call, response *meridianv1.Response)
 	case a.isConfirmed() && response.Incarnation != 0 && response.Incarnation != a.incarnation:
 		c.endNamespaceSession(a, errIncarnationChanged)
 	case a.canReduceTTL(response):
-		c.reduceTTL(a)
+		c.reduceTTL(a, clock.FromMilliseconds(response.MaxTtlMs))
 	case !hasValidity(response.Status) || a.closure != nil:
 	case a.isConfirmed():
 		c.extendDeadline(a, call.sentAt, response.ValidityMs)
@@ -149,9 +149,13 @@ func (a *namespaceSession) canReduceTTL(response *meridianv1.Response) bool {
 		a.session.mayReduceTTL && !a.isConfirmed() && a.ttl > protocol.MinSessionTTL
 }
 
-// reduceTTL restarts a's acquisitions on a namespace session with four fifths of its TTL.
-func (c *Core) reduceTTL(a *namespaceSession) {
-	a.session.reducedTTL = max((a.ttl * 4 / 5).Truncate(time.Millisecond), protocol.MinSessionTTL)
+// reduceTTL restarts a's acquisitions on a namespace session with maxTTL.
+// Release 0.7.0 reports 0, and gets four fifths of the rejected TTL.
+func (c *Core) reduceTTL(a *namespaceSession, maxTTL time.Duration) {
+	if maxTTL == 0 || maxTTL >= a.ttl {
+		maxTTL = (a.ttl * 4 / 5).Truncate(time.Millisecond)
+	}
+	a.session.reducedTTL = max(maxTTL, protocol.MinSessionTTL)
 	c.endNamespaceSession(a, errSessionExpired)
 	a.session.reducedTTL = 0
 }

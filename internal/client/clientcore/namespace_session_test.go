@@ -161,7 +161,7 @@ func TestRenewalsAreBatchedByNamespace(t *testing.T) {
 	for index := range 50 {
 		previous, renewals := h.core.Now(), h.awaitRenewals()
 		if index > 2 { // The phase shifts once, when the client becomes quiet.
-			h.Equal(testTTL/5, h.core.Now().Sub(previous))
+			h.Equal(localRenewalInterval, h.core.Now().Sub(previous))
 		}
 		h.Len(renewals, 2)
 		h.Len(renewals[1].SessionIds, 2)
@@ -178,7 +178,7 @@ func TestQuietClientAlignsRenewalsOnTheWallClock(t *testing.T) {
 	for index := range 5 {
 		h.answerRenewal(h.awaitRenewals()[0], testValidityMs, 1)
 		sentAt := wallStart.Add(h.core.Now().Sub(start))
-		h.Equal(index >= 2, sentAt.Equal(sentAt.Truncate(100*time.Millisecond)), "renewal %d at %s", index, sentAt)
+		h.Equal(index >= 2, time.Duration(sentAt.UnixNano())%(localRenewalInterval/20) == 0, "renewal %d at %s", index, sentAt)
 	}
 }
 

@@ -20,6 +20,10 @@ const (
 	// time for the round trips before and after an interruption of four fifths of the TTL.
 	minRemoteRoundTrip   = 50 * time.Millisecond
 	remoteRenewalsPerTTL = 8
+	// localResumptionTime is what a nearer owner needs instead: two round trips, minRenewalInterval and the margin of a deadline.
+	localResumptionTime = 200 * time.Millisecond
+	// maxWaitingRenewalInterval bounds the time until a waiter learns that it has missed an event.
+	maxWaitingRenewalInterval = 2 * time.Second
 	// minRenewalInterval limits the renewal rate as a deadline approaches.
 	minRenewalInterval = 50 * time.Millisecond
 	// renewalWindow is how early a renewal is sent to share a request with others.
@@ -72,9 +76,12 @@ func (c *Core) scheduleRenewal(a *namespaceSession, renewAt clock.Instant) {
 // up on the wall clock. Many clients' renewals then share one wake-up of a gateway.
 // A busy client's gateway is awake anyway, and a burst would only delay its commands.
 func (c *Core) getNextRenewalTime(a *namespaceSession) clock.Instant {
-	interval := a.getRenewalInterval()
-	if !a.hasLocalOwner {
-		interval = a.ttl / remoteRenewalsPerTTL
+	interval := a.ttl / remoteRenewalsPerTTL
+	if longest := a.getRenewalInterval(); a.hasLocalOwner {
+		interval = max(interval, longest-longest/alignedTimesPerInterval-localResumptionTime)
+	}
+	if a.commands.length > 0 {
+		interval = min(interval, maxWaitingRenewalInterval)
 	}
 	start := c.now.Add(renewalWindow)
 	periodic := start.Add(interval - (time.Duration(start)+a.shard.renewalPhase)%interval)

@@ -15,6 +15,8 @@ type Rejection struct {
 	Reason  meridianv1.ErrorReason
 	// RetryAfter is 0 unless the command cannot succeed earlier. For a minimum hold, it is a difference of ages.
 	RetryAfter time.Duration
+	// MaxTTLMilliseconds is set if the TTL of an attach exceeds it.
+	MaxTTLMilliseconds uint32
 	// LastRequestID is set if the command's ID is out of order.
 	LastRequestID uint64
 	// NeedsDirectory is set if an attach must name a later directory.
@@ -46,7 +48,7 @@ func NewLongTTLRejection(ttlMilliseconds, maxTTLMilliseconds uint32, namespace s
 		clock.FromMilliseconds(maxTTLMilliseconds),
 		namespace,
 	)
-	failure.Reason = meridianv1.ErrorReason_ERROR_REASON_TTL_TOO_LONG
+	failure.Reason, failure.MaxTTLMilliseconds = meridianv1.ErrorReason_ERROR_REASON_TTL_TOO_LONG, maxTTLMilliseconds
 	return failure
 }
 
@@ -59,6 +61,6 @@ func NewMaxTTLRejection(ttlMilliseconds uint32, namespace *meridianv1.Namespace)
 		clock.FromMilliseconds(namespace.MaxTtlMs),
 		namespace.Name,
 	)
-	failure.Reason = meridianv1.ErrorReason_ERROR_REASON_TTL_TOO_LONG
+	failure.Reason, failure.MaxTTLMilliseconds = meridianv1.ErrorReason_ERROR_REASON_TTL_TOO_LONG, namespace.MaxTtlMs
 	return failure
 }

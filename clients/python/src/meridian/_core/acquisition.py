@@ -40,7 +40,8 @@ class Acquisition(Command):
         self._get_namespace_session, self._wait_for_availability = get_namespace_session, wait_for_availability
         self._grant: Grant | None = None
         self._observation = Observation(queues, names) if (queues := self.channel.telemetry.queues) else None
-        self._was_queued = False
+        self._was_queued = self._is_last_request_queued = False
+        """The latter says that the latest ACQUIRE was answered with QUEUED, so that no other can take effect."""
         self._first_expiry_at: float | None = None
         self._ended_session: NamespaceSession | None = None
         """Set while a restart cancels the transmissions on that namespace session, which may hold the lock."""
@@ -80,6 +81,7 @@ class Acquisition(Command):
 
     def build_request(self) -> wire.Request:
         if not self._ended_session:
+            self._is_last_request_queued = False
             return super().build_request()
         request = self._create_request(wire.OPERATION_CANCEL)
         request.existing_only = True
@@ -101,8 +103,9 @@ class Acquisition(Command):
         elif response.status == wire.STATUS_OK:
             self.accept_grant(response)
         elif response.status == wire.STATUS_QUEUED:
-            self._was_queued = True
+            self._was_queued = self._is_last_request_queued = True
             self.park()
+            self.namespace_session.record_waiter()
         else:
             # LOCKED covers all transmissions. Any other status covers only the last, and INVALID_ARGUMENT, which can
             # come from the owner, only the copy of it that a gateway happened to deliver.
@@ -132,8 +135,7 @@ class Acquisition(Command):
 
     def handle_namespace_session_end(self, cause: MeridianError) -> None:
         is_past_deadline = self.namespace_session.deadline.get_remaining() == 0
-        is_queued = self._was_queued and self.namespace_session.incarnation != 0
-        if is_past_deadline and self.send_count > 0 and not is_queued:
+        if is_past_deadline and self.send_count > 0 and not self._is_last_request_queued:
             self._ended_session = self._ended_session or self.namespace_session
         if is_past_deadline and not self._may_restart_after_expiry():
             error = UnavailableError("the namespace's owner repeatedly did not answer within the session's TTL")

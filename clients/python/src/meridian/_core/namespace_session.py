@@ -21,6 +21,10 @@ RENEWALS_PER_TTL = 5
 MIN_REMOTE_ROUND_TRIP = 0.05
 REMOTE_RENEWALS_PER_TTL = 8
 """Applies if no request was answered within MIN_REMOTE_ROUND_TRIP, to leave time for round trips in an interruption."""
+LOCAL_RESUMPTION_TIME = 0.2
+"""What a nearer owner needs instead: two round trips, MIN_RENEWAL_INTERVAL and the margin of a deadline."""
+MAX_WAITING_RENEWAL_INTERVAL = 2.0
+"""Bounds the time until a waiter learns that it has missed an event."""
 ALIGNED_TIMES_PER_INTERVAL = 20
 MIN_RENEWAL_INTERVAL = 0.05
 _STATUSES_WITH_VALIDITY = (wire.STATUS_OK, wire.STATUS_QUEUED, wire.STATUS_LOCKED, wire.STATUS_NOT_HELD)
@@ -54,7 +58,7 @@ class Waiter(RepeatableWaiter, Protocol):
 
 class NamespaceSessionOwner(Protocol):
     def allow_ttl_reduction(self) -> None: ...
-    def handle_ttl_rejection(self, namespace_session: "NamespaceSession") -> None: ...
+    def handle_ttl_rejection(self, namespace_session: "NamespaceSession", max_ttl: float) -> None: ...
     def handle_renewal_due(self, namespace_session: "NamespaceSession") -> None: ...
     def remove_namespace_session(self, namespace_session: "NamespaceSession") -> None: ...
 
@@ -192,7 +196,7 @@ class NamespaceSession:
         is_confirmation = self.incarnation == 0
         if is_confirmation:
             if get_error_reason(response) == wire.ERROR_REASON_TTL_TOO_LONG:
-                self._owner.handle_ttl_rejection(self)
+                self._owner.handle_ttl_rejection(self, response.max_ttl_ms / 1000)
             if not has_validity:
                 return
             self._owner.allow_ttl_reduction()
@@ -239,6 +243,11 @@ class NamespaceSession:
             self._renew_at = min(self._renew_at, read_clock() + delay)
             self._schedule_maintenance()
 
+    def record_waiter(self) -> None:
+        """Follows the answer QUEUED."""
+        if self._renew_at > read_clock() + MAX_WAITING_RENEWAL_INTERVAL:
+            self.schedule_renewal(MAX_WAITING_RENEWAL_INTERVAL)
+
     def run_maintenance(self) -> None:
         """Ends or renews the namespace session if that is due."""
         now = read_clock()
@@ -265,8 +274,11 @@ class NamespaceSession:
                 self.channel.send_request(request)
 
     def _get_renewal_delay(self) -> float:
-        is_remote = self._min_round_trip >= MIN_REMOTE_ROUND_TRIP
-        interval = self.ttl / (REMOTE_RENEWALS_PER_TTL if is_remote else RENEWALS_PER_TTL)
+        interval, longest = self.ttl / REMOTE_RENEWALS_PER_TTL, self.ttl / RENEWALS_PER_TTL
+        if self._min_round_trip < MIN_REMOTE_ROUND_TRIP:
+            interval = max(interval, longest - longest / ALIGNED_TIMES_PER_INTERVAL - LOCAL_RESUMPTION_TIME)
+        if self.waiters:
+            interval = min(interval, MAX_WAITING_RENEWAL_INTERVAL)
         return self._schedule.get_delay(interval, self.deadline.get_remaining())
 
     def _schedule_maintenance(self) -> None:

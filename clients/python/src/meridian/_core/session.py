@@ -154,11 +154,12 @@ class Session:
         """Records that the cluster has accepted the TTL, or that the session's elector has been a spare."""
         self._may_reduce_ttl = True
 
-    def handle_ttl_rejection(self, namespace_session: NamespaceSession) -> None:
-        """After allow_ttl_reduction, restarts the acquisitions with four fifths of the rejected TTL."""
+    def handle_ttl_rejection(self, namespace_session: NamespaceSession, max_ttl: float) -> None:
+        """After allow_ttl_reduction, restarts the acquisitions with max_ttl. Release 0.7.0 reports 0."""
         if self._may_reduce_ttl and namespace_session.ttl > MIN_TTL:
             settings = self._settings
-            self._settings = replace(settings, ttl_ms=round(max(namespace_session.ttl * 4 / 5, MIN_TTL) * 1000))
+            ttl = max_ttl if 0 < max_ttl < namespace_session.ttl else namespace_session.ttl * 4 / 5
+            self._settings = replace(settings, ttl_ms=round(max(ttl, MIN_TTL) * 1000))
             namespace_session.end(LockLostError("the session's TTL was rejected"))
             self._settings = settings
 

@@ -271,7 +271,7 @@ class Attach(_message.Message):
     def __init__(self, nonce: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., label: _Optional[str] = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., identity: _Optional[str] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("id", "status", "token", "incarnation", "validity_ms", "event", "session_id", "acquire_id", "notification_count", "renewals", "state", "message", "retry_after_ms", "page", "admin", "prefix_update", "stale", "last_request_id", "redundant", "sessions_lost", "reason", "slot", "namespace", "announces_availability", "directory_index", "directory_log_id", "capabilities", "election_set", "election_set_status", "stream_id", "stream_acknowledged", "stream_local_cost", "gateway_address", "gateway_degraded", "standby_spread_ms", "standby", "datagram_secret", "identity_hash")
+    __slots__ = ("id", "status", "token", "incarnation", "validity_ms", "event", "session_id", "acquire_id", "notification_count", "renewals", "state", "message", "retry_after_ms", "page", "admin", "prefix_update", "stale", "last_request_id", "redundant", "sessions_lost", "reason", "max_ttl_ms", "slot", "namespace", "announces_availability", "directory_index", "directory_log_id", "capabilities", "election_set", "election_set_status", "stream_id", "stream_acknowledged", "stream_local_cost", "gateway_address", "gateway_degraded", "standby_spread_ms", "standby", "datagram_secret", "identity_hash")
     ID_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -293,6 +293,7 @@ class Response(_message.Message):
     REDUNDANT_FIELD_NUMBER: _ClassVar[int]
     SESSIONS_LOST_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    MAX_TTL_MS_FIELD_NUMBER: _ClassVar[int]
     SLOT_FIELD_NUMBER: _ClassVar[int]
     NAMESPACE_FIELD_NUMBER: _ClassVar[int]
     ANNOUNCES_AVAILABILITY_FIELD_NUMBER: _ClassVar[int]
@@ -331,6 +332,7 @@ class Response(_message.Message):
     redundant: bool
     sessions_lost: bool
     reason: ErrorReason
+    max_ttl_ms: int
     slot: int
     namespace: str
     announces_availability: bool
@@ -348,7 +350,7 @@ class Response(_message.Message):
     standby: bool
     datagram_secret: bytes
     identity_hash: int
-    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., reason: _Optional[_Union[ErrorReason, str]] = ..., slot: _Optional[int] = ..., namespace: _Optional[str] = ..., announces_availability: bool = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ..., standby_spread_ms: _Optional[int] = ..., standby: bool = ..., datagram_secret: _Optional[bytes] = ..., identity_hash: _Optional[int] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., token: _Optional[int] = ..., incarnation: _Optional[int] = ..., validity_ms: _Optional[int] = ..., event: _Optional[_Union[Event, str]] = ..., session_id: _Optional[int] = ..., acquire_id: _Optional[int] = ..., notification_count: _Optional[int] = ..., renewals: _Optional[_Iterable[int]] = ..., state: _Optional[_Union[LockState, _Mapping]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., page: _Optional[_Union[ListPage, _Mapping]] = ..., admin: _Optional[_Union[_admin_pb2.AdminResponse, _Mapping]] = ..., prefix_update: _Optional[_Union[PrefixUpdate, _Mapping]] = ..., stale: bool = ..., last_request_id: _Optional[int] = ..., redundant: bool = ..., sessions_lost: bool = ..., reason: _Optional[_Union[ErrorReason, str]] = ..., max_ttl_ms: _Optional[int] = ..., slot: _Optional[int] = ..., namespace: _Optional[str] = ..., announces_availability: bool = ..., directory_index: _Optional[int] = ..., directory_log_id: _Optional[int] = ..., capabilities: _Optional[_Iterable[str]] = ..., election_set: _Optional[_Union[_election_pb2.ElectionSetReply, _Mapping]] = ..., election_set_status: _Optional[_Union[_election_pb2.ElectionSetStatus, _Mapping]] = ..., stream_id: _Optional[int] = ..., stream_acknowledged: bool = ..., stream_local_cost: _Optional[int] = ..., gateway_address: _Optional[str] = ..., gateway_degraded: bool = ..., standby_spread_ms: _Optional[int] = ..., standby: bool = ..., datagram_secret: _Optional[bytes] = ..., identity_hash: _Optional[int] = ...) -> None: ...
 
 class LockState(_message.Message):
     __slots__ = ("name", "held", "token", "value", "session_id", "label", "waiter_count", "region", "revision", "retained_token", "retained_ms", "identity", "held_ms", "shared", "permits", "holder_count", "newest_token", "holders", "stale", "sent_after_ms")

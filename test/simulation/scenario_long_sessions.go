@@ -9,15 +9,13 @@ import (
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
-// These scenarios are elements of KnownIssues that concern long TTLs.
-var (
-	StopUnderLongHolder      = Scenario{"stop-under-long-holder", runStopUnderLongHolder}
-	LostOfferToLongWaiter    = Scenario{"lost-offer-to-long-waiter", runLostOfferToLongWaiter}
-	AcquisitionAfterLowerTTL = Scenario{"acquisition-after-lower-ttl", runAcquisitionAfterLowerTTL}
-)
-
 func init() {
-	KnownIssues = append(KnownIssues, StopUnderLongHolder, LostOfferToLongWaiter, AcquisitionAfterLowerTTL)
+	LongDirected = append(LongDirected,
+		Scenario{"stop-under-long-holder", runStopUnderLongHolder},
+		Scenario{"stop-of-long-holders-group", runStopOfLongHoldersGroup},
+		Scenario{"stop-with-lost-long-grant", runStopWithLostLongGrant},
+		Scenario{"lost-offer-to-long-waiter", runLostOfferToLongWaiter},
+		Scenario{"acquisition-after-lower-ttl", runAcquisitionAfterLowerTTL})
 }
 
 // runStopUnderLongHolder stops the owner's processes for a small part of the holder's TTL.
@@ -31,7 +29,52 @@ func runStopUnderLongHolder(s *simulation) {
 		n.kill(s.now + stopDuration)
 	}
 	s.runFor(s.timing.MaxClockDrift.AddMargin(protocol.MaxLongTTL))
-	s.finishKnownIssue(held.Deadline() != 0, "%s did not survive (new history: %t)", held, directory.FindGroup(s.directory, "a").HistoryId != historyID)
+	s.expectCondition(directory.FindGroup(s.directory, "a").HistoryId != historyID, "the group has a new history")
+	s.requireHeld(held)
+	s.finishScript()
+}
+
+// runStopOfLongHoldersGroup stops two or all of three replicas until their markers have expired, while a waiter is queued.
+//
+// Expected: the holder keeps its lock, and the waiter its position.
+func runStopOfLongHoldersGroup(s *simulation) {
+	const ttl = 90 * time.Second
+	held := s.startLongScriptWithThreeReplicas(ttl)
+	waiter := s.requestLongLock("b", ttl)
+	s.runFor(time.Second)
+	for _, n := range s.groups[0].nodes[s.seed%2:] {
+		n.kill(s.now + s.random.drawDuration(21*time.Second, 24*time.Second))
+	}
+	s.runFor(s.timing.MaxClockDrift.AddMargin(ttl))
+	s.requireHeld(held)
+	s.expectWaiting(waiter)
+	s.releaseLock(held)
+	s.waitForGrant(waiter)
+	s.finishScript()
+}
+
+// runStopWithLostLongGrant grants the lock without one replica. The other two then return to images from before
+// that grant, while the third is stopped until its marker has expired.
+//
+// Expected: the next grant follows the holder's deadline.
+func runStopWithLostLongGrant(s *simulation) {
+	const ttl = 60 * time.Second
+	s.releaseLock(s.startLongScriptWithThreeReplicas(ttl))
+	s.runFor(time.Second)
+	nodes, image := s.groups[0].nodes, s.saveClusterImage()
+	nodes[0].kill(s.now + 24*time.Second)
+	held := s.waitForGrant(s.requestLongLock("a", ttl))
+	s.rollBackDisks(nodes[1:], image, s.seed%2 == 0)
+	s.finishAfterNextGrant(held)
+}
+
+func (s *simulation) startLongScriptWithThreeReplicas(maxTTL time.Duration) *grant {
+	s.configureScript(3, 1, 1)
+	s.namespacePrefix, s.maxTTL, s.policies = protocol.LongPrefix, maxTTL, []string{drawItem(s.random, "majority", "pinned")}
+	s.livenessTimeout += 2 * maxTTL
+	s.startScript()
+	s.waitUntil(s.checkMembersVote)
+	return s.waitForGrant(s.requestLongLock("a", maxTTL))
 }
 
 // runLostOfferToLongWaiter releases the lock while the leader's messages to the waiter's gateway are lost, as
@@ -48,11 +91,7 @@ func runLostOfferToLongWaiter(s *simulation) {
 	s.runFor(lossDuration)
 	s.removeRules(loss)
 	s.runFor(timeout)
-	if waiter.grant == nil {
-		state := s.getLockState(longNamespace)
-		s.recordKnownIssue(false, "there was no grant within %s (held: %t, waiters: %d)", timeout, state.Held, state.WaiterCount)
-	}
-	s.waitForGrant(waiter)
+	s.expectCondition(waiter.grant != nil, "the waiter has the lock")
 	s.finishScript()
 }
 
@@ -99,5 +138,6 @@ func runAcquisitionAfterLowerTTL(s *simulation) {
 	s.runFor(protocol.MaxLongTTL) // The first session ends.
 	measureAcquisition()
 	latency := measureAcquisition()
-	s.finishKnownIssue(latency < 3*initialLatency, "an acquisition takes %d round trips", latency/initialLatency)
+	s.expectCondition(latency < 3*initialLatency, "an acquisition takes less than three round trips")
+	s.finishScript()
 }
