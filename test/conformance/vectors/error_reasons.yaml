@@ -17,6 +17,13 @@ vectors:
       - {request: {operation: OPERATION_ACQUIRE, session_id: "not ${first.session_id}", attach: {ttl_ms: 3600000}}}
       - {respond: {status: STATUS_INVALID_ARGUMENT, reason: ERROR_REASON_TTL_TOO_LONG, message: any text}}
       - {request: {operation: OPERATION_ACQUIRE, attach: {ttl_ms: 2880000}}}
+  - name: TTL_TOO_LONG reduces the TTL to the reported maximum
+    prefix: queued
+    steps:
+      - {respond: {status: STATUS_SESSION_EXPIRED}}
+      - {request: {operation: OPERATION_ACQUIRE, attach: {ttl_ms: 3600000}}}
+      - {respond: {status: STATUS_INVALID_ARGUMENT, reason: ERROR_REASON_TTL_TOO_LONG, max_ttl_ms: 15000}}
+      - {request: {operation: OPERATION_ACQUIRE, attach: {ttl_ms: 15000}}}
   - name: The message of a rejection with an unknown reason is not read
     prefix: queued
     steps:

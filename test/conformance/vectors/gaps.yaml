@@ -21,3 +21,15 @@ vectors:
       {request: {operation: OPERATION_ACQUIRE, acquire_id: "${last.acquire_id}"}},
       {quiet: 200ms},
     ]
+  - name: A waiter with a long TTL renews within seconds, and so finds a lost event
+    steps:
+      - {call: {operation: createSession, durationMs: 3600000}, as: session}
+      - {result: {}}
+      - {call: {operation: acquire, target: session, paths: ["${ns}/a"]}}
+      - {request: {operation: OPERATION_ACQUIRE}, as: first}
+      - {respond: {status: STATUS_QUEUED, incarnation: 7, validity_ms: 600000}}
+      - {request: {operation: OPERATION_RENEW, namespace: "${ns}"}}
+      - {respond: {validity_ms: 600000, renewals: [1]}}
+      - {request: {operation: OPERATION_RENEW, namespace: "${ns}"}}
+      - {respond: {validity_ms: 600000, renewals: [2]}}
+      - {request: {operation: OPERATION_ACQUIRE, acquire_id: "${first.acquire_id}"}}

@@ -22,6 +22,20 @@ vectors:
       - {request: {operation: OPERATION_ACQUIRE, session_id: "not ${first.session_id}", incarnation: null, existing_only: null}}
       - {respond: {token: 9, incarnation: 8, validity_ms: 60000}}
       - {result: {token: 9}}
+  - name: A queued acquisition whose repetition is unanswered is canceled before it restarts
+    steps:
+      - {call: {operation: createSession, durationMs: 3600000}, as: session}
+      - {result: {}}
+      - {call: {operation: acquire, target: session, paths: ["${ns}/a"]}}
+      - {request: {operation: OPERATION_ACQUIRE}, as: first}
+      - {respond: {status: STATUS_QUEUED, incarnation: 7, validity_ms: 4000}}
+      - {event: {event: EVENT_RESYNC, session_id: "${first.session_id}", incarnation: 7, acquire_id: "${first.acquire_id}"}}
+      - {request: {operation: OPERATION_ACQUIRE, incarnation: 7}}
+      - *canceled
+      - {respond: {}}
+      - {request: {operation: OPERATION_ACQUIRE, session_id: "not ${first.session_id}"}}
+      - {respond: {token: 9, incarnation: 8, validity_ms: 60000}}
+      - {result: {token: 9}}
   - name: A waiting acquisition names no real incarnation to cancel on a namespace session that has lost other locks
     steps:
       - {call: {operation: createSession, durationMs: 3600000}, as: session}

@@ -27,6 +27,10 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
 
   private HeldGrant grant;
   private boolean wasQueued;
+
+  /** Set if the latest ACQUIRE was answered with QUEUED, so that no other can take effect. */
+  private boolean isLastRequestQueued;
+
   private long restartUntil = Long.MAX_VALUE;
 
   /** Set while a restart cancels the transmissions there, which may hold the lock. */
@@ -73,6 +77,7 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   @Override
   protected Request.Builder buildRequest() {
     if (endedSession == null) {
+      isLastRequestQueued = false;
       return super.buildRequest();
     }
     Request.Builder cancellation =
@@ -105,7 +110,9 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
       }
       case STATUS_QUEUED -> {
         wasQueued = true;
+        isLastRequestQueued = true;
         park();
+        namespaceSession.recordWaiter();
       }
       // LOCKED covers all transmissions, and any other status only the last. INVALID_ARGUMENT can
       // come from the owner, and then covers only the copy that a gateway happened to deliver.
@@ -149,8 +156,7 @@ final class Acquisition extends Command implements NamespaceSession.Dependent {
   @Override
   public void handleNamespaceSessionEnd(MeridianException cause) {
     boolean isPastDeadline = namespaceSession.getRemainingMs() == 0;
-    boolean isQueued = wasQueued && namespaceSession.getIncarnation() != 0;
-    if (isPastDeadline && sendCount > 0 && !isQueued && endedSession == null) {
+    if (isPastDeadline && sendCount > 0 && !isLastRequestQueued && endedSession == null) {
       endedSession = namespaceSession;
     }
     if (isPastDeadline && !mayRestartAfterExpiry()) {

@@ -173,12 +173,12 @@ public final class ClientSession implements Session {
     mayReduceTtl = true;
   }
 
-  /** If {@code mayReduceTtl}, restarts the acquisitions with four fifths of the rejected TTL. */
-  void reduceTtl(NamespaceSession rejected) {
+  /** If {@code mayReduceTtl}, restarts the acquisitions with maxTtlMs. Release 0.7.0 reports 0. */
+  void reduceTtl(NamespaceSession rejected, long maxTtlMs) {
     if (mayReduceTtl && rejected.ttlMs > MIN_TTL_MS) {
       SessionOptions original = sessionOptions;
-      sessionOptions =
-          original.withTtl(Duration.ofMillis(Math.max(rejected.ttlMs * 4 / 5, MIN_TTL_MS)));
+      long ttlMs = maxTtlMs > 0 && maxTtlMs < rejected.ttlMs ? maxTtlMs : rejected.ttlMs * 4 / 5;
+      sessionOptions = original.withTtl(Duration.ofMillis(Math.max(ttlMs, MIN_TTL_MS)));
       try {
         rejected.expire("the session's TTL was rejected");
       } finally {

@@ -265,7 +265,7 @@ final class NamespaceSession {
     boolean isConfirmation = incarnation == 0;
     if (isConfirmation) {
       if (Call.getErrorReason(response) == ErrorReason.ERROR_REASON_TTL_TOO_LONG) {
-        session.reduceTtl(this);
+        session.reduceTtl(this, Integer.toUnsignedLong(response.getMaxTtlMs()));
       }
       if (!hasValidity) {
         return;
@@ -328,6 +328,13 @@ final class NamespaceSession {
     if (incarnation != 0 && endCause == null) {
       renewAt = Math.min(renewAt, BootClock.now() + delayMs);
       scheduleMaintenance();
+    }
+  }
+
+  /** Follows the answer QUEUED. */
+  void recordWaiter() {
+    if (renewAt > BootClock.now() + Renewer.MAX_WAITING_INTERVAL_MS) {
+      scheduleRenewal(Renewer.MAX_WAITING_INTERVAL_MS);
     }
   }
 

@@ -23,6 +23,12 @@ final class Renewer implements Channel.Listener {
   /** Leaves a remote owner time for the round trips before and after an interruption. */
   private static final int REMOTE_RENEWALS_PER_TTL = 8;
 
+  /** What a nearer owner needs: two round trips, the least interval and a deadline's margin. */
+  private static final long LOCAL_RESUMPTION_TIME_MS = 200;
+
+  /** Bounds the time until a waiter learns that it has missed an event. */
+  static final long MAX_WAITING_INTERVAL_MS = 2000;
+
   private static final int MAX_SESSIONS_PER_RENEWAL = 8192;
   private static final long MIN_RENEWAL_INTERVAL_MS = 50;
   private static final long SUSPEND_CHECK_INTERVAL_MS = 250;
@@ -77,8 +83,15 @@ final class Renewer implements Channel.Listener {
    */
   long getRenewalDelayMs(NamespaceSession namespaceSession) {
     long now = BootClock.now();
-    int renewalsPerTtl = namespaceSession.isRemote() ? REMOTE_RENEWALS_PER_TTL : RENEWALS_PER_TTL;
-    long intervalMs = namespaceSession.ttlMs / renewalsPerTtl;
+    long intervalMs = namespaceSession.ttlMs / REMOTE_RENEWALS_PER_TTL;
+    if (!namespaceSession.isRemote()) {
+      long longestMs = namespaceSession.ttlMs / RENEWALS_PER_TTL;
+      long marginMs = longestMs / ALIGNED_TIMES_PER_INTERVAL + LOCAL_RESUMPTION_TIME_MS;
+      intervalMs = Math.max(intervalMs, longestMs - marginMs);
+    }
+    if (!namespaceSession.waiters.isEmpty()) {
+      intervalMs = Math.min(intervalMs, MAX_WAITING_INTERVAL_MS);
+    }
     long delayMs = intervalMs - (now + (long) (phase * intervalMs)) % intervalMs;
     if (now - lastCommandAt >= intervalMs) {
       // Quiet clients round up on the wall clock, so that they share one wake-up of a gateway.
