@@ -68,14 +68,18 @@ func TestWaiterThatIgnoresAProbeIsSkipped(t *testing.T) {
 	require.Equal(t, 2, f.resyncCount)
 
 	f.write(waiting.CloneVT())
-	require.Empty(t, f.advanceClock(400*time.Millisecond))
-	require.Equal(t, 3, f.resyncCount, "session 3 is probed again")
-	f.write(waiting)
-	f.apply(f.advanceClock(probeLeadTime - 400*time.Millisecond)...)
+	expiresAt, probeCount := f.context.Now.Add(probeLeadTime), 2
+	if f.state.Version() >= CurrentRulesVersion {
+		probeCount++
+		require.Empty(t, f.advanceClock(400*time.Millisecond))
+		require.Equal(t, probeCount, f.resyncCount, "session 3 is probed again")
+		f.write(waiting)
+	}
+	f.apply(f.advanceClock(expiresAt.Sub(f.context.Now))...)
 	f.reclaim(10)
 	require.Len(t, f.events, 1)
 	require.EqualValues(t, 3, f.getLock("a").SessionId)
-	require.Equal(t, 4, f.resyncCount, "session 2 is told to queue again")
+	require.Equal(t, probeCount+1, f.resyncCount, "session 2 is told to queue again")
 }
 
 func TestExpiryHandsOnElectionsFirst(t *testing.T) {
