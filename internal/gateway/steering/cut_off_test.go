@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -53,4 +54,20 @@ func TestGatewaysThatNoticeAFailedGroupAtDifferentTimesMoveNoClient(t *testing.T
 	moveCount := r.runFor(220 * time.Millisecond) // The interval of a gateway's queries, and a tick.
 	r.gateways[1].routes.Local, r.gateways[2].routes.Local = unresponsive, unresponsive
 	require.Zero(t, moveCount+r.runFor(5*time.Second))
+}
+
+func TestFastHolderLeavesACutOffGatewayBehindALoadBalancer(t *testing.T) {
+	// After minValidity, `meridian lock` may stop a command in a fast namespace.
+	const gatewayCount, minValidity, maxProbability = 3, 1800 * time.Millisecond, 1e-6
+	const detectionDelay = 500 * time.Millisecond // The router needs it to call the group unresponsive.
+	r := newBalancedRegion(t, gatewayCount)
+	searchCount := 0
+	r.instances[0].client.DescribeHost("proxied", false, func(string) { searchCount++ })
+	r.gateways[0].routes.Local = unresponsive
+	r.runFor(minValidity - detectionDelay)
+	probability := math.Pow(1.0/gatewayCount, float64(searchCount))
+	require.LessOrEqual(t, probability, maxProbability, "all %d searches can end at the same gateway", searchCount)
+	searchCount = 0
+	r.runFor(5 * time.Second)
+	require.GreaterOrEqual(t, searchCount, 10, "a holder with the default TTL gets further searches")
 }

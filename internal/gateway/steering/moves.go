@@ -23,6 +23,10 @@ const (
 	// whose load balancer may select this gateway again. After redirectAtOnce, it doubles the delay for a direct client, which
 	// stays if it was dialing already, or if the other gateways were degraded.
 	minRepetitionDelay = 60 * time.Millisecond
+	// Behind a load balancer, the first promptSearchCount redirects are promptSearchInterval apart. A fast holder
+	// may have only 0.7 s left, and each search can end at this gateway. Most clients leave at the first or second.
+	promptSearchCount    = 16
+	promptSearchInterval = 40 * time.Millisecond
 	// A client that arrived within minStandbyAge has no standby, and its redirect costs a handshake.
 	minStandbyAge = 2 * time.Second
 	// A client that has stayed is moved for balance again after a delay that doubles maxRetryDoublings times.
@@ -111,7 +115,10 @@ func (q *moveQueue) sendRedirect(c *Client, address string, now clock.Instant) {
 	if c.redirectCount > 2 {
 		c.leavingUntil = now.Add(repeatedRedirectInterval)
 	}
-	if q.isCutOff && !c.isDirect {
+	if q.isCutOff && !c.isDirect && c.redirectCount < promptSearchCount {
+		c.leavingUntil = now.Add(promptSearchInterval)
+		q.repeatingUntil = max(q.repeatingUntil, c.leavingUntil.Add(maxBurstTickCount*actor.TickInterval))
+	} else if q.isCutOff && !c.isDirect {
 		q.scheduleRepetition(c, c.repetitionDelay*5/4, now)
 	} else if q.isCutOff && c.repetitionDelay != 0 {
 		q.scheduleRepetition(c, c.repetitionDelay*2, now)
