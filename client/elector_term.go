@@ -42,13 +42,17 @@ func (t *term) StartPreparation(finish func(isReady bool)) (isStarted bool) {
 func (t *term) DiscardPreparation() { t.endCampaign(nil) }
 
 func (t *term) StartWork(finish func()) {
-	t.grant.createContext(context.WithoutCancel(t.ctx))
+	endTerm := t.grant.createContext(context.WithoutCancel(t.ctx))
 	var ctx context.Context
 	ctx, t.stopWork = context.WithCancelCause(t.grant.ctx)
 	go func() {
 		// After runtime.Goexit, the goroutines that Lead has started may still be working.
 		releaseDelay := DefaultStopTimeout
 		defer t.finishCallback(func() {
+			if releaseDelay != 0 {
+				t.grant.hasEndedEarly = true
+				endTerm(ErrNotHeld)
+			}
 			t.stopWork(nil)
 			t.endCampaign(nil)
 			if releaseDelay == 0 {

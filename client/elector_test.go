@@ -34,3 +34,21 @@ func TestElectorRepeatsCallbacksThatExitTheirGoroutines(t *testing.T) {
 	require.ErrorIs(t, ctx.Err(), context.Canceled)
 	require.GreaterOrEqual(t, time.Since(exitedAt), client.DefaultStopTimeout, "the release must wait for the stop timeout")
 }
+
+func TestGoexitEndsTheTermBeforeItsRelease(t *testing.T) {
+	connection, _, stop := connectToTestServer()
+	defer stop()
+	ctx, shutDown := context.WithTimeout(t.Context(), time.Minute)
+	defer shutDown()
+	wasValid := make(chan bool, 1)
+	config := client.ElectorConfig{Set: "us-east/books", Elections: []string{"a"}, Label: "worker"}
+	config.Lead = func(work context.Context, _ string, leadership *client.Leadership) {
+		context.AfterFunc(work, func() {
+			wasValid <- leadership.Valid() || leadership.Context().Err() == nil
+			shutDown()
+		})
+		runtime.Goexit()
+	}
+	require.NoError(t, connection.RunElector(ctx, config))
+	require.False(t, <-wasValid, "the term must end with the context of Lead")
+}
