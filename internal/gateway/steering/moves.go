@@ -115,12 +115,14 @@ func (q *moveQueue) sendRedirect(c *Client, address string, now clock.Instant) {
 	if c.redirectCount > 2 {
 		c.leavingUntil = now.Add(repeatedRedirectInterval)
 	}
-	if q.isCutOff && !c.isDirect && c.redirectCount < promptSearchCount {
+	switch {
+	case !q.isCutOff:
+	case !c.isDirect && c.redirectCount < promptSearchCount:
 		c.leavingUntil = now.Add(promptSearchInterval)
 		q.repeatingUntil = max(q.repeatingUntil, c.leavingUntil.Add(maxBurstTickCount*actor.TickInterval))
-	} else if q.isCutOff && !c.isDirect {
+	case !c.isDirect:
 		q.scheduleRepetition(c, c.repetitionDelay*5/4, now)
-	} else if q.isCutOff && c.repetitionDelay != 0 {
+	case c.repetitionDelay != 0:
 		q.scheduleRepetition(c, c.repetitionDelay*2, now)
 	}
 	c.sendRedirect(address)
