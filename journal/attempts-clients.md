@@ -44,3 +44,8 @@ The fix is a second connection for renewals, or requests that can be divided. No
 ## `lockAtLeastFor`, and ignored signals
 
 Both were reviewed again without a new idea. [No hold is both 14 minutes on a fast clock and under 15 on a right one](review-of-recovery-limits.md), and [Go's runtime hides the inherited dispositions](bugs/signals-that-miss-the-command.md).
+
+## A mass loss with a low clock drift
+
+A client does not know `max_clock_drift`. Reserving all of the notices' time before the deadline would end 20,000 terms 2 s early at every setting, and does not fit a `fast` lease.
+The fix is the margin in each response, which is a change of the protocol. Not built.

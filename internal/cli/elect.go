@@ -73,11 +73,6 @@ COMMAND, run it as "meridian lock" does and resign when it ends. The exit code i
 	})
 }
 
-// getUnreservedTime returns the part of the stop timeout that may follow the grant's deadline. The next term follows that by over a fifth of the validity.
-func (h *lockHolder) getUnreservedTime() time.Duration {
-	return min(h.ttl/5, client.DefaultStopTimeout)
-}
-
 // checkStopTimeout rejects a stop timeout that would end each term between two renewals, as under the fast policy.
 func checkStopTimeout(ctx context.Context, call *invocation, holder *lockHolder) error {
 	if holder.stopTimeout <= client.DefaultStopTimeout {
@@ -89,7 +84,7 @@ func checkStopTimeout(ctx context.Context, call *invocation, holder *lockHolder)
 	}
 	namespace, _, _ := strings.Cut(holder.paths[0], "/")
 	// A measured validity lacks a round trip, and half of --ttl must still fit.
-	neededValidity := 2 * (holder.stopTimeout - holder.getUnreservedTime())
+	neededValidity := 2 * holder.stopTimeout * 9 / 10
 	if validity, err := validityprobe.MeasureValidity(ctx, session, namespace, neededValidity); err == nil && validity < neededValidity {
 		return newUsageError("--stop-timeout (%s) must be at most half of the %s for which a grant in namespace %s is valid",
 			holder.stopTimeout, validity.Round(100*time.Millisecond), namespace)
@@ -98,30 +93,30 @@ func checkStopTimeout(ctx context.Context, call *invocation, holder *lockHolder)
 }
 
 func leadElection(call *invocation, holder *lockHolder, grant *client.Grant) error {
-	reserve := holder.stopTimeout - holder.getUnreservedTime()
+	// No part of it may follow the deadline: the time to the next term is an allowance for clock drift, and may be near 0.
+	reserve := holder.stopTimeout
 	errReserve := fmt.Errorf("%s: %w: the grant has too little time left for --stop-timeout (%s)", holder.formatPaths(), client.ErrLockLost, holder.stopTimeout)
-	hasReserve := len(holder.commandLine) == 0 && reserve > 0
-	if hasReserve && grant.Remaining() <= reserve {
-		return errReserve
-	}
 	if len(holder.commandLine) > 0 {
 		if err := printTerm(grant); err != nil {
 			return err
 		}
 		return holder.runCommand(call, grant)
 	}
+	if reserve > client.DefaultStopTimeout && grant.Remaining() <= reserve {
+		return errReserve
+	}
 	// A reader that has not got the term does no work under it.
 	for isPrinted := false; ; {
 		var reserveReached, printRetry <-chan time.Time
-		if hasReserve {
-			reserveReached = time.After(grant.Remaining() - reserve)
-		}
 		if !isPrinted {
-			if isPrinted = grant.Remaining() > max(reserve, 0) && !isStdoutFull(); !isPrinted {
+			if isPrinted = grant.Remaining() > reserve && !isStdoutFull(); !isPrinted {
 				printRetry = time.After(printRetryInterval)
 			} else if err := printTerm(grant); err != nil {
 				return err
 			}
+		}
+		if isPrinted && reserve > 0 {
+			reserveReached = time.After(grant.Remaining() - reserve)
 		}
 		select {
 		case <-printRetry:

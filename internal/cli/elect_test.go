@@ -92,3 +92,16 @@ func TestElectWaitsBeforeItResignsByDefault(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(signaledAt), 500*time.Millisecond)
 	process.requireExit(0)
 }
+
+// The time from the deadline to the next term is an allowance for clock drift, which may be near 0.
+func TestElectEndsItsOutputOneDefaultStopTimeoutBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
+	// Each response leaves time for its successor, but after the first 3 s not for the stop timeout.
+	output := runCommandLine(t, func(request *meridianv1.Request, response *meridianv1.Response) {
+		if response.ValidityMs = 3000; request.Operation == meridianv1.Operation_OPERATION_RENEW {
+			response.ValidityMs = 490
+		}
+	}, "elect ns/a value", exitLockLost)
+	require.Contains(t, output, mockTokenText)
+	require.Contains(t, output, "--stop-timeout (500ms)")
+}

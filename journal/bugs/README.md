@@ -98,6 +98,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [One false attestation gives two holders during a global recovery](false-attestation-in-a-recovery.md)
 - [False gaps made clients repeat all of their waiters](false-gaps-repeated-all-waiters.md)
 - [`lock` warned of a process that had not survived SIGKILL](false-sigkill-warning.md)
+- [Behind a load balancer, a cut-off gateway ended `fast` holders](fast-holders-behind-a-load-balancer.md)
 - [A `fast` move over a slow link ended local holders](fast-move-over-a-slow-link-ended-holders.md)
 - [The `fast` policy ended remote holders after a change of the policy or the lease](fast-validities-did-not-follow-the-lease.md)
 - [A remote fast session outlasted the wait of a global recovery](fast-validity-outlasted-a-recovery.md)
@@ -118,6 +119,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Gateways follow a replaced replica](gateways-follow-a-replaced-replica.md)
 - [A global recovery ignored the recorded machines](global-recovery-ignored-recorded-machines.md)
 - [A close kept the hold of a Go grant that was never returned](go-close-kept-an-undelivered-hold.md)
+- [After `runtime.Goexit` in `Lead`, the term stayed valid until its release](goexit-kept-the-term-valid.md)
 - [A group that was added during a manual upgrade removed the way back](group-added-during-a-manual-upgrade.md)
 - [`group remove` dropped acceptors that a takeover still needed](group-removal-drops-acceptors.md)
 - [Process groups beyond the descriptor limit outlived their lock](groups-beyond-the-descriptor-limit.md)
@@ -255,6 +257,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Pushed states kept a stalled watch current](pushed-input-kept-watches-current.md)
 - [Bursts of Python campaigns and terms blocked the renewals](python-bursts-block-renewals.md)
 - [A lost asyncio campaign kept working after a library discarded its cancellation](python-cancellation-discarded-by-libraries.md)
+- [A Python close freed the lock of a `with` block that still ran](python-close-freed-a-running-block.md)
 - [A close in a disguised Python signal handler freed the lock of the interrupted work](python-close-in-a-disguised-handler.md)
 - [The blocking Python `connect` hung at exit, and can leak its thread](python-connect-at-exit-or-interrupt.md)
 - [An asyncio campaign missed the loss of its term](python-discarded-cancellation.md)
@@ -401,6 +404,7 @@ Each entry records one bug: how it showed, its cause, and the fixes that were tr
 - [Status queries ended another identity's locks](status-queries-stall-a-group.md)
 - [One burst kept a steady connection bulk](steady-connection-stayed-bulk.md)
 - [A stop of the servers ended locks with a long TTL](stop-ended-long-holders.md)
+- [Two stop timeouts used the margin for clock drift](stop-timeouts-used-the-drift-margin.md)
 - [A stopped HTTP holder blocked its successor](stopped-http-holder-blocked-its-successor.md)
 - [Replica stores from another founding](stores-of-other-foundings.md)
 - [`ResignTo` on a grant of several locks kept them](successor-of-several-locks.md)

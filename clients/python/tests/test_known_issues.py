@@ -26,3 +26,16 @@ def test_reserved_time_follows_a_very_short_lease(monkeypatch: pytest.MonkeyPatc
     if assumed_lease == reserved_time.FAST_LEASE:
         raise ExcessiveReserveError
     assert assumed_lease <= lease
+
+
+class LateNoticeError(AssertionError):
+    """The notices of a mass loss take longer than the time before the next term."""
+
+
+@pytest.mark.xfail(raises=LateNoticeError, strict=True)
+def test_mass_loss_precedes_the_next_terms_with_a_low_clock_drift(monkeypatch: pytest.MonkeyPatch) -> None:
+    term_count, validity, max_clock_drift = 20_000, 10, 0.01
+    monkeypatch.setattr(reserved_time, "current_terms", range(term_count))
+    drift_margin = validity * 2 * max_clock_drift / (1 - max_clock_drift)
+    if reserved_time.compute_reserved_time(validity, 0) + drift_margin < term_count * reserved_time.NOTICE_TIME:
+        raise LateNoticeError

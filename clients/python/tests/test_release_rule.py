@@ -159,3 +159,52 @@ def test_loss_cancels_every_task_that_is_not_detached(server, path):
             assert not tasks[1].done()
 
     asyncio.run(run_scenario())
+
+
+def test_untracked_task_takes_no_step_after_the_deadline(server, path):
+    """The time from the deadline to the next term is an allowance for clock drift, which may be near 0."""
+
+    async def run_scenario():
+        tasks: list[Any] = []
+        validities = []
+
+        async def work(leadership):
+            while True:
+                validities.append(leadership.is_valid())
+                await asyncio.sleep(0)
+
+        async def lead(leadership, _):
+            if not tasks:
+                tasks.append(asyncio.create_task(work(leadership)))
+                await asyncio.sleep(0)
+                time.sleep(leadership.get_remaining())  # noqa: ASYNC251
+            await leadership.wait_for_stop()
+
+        async with await aio.Client.connect(server.config) as client:
+            await client.start_elector(meridian.ElectorConfig(path, ["a"], label="a", ttl=2), lead=lead)
+            await wait_for_condition(lambda: tasks and tasks[0].done())
+            assert set(validities) == {True}
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("closed", ["client", "session"])
+@pytest.mark.parametrize("is_shielded", [False, True])
+def test_asyncio_close_inside_the_block_of_a_grant_leaves_its_lock_to_expire(server, client, path, closed, is_shielded):
+    async def run_scenario():
+        async with await aio.Client.connect(server.config) as holder:
+            session = holder.create_session(ttl=15)
+            async with await session.acquire(path):
+                closure = (holder if closed == "client" else session).close()
+                await (asyncio.shield(closure) if is_shielded else closure)
+
+    with pytest.raises(meridian.ClosedError):
+        asyncio.run(run_scenario())
+    assert client.get(path).held
+
+
+def test_close_that_the_block_of_another_thread_outlasts_leaves_its_lock_to_expire(client, path):
+    session = client.create_session(ttl=15)
+    with pytest.raises(meridian.ClosedError), session.acquire(path), ThreadPoolExecutor() as executor:
+        executor.submit(session.close).result(TIMEOUT)
+    assert client.get(path).held

@@ -48,7 +48,7 @@ class Grant:
         return self._grant.path
 
     def __enter__(self) -> Self:
-        _entered_grants[self] = threading.get_ident()
+        _entered_grants[self], self._grant._is_entered = threading.get_ident(), True
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:

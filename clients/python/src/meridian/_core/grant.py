@@ -67,6 +67,8 @@ class Grant:
         self._ended: asyncio.Future[MeridianError] = namespace_session.channel.loop.create_future()
         self._release: asyncio.Future[None] | None = None
         self._close_delay: asyncio.Future[None] | None = None
+        self._is_entered = False
+        """Whether a with block has started. Only its release shows that it has ended."""
         self._cancellation: wire.Request | None = None
         """Set if the grant has a minimum hold, which a RELEASE would keep."""
         # Only the first is ever sent, so the retry of an older value cannot overwrite a newer one.
@@ -86,6 +88,7 @@ class Grant:
         return f"{self._names.namespace}/{self._names.name}"
 
     async def __aenter__(self) -> Self:
+        self._is_entered = True
         return self
 
     async def __aexit__(self, error_type: type[BaseException] | None, *_: object) -> None:
@@ -195,6 +198,9 @@ class Grant:
         """Tells the client's listeners, once. An elector calls it before the release of a revoked grant."""
         if self._observation:
             self._observation.report_end(cause, is_past_deadline=self._namespace_session.deadline.get_remaining() == 0)
+
+    def _has_outlasted_close(self) -> bool:
+        return self._is_entered and self._close_delay is not None and not self._close_delay.done()
 
     def handle_session_close(self, cause: MeridianError) -> None:
         self._close_delay = self._namespace_session.channel.loop.create_future()

@@ -121,7 +121,7 @@ class Session:
     async def close(self) -> None:
         """Ends the session's grants and acquisitions with ClosedError.
 
-        It frees their locks once they are released, or after 0.5 s.
+        It frees their locks once they are released, or after 0.5 s. If a grant's block still runs then, they expire.
         """
         await asyncio.shield(self.start_close())
 
@@ -129,11 +129,12 @@ class Session:
         """Like close, for callers that do not wait."""
         if not self._closure:
             cause, namespace_sessions = ClosedError("the session is closed"), list(self._namespace_sessions.values())
+            grants = self.list_grants()
             for namespace_session in namespace_sessions:
                 for dependent in list(namespace_session.dependents):
                     dependent.handle_session_close(cause)
             self._closure = create_detached_task(
-                wait_for_all(_close_namespace_session(each, cause) for each in namespace_sessions)
+                wait_for_all(_close_namespace_session(each, grants, cause) for each in namespace_sessions)
             )
         return self._closure
 
@@ -230,9 +231,14 @@ class Session:
         return self._namespace_sessions[namespace]
 
 
-async def _close_namespace_session(namespace_session: NamespaceSession, cause: MeridianError) -> None:
+async def _close_namespace_session(
+    namespace_session: NamespaceSession, grants: list[Grant], cause: MeridianError
+) -> None:
     if namespace_session.close_delays:
         await asyncio.wait(namespace_session.close_delays, timeout=STOP_TIMEOUT)
+        if any(grant._namespace_session is namespace_session and grant._has_outlasted_close() for grant in grants):
+            namespace_session.abandon(cause)
+            return
     try:
         if namespace_session.deadline.is_started:
             await Cleanup(namespace_session, wire.Request(operation=wire.OPERATION_CLOSE_SESSION)).start()

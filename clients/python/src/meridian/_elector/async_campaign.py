@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from meridian._core.grant import Grant
-from meridian._core.session import STOP_TIMEOUT
 from meridian._elector.campaign import CampaignState, Term
 from meridian._elector.scope import CancelScope
 from meridian.errors import MeridianError
@@ -20,8 +19,7 @@ class Leadership(Term):
     def __init__(self, state: CampaignState, grant: Grant) -> None:
         super().__init__(state, grant)
         self.election = state.election
-        # The next term can follow a loss by 0.22 of the validity.
-        self._scope = CancelScope(lambda: not self.is_valid(), min(STOP_TIMEOUT, grant.get_remaining() / 10))
+        self._scope = CancelScope(lambda: not self.is_valid(), get_remaining=grant.get_remaining)
         self._stop_requested = asyncio.Event()
         self._errors: list[BaseException] = []
         state.add_stop_listener(self._handle_stop)

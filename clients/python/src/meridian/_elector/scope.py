@@ -5,6 +5,7 @@ can take steps between the deadline and the timer that cancels it.
 """
 
 import asyncio
+import math
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any, Self, TypeVar
 
@@ -18,6 +19,8 @@ Result = TypeVar("Result")
 
 DEFERRED_STEP_COUNT = 32
 """The iterations of the loop for which a descendant waits after the last change of members. A TaskGroup takes 5."""
+MIN_ADOPTION_DELAY = 0.01
+"""Lets a TaskGroup cancel its own children after a loss, so that they are not logged."""
 UNDELAYED_THROW_COUNT = 32
 RETRY_DELAY = 0.02
 """A task that retries its awaits even longer, as TaskGroup does until its children end, must not occupy the loop."""
@@ -29,10 +32,16 @@ class CancelScope:
     Any other task that a member or one of its callbacks starts is a descendant. It becomes a member when a member
     cancels it, directly or through gather or TaskGroup, and takes no step while that cancellation may be on its way.
     Otherwise it may be a shielded cleanup, so it becomes a member only stop_timeout seconds after the scope's
-    cancellation.
+    cancellation, or once get_remaining returns 0, when another term may start.
     """
 
-    def __init__(self, is_expired: Callable[[], bool], stop_timeout: float = STOP_TIMEOUT) -> None:
+    def __init__(
+        self,
+        is_expired: Callable[[], bool],
+        stop_timeout: float = STOP_TIMEOUT,
+        get_remaining: Callable[[], float] = lambda: math.inf,
+    ) -> None:
+        self._get_remaining = get_remaining
         self._is_expired, self._is_canceled = is_expired, False
         self.is_ending = self.has_ended = False
         """Whether wait_for_tasks has started, and has returned."""
@@ -70,7 +79,7 @@ class CancelScope:
             for task in list(self._members):
                 self.has_canceled_task |= task.cancel()
             self.is_member_running = was_member_running
-            self._adopts_at = self.loop.time() + self._stop_timeout
+            self._adopts_at = self.loop.time() + min(self._stop_timeout, max(self._get_remaining(), MIN_ADOPTION_DELAY))
             self._schedule_adoption()
 
     async def wait_for_members(self) -> None:
@@ -118,6 +127,11 @@ class CancelScope:
         """
         if self._members and (task := asyncio.current_task()) and task.cancelling():
             self._adopt_descendant(task, coroutine)
+
+    def adopt_if_lost(self) -> None:
+        """Reads the clock, because a descendant can take steps before the timer of its adoption."""
+        if self._get_remaining() == 0:
+            self._cancel_descendants()
 
     def _adopt_descendant(self, task: asyncio.Task[Any], coroutine: "_GuardedCoroutine[Any]") -> None:
         if not coroutine.is_member:
@@ -229,6 +243,8 @@ class _GuardedCoroutine(Coroutine[Any, Any, Result], Generator[Any, Any, Result]
                 return None
             self._deferred_error = ()
             scope.adopt_if_awaited(self)
+            if not self.is_member:
+                scope.adopt_if_lost()
         _ScopeTaskFactory.install(scope.loop)
         token = current_scope.set(scope)
         was_member_running, scope.is_member_running = scope.is_member_running, self.is_member  # Eager steps nest.
