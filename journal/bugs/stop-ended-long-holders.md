@@ -16,6 +16,6 @@ last proofs are within its log. The registration then leaves the tables with a r
 | The last proofs of every voter | Built first. A majority that restarts a second before the third member recovers without it, and 6 of 12 seeds lost the lock |
 | Look up the leader's own last proof in its log | Built first. The log may be compacted by then. The leader now compares the position at its election |
 
-**Tests.** `spec/continuation.pml`, with a counterexample for each of five guards. The scenarios `stop-under-long-holder` and `stop-of-long-holders-group`. `stop-with-lost-long-grant` and `TestLeaderHasEveryEntryOnlyByTheLastProofsOfAMajority` have the cases that must keep nothing.
+**Tests.** `spec/continuation.pml`, with a counterexample for each of five guards. The scenarios `stop-under-long-holder` and `stop-of-long-holders-group`. `stop-with-lost-long-grant`, `stop-beside-copies-with-long-holder` and `TestLeaderHasEveryEntryOnlyByTheLastProofsOfAMajority` have the cases that must keep nothing.
 
 **Cost.** A group with long TTLs whose other members have rebooted waits up to 1 s longer for last proofs that do not come.

@@ -6,6 +6,7 @@ import (
 	meridianv1 "github.com/cinderholt/meridian/api/meridian/v1"
 	"github.com/cinderholt/meridian/internal/client/clientcore"
 	"github.com/cinderholt/meridian/internal/directory"
+	"github.com/cinderholt/meridian/internal/platform/vfs"
 	"github.com/cinderholt/meridian/internal/protocol"
 )
 
@@ -14,6 +15,7 @@ func init() {
 		Scenario{"stop-under-long-holder", runStopUnderLongHolder},
 		Scenario{"stop-of-long-holders-group", runStopOfLongHoldersGroup},
 		Scenario{"stop-with-lost-long-grant", runStopWithLostLongGrant},
+		Scenario{"stop-beside-copies-with-long-holder", runStopBesideCopiesWithLongHolder},
 		Scenario{"lost-offer-to-long-waiter", runLostOfferToLongWaiter},
 		Scenario{"acquisition-after-lower-ttl", runAcquisitionAfterLowerTTL})
 }
@@ -65,6 +67,29 @@ func runStopWithLostLongGrant(s *simulation) {
 	nodes[0].kill(s.now + 24*time.Second)
 	held := s.waitForGrant(s.requestLongLock("a", ttl))
 	s.rollBackDisks(nodes[1:], image, s.seed%2 == 0)
+	s.finishAfterNextGrant(held)
+}
+
+// runStopBesideCopiesWithLongHolder stops the group, runs copies of its directories without their markers until
+// those have granted the lock, and returns to the first directories and their expired markers.
+//
+// Expected: the next grant follows that holder's deadline, although the first history has lost no entry.
+func runStopBesideCopiesWithLongHolder(s *simulation) {
+	const ttl = 20 * time.Second
+	s.releaseLock(s.startLongScriptWithThreeReplicas(ttl))
+	s.runFor(time.Second)
+	nodes, markers := s.groups[0].nodes, map[*node]vfs.MemoryMarkers{}
+	for _, n := range nodes {
+		n.kill(s.now + exchangeTime)
+		n.recordDiscardedHistory()
+		markers[n], n.markers = n.markers, nil
+	}
+	image := s.saveClusterImage()
+	held := s.waitForGrant(s.requestLongLock("a", ttl))
+	s.rollBackDisks(nodes, image, false)
+	for _, n := range nodes {
+		n.markers = markers[n]
+	}
 	s.finishAfterNextGrant(held)
 }
 
