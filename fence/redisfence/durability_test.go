@@ -83,4 +83,11 @@ func TestFailoverAdmitsNoStaleHolder(t *testing.T) {
 	replica.runCommand("REPLICAOF", "NO", "ONE")
 	polltest.WaitUntil(t, time.Minute, func() bool { return primary.appendToken(6, "a/book") == nil })
 	require.ErrorContains(t, replica.appendToken(5, "a/book"), "was a replica")
+
+	// The server resets its second replication ID when it frees the backlog, by default after an hour.
+	replica.runCommand("CONFIG", "SET", "repl-backlog-ttl", 1)
+	polltest.WaitUntil(t, time.Minute, func() bool {
+		return strings.Contains(replica.client.Info(t.Context()).Val(), "second_repl_offset:-1")
+	})
+	require.ErrorContains(t, replica.appendToken(5, "a/book"), "was a replica")
 }

@@ -93,6 +93,13 @@ do
     return string.find(redis.call('INFO', 'commandstats'), 'cmdstat_flush%a+:calls=[1-9]') and
       'FLUSHDB or FLUSHALL may have deleted the mark; stop all former holders, and then run CONFIG RESETSTAT'
   end
+  -- The server resets second_repl_offset after repl-backlog-ttl, but keeps its count of replicated bytes.
+  -- In Redis 8.4 and later, CLUSTER MIGRATION also adds to that count.
+  local function was_replica(replication)
+    return not string.find(replication, 'second_repl_offset:-1', 1, true) or
+      string.find(redis.call('INFO', 'stats'), 'total_net_repl_input_bytes:[1-9]') and
+      not string.find(redis.call('INFO', 'commandstats'), 'cmdstat_cluster|migration:', 1, true)
+  end
   local function describe_mark_loss()
     local persistence = redis.pcall('INFO', 'persistence')
     if type(persistence) ~= 'string' then
@@ -104,7 +111,7 @@ do
     local replication = redis.call('INFO', 'replication')
     if string.find(replication, 'state=online', 1, true) then
       return 'the server must have no replica (replicaof), because a failover loses marks'
-    elseif not string.find(replication, 'second_repl_offset:-1', 1, true) then
+    elseif was_replica(replication) then
       return 'the server was a replica (replicaof), and may lack marks; stop all former holders, and then restart it'
     elseif sync_settings ~= 'unknown' then
       for name, expected in pairs({ appendfsync = 'always', ['no-appendfsync-on-rewrite'] = 'no' }) do
